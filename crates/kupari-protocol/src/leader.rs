@@ -299,7 +299,7 @@ impl Leader {
                 self.jobs.push(from, Job::AnswerReceiptQuery(query))
             }
             PeerMessage::ReceiptPage(page)
-                if self.backfill.is_expected(context, from, page.query) =>
+                if self.backfill.admit_page(context, from, page.query) =>
             {
                 self.jobs.push(from, Job::ApplyReceiptPage(page));
             }

@@ -1,6 +1,6 @@
 //! Proofs that a quorum endorsed a header.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -66,14 +66,29 @@ impl Certificate {
 
     /// Checks the signer count and the aggregate, which costs one pairing check.
     pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
-        let (signer_count, quorum_size) = (self.signers.len(), committee.quorum_size());
-        if signer_count < quorum_size {
-            return Err(CertificateError::NoQuorum { signer_count, quorum_size });
+        Self::verify_all(&[self], committee)
+    }
+
+    fn verify_all(certificates: &[&Self], committee: &Committee) -> Result<(), CertificateError> {
+        let mut items = Vec::with_capacity(certificates.len());
+        for Self { root, signers, aggregate } in certificates {
+            let (signer_count, quorum_size) = (signers.len(), committee.quorum_size());
+            if signer_count < quorum_size {
+                return Err(CertificateError::NoQuorum { signer_count, quorum_size });
+            }
+            items.push((signers, Self::get_endorsed_message(committee, root), *aggregate));
         }
-        let message = Self::get_endorsed_message(committee, &self.root);
-        let is_valid =
-            committee.verifier().verify_aggregate(&self.signers, &message, &self.aggregate);
+        let is_valid = committee.verifier().verify_aggregates(&items);
         is_valid.then_some(()).ok_or(CertificateError::InvalidAggregate)
+    }
+}
+
+impl CertifiedHeader {
+    /// Checks the path to the certificate's root, and returns the header's digest.
+    fn check_inclusion(&self) -> Result<Digest, CertificateError> {
+        let digest = self.header.compute_digest();
+        let is_included = self.proof.verify(digest, &self.certificate.root);
+        is_included.then_some(digest).ok_or(CertificateError::NotInBundle)
     }
 }
 
@@ -129,22 +144,30 @@ impl CertificateVerifier {
         &mut self,
         certificate: &Certificate,
     ) -> Result<(), CertificateError> {
-        let digest = Digest::compute(Domain::Certificate, certificate);
-        if !self.verified.contains(&digest) {
-            certificate.verify(&self.committee)?;
-            if self.verified.len() >= self.capacity {
-                self.verified.clear();
-            }
-            self.verified.insert(digest);
+        self.verify_certificates([certificate])
+    }
+
+    /// Checks the unknown ones among `certificates` as one batch.
+    fn verify_certificates<'a>(
+        &mut self,
+        certificates: impl IntoIterator<Item = &'a Certificate>,
+    ) -> Result<(), CertificateError> {
+        let unknown: BTreeMap<Digest, &Certificate> = certificates
+            .into_iter()
+            .map(|certificate| (Digest::compute(Domain::Certificate, certificate), certificate))
+            .filter(|(digest, _)| !self.verified.contains(digest))
+            .collect();
+        Certificate::verify_all(&Vec::from_iter(unknown.values().copied()), &self.committee)?;
+        if self.verified.len() + unknown.len() > self.capacity {
+            self.verified.clear();
         }
+        self.verified.extend(unknown.into_keys().take(self.capacity));
         Ok(())
     }
 
     /// Checks that a quorum endorsed the header.
     pub fn verify_header(&mut self, certified: &CertifiedHeader) -> Result<(), CertificateError> {
-        if !certified.proof.verify(certified.header.compute_digest(), &certified.certificate.root) {
-            return Err(CertificateError::NotInBundle);
-        }
+        certified.check_inclusion()?;
         self.verify_certificate(&certified.certificate)
     }
 
@@ -157,13 +180,14 @@ impl CertificateVerifier {
         &mut self,
         headers: impl IntoIterator<Item = (&'a CertifiedHeader, Signature)>,
     ) -> Result<(), CertificateError> {
-        let mut items = Vec::new();
+        let (mut items, mut certificates) = (Vec::new(), Vec::new());
         for (certified, signature) in headers {
-            self.verify_header(certified)?;
             let message =
-                Header::get_signed_message(&self.committee, &certified.header.compute_digest());
+                Header::get_signed_message(&self.committee, &certified.check_inclusion()?);
             items.push((certified.header.payer, message, signature));
+            certificates.push(certified.certificate.as_ref());
         }
+        self.verify_certificates(certificates)?;
         let is_signed = self.committee.verifier().verify_signatures(&items);
         is_signed.then_some(()).ok_or(CertificateError::InvalidPayerSignature)
     }

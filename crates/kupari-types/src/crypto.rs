@@ -69,6 +69,10 @@ pub trait Verifier: Send + Sync {
         message: &Digest,
         aggregate: &Endorsement,
     ) -> bool;
+    /// Returns whether [`Verifier::verify_aggregate`] holds for every `(signers, message, aggregate)`.
+    fn verify_aggregates(&self, items: &[(&MemberSet, Digest, Endorsement)]) -> bool {
+        items.iter().all(|(signers, message, it)| self.verify_aggregate(signers, message, it))
+    }
     /// Adds unverified endorsements. Returns `None` if there are none or one is malformed.
     fn aggregate_endorsements(&self, endorsements: &[Endorsement]) -> Option<Endorsement>;
 }

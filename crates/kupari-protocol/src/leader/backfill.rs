@@ -24,6 +24,11 @@ const FIRST_QUERY_DELAY_MS: u64 = 100;
 /// The delay after an answer that had nothing new. It doubles up to `QUERY_TIMEOUT_MS`.
 const EMPTY_PAGE_DELAY_MS: u64 = 100;
 const QUERY_TIMEOUT_MS: u64 = 3_000;
+/// The queries that may be active at once. It bounds the memory of the pages that wait for their
+/// turn, and keeps that wait below `QUERY_TIMEOUT_MS`.
+const MAX_ACTIVE_QUERIES: usize = 64;
+/// How long an unanswered query counts as active, so that silent peers do not hold up the others.
+const ACTIVE_QUERY_MS: u64 = 500;
 /// The new certificates that one page may bring. Payers share certificates, so most pages bring none.
 const PAGE_PAIRING_LIMIT: usize = 16;
 
@@ -35,7 +40,10 @@ struct Fetch {
     /// For outgoing payments: the end of the part of the chain that the member has lost.
     lost_until_sequence: u64,
     outstanding: Option<ReceiptQuery>,
+    /// When the next query is due, or the outstanding one is repeated.
     query_ms: u64,
+    /// Until when the outstanding query counts toward `MAX_ACTIVE_QUERIES`.
+    active_until_ms: u64,
     empty_page_count: u32,
     /// The position at which the fetch last made progress, and when.
     progress: (u64, u64),
@@ -81,6 +89,7 @@ impl Backfill {
             lost_until_sequence: context.state().cut().get_next_sequence(context.member),
             outstanding: None,
             query_ms: context.schedule(FIRST_QUERY_DELAY_MS),
+            active_until_ms: 0,
             empty_page_count: 0,
             progress: (0, context.now_ms()),
         })
@@ -94,23 +103,36 @@ impl Backfill {
 
     pub fn advance(&mut self, context: &mut Context) {
         self.find_lost_payments(context);
-        self.fetches.retain(|&(direction, peer), fetch| {
-            if context.state().get_uncovered_amount(direction, peer) == 0 {
-                return false;
-            }
-            if context.is_due(fetch.query_ms) {
-                let covered_sequence = context.state().get_coverage(direction, peer).next_sequence;
-                let from_sequence = fetch.scanned_sequence.max(covered_sequence);
-                let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
-                fetch.query_ms = context.schedule(QUERY_TIMEOUT_MS);
-                context.send(peer, PeerMessage::ReceiptQuery(query));
-            }
-            true
-        });
+        let state = context.state();
+        self.fetches
+            .retain(|&(direction, peer), _| state.get_uncovered_amount(direction, peer) > 0);
+        self.send_queries(context);
         if context.is_due(self.next_hole_scan_ms) {
             self.next_hole_scan_ms = context.schedule(context.tuning.details_timeout_ms / 4);
             self.hole_queries = MemberSet::default();
             context.committee.members().for_each(|payer| self.query_hole(context, payer));
+        }
+    }
+
+    /// Sends the queries that have been due for longest, up to `MAX_ACTIVE_QUERIES`.
+    fn send_queries(&mut self, context: &mut Context) {
+        let (mut due, mut active_count) = (Vec::new(), 0);
+        for (&key, fetch) in &mut self.fetches {
+            if context.is_due(fetch.query_ms) {
+                due.push((key, fetch));
+            } else if !context.is_due(fetch.active_until_ms) {
+                active_count += 1;
+            }
+        }
+        due.sort_by_key(|(_, fetch)| fetch.query_ms);
+        due.truncate(MAX_ACTIVE_QUERIES.saturating_sub(active_count));
+        for ((direction, peer), fetch) in due {
+            let covered_sequence = context.state().get_coverage(direction, peer).next_sequence;
+            let from_sequence = fetch.scanned_sequence.max(covered_sequence);
+            let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
+            fetch.query_ms = context.schedule(QUERY_TIMEOUT_MS);
+            fetch.active_until_ms = context.schedule(ACTIVE_QUERY_MS);
+            context.send(peer, PeerMessage::ReceiptQuery(query));
         }
     }
 
@@ -146,8 +168,18 @@ impl Backfill {
         }
     }
 
+    /// Returns whether an arriving page is of use. If so, its query stays active while it waits.
+    pub fn admit_page(&mut self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
+        if let Some(fetch) = self.fetches.get_mut(&(query.direction, peer))
+            && fetch.outstanding == Some(query)
+        {
+            fetch.active_until_ms = fetch.query_ms;
+        }
+        self.is_expected(context, peer, query)
+    }
+
     /// Returns whether a page that answers `query` from `peer` is of use.
-    pub fn is_expected(&self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
+    fn is_expected(&self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
         let hole = context.state().get_coverage(Incoming, peer).hole;
         self.fetches.get(&(query.direction, peer)).is_some_and(|it| it.outstanding == Some(query))
             || self.hole_queries.contains(peer)
@@ -181,13 +213,13 @@ impl Backfill {
                 context.record(Record::Deliver(receipt));
             }
         }
-        fetch.outstanding = None;
+        (fetch.outstanding, fetch.active_until_ms) = (None, 0);
         if next_sequence > fetch.scanned_sequence {
             (fetch.scanned_sequence, fetch.scanned_ms) = (next_sequence, context.now_ms());
         }
         fetch.query_ms = if next_sequence > query.from_sequence {
             fetch.empty_page_count = 0;
-            0
+            context.now_ms()
         } else {
             fetch.empty_page_count = (fetch.empty_page_count + 1).min(8);
             context

@@ -38,6 +38,20 @@ impl PublicKeys {
         members.iter().map(decode_member).collect::<Result<_, _>>().map(Self)
     }
 
+    /// Returns the sum of the keys of `signers`, and `aggregate` as a point of the right subgroup.
+    fn decode_aggregate(
+        &self,
+        signers: &MemberSet,
+        aggregate: &Endorsement,
+    ) -> Option<(bls::PublicKey, bls::Signature)> {
+        let keys = signers.iter().map(|signer| Some(self.0.get(signer.index())?.endorsement_key));
+        let keys = keys.collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty())?;
+        // `sig_validate` checks the subgroup and, with this flag, rejects infinity. The keys were
+        // validated at registration, and the pairing check rejects a sum at infinity.
+        let signature = bls::Signature::sig_validate(&aggregate.0, true).ok()?;
+        Some((keys.add().to_public_key(), signature))
+    }
+
     /// Returns the sum of `z * (R + k * A - s * B)` over `items`, with a random 128-bit `z` for each,
     /// or `None` if a signer is unknown, an `R` is not a point or an `s` is not canonical.
     ///
@@ -92,18 +106,42 @@ impl Verifier for PublicKeys {
         message: &Digest,
         aggregate: &Endorsement,
     ) -> bool {
-        let keys: Option<Vec<bls::PublicKey>> = signers
-            .iter()
-            .map(|signer| Some(self.0.get(signer.index())?.endorsement_key))
-            .collect();
-        // `sig_validate` checks the subgroup and, with this flag, rejects infinity. The keys were
-        // validated at registration, and the pairing check rejects a sum at infinity.
-        let signature = bls::Signature::sig_validate(&aggregate.0, true).ok();
-        keys.filter(|keys| !keys.is_empty()).zip(signature).is_some_and(|(keys, signature)| {
-            let key = keys.add().to_public_key();
+        self.decode_aggregate(signers, aggregate).is_some_and(|(key, signature)| {
             signature.fast_aggregate_verify_pre_aggregated(false, &message.0, ENDORSEMENT_TAG, &key)
                 == BLST_SUCCESS
         })
+    }
+
+    /// Checks one random linear combination of the equations, with one Miller loop per item instead
+    /// of two, and one final exponentiation in total. An invalid item passes with probability 2^-63.
+    fn verify_aggregates(&self, items: &[(&MemberSet, Digest, Endorsement)]) -> bool {
+        const SCALAR_BITS: usize = 64;
+        if items.len() < 2 {
+            return items.iter().all(|(signers, message, aggregate)| {
+                self.verify_aggregate(signers, message, aggregate)
+            });
+        }
+        let decoded = items.iter().map(|(signers, _, it)| self.decode_aggregate(signers, it));
+        let Some(decoded) = decoded.collect::<Option<Vec<_>>>() else { return false };
+        let (keys, signatures): (Vec<_>, Vec<_>) = decoded.iter().map(|(a, b)| (a, b)).unzip();
+        let messages: Vec<&[u8]> = items.iter().map(|(_, message, _)| &message.0[..]).collect();
+        let create_scalar = |_| {
+            let mut scalar = blst::blst_scalar::default();
+            scalar.b[..SCALAR_BITS / 8].copy_from_slice(&(rand::random::<u64>() | 1).to_le_bytes());
+            scalar
+        };
+        let scalars: Vec<_> = items.iter().map(create_scalar).collect();
+        let result = bls::Signature::verify_multiple_aggregate_signatures(
+            &messages,
+            ENDORSEMENT_TAG,
+            &keys,
+            false,
+            &signatures,
+            false,
+            &scalars,
+            SCALAR_BITS,
+        );
+        result == BLST_SUCCESS
     }
 
     fn aggregate_endorsements(&self, endorsements: &[Endorsement]) -> Option<Endorsement> {

@@ -180,6 +180,26 @@ fn cancelling_shares_are_invalid_alone_and_cannot_replace_a_signer() {
 }
 
 #[test]
+fn batch_of_aggregates_is_valid_only_if_each_is() {
+    let network = create_network();
+    let message = Certificate::get_endorsed_message(&network.committee, &ROOT);
+    let [first, second] =
+        [[0, 1, 2], [1, 2, 3]].map(|signers| create_certificate(&network, &signers.map(MemberId)));
+    let verify = |aggregates: [Endorsement; 2]| {
+        let items =
+            [(&first.signers, message, aggregates[0]), (&second.signers, message, aggregates[1])];
+        network.committee.verifier().verify_aggregates(&items)
+    };
+    assert!(verify([first.aggregate, second.aggregate]));
+    // The sum is unchanged, so only the random scalars reject this.
+    assert!(!verify([second.aggregate, first.aggregate]));
+    let with_torsion = add_shares(&network, &[second.aggregate, create_torsion_point()]);
+    for invalid in [first.aggregate, with_torsion, Endorsement(create_infinity())] {
+        assert!(!verify([first.aggregate, invalid]));
+    }
+}
+
+#[test]
 fn genesis_rejects_small_order_signing_keys() {
     let network = create_network();
     for point in iter_small_order_points() {
