@@ -19,6 +19,7 @@ mod finisher;
 mod gate;
 mod invalid;
 mod jobs;
+mod ledger_clock;
 mod payer;
 mod peers;
 mod ranking;
@@ -55,6 +56,7 @@ use finisher::Finisher;
 use gate::{Action, Gate, Released};
 use invalid::{InvalidData, check_payer_order};
 use jobs::{Job, JobQueue, STEP_BUDGET};
+pub(crate) use ledger_clock::LedgerClock;
 use payer::Payer;
 use ranking::Ranking;
 pub use ranking::rank_aggregators;
@@ -182,7 +184,8 @@ impl Leader {
         self.context.effects
     }
 
-    pub fn handle_ledger_view(&mut self, view: &Arc<LedgerView>) {
+    pub fn handle_ledger_view(&mut self, view: &Arc<LedgerView>, clock: &LedgerClock) {
+        self.ranking.set_clock(clock.clone());
         // A forked ledger may lack a deposit that has been spent. It counts as an outage.
         let observed = self.context.state().ledger();
         if view.height > observed.height && !view.reverts(observed) {
@@ -313,7 +316,7 @@ impl Leader {
                 context.send(from, PeerMessage::ProbeReply { is_serving });
             }
             PeerMessage::ProbeReply { is_serving } => {
-                self.ranking.handle_probe_reply(context, from, is_serving);
+                self.ranking.handle_probe_reply(from, is_serving);
             }
             // Answers that nobody waits for.
             PeerMessage::SyncReply(_)
@@ -352,11 +355,11 @@ impl Leader {
         let context = &mut self.context;
         let certified = self.endorser.handle_certificate(context, aggregator, certificate)?;
         let Some((bundle, received_ms)) = certified else { return Ok(()) };
-        if bundle.find_batch(context.member).is_some() {
-            self.ranking.clear_penalty(aggregator);
-        }
+        self.ranking.handle_certificate(context, aggregator, &bundle);
         let sets_pace = self.ranking.is_expected(context, aggregator)
-            && !self.ranking.is_stalling(context, aggregator);
+            && !self.ranking.is_stalling(context, aggregator)
+            && (aggregator == self.ranking.select_aggregator(context)
+                || !context.cadence.is_minor_bundle(context.now_ms(), bundle.batches.len()));
         if sets_pace {
             context.cadence.handle_certificate(context.now_ms(), received_ms, bundle.batches.len());
             if context.cadence.detect_stall() {

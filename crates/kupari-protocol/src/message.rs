@@ -51,7 +51,7 @@ pub enum PeerMessage {
     Certificate {
         /// The certificate.
         certificate: Arc<Certificate>,
-        /// The sender's Unix time, by which the receivers agree on whose turn is next.
+        /// The sender's estimate of the ledger's time, by which the receivers agree on whose turn is next.
         time_ms: u64,
     },
     /// Certifies a header on which the receiver may hold a lock. Answered with `Announce`.

@@ -24,7 +24,7 @@ use transfer::PageRequest;
 use crate::Tuning;
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryPosition, HistoryStore};
-use crate::leader::{Committed, Leader, LeaderSeed};
+use crate::leader::{Committed, Leader, LeaderSeed, LedgerClock};
 use crate::message::Bundle;
 use crate::state::{HistorySink, MemberState};
 use crate::watcher::{SettlementStatus, Watcher};
@@ -103,6 +103,7 @@ pub struct Node<H> {
     reset_write_count: Option<u64>,
     /// The latest block that this process has fetched.
     ledger_view: Option<Arc<LedgerView>>,
+    ledger_clock: LedgerClock,
     effects: VecDeque<Effect>,
 }
 
@@ -141,6 +142,7 @@ impl<H: HistoryStore> Node<H> {
             write_count: 0,
             reset_write_count: None,
             ledger_view: None,
+            ledger_clock: LedgerClock::new(&committee),
             effects: VecDeque::new(),
             options,
             committee,
@@ -355,7 +357,7 @@ impl<H: HistoryStore> Node<H> {
         let leader = self.leader.insert(Leader::new(seed, self.signer.clone(), term, last_index));
         leader.note_inherited_history(&inherited_history);
         if let Some(view) = &self.ledger_view {
-            leader.handle_ledger_view(view);
+            leader.handle_ledger_view(view, &self.ledger_clock);
         }
         self.effects.push_back(Effect::SetLeading(true));
         Ok(())

@@ -208,7 +208,7 @@ impl Aggregator {
     }
 
     pub fn advance(&mut self, context: &mut Context, ranking: &Ranking, relay: &Relay) {
-        self.collect_shares(context, relay);
+        self.collect_shares(context, ranking, relay);
         self.verify_submissions(context);
         self.expire_rounds(context);
         if !self.queue.is_empty()
@@ -248,7 +248,7 @@ impl Aggregator {
         oldest_ms.is_none_or(|time_ms| !context.is_due(time_ms + context.cadence.get_timeout_ms()))
     }
 
-    fn collect_shares(&mut self, context: &mut Context, relay: &Relay) {
+    fn collect_shares(&mut self, context: &mut Context, ranking: &Ranking, relay: &Relay) {
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
             index += 1;
@@ -267,7 +267,8 @@ impl Aggregator {
                         duration_ms = context.now_ms() - round.started_ms,
                         "certified a bundle"
                     );
-                    let (certificate, time_ms) = (Arc::new(certificate), context.now.unix_ms);
+                    let (certificate, time_ms) =
+                        (Arc::new(certificate), ranking.get_time_ms(context));
                     context.broadcast(PeerMessage::Certificate { certificate, time_ms });
                 }
             }

@@ -97,6 +97,12 @@ impl Cadence {
         if batch_count >= BUSY_BATCH_COUNT { certified_ms + self.get_timeout_ms() } else { 0 }
     }
 
+    /// Returns whether a bundle of `batch_count` holds only stragglers from a busy aggregator's wave.
+    /// If its certificate set the pace, the next bundle would leave without most of that wave.
+    pub fn is_minor_bundle(&self, now_ms: u64, batch_count: usize) -> bool {
+        now_ms < self.get_busy_until_ms() && 2 * batch_count < self.certified.1
+    }
+
     /// Returns when a payer stops waiting for the next certificate and seals anyway. A batch sealed
     /// between certificates costs a sync of its own, is likely to miss the next bundle, and then
     /// holds back the payments behind it for a whole cycle.

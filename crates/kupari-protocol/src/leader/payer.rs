@@ -243,11 +243,13 @@ impl Payer {
             outstanding.retry_ms = context.now_ms() + context.tuning.min_hedge_ms;
             return;
         }
-        if ranking.is_usable(context, outstanding.aggregator) {
+        if outstanding.aggregator == context.member
+            || ranking.is_usable(context, outstanding.aggregator)
+        {
             if !context.is_due(outstanding.retry_ms) {
                 return;
             }
-            ranking.penalize(context, outstanding.aggregator);
+            ranking.mark_late(context, outstanding.aggregator);
             outstanding.attempt_count += 1;
         }
         let period = match outstanding.has_seen_certificate {

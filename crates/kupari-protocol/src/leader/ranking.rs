@@ -2,27 +2,45 @@
 //!
 //! Every member computes the same rotating ranking, so payers converge on one aggregator without
 //! electing it. The choice is local policy: a wrong one costs time and nothing else.
+//!
+//! # Why payers do not stay split
+//!
+//! Two aggregators cost every member twice the syncs, which makes both late and splits the payers
+//! further. So each reason to disagree is short-lived:
+//!
+//! - The turn follows the [ledger's clock](super::ledger_clock), not the member's.
+//! - A probe's result lasts until the next probe.
+//! - A payer returns to an aggregator that it left when that one certifies a bundle, at most
+//!   [`MAX_PARDON_COUNT`] times per turn. That bounds what a selective aggregator can cost it.
+//! - Every other penalty ends with the turn.
 
 use kupari_types::{Committee, Digest, Domain, MemberId};
 
 use super::context::Context;
-use crate::message::PeerMessage;
+use super::ledger_clock::LedgerClock;
+use crate::message::{Bundle, PeerMessage};
 
-/// How many aggregators are probed ahead of their use.
+/// How many usable aggregators are probed ahead of their use.
 const PROBE_COUNT: usize = 3;
 /// How many reachable members, from the previous turn's on, count as expected aggregators.
 const EXPECTED_COUNT: usize = 8;
-/// How many turns an aggregator that failed this payer is avoided for.
-const PENALTY_TURNS: u64 = 3;
+const MAX_PARDON_COUNT: u32 = 2;
+
+/// What an aggregator has done wrong in one turn.
+#[derive(Clone, Copy, Default)]
+struct Penalty {
+    turn: u64,
+    /// It failed to get this member's batch certified in time.
+    is_late: bool,
+    /// It stretched the rounds.
+    is_stalling: bool,
+    pardon_count: u32,
+}
 
 #[derive(Clone, Default)]
 struct Candidate {
-    /// Set when it fails to get a batch certified in time.
-    penalized_until_ms: u64,
-    /// Set when it stretches the rounds. A certificate does not clear it.
-    stalling_until_ms: u64,
-    /// Set when it fails a probe.
-    unavailable_until_ms: u64,
+    penalty: Penalty,
+    has_failed_probe: bool,
 }
 
 pub(super) struct Ranking {
@@ -30,13 +48,11 @@ pub(super) struct Ranking {
     candidates: Vec<Candidate>,
     unanswered_probes: Vec<MemberId>,
     next_probe_ms: u64,
-    /// The Unix time in the latest certificate.
+    clock: LedgerClock,
+    /// What the member adds to its Unix time to agree with the latest aggregator.
+    clock_offset_ms: i64,
+    /// The time in the latest certificate.
     aligned_ms: u64,
-}
-
-/// A cheater can lengthen its turn by this tenth at most.
-fn is_close(context: &Context, time_ms: u64) -> bool {
-    time_ms.abs_diff(context.now.unix_ms) <= context.tuning.rotation_ms / 10
 }
 
 /// Returns the members in the order of their turns as aggregator. No member can choose this
@@ -52,15 +68,48 @@ pub fn rank_aggregators(committee: &Committee) -> Vec<MemberId> {
 impl Ranking {
     pub fn new(committee: &Committee) -> Self {
         let order = rank_aggregators(committee);
-        let candidates = vec![Candidate::default(); order.len()];
-        Self { order, candidates, unanswered_probes: Vec::new(), next_probe_ms: 0, aligned_ms: 0 }
+        Self {
+            candidates: vec![Candidate::default(); order.len()],
+            order,
+            unanswered_probes: Vec::new(),
+            next_probe_ms: 0,
+            clock: LedgerClock::new(committee),
+            clock_offset_ms: 0,
+            aligned_ms: 0,
+        }
+    }
+
+    pub fn set_clock(&mut self, clock: LedgerClock) {
+        self.clock = clock;
+    }
+
+    /// Returns the time that this member puts in its certificates.
+    pub fn get_time_ms(&self, context: &Context) -> u64 {
+        let unix_ms = context.now.unix_ms.saturating_add_signed(self.clock_offset_ms);
+        self.clock.clamp_time(context.now_ms(), unix_ms)
+    }
+
+    /// While certificates arrive, the turn changes only with one of them. All payers then move on
+    /// together, instead of splitting a wave between two aggregators.
+    fn get_turn(&self, context: &Context) -> u64 {
+        let (time_ms, rotation_ms) = (self.get_time_ms(context), context.tuning.rotation_ms);
+        let is_aligned = time_ms.abs_diff(self.aligned_ms) <= rotation_ms / 10;
+        (if is_aligned { self.aligned_ms } else { time_ms }) / rotation_ms
+    }
+
+    /// Adopts an aggregator's time, as far as the ledger's clock allows. A cheater can lengthen its
+    /// turn by 1.5 s, or by one block interval at a member that has seen only one block.
+    pub fn align_turn(&mut self, context: &Context, time_ms: u64) {
+        self.aligned_ms = time_ms;
+        if self.clock.is_set() {
+            let time_ms = self.clock.clamp_time(context.now_ms(), time_ms);
+            self.clock_offset_ms = time_ms.wrapping_sub(context.now.unix_ms) as i64;
+        }
     }
 
     /// Iterates over the reachable members, from the one whose turn was `turns_ago`.
     fn iter_reachable(&self, context: &Context, turns_ago: u64) -> impl Iterator<Item = MemberId> {
-        let is_aligned = is_close(context, self.aligned_ms);
-        let time_ms = if is_aligned { self.aligned_ms } else { context.now.unix_ms };
-        let turn = (time_ms / context.tuning.rotation_ms).saturating_sub(turns_ago);
+        let turn = self.get_turn(context).saturating_sub(turns_ago);
         let (earlier, later) = self.order.split_at((turn % self.order.len() as u64) as usize);
         let members = later.iter().chain(earlier).copied();
         members.filter(|&member| context.peers.is_reachable(member, context.now_ms()))
@@ -68,15 +117,14 @@ impl Ranking {
 
     /// Returns whether nothing speaks against `member` as an aggregator.
     pub fn is_usable(&self, context: &Context, member: MemberId) -> bool {
-        let candidate = &self.candidates[member.index()];
-        let usable_from_ms = candidate.penalized_until_ms.max(candidate.unavailable_until_ms);
-        member == context.member
-            || context.peers.is_reachable(member, context.now_ms())
-                && context.now_ms() >= usable_from_ms
-                && !self.is_stalling(context, member)
+        let Penalty { is_late, is_stalling, .. } = self.get_penalty(context, member);
+        let has_failed = is_late || self.candidates[member.index()].has_failed_probe;
+        context.peers.is_reachable(member, context.now_ms())
+            && !is_stalling
+            && (member == context.member || !has_failed)
     }
 
-    /// Iterates over the usable aggregators, best first. This member is always among them.
+    /// Iterates over the usable aggregators, best first.
     pub fn iter_usable(&self, context: &Context) -> impl Iterator<Item = MemberId> {
         self.iter_reachable(context, 0).filter(|&member| self.is_usable(context, member))
     }
@@ -91,50 +139,58 @@ impl Ranking {
             || member == self.select_aggregator(context)
     }
 
-    /// Takes the turn from an aggregator's clock while that is close to the member's own. All payers
-    /// then move on at one certificate, instead of splitting a wave between two aggregators.
-    pub fn align_turn(&mut self, context: &Context, time_ms: u64) {
-        if is_close(context, time_ms) {
-            self.aligned_ms = time_ms;
-        }
+    fn get_penalty(&self, context: &Context, member: MemberId) -> Penalty {
+        let (penalty, turn) = (self.candidates[member.index()].penalty, self.get_turn(context));
+        if penalty.turn == turn { penalty } else { Penalty { turn, ..Penalty::default() } }
     }
 
-    pub fn penalize(&mut self, context: &Context, member: MemberId) {
-        self.candidates[member.index()].penalized_until_ms =
-            context.now_ms() + PENALTY_TURNS * context.tuning.rotation_ms;
+    fn update_penalty(&mut self, context: &Context, member: MemberId) -> &mut Penalty {
+        self.candidates[member.index()].penalty = self.get_penalty(context, member);
+        &mut self.candidates[member.index()].penalty
     }
 
-    /// Avoids `member` for the rest of its turn and the next.
+    pub fn mark_late(&mut self, context: &Context, member: MemberId) {
+        self.update_penalty(context, member).is_late = true;
+    }
+
     pub fn mark_stalling(&mut self, context: &Context, member: MemberId) {
-        self.candidates[member.index()].stalling_until_ms =
-            context.now_ms() + 2 * context.tuning.rotation_ms;
+        self.update_penalty(context, member).is_stalling = true;
     }
 
     pub fn is_stalling(&self, context: &Context, member: MemberId) -> bool {
-        context.now_ms() < self.candidates[member.index()].stalling_until_ms
+        self.get_penalty(context, member).is_stalling
     }
 
-    pub fn clear_penalty(&mut self, member: MemberId) {
-        self.candidates[member.index()].penalized_until_ms = 0;
+    /// Takes the certificate of `bundle` as evidence that other payers are using `aggregator`.
+    pub fn handle_certificate(&mut self, context: &Context, aggregator: MemberId, bundle: &Bundle) {
+        let penalty = self.update_penalty(context, aggregator);
+        penalty.is_late &= bundle.find_batch(context.member).is_none();
+        // More than f payers include an honest one, to which the rounds did not seem stretched.
+        let has_honest_payer = bundle.batches.len() > context.committee.fault_tolerance();
+        let is_pardonable = if penalty.is_stalling { has_honest_payer } else { penalty.is_late };
+        if is_pardonable && penalty.pardon_count < MAX_PARDON_COUNT {
+            (penalty.is_late, penalty.is_stalling) = (false, false);
+            penalty.pardon_count += 1;
+        }
     }
 
-    pub fn handle_probe_reply(&mut self, context: &Context, from: MemberId, is_serving: bool) {
+    pub fn handle_probe_reply(&mut self, from: MemberId, is_serving: bool) {
         self.unanswered_probes.retain(|&probed| probed != from);
-        self.candidates[from.index()].unavailable_until_ms =
-            if is_serving { 0 } else { context.now_ms() + 2 * context.tuning.gossip_ms };
+        self.candidates[from.index()].has_failed_probe = !is_serving;
     }
 
-    /// Probes the next aggregators, so that a silent one is known before a payment waits for it.
+    /// Probes the next aggregators, so that a silent one is known before a payment waits for it,
+    /// and the ones before them that failed a probe, so that they are used as soon as they return.
     pub fn advance(&mut self, context: &mut Context) {
         if !context.is_due(self.next_probe_ms) {
             return;
         }
         for silent in std::mem::take(&mut self.unanswered_probes) {
-            self.candidates[silent.index()].unavailable_until_ms =
-                context.now_ms() + PENALTY_TURNS * context.tuning.rotation_ms;
+            self.candidates[silent.index()].has_failed_probe = true;
         }
-        let others = self.iter_usable(context).filter(|&member| member != context.member);
-        self.unanswered_probes = others.take(PROBE_COUNT).collect();
+        let last = self.iter_usable(context).nth(PROBE_COUNT);
+        let probed = self.iter_reachable(context, 0).take_while(|&member| Some(member) != last);
+        self.unanswered_probes = probed.filter(|&member| member != context.member).collect();
         for &member in &self.unanswered_probes {
             context.send(member, PeerMessage::Probe);
         }

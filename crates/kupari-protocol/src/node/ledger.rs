@@ -20,8 +20,9 @@ impl<H: HistoryStore> Node<H> {
 
     pub(super) fn handle_ledger_view(&mut self, view: Arc<LedgerView>) {
         self.replica.handle_node_set(self.now, view.get_account(self.options.member).node_set);
+        self.ledger_clock.handle_block(self.now.monotonic_ms, view.time_ms);
         if let Some(leader) = &mut self.leader {
-            leader.handle_ledger_view(&view);
+            leader.handle_ledger_view(&view, &self.ledger_clock);
         }
         self.ledger_view = Some(view);
     }

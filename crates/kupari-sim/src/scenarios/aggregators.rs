@@ -1,12 +1,15 @@
 //! Aggregators that are late, silent, selective or flooding.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{Batch, MemberId, PaymentList};
 
 use super::{CHEATER, create_config, start_network};
 use crate::byzantine::Behavior;
 use crate::report::Outcome;
-use crate::simulation::{START_UNIX_MS, create_committee};
+use crate::simulation::{START_UNIX_MS, Simulation, create_committee};
 
 #[test]
 fn second_bundle_of_a_batch_arrives_after_its_payer_has_moved_on() -> Outcome {
@@ -102,5 +105,62 @@ fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_cheater
         let clients = honest_members.iter().map(|it| &simulation.groups[it.index()].client);
         assert!(clients.flat_map(|it| &it.payments).all(|it| it.get_saved_sequence().is_some()));
     }
+    simulation.finish()
+}
+
+/// Has every member pay every 50 ms for `duration_ms`. Returns the senders of the certificates,
+/// without consecutive repeats. Submissions that `is_lost` selects are dropped.
+fn list_aggregators_under_load(
+    simulation: &mut Simulation,
+    duration_ms: u64,
+    is_lost: fn(MemberId) -> bool,
+) -> Outcome<Vec<MemberId>> {
+    let aggregators = Rc::new(RefCell::new(Vec::new()));
+    let senders = aggregators.clone();
+    simulation.set_filter(move |from, _, message| {
+        if matches!(message, PeerMessage::Certificate { .. }) {
+            senders.borrow_mut().push(from);
+        }
+        !(matches!(message, PeerMessage::Submit(_)) && is_lost(from))
+    });
+    for _ in 0..duration_ms / 50 {
+        for group in 0..simulation.config.members.len() {
+            let payee = MemberId(group as u16 ^ 1);
+            let index = simulation.groups[group].client.add_payment(payee, 1);
+            simulation.submit_payments(group, &[index]);
+        }
+        simulation.run_for(50)?;
+    }
+    let mut aggregators = aggregators.take();
+    aggregators.dedup();
+    Ok(aggregators)
+}
+
+fn start_single_node_network(rotation_ms: u64) -> Outcome<Simulation> {
+    let mut config = create_config(10, 0);
+    config.tuning.rotation_ms = rotation_ms;
+    config.members.iter_mut().for_each(|member| member.node_count = 1);
+    start_network(config)
+}
+
+#[test]
+fn payers_with_skewed_clocks_share_one_rotating_aggregator() -> Outcome {
+    let mut simulation = start_single_node_network(10_000)?;
+    for (host, step) in simulation.hosts.iter_mut().zip(-5..) {
+        host.clock_offset_ms = step * 4_700;
+    }
+    let aggregators = list_aggregators_under_load(&mut simulation, 21_000, |_| false)?;
+    // Two or three turns end, and each can leave a last bundle for the previous aggregator.
+    assert!((2..=10).contains(&aggregators.len()), "{aggregators:?}");
+    simulation.finish()
+}
+
+#[test]
+fn payers_that_timed_out_return_to_the_aggregator_that_serves_the_others() -> Outcome {
+    let mut simulation = start_single_node_network(2 * START_UNIX_MS)?;
+    list_aggregators_under_load(&mut simulation, 600, |payer| payer.0 % 2 == 1)?;
+    list_aggregators_under_load(&mut simulation, 1_000, |_| false)?;
+    let aggregators = list_aggregators_under_load(&mut simulation, 1_000, |_| false)?;
+    assert_eq!(aggregators, rank_aggregators(&simulation.committee)[..1]);
     simulation.finish()
 }
