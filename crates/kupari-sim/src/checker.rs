@@ -85,13 +85,6 @@ impl Checker {
         true
     }
 
-    /// Returns whether `payer` was rolled back, and honest members have endorsed different headers
-    /// after its head in `cut`. This is the design's known limit: the payer can pay no more.
-    pub fn has_split_locks(&self, payer: MemberId, cut: &Cut) -> bool {
-        let headers = self.endorsements.get(&(payer, cut.get_index(payer) + 1));
-        self.rolled_back.contains(payer) && headers.is_some_and(|headers| headers.len() > 1)
-    }
-
     /// Returns the honest members that have endorsed `root`.
     pub fn get_honest_endorsers(&self, root: &Digest) -> MemberSet {
         let message = Certificate::get_endorsed_message(&self.committee, root);

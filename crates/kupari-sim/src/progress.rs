@@ -117,7 +117,6 @@ impl Simulation {
         self.check_nodes_agree(member)?;
         let (client, view) = (&self.groups[member.index()].client, self.ledger.view());
         let is_intact = self.checker.is_intact(member);
-        let has_split_locks = !is_intact && self.are_locks_split(member);
         // A Byzantine payee can keep a rolled-back member from paying it, by never returning the ids.
         let is_withheld = |payment: &TrackedPayment| {
             !is_intact
@@ -125,8 +124,8 @@ impl Simulation {
                 && !self.checker.is_honest(payment.request.payee)
         };
         let withheld_count = client.payments.iter().filter(|it| is_withheld(it)).count();
-        let is_blocked =
-            has_split_locks || withheld_count >= self.config.tuning.max_queued_payments;
+        let is_blocked = self.are_locks_split(member)
+            || withheld_count >= self.config.tuning.max_queued_payments;
         for (index, payment) in client.payments.iter().enumerate().filter(|_| !is_blocked) {
             require!(
                 payment.is_finished() || is_withheld(payment),
@@ -150,9 +149,12 @@ impl Simulation {
         Ok(())
     }
 
-    /// Returns whether honest members hold locks on `payer`, and no locked header can reach a quorum
-    /// of them.
+    /// Returns whether `payer` was rolled back, honest members hold locks on it, and no locked header
+    /// can reach a quorum of them.
     fn are_locks_split(&self, payer: MemberId) -> bool {
+        if self.checker.is_intact(payer) {
+            return false;
+        }
         let states: Vec<_> = self.iter_honest_members().map(|it| self.get_state(it)).collect();
         let locks: Vec<_> = states.iter().filter_map(|state| state.get_lock(payer)).collect();
         !locks.is_empty()
@@ -195,7 +197,7 @@ impl Simulation {
         let cut = self.get_state(member).cut();
         require!(
             !self.checker.is_honest(payer)
-                || self.checker.has_split_locks(payer, cut)
+                || self.are_locks_split(payer)
                 || cut.get_outflow(payer) == chains.cut().get_outflow(payer),
             Progress,
             "member {member} lacks certified payments of {payer}"
