@@ -177,6 +177,18 @@ impl MemberState {
         ranges.any(|it| it.counterparty == request.payee && request.amount <= it.amount)
     }
 
+    /// Returns whether `request` may be in a batch whose ids the member has lost, and can still get
+    /// back: a saved one, or a forgotten one that recovery adopted. Such a payment must neither be
+    /// sealed nor fail.
+    pub(crate) fn is_held_for_recovery(&self, request: &PaymentRequest) -> bool {
+        let pending_header = self.outbox.pending().map(|pending| &pending.header);
+        let forgotten = self.get_lock(self.member).filter(|it| Some(it.header()) != pending_header);
+        self.get_uncovered_amount(Direction::Outgoing, request.payee) > 0
+            || forgotten.is_some_and(|batch| {
+                batch.payments().iter_payee(request.payee).any(|it| it.amount == request.amount)
+            })
+    }
+
     /// Returns the largest outflow of `payer` that the cut and the ledger's deposits fund.
     pub(crate) fn get_outflow_limit(&self, payer: MemberId) -> u128 {
         self.ledger.get_account(payer).compute_outflow_limit(self.cut.get_inflow(payer))

@@ -286,7 +286,7 @@ impl Clients {
 fn cancel_payment(context: &mut Context, id: &str) {
     let state = context.state();
     if let Some((payment, Stage::Queued(ticket))) = state.outbox().find(id)
-        && state.get_uncovered_amount(Direction::Outgoing, payment.request.payee) == 0
+        && !state.is_held_for_recovery(&payment.request)
     {
         context.record(Record::Fail(ticket, Failure::Cancelled));
     }

@@ -9,7 +9,6 @@ use rand::RngExt;
 use super::context::Context;
 use crate::api::{Failure, FundsPolicy};
 use crate::history::split_payments;
-use crate::message::Direction;
 use crate::state::{Record, Ticket};
 
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
@@ -73,7 +72,7 @@ impl Sealer {
             self.first_unscanned = ticket + 1;
             let (payee, amount) = (payment.request.payee, payment.request.amount);
             // After a restore, the chain may contain this very payment.
-            if state.get_uncovered_amount(Direction::Outgoing, payee) > 0 {
+            if state.is_held_for_recovery(&payment.request) {
                 continue;
             }
             let total =
@@ -116,7 +115,7 @@ impl Sealer {
         for (&ticket, payment) in state.outbox().queue().range(self.first_without_expiry_check..) {
             self.first_without_expiry_check = ticket + 1;
             // A payment that the chain may contain must not be reported as failed.
-            if state.get_uncovered_amount(Direction::Outgoing, payment.request.payee) > 0 {
+            if state.is_held_for_recovery(&payment.request) {
                 continue;
             }
             match payment.get_expiry_ms() {

@@ -136,6 +136,40 @@ fn closed_account_whose_pending_batch_lost_its_funds_finishes_recovery() -> Outc
 }
 
 #[test]
+fn retry_of_a_payment_in_a_forgotten_stranded_batch_is_not_refused() -> Outcome {
+    let mut config = create_config(7, 0);
+    config.parameters.closing_window_blocks = 40;
+    let mut simulation = start_network(config)?;
+    simulation.set_filter(|from, to, _| [from, to].iter().all(|it| [PAYER, PAYEE].contains(it)));
+    let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+    simulation.wait_for("the lock", |it| it.get_lock(PAYEE, PAYER).is_some())?;
+    let locked = simulation.get_lock(PAYEE, PAYER).unwrap();
+    simulation.crash_member(PAYEE);
+    assert!(simulation.checker.permit_rollback(PAYER));
+    for host in simulation.get_hosts(PAYER) {
+        simulation.replace_disk(host, DiskImage::default());
+    }
+    simulation.submit_as_member(PAYER, Transaction::CloseAccount);
+    simulation.wait_for("the release", |it| it.ledger.view().get_account(PAYER).released > 0)?;
+
+    simulation.network.filter = None;
+    simulation.start_member(PAYEE)?;
+    simulation.run_for(5_000)?;
+    simulation.start_member(PAYER)?;
+    let later = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+    let get_status =
+        |it: &Simulation, index: usize| it.groups[PAYER.index()].client.payments[index].status;
+    let refusal = Some(PaymentStatus::Failed(Failure::AccountClosed));
+    simulation.wait_for("the refusal", |it| get_status(it, later) == refusal)?;
+    simulation.run_for(10_000)?;
+    assert_ne!(get_status(&simulation, index), refusal);
+    // A deposit funds the batch again.
+    simulation.finish()?;
+    assert!(simulation.checker.chains.is_certified(locked.header()));
+    Ok(())
+}
+
+#[test]
 fn member_whose_skip_is_never_certified_still_reads_its_feed() -> Outcome {
     let mut simulation = start_network(create_config(7, 1))?;
     simulation.divert_batches();

@@ -95,7 +95,7 @@ impl<'a> PaymentLookup<'a> {
     }
 
     fn get_waiting_on(&self, request: &PaymentRequest) -> WaitingOn {
-        if self.state.get_uncovered_amount(Direction::Outgoing, request.payee) > 0 {
+        if self.state.is_held_for_recovery(request) {
             WaitingOn::Recovery
         } else if u128::from(request.amount) > get_balance(self.state, self.member).available {
             WaitingOn::Funds
