@@ -54,7 +54,7 @@ use endorser::Endorser;
 use feed::Feed;
 use finisher::Finisher;
 use gate::{Action, Gate, Released};
-use invalid::{InvalidData, check_payer_order};
+use invalid::{InvalidData, check_member_list, check_payer_order};
 use jobs::{Job, JobQueue, STEP_BUDGET};
 pub(crate) use ledger_clock::LedgerClock;
 use payer::Payer;
@@ -62,7 +62,7 @@ use ranking::Ranking;
 pub use ranking::rank_aggregators;
 use recovery::{LockRecovery, create_lock_report};
 use relay::{Relay, expand_bundle};
-use sync::{Synchronizer, check_summary, create_update, handle_announcement, handle_certified};
+use sync::{Synchronizer, create_update, handle_announcement, handle_certified};
 
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryEntry, HistoryStore};
@@ -284,15 +284,16 @@ impl Leader {
             PeerMessage::Announce(heads) => {
                 handle_announcement(context, from, heads)?;
             }
-            PeerMessage::SyncRequest(summary) => {
-                check_summary(context, &summary)?;
-                self.jobs.push(from, Job::AnswerSync(summary));
+            PeerMessage::SyncRequest(indexes) => {
+                check_member_list(context, &indexes)?;
+                self.jobs.push(from, Job::AnswerSync(indexes));
             }
             PeerMessage::SyncReply(update) if self.synchronizer.take_request(from) => {
                 self.jobs.push(from, Job::ApplyUpdate(update));
             }
             PeerMessage::LockQuery { nonce, summary } => {
-                check_summary(context, &summary)?;
+                check_member_list(context, &summary.indexes)?;
+                check_member_list(context, &summary.locks)?;
                 self.jobs.push(from, Job::AnswerLockQuery { nonce, summary });
             }
             PeerMessage::LockReport(report) if self.lock_recovery.is_some() => {
@@ -442,8 +443,8 @@ impl Leader {
         {
             cost += job.get_cost();
             let result = match job {
-                Job::AnswerSync(summary) => {
-                    let update = create_update(context, &summary);
+                Job::AnswerSync(indexes) => {
+                    let update = create_update(context, &indexes);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
                     context.send(peer, PeerMessage::SyncReply(update));
                     Ok(())

@@ -58,8 +58,8 @@ pub enum PeerMessage {
     Certified(Box<CertifiedHeader>),
     /// Says that the sender's heads have at least these indexes.
     Announce(Vec<(MemberId, u64)>),
-    /// Asks for the part of the receiver's cut that the sender lacks.
-    SyncRequest(Summary),
+    /// Asks for the part of the receiver's cut that is ahead of these head indexes, in member order.
+    SyncRequest(Vec<u64>),
     /// Answers a `SyncRequest`.
     SyncReply(CutUpdate),
     /// Asks for the locks that the recovering sender lacks.

@@ -17,3 +17,9 @@ pub(super) fn check_payer_order(
         && payers.all(|payer| context.committee.contains(payer));
     is_valid.then_some(()).ok_or(InvalidData("payers are not members in increasing order"))
 }
+
+/// Checks that `items` has one item per member.
+pub(super) fn check_member_list<T>(context: &Context, items: &[T]) -> Result<(), InvalidData> {
+    let is_valid = items.len() == context.committee.member_count();
+    is_valid.then_some(()).ok_or(InvalidData("list does not have one item per member"))
+}

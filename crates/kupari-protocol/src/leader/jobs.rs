@@ -11,7 +11,7 @@ use crate::message::{
 };
 
 pub(super) enum Job {
-    AnswerSync(Summary),
+    AnswerSync(Vec<u64>),
     ApplyUpdate(CutUpdate),
     AnswerLockQuery { nonce: u64, summary: Summary },
     ApplyLockReport(LockReport),
@@ -52,9 +52,8 @@ impl Job {
 
     fn get_byte_count(&self) -> usize {
         match self {
-            Self::AnswerSync(summary) | Self::AnswerLockQuery { summary, .. } => {
-                get_encoded_size(summary)
-            }
+            Self::AnswerSync(indexes) => get_encoded_size(indexes),
+            Self::AnswerLockQuery { summary, .. } => get_encoded_size(summary),
             Self::ApplyUpdate(update) => get_encoded_size(update),
             Self::ApplyLockReport(report) => get_encoded_size(report),
             Self::AnswerReceiptQuery(query) => get_encoded_size(query),

@@ -13,7 +13,7 @@ use rand::RngExt;
 
 use super::context::Context;
 use super::invalid::{InvalidData, check_payer_order};
-use super::sync::{create_summary, handle_announcement};
+use super::sync::{handle_announcement, list_head_indexes};
 use crate::message::{LockReport, MAX_PEER_MESSAGE_BYTES, PeerMessage, Summary};
 use crate::state::Record;
 
@@ -136,6 +136,12 @@ impl LockRecovery {
         }
         context.wake_at(self.next_query_ms);
     }
+}
+
+fn create_summary(context: &Context) -> Summary {
+    let get_digest = |payer| context.state().get_lock(payer).map(|lock| *lock.digest());
+    let locks = context.committee.members().map(get_digest).collect();
+    Summary { indexes: list_head_indexes(context), locks }
 }
 
 /// Adopts a verified `batch` that extends its payer's head. An existing lock is never replaced.

@@ -9,7 +9,7 @@ use super::apply::apply_certified;
 use super::context::Context;
 use super::invalid::{InvalidData, check_payer_order};
 use super::sync_queue::Need;
-use crate::message::{CutUpdate, PeerMessage, Summary};
+use crate::message::{CutUpdate, PeerMessage};
 
 /// How long a request may be unanswered before the next peer is asked as well.
 const REQUEST_SPACING_MS: u64 = 250;
@@ -52,7 +52,7 @@ impl Synchronizer {
             self.take_request(peer);
             self.asked.push(peer);
             self.next_request_ms = context.schedule(REQUEST_SPACING_MS);
-            context.send(peer, PeerMessage::SyncRequest(create_summary(context)));
+            context.send(peer, PeerMessage::SyncRequest(list_head_indexes(context)));
         }
         if context.is_due(self.next_gossip_ms) {
             self.next_gossip_ms = context.schedule(context.tuning.gossip_ms);
@@ -74,18 +74,9 @@ fn choose_random_peer(context: &mut Context) -> Option<MemberId> {
     (!candidates.is_empty()).then(|| candidates[context.rng.random_range(0..candidates.len())])
 }
 
-pub(super) fn create_summary(context: &Context) -> Summary {
-    let (state, payers) = (context.state(), || context.committee.members());
-    Summary {
-        indexes: payers().map(|payer| state.cut().get_index(payer)).collect(),
-        locks: payers().map(|payer| state.get_lock(payer).map(|lock| *lock.digest())).collect(),
-    }
-}
-
-pub(super) fn check_summary(context: &Context, summary: &Summary) -> Result<(), InvalidData> {
-    let member_count = context.committee.member_count();
-    let is_valid = summary.indexes.len() == member_count && summary.locks.len() == member_count;
-    is_valid.then_some(()).ok_or(InvalidData("summary has the wrong length"))
+/// Returns the index of each payer's head, in member order.
+pub(super) fn list_head_indexes(context: &Context) -> Vec<u64> {
+    context.committee.members().map(|payer| context.state().cut().get_index(payer)).collect()
 }
 
 /// Queues a request to `peer` if one of the `heads` that it claims is ahead of the cut.
@@ -104,12 +95,12 @@ pub(super) fn handle_announcement(
     Ok(is_ahead)
 }
 
-/// Returns everything by which the cut is ahead of a checked `summary`. The asker's cut merged with
+/// Returns everything by which the cut is ahead of the checked `indexes`. The asker's cut merged with
 /// this one is solvent, so it can apply the answer whole.
-pub(super) fn create_update(context: &Context, summary: &Summary) -> CutUpdate {
+pub(super) fn create_update(context: &Context, indexes: &[u64]) -> CutUpdate {
     let (cut, mut update) = (context.state().cut(), CutUpdate::default());
     for payer in context.committee.members() {
-        let index = summary.indexes[payer.index()];
+        let index = indexes[payer.index()];
         let missing_count = cut.get_index(payer).saturating_sub(index);
         if missing_count == 0 {
             continue;

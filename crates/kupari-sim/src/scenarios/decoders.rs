@@ -70,9 +70,10 @@ fn fuzz_peer_and_sibling_messages() -> Outcome {
 fn list_of_empty_items_is_limited_to_the_largest_committee() {
     for (count, is_expected) in [(MAX_MEMBER_COUNT, true), (MAX_MEMBER_COUNT + 1, false)] {
         let objections = vec![Objection { payer: MemberId(0), conflict: None }; count];
+        let summary = Summary { indexes: Vec::new(), locks: vec![None; count] };
         for message in [
             PeerMessage::Refuse { root: Digest::default(), objections },
-            PeerMessage::SyncRequest(Summary { indexes: Vec::new(), locks: vec![None; count] }),
+            PeerMessage::LockQuery { nonce: 0, summary },
         ] {
             assert_eq!(decode::<PeerMessage>(&encode(&message)).is_ok(), is_expected);
         }
