@@ -7,6 +7,7 @@ mod baseline;
 mod completion;
 mod monitor;
 mod reader;
+mod remote;
 mod router;
 mod session;
 mod submitter;
@@ -15,14 +16,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use kupari_files::Address;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::history::History;
 use crate::{Devnet, Fault, Report, Workload, WorkloadOptions};
 use monitor::Monitor;
+pub use remote::{RemoteReport, WorkerReport, run_worker};
 use session::Session;
 pub use submitter::CallMode;
+
+/// The shortest time over which the number of cores is averaged.
+const MIN_CPU_PERIOD: Duration = Duration::from_secs(1);
 
 /// Where the payments of a run come from.
 #[derive(Clone, Debug)]
@@ -51,6 +57,8 @@ pub struct BenchOptions {
     pub drain_timeout: Duration,
     /// Whether to settle afterwards and check the ledger's balances.
     pub should_settle: bool,
+    /// The processes that run the clients, through [`run_worker`]. Without any, this one does.
+    pub workers: Vec<Address>,
 }
 
 impl BenchOptions {
@@ -62,6 +70,7 @@ impl BenchOptions {
             call_mode: CallMode::default(),
             drain_timeout: Duration::from_secs(30),
             should_settle: true,
+            workers: Vec::new(),
         }
     }
 }
@@ -77,7 +86,7 @@ pub async fn run_bench(
     let wait_for_load = async |session: &Session, monitor: &Monitor| {
         let duration = session.workload.get_duration();
         let measure_cores = async {
-            sleep_until(session.start + duration.max(Duration::from_secs(1))).await;
+            sleep_until(session.start + duration.max(MIN_CPU_PERIOD)).await;
             monitor.finish_cpu_measurement(session.get_time_us()).await;
             Ok(())
         };
@@ -95,6 +104,7 @@ pub async fn run_scenario<T>(
     scenario: impl AsyncFnOnce(Instant) -> anyhow::Result<T>,
 ) -> anyhow::Result<(Report, History, T)> {
     ensure!(options.faults.is_empty(), "a scenario cannot have a fault schedule");
+    ensure!(options.workers.is_empty(), "a scenario cannot end the load of workers");
     let run_under_load = async |session: &Session, monitor: &Monitor| {
         sleep_until(session.start).await;
         let value = scenario(session.start).await?;
@@ -113,27 +123,51 @@ async fn run_session<T>(
     options: &BenchOptions,
     control_load: impl AsyncFnOnce(&Session, &Monitor) -> anyhow::Result<T>,
 ) -> anyhow::Result<(Report, History, T)> {
-    let (session, cursors) = baseline::create_session(devnet, &options.load).await?;
+    let (mut session, mut cursors) = baseline::create_session(devnet, &options.load).await?;
+    let workers = if options.workers.is_empty() {
+        session.schedule_start();
+        None
+    } else {
+        Some(remote::start_workers(&mut session, options, std::mem::take(&mut cursors)).await?)
+    };
     let session = Arc::new(session);
     let monitor = Monitor::start(session.clone());
-    let mut clients = JoinSet::new();
-    for (cursor, member) in cursors.into_iter().zip(0..) {
-        if !devnet.is_external(member) {
-            clients.spawn(reader::read_events(session.clone(), member, cursor));
-            let session = session.clone();
-            clients.spawn(async move { session.get_router(member).follow_leader().await });
-        }
-    }
-    submitter::spawn_submitters(&session, options.call_mode, &mut clients);
+    let mut clients = spawn_clients(&session, cursors, options.call_mode);
     let duration = session.workload.get_duration();
     tracing::info!("offering {} payments over {duration:.1?}", session.workload.payments().len());
-    let value = control_load(&session, &monitor).await?;
-    completion::drain_payments(&session, options.drain_timeout).await;
+    let load = async {
+        let value = control_load(&session, &monitor).await?;
+        completion::drain_payments(&session, options.drain_timeout).await;
+        Ok(value)
+    };
+    let (value, remote) = match workers {
+        None => (load.await?, None),
+        Some(workers) => {
+            let (value, report) = remote::collect_records(&session, workers, load).await?;
+            (value, Some(report))
+        }
+    };
     clients.shutdown().await;
     completion::record_final_state(&session, options.should_settle).await?;
     let resources = monitor.finish().await?;
     let history = session.take_history();
-    Ok((Report::new(&history, resources), history, value))
+    Ok((Report { remote, ..Report::new(&history, resources) }, history, value))
+}
+
+/// Starts the reader and the submitter of each member in `cursors`. Dropping the set stops them.
+fn spawn_clients(
+    session: &Arc<Session>,
+    cursors: Vec<(u16, Option<String>)>,
+    call_mode: CallMode,
+) -> JoinSet<()> {
+    let (mut clients, members) = (JoinSet::new(), Vec::from_iter(cursors.iter().map(|it| it.0)));
+    for (member, cursor) in cursors {
+        clients.spawn(reader::read_events(session.clone(), member, cursor));
+        let session = session.clone();
+        clients.spawn(async move { session.get_router(member).follow_leader().await });
+    }
+    submitter::spawn_submitters(session, &members, call_mode, &mut clients);
+    clients
 }
 
 async fn apply_faults(

@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::api::PaymentStatus;
 use kupari_types::ledger::api::AccountList;
 use serde::Serialize;
@@ -62,7 +63,9 @@ impl MemberHistory {
 }
 
 /// The status of a payment at its payer. A payment's status never decreases in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the API defines the statuses")]
 pub enum Status {
@@ -104,7 +107,7 @@ impl From<PaymentStatus> for Status {
 }
 
 /// A status that the payer reported.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Observation {
     /// The index of the payment in the workload.
     pub payment: u32,
@@ -119,7 +122,7 @@ pub struct Observation {
 }
 
 /// A `payment.received` event.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Arrival {
     /// The payment that the event's id names.
     pub origin: Origin,
@@ -136,7 +139,7 @@ pub struct Arrival {
 }
 
 /// A `payment.missing_range` event: saved payments of which the payee knows only the sum.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct MissingRange {
     /// The reported payer.
     pub payer: u16,
@@ -147,7 +150,7 @@ pub struct MissingRange {
 }
 
 /// Who sent a received payment, according to its id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Origin {
     /// The payment at this index of the workload.

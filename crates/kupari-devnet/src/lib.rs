@@ -18,7 +18,9 @@ mod report;
 mod topology;
 mod workload;
 
-pub use bench::{BenchOptions, CallMode, Load, run_bench, run_scenario};
+pub use bench::{
+    BenchOptions, CallMode, Load, RemoteReport, WorkerReport, run_bench, run_scenario, run_worker,
+};
 pub use cheater::{Answers, Branch, Coalition};
 pub use checker::{Verdict, ViolationKind, Violations, check_history};
 pub use demo::{create_demo, run_demo};

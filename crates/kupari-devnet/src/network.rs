@@ -190,6 +190,16 @@ impl Devnet {
         &self.get_member(member).token
     }
 
+    /// Checks that this directory has the token of every member, which a host's does not.
+    pub fn check_all_tokens(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.0.manifest.members.iter().all(|member| !member.token.is_empty()),
+            "{} lacks the API tokens of some members; use the devnet's load directory",
+            self.directory().display()
+        );
+        Ok(())
+    }
+
     /// Returns the key file of `member`.
     pub fn get_key_file(&self, member: u16) -> &Path {
         &self.get_member(member).key_file

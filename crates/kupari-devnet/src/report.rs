@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use crate::history::History;
 use crate::outcome::Outcomes;
-use crate::{NodeId, RecoveryTimes, Verdict, check_history};
+use crate::{NodeId, RecoveryTimes, RemoteReport, Verdict, check_history};
 
 const WINDOW_US: u64 = 10_000_000;
 /// An outage that begins this long after a payment was scheduled does not excuse its delay.
@@ -68,6 +68,8 @@ pub struct Report {
     pub resources: Resources,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub recovery: Option<RecoveryTimes>,
+    #[serde(flatten)]
+    pub remote: Option<RemoteReport>,
     pub is_settlement_checked: bool,
     pub violations: Verdict,
 }
@@ -205,6 +207,9 @@ impl fmt::Display for Report {
         }
         if let Some(recovery) = &self.recovery {
             write_row("recovery", recovery.to_string())?;
+        }
+        if let Some(remote) = &self.remote {
+            write_row("workers", remote.to_string())?;
         }
         let Resources { cpu_cores, bench_cpu_cores, .. } = self.resources;
         write_row(

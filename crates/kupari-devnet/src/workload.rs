@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use anyhow::ensure;
+use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::MAX_REFERENCE_BYTES;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{SliceRandom, index};
@@ -14,6 +15,7 @@ use rand_distr::{Distribution, LogNormal, Zipf};
 pub const MAX_PAYMENT_COUNT: usize = 400_000_000;
 
 const MEDIAN_AMOUNT: f64 = 2_000.0;
+const GENERATED_REFERENCE_BYTES: usize = 16;
 const BURST_FACTOR: u64 = 10;
 const BURST_DURATION_US: u64 = 2_000_000;
 const BURST_PERIOD_US: u64 = 20_000_000;
@@ -21,7 +23,7 @@ const MAX_CHAIN_LEG_COUNT: usize = 6;
 const CHAIN_LEG_INTERVAL_US: u64 = 10_000;
 
 /// One payment of a workload. Members are indexes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ScheduledPayment {
     /// When to submit the payment, in microseconds from the start of the run.
     pub offset_us: u64,
@@ -34,14 +36,14 @@ pub struct ScheduledPayment {
 }
 
 /// Payments sorted by offset. A payment is identified by its index.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Workload {
     pub(crate) payments: Vec<ScheduledPayment>,
     pub(crate) references: References,
 }
 
 /// The references of all payments, without an allocation for each.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum References {
     /// Derived from the payment's index, and padded to `byte_count`.
     Generated { byte_count: usize },
@@ -123,7 +125,7 @@ impl Workload {
         let mut payments = generator.payments;
         payments.sort_unstable_by_key(|it| (it.offset_us, it.payer, it.payee, it.amount));
         let is_long = options.kind == WorkloadKind::LongReferences;
-        let byte_count = if is_long { MAX_REFERENCE_BYTES } else { 16 };
+        let byte_count = if is_long { MAX_REFERENCE_BYTES } else { GENERATED_REFERENCE_BYTES };
         Ok(Self { payments, references: References::Generated { byte_count } })
     }
 
@@ -138,6 +140,25 @@ impl Workload {
     /// Removes the payments whose offsets exceed `end_us`.
     pub(crate) fn truncate(&mut self, end_us: u64) {
         self.payments.truncate(self.payments.partition_point(|it| it.offset_us <= end_us));
+    }
+
+    /// Returns whether a decoded workload has only members below `member_count`, offsets within
+    /// the limit of a trace, and a reference for each payment.
+    pub(crate) fn is_valid(&self, member_count: usize) -> bool {
+        let is_valid_payment = |it: &ScheduledPayment| {
+            usize::from(it.payer.max(it.payee)) < member_count
+                && it.offset_us / 1_000 <= crate::input::MAX_OFFSET_MS
+        };
+        self.payments.iter().all(is_valid_payment)
+            && match &self.references {
+                References::Generated { byte_count } => {
+                    (GENERATED_REFERENCE_BYTES..=MAX_REFERENCE_BYTES).contains(byte_count)
+                }
+                References::Listed { text, boundaries } => {
+                    boundaries.len() == self.payments.len() + 1
+                        && boundaries.windows(2).all(|it| text.get(it[0]..it[1]).is_some())
+                }
+            }
     }
 
     /// Returns the payments.
@@ -272,6 +293,7 @@ mod tests {
             let workload = generate(kind, count, 1);
             assert_eq!(workload, generate(kind, count, 1));
             assert_ne!(workload, generate(kind, count, 2));
+            assert!(workload.is_valid(count) && !workload.is_valid(count - 1));
             assert!(workload.payments.is_sorted_by_key(|payment| payment.offset_us));
             for payment in &workload.payments {
                 assert_ne!(payment.payer, payment.payee);

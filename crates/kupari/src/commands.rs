@@ -5,6 +5,7 @@
 mod backup;
 mod balance;
 mod bench;
+mod bench_worker;
 mod cancel;
 mod challenge;
 mod close;
@@ -38,6 +39,8 @@ pub enum Command {
     Devnet(devnet::Args),
     /// Offer payments to a devnet, measure their finality and check the promises.
     Bench(bench::Args),
+    /// Run the clients of some members for a `kupari bench` on another machine.
+    BenchWorker(bench_worker::Args),
     /// Pay another member, or every row of a CSV or pain.001 file.
     Pay(pay::Args),
     /// Cancel a payment that is still queued.
@@ -93,6 +96,7 @@ impl Command {
             Self::Demo(args) => demo::run(args),
             Self::Devnet(args) => devnet::run(args),
             Self::Bench(args) => bench::run(args),
+            Self::BenchWorker(args) => bench_worker::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Cancel(args) => cancel::run(args),
             Self::Withdraw(args) => withdraw::run(args),

@@ -1,8 +1,7 @@
 //! The state from which a run starts: the members' balances and the ends of their feeds.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -13,23 +12,20 @@ use kupari_types::ledger::api::{AccountList, Status};
 use tokio::time::Instant;
 
 use super::Load;
-use super::router::Router;
+use super::router::{Router, create_routers};
 use super::session::{GENERATED_ID_PREFIX, Session};
-use crate::history::{History, MemberHistory};
 use crate::{Devnet, Workload, WorkloadKind, WorkloadOptions};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-/// Lets the readers connect before the first payment.
-const START_DELAY: Duration = Duration::from_millis(300);
 
-/// Returns a session that is about to start, and the cursor of each member that answered.
+/// Returns a session, and the members that are not external, each with its cursor if it answered.
 pub(super) async fn create_session(
     devnet: &Devnet,
     load: &Load,
-) -> anyhow::Result<(Session, Vec<Option<String>>)> {
+) -> anyhow::Result<(Session, Vec<(u16, Option<String>)>)> {
+    devnet.check_all_tokens()?;
     let accounts = devnet.ledger().get_accounts().await.context("the devnet must be up")?;
-    let routers: Vec<_> =
-        (0..devnet.member_count() as u16).map(|it| Router::new(devnet, it)).collect();
+    let routers = create_routers(devnet);
     let positions = routers.iter().zip(0..).map(|(router, member)| async move {
         let nodes = devnet.list_member_nodes(member);
         let is_running = nodes.iter().any(|&node| !devnet.is_known_down(node));
@@ -51,31 +47,12 @@ pub(super) async fn create_session(
             (workload.clone(), id_prefix.clone())
         }
     };
-    let members = balances.into_iter().zip(0..).map(|(initial_balance, member)| MemberHistory {
-        initial_balance,
-        is_external: devnet.is_external(member),
-        ..MemberHistory::default()
-    });
-    let history = History {
-        workload: workload.clone(),
-        members: members.collect(),
-        initial_accounts: accounts.clone(),
-        final_accounts: accounts,
-        is_settled: false,
-    };
-    // Grouping the payments by payer must end before the first is due.
-    let preparation_time = Duration::from_nanos(20 * workload.payments().len() as u64);
-    let session = Session {
-        devnet: devnet.clone(),
-        start: Instant::now() + START_DELAY + preparation_time,
-        history: Mutex::new(history),
-        acknowledged_count: AtomicU64::new(0),
-        event_count: AtomicU64::new(0),
-        workload,
-        id_prefix,
-        routers,
-    };
-    Ok((session, cursors))
+    let session = Session::new(devnet, routers, workload, id_prefix);
+    let mut history = session.lock_history();
+    (history.initial_accounts, history.final_accounts) = (accounts.clone(), accounts);
+    history.members.iter_mut().zip(balances).for_each(|(it, balance)| it.initial_balance = balance);
+    drop(history);
+    Ok((session, (0..).zip(cursors).filter(|it| !devnet.is_external(it.0)).collect()))
 }
 
 /// Returns the end of a member's feed, and its balance at that point.

@@ -32,8 +32,13 @@ pub(super) struct Router {
     retry_lock: Mutex<()>,
 }
 
+/// Returns a router for each member of `devnet`.
+pub(super) fn create_routers(devnet: &Devnet) -> Vec<Router> {
+    (0..devnet.member_count() as u16).map(|member| Router::new(devnet, member)).collect()
+}
+
 impl Router {
-    pub fn new(devnet: &Devnet, member: u16) -> Self {
+    fn new(devnet: &Devnet, member: u16) -> Self {
         let create_client = |node| {
             devnet.create_node_client(node).with_timeout(Duration::from_millis(2 * MAX_TIMEOUT_MS))
         };

@@ -2,16 +2,20 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use kupari_client::api::{NewPayment, Payment};
+use kupari_types::ledger::api::AccountList;
 use tokio::time::Instant;
 
 use super::router::Router;
-use crate::history::{History, Observation, Status};
+use crate::history::{History, MemberHistory, Observation, Status};
 use crate::{Devnet, Workload};
 
 /// Starts the id of every generated payment.
 pub(super) const GENERATED_ID_PREFIX: &str = "bench-";
+/// Lets the readers connect before the first payment.
+const START_DELAY: Duration = Duration::from_millis(300);
 const MAX_UNEXPECTED_RESPONSE_COUNT: usize = 1_000;
 
 pub(super) struct Session {
@@ -32,6 +36,43 @@ pub(super) struct Session {
 }
 
 impl Session {
+    /// Returns a session with an empty history. The caller sets its start.
+    pub fn new(
+        devnet: &Devnet,
+        routers: Vec<Router>,
+        workload: Arc<Workload>,
+        id_prefix: String,
+    ) -> Self {
+        let members = (0..devnet.member_count() as u16).map(|member| MemberHistory {
+            is_external: devnet.is_external(member),
+            ..MemberHistory::default()
+        });
+        let history = History {
+            workload: workload.clone(),
+            members: members.collect(),
+            initial_accounts: AccountList::default(),
+            final_accounts: AccountList::default(),
+            is_settled: false,
+        };
+        Self {
+            devnet: devnet.clone(),
+            start: Instant::now(),
+            history: Mutex::new(history),
+            acknowledged_count: AtomicU64::new(0),
+            event_count: AtomicU64::new(0),
+            workload,
+            id_prefix,
+            routers,
+        }
+    }
+
+    /// Sets the start to the earliest time at which the clients can be ready.
+    pub fn schedule_start(&mut self) {
+        // Grouping the payments by payer must end before the first is due.
+        let preparation_time = Duration::from_nanos(20 * self.workload.payments().len() as u64);
+        self.start = Instant::now() + START_DELAY + preparation_time;
+    }
+
     pub fn get_time_us(&self) -> u64 {
         self.start.elapsed().as_micros() as u64
     }

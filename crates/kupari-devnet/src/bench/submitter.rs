@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::NodeError;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -11,13 +12,17 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::session::Session;
 
 const MAX_BULK_PAYMENTS: usize = 2_000;
+/// A payer whose calls would be larger on average calls more often, so that it can catch up.
+const MAX_MEAN_BULK_PAYMENTS: f64 = 1_500.0;
 /// Above this rate, bulk calls keep the calls of all payers together below it.
 const MAX_CALLS_PER_SECOND: f64 = 10_000.0;
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
 const QUEUE_FULL_DELAY: Duration = Duration::from_millis(100);
 
 /// Which calls submit the payments. Time spent waiting for a call counts toward finality.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, BorshSerialize, BorshDeserialize,
+)]
 pub enum CallMode {
     /// Single calls, and a bulk call when several payments of a payer are due at once.
     #[default]
@@ -37,13 +42,22 @@ struct Pacing {
     max_concurrent_calls: usize,
 }
 
-pub(super) fn spawn_submitters(session: &Arc<Session>, mode: CallMode, tasks: &mut JoinSet<()>) {
+pub(super) fn spawn_submitters(
+    session: &Arc<Session>,
+    payers: &[u16],
+    mode: CallMode,
+    tasks: &mut JoinSet<()>,
+) {
     let payments = session.workload.payments();
-    let mut indexes_by_payer = vec![Vec::new(); session.routers.len()];
+    let mut indexes_by_payer = vec![None; session.routers.len()];
+    payers.iter().for_each(|&payer| indexes_by_payer[usize::from(payer)] = Some(Vec::new()));
     for (payment, index) in payments.iter().zip(0..) {
-        indexes_by_payer[usize::from(payment.payer)].push(index);
+        if let Some(indexes) = &mut indexes_by_payer[usize::from(payment.payer)] {
+            indexes.push(index);
+        }
     }
-    let rate = payments.len() as f64 / session.workload.get_duration().as_secs_f64().max(1.0);
+    let duration = session.workload.get_duration().max(Duration::from_secs(1));
+    let rate = payments.len() as f64 / duration.as_secs_f64();
     let shared_interval =
         Duration::from_secs_f64(session.routers.len() as f64 / MAX_CALLS_PER_SECOND);
     let (call_interval, max_call_size, max_concurrent_calls) = match mode {
@@ -51,8 +65,11 @@ pub(super) fn spawn_submitters(session: &Arc<Session>, mode: CallMode, tasks: &m
         _ if rate <= MAX_CALLS_PER_SECOND => (MIN_CALL_INTERVAL, MAX_BULK_PAYMENTS, 16),
         _ => (MIN_CALL_INTERVAL.max(shared_interval), MAX_BULK_PAYMENTS, 16),
     };
-    let pacing = Pacing { mode, call_interval, max_call_size, max_concurrent_calls };
     for (indexes, payer) in indexes_by_payer.into_iter().zip(0..) {
+        let Some(indexes) = indexes.filter(|it| !it.is_empty()) else { continue };
+        let fill_time = duration.mul_f64(MAX_MEAN_BULK_PAYMENTS / indexes.len() as f64);
+        let call_interval = call_interval.min(fill_time);
+        let pacing = Pacing { mode, call_interval, max_call_size, max_concurrent_calls };
         tasks.spawn(submit_payments(session.clone(), payer, indexes, pacing));
     }
 }

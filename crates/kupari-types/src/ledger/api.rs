@@ -9,7 +9,7 @@ use crate::{Committee, Digest};
 pub const MAX_WAIT_MS: u64 = 60_000;
 
 /// The body of `GET /v1/accounts`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountList {
     /// The latest block.
     pub height: u64,

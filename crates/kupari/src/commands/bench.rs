@@ -10,6 +10,7 @@ use kupari_devnet::{
     BenchOptions, CallMode, Devnet, Load, Outage, WorkloadKind, WorkloadOptions, generate_faults,
     measure_recovery, read_faults, read_trace, run_bench,
 };
+use kupari_files::Address;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,6 +51,9 @@ pub struct Args {
     /// How long the member of --time-return stays down.
     #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = parse_duration, requires = "time_return")]
     absence: Duration,
+    /// Run the clients on these `kupari bench-worker` processes instead of here. May be repeated.
+    #[arg(long = "worker", value_name = "HOST:PORT", value_delimiter = ',', conflicts_with_all = ["time_failover", "time_return"])]
+    workers: Vec<Address>,
     /// Which API calls submit the payments.
     #[arg(long, default_value = "auto")]
     calls: CallMode,
@@ -100,6 +104,7 @@ async fn run_on_devnet(args: Args, devnet: Devnet) -> anyhow::Result<()> {
         call_mode: args.calls,
         drain_timeout: args.drain_timeout,
         should_settle: !args.no_settle,
+        workers: args.workers,
     };
     let outage = args.time_failover.map(|member| (member, Outage::Leader));
     let outage = outage.or(args.time_return.map(|member| (member, Outage::Member(args.absence))));
