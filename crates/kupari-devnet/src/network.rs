@@ -4,13 +4,13 @@ mod control;
 mod create;
 mod layout;
 mod manifest;
+mod options;
 mod partition;
 mod ports;
 mod process;
 mod readiness;
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Child;
 use std::sync::{Arc, Mutex};
@@ -23,9 +23,10 @@ use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
 
 use crate::{NodeId, Target};
-pub use create::DevnetOptions;
 pub use layout::Layout;
+use layout::{HOSTS_DIRECTORY, LOAD_DIRECTORY};
 use manifest::{MANIFEST_FILE, Manifest};
+pub use options::DevnetOptions;
 pub use ports::allocate_ports;
 pub use process::{Launcher, Process};
 pub use readiness::NodeState;
@@ -39,8 +40,8 @@ const DENY_FILE: &str = "deny.json";
 /// one devnet at once. Methods panic on a member or node that does not exist:
 /// [`Devnet::resolve_targets`] checks user input.
 ///
-/// With a [`Layout`], each host has a copy of the directory and controls only its own processes.
-/// The clients reach every node.
+/// With a [`Layout`], each host has its own directory, with the keys, tokens and processes of only
+/// its own nodes. The load directory has every token, and no key or process.
 #[derive(Clone)]
 pub struct Devnet(Arc<Shared>);
 
@@ -57,12 +58,15 @@ struct Shared {
 }
 
 impl Devnet {
-    /// Returns whether `directory` holds a devnet.
+    /// Returns whether `directory` holds a devnet, or the directories of its hosts.
     pub fn exists(directory: &Path) -> bool {
-        directory.join(MANIFEST_FILE).exists()
+        [directory, &Layout::get_load_directory(directory)]
+            .iter()
+            .any(|it| it.join(MANIFEST_FILE).exists())
     }
 
-    /// Creates a devnet in `directory`. Overwrites nothing and starts nothing.
+    /// Creates a devnet in `directory`. Overwrites nothing and starts nothing. With a layout, the
+    /// handle is that of the load directory.
     pub fn create(
         directory: &Path,
         options: &DevnetOptions,
@@ -70,27 +74,33 @@ impl Devnet {
     ) -> anyhow::Result<Self> {
         options.validate()?;
         let name = directory.display();
-        // The manifest holds the API tokens.
-        let created = DirBuilder::new().recursive(true).mode(0o700).create(directory);
-        created.with_context(|| format!("cannot create {name}"))?;
+        create::create_private_directory(directory)?;
         let directory = directory.canonicalize()?;
         let _lock = lock_file(&directory.join(LOCK_FILE))?;
         let is_taken = |entry: &fs::DirEntry| {
             let name = entry.file_name();
             let name = name.to_string_lossy();
-            name == "ledger" || name.starts_with("member-") || create::FILES.contains(&&*name)
+            match options.layout {
+                None => name.starts_with("member-") || create::ENTRIES.contains(&&*name),
+                Some(_) => [HOSTS_DIRECTORY, LOAD_DIRECTORY].contains(&&*name),
+            }
         };
         if let Some(entry) = fs::read_dir(&directory)?.flatten().find(is_taken) {
             anyhow::bail!("{name} already contains {:?}; use a new directory", entry.file_name());
         }
         create::create_files(&directory, options)?;
-        Self::open(&directory, launcher)
+        Self::open(&options.resolve_directory(&directory, None), launcher)
     }
 
     /// Opens the devnet in `directory`, whether or not it runs.
     pub fn open(directory: &Path, launcher: Launcher) -> anyhow::Result<Self> {
         let name = directory.display();
         ensure!(Self::exists(directory), "{name} has no {MANIFEST_FILE}; run kupari devnet up");
+        ensure!(
+            directory.join(MANIFEST_FILE).exists(),
+            "{name} holds a devnet over several hosts; use {LOAD_DIRECTORY} or \
+             {HOSTS_DIRECTORY}/HOST in it"
+        );
         let directory = directory.canonicalize()?;
         let manifest = Manifest::read(&directory)?;
         let committee =
@@ -119,19 +129,7 @@ impl Devnet {
         Self::open(self.directory(), self.0.launcher.clone())
     }
 
-    /// Makes this copy of the directory the one of `host`, for good.
-    pub fn bind_host(self, host: &str) -> anyhow::Result<Self> {
-        let layout = self.options().layout.as_ref().context("the devnet has no list of hosts")?;
-        ensure!(layout.contains(host), "{host:?} is not a host of the devnet");
-        self.update(|manifest| {
-            let local_host = manifest.local_host.get_or_insert_with(|| host.to_owned());
-            ensure!(local_host == host, "this copy of the devnet belongs to host {local_host}");
-            Ok(())
-        })?;
-        Self::open(self.directory(), self.0.launcher.clone())
-    }
-
-    /// Returns whether `node` runs from this copy of the directory.
+    /// Returns whether `node` runs from this directory.
     pub fn is_local(&self, node: NodeId) -> bool {
         self.get_server(node).host == self.0.manifest.local_host
     }
@@ -185,7 +183,8 @@ impl Devnet {
         &self.get_member(member).name
     }
 
-    /// Returns the API token of `member`, which has every scope.
+    /// Returns the API token of `member`, which has every scope. It is empty in the directory of
+    /// a host that runs none of the member's nodes.
     pub fn get_token(&self, member: u16) -> &str {
         &self.get_member(member).token
     }
@@ -226,7 +225,7 @@ impl Devnet {
         members.flat_map(|member| self.list_member_nodes(member)).collect()
     }
 
-    /// Returns those of [`Devnet::list_nodes`] that run from this copy of the directory.
+    /// Returns those of [`Devnet::list_nodes`] that run from this directory.
     pub fn list_local_nodes(&self) -> Vec<NodeId> {
         self.list_nodes().into_iter().filter(|&node| self.is_local(node)).collect()
     }

@@ -54,12 +54,16 @@ impl Registration {
     }
 }
 
-/// Verifies `registrations` and orders them by name, so their input order does not matter.
+/// Verifies `registrations` and orders them by name, so their input order does not matter. A
+/// trailing number is compared by its length first, so `bank-2` precedes `bank-10`.
 pub fn assemble_network(
     terms: NetworkTerms,
     mut registrations: Vec<Registration>,
 ) -> Result<(Committee, AddressBook)> {
-    registrations.sort_by(|left, right| left.member.name.cmp(&right.member.name));
+    registrations.sort_by_cached_key(|registration| {
+        let name = &registration.member.name;
+        (name.trim_end_matches(|it: char| it.is_ascii_digit()).to_owned(), name.len(), name.clone())
+    });
     let mut address_book = AddressBook::default();
     let mut members = Vec::new();
     for registration in registrations {
@@ -92,7 +96,7 @@ mod tests {
     use super::*;
 
     fn create_inputs() -> (NetworkTerms, Vec<Registration>) {
-        let network = TestNetwork::new(4, 100);
+        let network = TestNetwork::new(12, 100);
         let Genesis { name, ledger_key, parameters, members, .. } =
             network.committee.genesis().clone();
         let registrations = std::iter::zip(&network.keys, members).map(|(keys, member)| {
@@ -111,6 +115,8 @@ mod tests {
     fn order_of_registrations_does_not_change_the_result() {
         let (terms, mut registrations) = create_inputs();
         let forward = assemble_network(terms.clone(), registrations.clone()).unwrap();
+        let names = forward.0.genesis().members.iter().map(|member| member.name.clone());
+        assert!(names.eq((0..12).map(|index| format!("member-{index}"))));
         registrations.reverse();
         let backward = assemble_network(terms, registrations).unwrap();
         assert_eq!((forward.0.genesis(), forward.1), (backward.0.genesis(), backward.1));

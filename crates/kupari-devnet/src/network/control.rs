@@ -21,7 +21,7 @@ impl Devnet {
         let (nodes, has_layout) = (self.list_local_nodes(), self.options().layout.is_some());
         ensure!(
             !has_layout || self.0.manifest.local_host.is_some(),
-            "the devnet has several hosts; name this one with --host"
+            "the load directory has no process to start; use a host's directory"
         );
         self.heal()?;
         self.update(|manifest| {

@@ -1,10 +1,16 @@
 //! The assignment of a network's processes to several hosts.
 
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
 use anyhow::ensure;
 use kupari_files::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
+
+pub(super) const HOSTS_DIRECTORY: &str = "hosts";
+pub(super) const LOAD_DIRECTORY: &str = "load";
 
 /// The hosts of a network. Members are assigned to the sites in turn, and a member's nodes to
 /// different hosts of its site.
@@ -20,16 +26,27 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Returns whether `host` is the ledger's host or belongs to a site.
-    pub(super) fn contains(&self, host: &str) -> bool {
-        self.ledger_host == host || self.sites.iter().flatten().any(|it| it == host)
+    /// Returns the directory to copy to `host`, in a devnet that was created in `root`.
+    pub fn get_host_directory(root: &Path, host: &str) -> PathBuf {
+        root.join(HOSTS_DIRECTORY).join(host)
+    }
+
+    /// Returns the directory to copy to the load machines, in a devnet that was created in `root`.
+    pub fn get_load_directory(root: &Path) -> PathBuf {
+        root.join(LOAD_DIRECTORY)
+    }
+
+    /// Returns the ledger's host and those of the sites, once each.
+    pub(super) fn list_hosts(&self) -> BTreeSet<&str> {
+        self.sites.iter().flatten().chain([&self.ledger_host]).map(String::as_str).collect()
     }
 
     /// Checks that each site can keep the `replica_count` nodes of a member apart.
     pub(super) fn validate(&self, replica_count: u8) -> anyhow::Result<()> {
         ensure!(!self.sites.is_empty(), "the layout has no host");
-        for host in self.sites.iter().flatten().chain([&self.ledger_host]) {
-            let is_valid = format!("{host}:1").parse::<Address>().is_ok();
+        for host in self.list_hosts() {
+            // A host is also the name of a directory.
+            let is_valid = !host.starts_with('.') && format!("{host}:1").parse::<Address>().is_ok();
             ensure!(is_valid, "host {host:?} is neither a name nor an IP address");
         }
         for hosts in &self.sites {
@@ -53,8 +70,6 @@ impl Layout {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn create_layout(host_counts: &[usize]) -> Layout {
@@ -84,7 +99,9 @@ mod tests {
     fn small_site_and_malformed_host_are_refused() {
         let error = create_layout(&[3, 2]).validate(3).unwrap_err();
         assert!(error.to_string().contains("too small"), "{error}");
-        let layout = Layout { ledger_host: "http://a".into(), ..create_layout(&[3]) };
-        assert!(layout.validate(3).unwrap_err().to_string().contains("http://a"));
+        for host in ["http://a", ".."] {
+            let layout = Layout { ledger_host: host.into(), ..create_layout(&[3]) };
+            assert!(layout.validate(3).unwrap_err().to_string().contains(host));
+        }
     }
 }

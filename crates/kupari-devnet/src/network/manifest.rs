@@ -23,7 +23,7 @@ pub(super) struct Manifest {
     pub unexpected_exits: Vec<NodeId>,
     pub ports: Range<u16>,
     pub options: DevnetOptions,
-    /// With a layout, the host whose processes run from this copy of the directory.
+    /// With a layout, the host whose processes run from this directory. The load directory has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub local_host: Option<String>,
 }
@@ -32,6 +32,7 @@ pub(super) struct Manifest {
 pub(super) struct Member {
     pub index: u16,
     pub name: String,
+    /// Empty in the directory of a host that runs none of `nodes`.
     pub token: String,
     pub key_file: PathBuf,
     pub nodes: Vec<Server>,
@@ -72,6 +73,17 @@ impl Manifest {
             *path = directory.join(path.strip_prefix(&origin)?);
         }
         Ok(manifest)
+    }
+
+    /// Returns the manifest of `host`, without the tokens of members that have no node there.
+    pub fn restrict_to_host(&self, host: &str) -> Self {
+        let mut manifest = Self { local_host: Some(host.to_owned()), ..self.clone() };
+        for member in &mut manifest.members {
+            if member.nodes.iter().all(|node| node.host != manifest.local_host) {
+                member.token.clear();
+            }
+        }
+        manifest
     }
 }
 

@@ -25,14 +25,9 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Create or restart a network, and wait until every node is ready.
-    Up {
-        #[command(flatten)]
-        network: NetworkArgs,
-        /// In a network with --hosts, the host that this is. Starts only its processes.
-        #[arg(long, value_name = "HOST")]
-        host: Option<String>,
-    },
+    /// Create or restart a network, and wait until every node is ready. In a host's directory,
+    /// start that host's processes.
+    Up(NetworkArgs),
     /// Write the files of a network, and start nothing.
     Create(NetworkArgs),
     /// Wait until every node, on any host, is ready.
@@ -120,7 +115,8 @@ struct NetworkArgs {
     /// The time that closing an account takes [default: 20160 blocks].
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     closing_window: Option<Duration>,
-    /// A CSV file with the columns host,site. Copy the directory to each host afterwards.
+    /// A CSV file with the columns host,site. Creates DIR/hosts/HOST to copy to each host, and
+    /// DIR/load for the load machines.
     #[arg(long, value_name = "FILE", requires = "ledger_host")]
     hosts: Option<PathBuf>,
     /// The host of the ledger, which need not be in --hosts.
@@ -138,16 +134,11 @@ struct NetworkArgs {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let directory = args.directory.context("--directory is required")?;
     let devnet = match &args.action {
-        Action::Up { network, host: Some(host) } => {
-            network.create_or_open(&directory)?.bind_host(&host.to_lowercase())?
-        }
-        Action::Up { network, .. } | Action::Create(network) => {
-            network.create_or_open(&directory)?
-        }
+        Action::Up(network) | Action::Create(network) => network.create_or_open(&directory)?,
         _ => Devnet::open(&directory, create_launcher()?)?,
     };
     match &args.action {
-        Action::Up { .. } => devnet
+        Action::Up(_) => devnet
             .up()
             .await
             .context("the devnet did not start; stop it with kupari devnet down")?,
@@ -173,9 +164,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     if args.json || matches!(args.action, Action::Status) {
         print_status(&devnet, args.json).await?;
-    } else if matches!(args.action, Action::Up { .. }) && devnet.options().layout.is_some() {
+    } else if matches!(args.action, Action::Up(_)) && devnet.options().layout.is_some() {
         println!("{} nodes run on this host", devnet.list_local_nodes().len());
-    } else if matches!(args.action, Action::Up { .. } | Action::Wait { .. }) {
+    } else if matches!(args.action, Action::Up(_) | Action::Wait { .. }) {
         let (member_count, node_count) = (devnet.member_count(), devnet.list_nodes().len());
         println!("{member_count} members on {node_count} nodes are ready");
         println!("URLs and tokens: {}", devnet.directory().join("devnet.json").display());

@@ -7,6 +7,7 @@ use std::process::{Output, Stdio};
 
 use kupari_client::NodeClient;
 use kupari_devnet::allocate_ports;
+use kupari_files::read_json;
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -236,6 +237,42 @@ async fn firms_with_no_shared_secret_assemble_one_network_that_pays_and_stops_cl
     let error =
         expect_failure(deployment.run_command("config check --config acme/node-0.toml").await);
     assert!(error.contains("lists 2 nodes for this member"), "{error}");
+}
+
+#[tokio::test]
+async fn edited_record_or_genesis_file_is_refused() {
+    let deployment = Deployment::create().await;
+    deployment.edit_file("acme.json", "100000", "900000");
+    let command = format!(
+        "genesis assemble --network freight --ledger-key {} --output-directory edited \
+         acme.json borealis.json",
+        deployment.ledger_key
+    );
+    let error = expect_failure(deployment.run_command(&command).await);
+    assert!(error.contains(r#"member "acme" has an invalid signature"#), "{error}");
+
+    // A node verifies the keys of the other members too: Borealis gets Acme's proof of possession.
+    let path = "acme/genesis.json";
+    let genesis: serde_json::Value = read_json(&deployment.get_path(path)).unwrap();
+    let [own_proof, other_proof] = [ACME, BOREALIS]
+        .map(|firm| genesis["members"][firm]["proof_of_possession"].as_str().unwrap());
+    let text = fs::read_to_string(deployment.get_path(path)).unwrap();
+    deployment.edit_file(path, other_proof, own_proof);
+    let error = expect_failure(deployment.run_command("node run --config acme/node-0.toml").await);
+    assert!(error.contains("invalid genesis file") && error.contains("borealis"), "{error}");
+    fs::write(deployment.get_path(path), text).unwrap();
+
+    // A valid file with another deposit is another network, which no other firm joins.
+    deployment.edit_file("borealis/genesis.json", "100000", "900000");
+    let _ledger = deployment.start_server("ledger", "ledger");
+    let _acme = [0, 1, 2].map(|replica| deployment.start_node(ACME, replica));
+    let _borealis = [0, 1].map(|replica| deployment.start_node(BOREALIS, replica));
+    wait_until("a node of Acme logs the mismatch", async || {
+        let read_log = |it| fs::read_to_string(deployment.get_path(&format!("acme/node-{it}.log")));
+        (0..3).find(|&replica| read_log(replica).unwrap().contains("the genesis files differ"))
+    })
+    .await;
+    assert!(deployment.create_client(ACME, 0).check_ready().await.is_err());
 }
 
 #[tokio::test]
