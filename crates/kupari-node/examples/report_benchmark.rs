@@ -4,6 +4,7 @@
 //! Zipf frequencies. It sent half of the payments, in batches of 200, and received the other half
 //! in receipts of two. The last tenth is not settled. A task answers for the core. It reads `/proc`.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter};
 use std::path::Path;
 use std::sync::Arc;
@@ -24,8 +25,8 @@ use kupari_types::crypto::Signature;
 use kupari_types::ledger::{SettledAccount, SettledPair, Settlement, SettlementBlock};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    CertifiedHeader, Cut, Digest, MemberId, MerkleTree, PaymentList, Receipt, Remittance,
-    RemittanceGroup, RemittanceProof,
+    CertifiedHeader, Cut, Digest, HeaderBody, MemberId, MerkleTree, PaymentList, Receipt,
+    ReceiptGroup, Remittance, RemittanceGroup, RemittanceProof,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -99,18 +100,33 @@ impl Generator {
         let payees = (0..16).map(|index| MemberId((index / RECEIPT_PAYMENTS) as u16));
         let chunks = PaymentList::new(payees.map(|payee| (payee, AMOUNT))).select_chunks(MEMBER);
         let proof = MerkleTree::new(vec![Digest::default(); 8]).create_proof(0);
-        for _ in 0..BATCH_PAYMENTS / RECEIPT_PAYMENTS {
-            let payer = choose_counterparty(&mut self.rng);
+        let receipt_count = (BATCH_PAYMENTS / RECEIPT_PAYMENTS) as usize;
+        let mut payers = BTreeSet::new();
+        while payers.len() < receipt_count {
+            payers.insert(choose_counterparty(&mut self.rng));
+        }
+        let bundle = MerkleTree::new(vec![Digest::default(); MEMBER_COUNT.into()]);
+        let mut groups = Vec::<ReceiptGroup>::new();
+        for payer in payers {
             self.pairs[payer.index()].received += RECEIPT_PAYMENTS * AMOUNT;
             let remittances = (0..RECEIPT_PAYMENTS).map(|_| self.create_remittance()).collect();
             let group = RemittanceGroup { salt: [0; 16], remittances };
-            let body = HistoryBody::Received(Receipt {
-                certified: self.create_header(payer, 16),
+            let certified = self.create_header(payer, 16);
+            let receipt = Receipt {
+                certified: CertifiedHeader {
+                    proof: bundle.create_proof(payer.index()),
+                    ..certified
+                },
                 signature: SIGNATURE,
                 payee: MEMBER,
                 chunks: chunks.clone(),
                 remittances: Some(RemittanceProof { group, proof: proof.clone() }),
-            });
+            };
+            if !groups.last_mut().is_some_and(|group| group.try_push(&receipt)) {
+                groups.push(ReceiptGroup::new(receipt));
+            }
+        }
+        for body in groups.into_iter().map(HistoryBody::Received) {
             history.append(Arc::new(HistoryEntry { time_ms, body }))?;
         }
         Ok(())
@@ -149,6 +165,8 @@ async fn main() -> Result<()> {
     let committee = network.committee.clone();
     let batch = network.create_batch(&Cut::new(&committee), MEMBER, &[]);
     let mut certified = network.certify(&batch, &[MEMBER]).certified.clone();
+    let (payments_root, remittance_root) = Default::default();
+    certified.header.body = HeaderBody::Payments { payments_root, remittance_root };
     certified.proof = MerkleTree::new(vec![Digest::default(); 128]).create_proof(0);
     let pairs = vec![SettledPair::default(); usize::from(MEMBER_COUNT) + 1];
     let mut generator =

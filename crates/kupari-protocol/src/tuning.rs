@@ -45,7 +45,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             replication: Timeouts::default(),
-            snapshot_log_bytes: 3 << 20,
+            snapshot_log_bytes: 2 << 20,
             history_page_bytes: 1 << 20,
             recent_bytes: 4 << 20,
             max_batch_payments: MAX_BATCH_PAYMENTS,

@@ -2,9 +2,13 @@
 //!
 //! Every value has exactly one encoding, so re-encoding a signed value cannot make a new one.
 
+mod delta;
+
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+pub use delta::DeltaCodec;
 
 /// Encodes `value`.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {

@@ -20,6 +20,7 @@ mod merkle;
 mod payment;
 mod rate;
 mod receipt;
+mod receipt_group;
 mod remittance;
 pub mod testing;
 mod time;
@@ -37,6 +38,7 @@ pub use merkle::{MerkleProof, MerkleTree};
 pub use payment::{MAX_BATCH_PAYMENTS, Payment, PaymentChunk, PaymentList};
 pub use rate::RateLimit;
 pub use receipt::{Receipt, ReceiptError, Transfer};
+pub use receipt_group::ReceiptGroup;
 pub use remittance::{
     MAX_ID_BYTES, MAX_REFERENCE_BYTES, Remittance, RemittanceGroup, RemittanceProof, RemittanceSet,
 };

@@ -4,9 +4,12 @@
 //! the digest of a leaf value. An unpaired node moves up unchanged and the root commits to the
 //! leaf count, so repeating the last leaf changes the root.
 
+mod multiproof;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Digest, Domain};
+pub(crate) use multiproof::{read_multiproof, write_multiproof};
 
 /// A tree that keeps all its levels, to produce proofs.
 #[derive(Clone, Debug)]

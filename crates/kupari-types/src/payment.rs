@@ -170,6 +170,11 @@ impl PaymentList {
         Digest::compute(Domain::PaymentChunk, &(self.layout, chunk))
     }
 
+    /// Returns the Merkle leaf of a list that is one chunk of a batch.
+    pub(crate) fn hash_as_chunk(&self) -> Digest {
+        self.hash_chunk(&self.rows)
+    }
+
     /// Returns the root of the tree over the chunks.
     pub(crate) fn compute_root(&self) -> Digest {
         MerkleTree::compute_root(self.split_chunks().map(|chunk| self.hash_chunk(chunk)))
@@ -225,7 +230,7 @@ impl BorshDeserialize for PaymentList {
 
 impl PaymentChunk {
     pub(crate) fn verify(&self, payments_root: &Digest) -> bool {
-        self.proof.verify(self.payments.hash_chunk(&self.payments.rows), payments_root)
+        self.proof.verify(self.payments.hash_as_chunk(), payments_root)
     }
 }
 

@@ -51,7 +51,7 @@ impl Remittance {
     }
 }
 
-fn hash_group(payee: MemberId, group: &RemittanceGroup) -> Digest {
+pub(crate) fn hash_group(payee: MemberId, group: &RemittanceGroup) -> Digest {
     Digest::compute(Domain::RemittanceGroup, &(payee, group))
 }
 

@@ -55,24 +55,13 @@ impl From<PaymentView> for Row<'static> {
     }
 }
 
-/// Returns the header of the batch that the saved payments of `entry` belong to.
-pub(super) fn get_header(entry: &HistoryEntry) -> Option<&Header> {
-    match &entry.body {
-        HistoryBody::Sent(batch) => Some(&batch.certified.header),
-        HistoryBody::Recovered(receipt)
-        | HistoryBody::Received(receipt)
-        | HistoryBody::ReceivedLate(receipt) => Some(&receipt.certified.header),
-        HistoryBody::Failed(..) | HistoryBody::Missing(_) => None,
-    }
-}
-
 /// Returns whether `entry` adds details to a part of the feed that an earlier entry reported.
 pub(super) fn is_late(entry: &HistoryEntry) -> bool {
     matches!(entry.body, HistoryBody::ReceivedLate(_))
 }
 
-/// Returns the payments of `entry`, in sequence order.
-pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<Row<'a>> {
+/// Returns the payments of `entry` in the order of the feed, each saved one with its batch's header.
+pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>, Row<'a>)> {
     let time_ms = entry.time_ms;
     let convert_payment = |payment: &'a AcceptedPayment, status| Row {
         direction: Direction::Outgoing,
@@ -83,34 +72,36 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<Row<'a>> {
         time_ms,
     };
     let convert_receipt = |receipt: &'a Receipt, direction, counterparty| {
-        let rows = receipt.iter_transfers().map(|transfer| Row {
-            direction,
-            counterparty,
-            amount: transfer.amount,
-            remittance: transfer.remittance.map(Cow::Borrowed),
-            status: PaymentStatus::Saved { sequence: transfer.sequence },
-            time_ms,
-        });
-        rows.collect()
+        receipt.iter_transfers().map(move |transfer| {
+            let row = Row {
+                direction,
+                counterparty,
+                amount: transfer.amount,
+                remittance: transfer.remittance.map(Cow::Borrowed),
+                status: PaymentStatus::Saved { sequence: transfer.sequence },
+                time_ms,
+            };
+            (Some(&receipt.certified.header), row)
+        })
     };
     match &entry.body {
         HistoryBody::Sent(batch) => {
-            let payments = batch.payments.iter().zip(batch.certified.header.first_sequence..);
+            let header = &batch.certified.header;
+            let payments = batch.payments.iter().zip(header.first_sequence..);
             payments
                 .map(|(payment, sequence)| {
-                    convert_payment(payment, PaymentStatus::Saved { sequence })
+                    (Some(header), convert_payment(payment, PaymentStatus::Saved { sequence }))
                 })
                 .collect()
         }
         HistoryBody::Failed(payment, failure) => {
-            vec![convert_payment(payment, PaymentStatus::Failed(*failure))]
+            vec![(None, convert_payment(payment, PaymentStatus::Failed(*failure)))]
         }
         HistoryBody::Recovered(receipt) => {
-            convert_receipt(receipt, Direction::Outgoing, receipt.payee)
+            convert_receipt(receipt, Direction::Outgoing, receipt.payee).collect()
         }
-        HistoryBody::Received(receipt) | HistoryBody::ReceivedLate(receipt) => {
-            convert_receipt(receipt, Direction::Incoming, receipt.payer())
-        }
-        HistoryBody::Missing(_) => Vec::new(),
+        _ => (entry.get_receipts().iter())
+            .flat_map(|receipt| convert_receipt(receipt, Direction::Incoming, receipt.payer()))
+            .collect(),
     }
 }

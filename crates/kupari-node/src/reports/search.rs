@@ -12,10 +12,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::api::Order;
 use kupari_protocol::api::{ListQuery, Listing, MAX_LIST_LIMIT, PaymentStatus, PaymentView};
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
+use kupari_types::MemberId;
 
 pub use self::filter::Filter;
 use super::index::{Key, Segment};
-use super::row::{Row, get_header, list_rows};
+use super::row::{Row, list_rows};
 use super::{ReportError, Reports};
 
 /// The history bytes after which a page ends, however few payments it has.
@@ -194,9 +195,8 @@ impl Search {
                 }
                 let (entry, next) = scanner.read_entry(offset)?;
                 self.scanned_bytes += next.offset - offset;
-                if !self.is_superseded(&entry, offset, &late_segments)?
-                    && self.scan_entry(&entry, offset, settled_next_sequences).is_break()
-                {
+                let superseded = self.list_superseded_payers(&entry, offset, &late_segments)?;
+                if self.scan_entry(&entry, offset, &superseded, settled_next_sequences).is_break() {
                     return Ok(Break(()));
                 }
                 self.cursor.row = (if self.cursor.is_descending { offset } else { next.offset }, 0);
@@ -205,39 +205,49 @@ impl Search {
         Ok(Continue(()))
     }
 
-    /// Returns whether a later entry of the searched history repeats the batch of `entry`, with
-    /// the details that it may have lacked.
-    fn is_superseded(
+    /// Returns the payers whose batches in `entry` a later entry of the searched history repeats,
+    /// with the details that they may have lacked.
+    fn list_superseded_payers(
         &self,
         entry: &HistoryEntry,
         offset: u64,
         late_segments: &[&Segment],
-    ) -> Result<bool, ReportError> {
-        let Some(header) = get_header(entry) else { return Ok(false) };
-        let (key, mut late_offsets) = (Key::from_late_batch(header), Vec::new());
-        for segment in late_segments {
-            let sequences = segment.summary.find_sequences(header.payer);
-            if sequences.is_some_and(|it| it.contains(&header.first_sequence)) {
-                segment.find_entries(&(key..=key), &mut late_offsets)?;
+    ) -> Result<Vec<MemberId>, ReportError> {
+        let mut payers = Vec::new();
+        for header in entry.iter_headers() {
+            let (key, mut late_offsets) = (Key::from_late_batch(header), Vec::new());
+            for segment in late_segments {
+                let sequences = segment.summary.find_sequences(header.payer);
+                if sequences.is_some_and(|it| it.contains(&header.first_sequence)) {
+                    segment.find_entries(&(key..=key), &mut late_offsets)?;
+                }
+            }
+            if late_offsets
+                .iter()
+                .any(|it| (offset + 1..self.cursor.history_end.offset).contains(it))
+            {
+                payers.push(header.payer);
             }
         }
-        Ok(late_offsets.iter().any(|it| (offset + 1..self.cursor.history_end.offset).contains(it)))
+        Ok(payers)
     }
 
     fn scan_entry(
         &mut self,
         entry: &HistoryEntry,
         offset: u64,
+        superseded_payers: &[MemberId],
         settled_next_sequences: &[u64],
     ) -> ControlFlow<()> {
-        let settled_end =
-            get_header(entry).map_or(0, |it| settled_next_sequences[it.payer.index()]);
-        for (index, mut row) in self.cursor.arrange((0..).zip(list_rows(entry)).collect()) {
-            if !self.cursor.is_ahead((offset, index), (offset, index)) {
+        for (index, (header, mut row)) in self.cursor.arrange((0..).zip(list_rows(entry)).collect())
+        {
+            if !self.cursor.is_ahead((offset, index), (offset, index))
+                || header.is_some_and(|it| superseded_payers.contains(&it.payer))
+            {
                 continue;
             }
             if let PaymentStatus::Saved { sequence } = row.status
-                && sequence < settled_end
+                && header.is_some_and(|it| sequence < settled_next_sequences[it.payer.index()])
             {
                 row.status = PaymentStatus::Settled { sequence };
             }

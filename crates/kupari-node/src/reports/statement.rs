@@ -21,7 +21,7 @@ use kupari_types::ledger::{SettledAccount, SettledPair, Settlement};
 use kupari_types::{Committee, MemberId};
 
 use super::index::SCAN_BUFFER_BYTES;
-use super::row::{get_header, is_late, list_rows};
+use super::row::{is_late, list_rows};
 use super::{IndexView, ReportError};
 use crate::http::convert_time;
 
@@ -138,14 +138,15 @@ impl Period {
             while offset < segment.end.offset {
                 let (entry, next) = scanner.read_entry(offset)?;
                 offset = next.offset;
-                let is_in_period = get_header(&entry)
-                    .is_some_and(|it| self.get_sequences(it.payer).contains(&it.first_sequence));
-                if !is_in_period || is_late(&entry) {
+                if is_late(&entry) {
                     continue;
                 }
                 let saved_at = Some(convert_time(entry.time_ms));
-                for row in list_rows(&entry) {
+                for (header, row) in list_rows(&entry) {
                     let PaymentStatus::Saved { sequence } = row.status else { continue };
+                    if header.is_none_or(|it| !self.get_sequences(it.payer).contains(&sequence)) {
+                        continue;
+                    }
                     let is_outgoing = row.direction == Direction::Outgoing;
                     let remainder =
                         &mut remainders[row.counterparty.index()][usize::from(is_outgoing)];

@@ -14,7 +14,8 @@ use kupari_types::crypto::Signature;
 use kupari_types::ledger::{SettledAccount, SettledPair, Settlement, SettlementBlock};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    CertifiedHeader, Cut, Digest, MemberId, PaymentList, Receipt, Remittance, RemittanceSet,
+    CertifiedHeader, Cut, Digest, HeaderBody, MemberId, MerkleTree, PaymentList, Receipt,
+    ReceiptGroup, Remittance, RemittanceSet,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -32,6 +33,7 @@ const DEPOSIT: u64 = 1_000_000;
 struct Fixture {
     network: TestNetwork,
     certified: CertifiedHeader,
+    open_group: Option<(ReceiptGroup, Vec<Row<'static>>)>,
     storage: Storage,
     directory: TempDir,
     rng: StdRng,
@@ -57,6 +59,7 @@ impl Fixture {
             storage: Storage::open(directory.path(), identity).unwrap(),
             directory,
             rng: StdRng::seed_from_u64(seed),
+            open_group: None,
             time_ms: 0,
             rows: Vec::new(),
             unfinished: Vec::new(),
@@ -91,7 +94,13 @@ impl Fixture {
     fn create_batch(&mut self, payer: MemberId) -> (CertifiedHeader, Vec<Row<'static>>) {
         let (count, mut certified) = (self.rng.random_range(1..6), self.certified.clone());
         let first_sequence = self.pairs[payer.index()].next_sequence;
+        let leaves = vec![Digest::default(); MEMBER_COUNT.into()];
+        certified.proof = MerkleTree::new(leaves).create_proof(payer.index());
         let header = &mut certified.header;
+        header.body = HeaderBody::Payments {
+            payments_root: Digest::default(),
+            remittance_root: Digest::default(),
+        };
         (header.payer, header.index) = (payer, first_sequence);
         (header.first_sequence, header.sequence_count) = (first_sequence, count);
         self.pairs[payer.index()].next_sequence = header.next_sequence();
@@ -112,7 +121,25 @@ impl Fixture {
         (certified, rows)
     }
 
+    /// Adds `receipt` to the open group, or appends that and opens another.
+    fn add_receipt(&mut self, receipt: Receipt, rows: Vec<Row<'static>>) {
+        if let Some((group, group_rows)) = &mut self.open_group
+            && group.try_push(&receipt)
+        {
+            return group_rows.extend(rows);
+        }
+        self.append_open_group();
+        self.open_group = Some((ReceiptGroup::new(receipt), rows));
+    }
+
+    fn append_open_group(&mut self) {
+        if let Some((group, rows)) = self.open_group.take() {
+            self.append_entry(HistoryBody::Received(group), rows);
+        }
+    }
+
     fn append_entry(&mut self, body: HistoryBody, rows: Vec<Row<'static>>) {
+        self.append_open_group();
         let time_ms = self.time_ms;
         self.rows.extend(rows.into_iter().map(|row| Row { time_ms, ..row }));
         self.storage.history.append(Arc::new(HistoryEntry { time_ms, body })).unwrap();
@@ -147,23 +174,24 @@ impl Fixture {
                 continue;
             }
             let receipt = create_receipt(certified, &rows);
-            let withheld = HistoryBody::Received(Receipt { remittances: None, ..receipt.clone() });
+            let withheld = Receipt { remittances: None, ..receipt.clone() };
             match self.rng.random_range(0..10) {
                 0 => {
                     rows.iter_mut().for_each(|row| row.remittance = None);
-                    self.append_entry(withheld, rows);
+                    self.add_receipt(withheld, rows);
                 }
                 1 => {
-                    self.append_entry(withheld, Vec::new());
+                    self.add_receipt(withheld, Vec::new());
                     late_batches.push((receipt, rows));
                 }
                 2 => {
                     undetailed_amount += rows.iter().map(|row| row.amount).sum::<u64>();
                     late_batches.push((receipt, rows));
                 }
-                _ => self.append_entry(HistoryBody::Received(receipt), rows),
+                _ => self.add_receipt(receipt, rows),
             }
         }
+        self.append_open_group();
         for (receipt, rows) in late_batches {
             self.append_entry(HistoryBody::ReceivedLate(receipt), rows);
         }

@@ -1,8 +1,13 @@
 //! The entries of the history and their index keys.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signature;
-use kupari_types::{CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, RemittanceSet};
+use kupari_types::encoding::DeltaCodec;
+use kupari_types::{
+    CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceSet,
+};
 
 use crate::api::{DEFAULT_EXPIRY_MS, Failure, MissingRange, PaymentRequest};
 
@@ -24,8 +29,8 @@ pub enum HistoryBody {
     Failed(AcceptedPayment, Failure),
     /// Outgoing payments that the member had lost came back from their payee.
     Recovered(Receipt),
-    /// Incoming payments were saved.
-    Received(Receipt),
+    /// Incoming payments of one bundle were saved.
+    Received(ReceiptGroup),
     /// Incoming payments were saved, but their details could not be obtained.
     Missing(MissingRange),
     /// Details arrived after the feed had moved past them. This entry has no event.
@@ -51,7 +56,16 @@ pub struct SentBatch {
     /// The seed of the remittance salts.
     pub salt_seed: [u8; 16],
     /// The payments, in sequence order.
+    #[borsh(serialize_with = "write_payments", deserialize_with = "read_payments")]
     pub payments: Vec<AcceptedPayment>,
+}
+
+fn write_payments(payments: &[AcceptedPayment], writer: &mut impl io::Write) -> io::Result<()> {
+    DeltaCodec::default().write_list(payments, writer)
+}
+
+fn read_payments(reader: &mut impl io::Read) -> io::Result<Vec<AcceptedPayment>> {
+    DeltaCodec::default().read_list(reader)
 }
 
 impl AcceptedPayment {
@@ -95,20 +109,36 @@ pub(super) fn create_batch_key(payer: MemberId, last_sequence: u64, payee: Membe
 }
 
 impl HistoryEntry {
-    pub(super) fn get_stored_receipt(&self) -> Option<&Receipt> {
+    /// Returns the receipts that the entry stores, at most one per payer.
+    pub fn get_receipts(&self) -> &[Receipt] {
         match &self.body {
-            HistoryBody::Recovered(receipt)
-            | HistoryBody::Received(receipt)
-            | HistoryBody::ReceivedLate(receipt) => Some(receipt),
+            HistoryBody::Received(group) => group.as_slice(),
+            HistoryBody::Recovered(receipt) | HistoryBody::ReceivedLate(receipt) => {
+                std::slice::from_ref(receipt)
+            }
+            _ => &[],
+        }
+    }
+
+    pub(super) fn find_receipt(&self, payer: MemberId) -> Option<&Receipt> {
+        self.get_receipts().iter().find(|receipt| receipt.payer() == payer)
+    }
+
+    fn get_sent_header(&self) -> Option<&Header> {
+        match &self.body {
+            HistoryBody::Sent(batch) => Some(&batch.certified.header),
             _ => None,
         }
     }
 
-    pub(super) fn get_header(&self) -> Option<&Header> {
-        match &self.body {
-            HistoryBody::Sent(batch) => Some(&batch.certified.header),
-            _ => self.get_stored_receipt().map(|receipt| &receipt.certified.header),
-        }
+    /// Iterates over the headers of the batches that the entry's saved payments belong to.
+    pub fn iter_headers(&self) -> impl Iterator<Item = &Header> {
+        let received = self.get_receipts().iter().map(|receipt| &receipt.certified.header);
+        self.get_sent_header().into_iter().chain(received)
+    }
+
+    pub(super) fn find_header(&self, payer: MemberId) -> Option<&Header> {
+        self.iter_headers().find(|header| header.payer == payer)
     }
 
     /// Returns the ids of the member's own payments that reach their final status in this entry.
@@ -127,10 +157,10 @@ impl HistoryEntry {
 
     /// Returns the keys under which a [`HistoryStore`](super::HistoryStore) indexes this entry.
     pub fn get_index_keys(&self) -> Vec<Vec<u8>> {
-        let batch_key = self.get_header().map(|header| {
-            let payee = self.get_stored_receipt().map_or(header.payer, |receipt| receipt.payee);
+        let batch_keys = self.iter_headers().map(|header| {
+            let payee = self.get_receipts().first().map_or(header.payer, |receipt| receipt.payee);
             create_batch_key(header.payer, header.next_sequence().saturating_sub(1), payee)
         });
-        self.get_payment_ids().into_iter().map(create_id_key).chain(batch_key).collect()
+        self.get_payment_ids().into_iter().map(create_id_key).chain(batch_keys).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use kupari_types::encoding::encode;
+use kupari_types::encoding::{decode, encode};
 
 use super::{HistoryEntry, HistoryPosition, HistoryStore};
 
@@ -27,8 +27,9 @@ impl HistoryStore for MemoryHistory {
     }
 
     fn append(&mut self, entry: Arc<HistoryEntry>) -> io::Result<()> {
-        let start = self.end;
-        self.end = start.advance(&encode(&entry));
+        let (start, encoded) = (self.end, encode(&entry));
+        debug_assert_eq!(decode::<HistoryEntry>(&encoded)?, *entry, "a disk returns other data");
+        self.end = start.advance(&encoded);
         self.index.extend(entry.get_index_keys().into_iter().map(|key| (key, start)));
         self.entries.insert(start, (entry, self.end));
         Ok(())

@@ -75,14 +75,15 @@ fn iter_events(
     skip_count: usize,
 ) -> Box<dyn Iterator<Item = EventBody> + '_> {
     match &entry.body {
-        HistoryBody::Received(receipt) => {
-            Box::new(receipt.iter_transfers().skip(skip_count).map(|transfer| {
-                EventBody::Received {
-                    payer: receipt.payer(),
-                    sequence: transfer.sequence,
-                    amount: transfer.amount,
-                    remittance: transfer.remittance.cloned(),
-                }
+        HistoryBody::Received(group) => {
+            let transfers = group.as_slice().iter().flat_map(|receipt| {
+                receipt.iter_transfers().map(|transfer| (receipt.payer(), transfer))
+            });
+            Box::new(transfers.skip(skip_count).map(|(payer, transfer)| EventBody::Received {
+                payer,
+                sequence: transfer.sequence,
+                amount: transfer.amount,
+                remittance: transfer.remittance.cloned(),
             }))
         }
         HistoryBody::Missing(range) => {
@@ -170,7 +171,7 @@ pub(crate) fn find_signed_header(
     sequence: u64,
 ) -> io::Result<Option<SignedHeader>> {
     let Some(start) = find_batches(history, payer, sequence, 1)?.pop() else { return Ok(None) };
-    Ok(history.read(start)?.0.get_stored_receipt().map(|receipt| receipt.to_head().to_signed()))
+    Ok(history.read(start)?.0.find_receipt(payer).map(|receipt| receipt.to_head().to_signed()))
 }
 
 /// Returns the receipt of a payment that the member sent or received.
@@ -183,7 +184,8 @@ pub(crate) fn find_receipt(
     for limit in [1, kupari_types::MAX_MEMBER_COUNT] {
         for start in find_batches(history, payer, sequence, limit)? {
             let (entry, _) = history.read(start)?;
-            let Some(header) = entry.get_header().filter(|it| it.first_sequence <= sequence) else {
+            let Some(header) = entry.find_header(payer).filter(|it| it.first_sequence <= sequence)
+            else {
                 return Ok(None);
             };
             let receipt = match &entry.body {
@@ -191,7 +193,7 @@ pub(crate) fn find_receipt(
                     let payment = &batch.payments[(sequence - header.first_sequence) as usize];
                     batch.create_receipt(payment.request.payee)
                 }
-                _ => entry.get_stored_receipt().cloned(),
+                _ => entry.find_receipt(payer).cloned(),
             };
             let contains_payment =
                 |it: &Receipt| it.iter_transfers().any(|it| it.sequence == sequence);
@@ -217,7 +219,7 @@ pub(crate) fn read_receipts(
         let starts = find_batches(history, payer, from_sequence, limit)?;
         for &start in &starts[scan_count..] {
             let (entry, end) = history.read(start)?;
-            let Some(header) = entry.get_header() else { continue };
+            let Some(header) = entry.find_header(payer) else { continue };
             let is_full = receipts.len() >= PAGE_RECEIPT_LIMIT
                 || byte_count >= PAGE_BYTE_LIMIT
                 || scan_count + 1 >= PAGE_SCAN_LIMIT;
@@ -227,7 +229,7 @@ pub(crate) fn read_receipts(
             }
             receipts.extend(match &entry.body {
                 HistoryBody::Sent(batch) => batch.create_receipt(payee),
-                _ => entry.get_stored_receipt().filter(|it| it.payee == payee).cloned(),
+                _ => entry.find_receipt(payer).filter(|it| it.payee == payee).cloned(),
             });
             byte_count += end.offset - start.offset;
             next_sequence = header.next_sequence();

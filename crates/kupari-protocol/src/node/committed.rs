@@ -34,8 +34,8 @@ impl<H: HistoryStore> Node<H> {
                     self.committed.apply_payload(&entry.payload, sink)?;
                 }
             }
+            entries.drain(..).try_for_each(|entry| self.history.append(Arc::new(entry)))?;
         }
-        entries.into_iter().try_for_each(|entry| self.history.append(Arc::new(entry)))?;
         self.history_end = self.history.get_end();
         self.replica.set_applied_index(self.applied_index);
         Ok(())
@@ -69,6 +69,6 @@ impl<H: HistoryStore> Node<H> {
     pub(super) fn choose_snapshot_threshold(&mut self, snapshot_bytes: usize) {
         let least = self.options.tuning.snapshot_log_bytes.max(4 * snapshot_bytes);
         let unapplied = if snapshot_bytes > 0 { self.replica.get_log_bytes() } else { 0 };
-        self.snapshot_threshold = unapplied + self.rng.random_range(least..=2 * least);
+        self.snapshot_threshold = unapplied + self.rng.random_range(least..=least + least / 2);
     }
 }

@@ -4,7 +4,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use kupari_types::ledger::FraudProof;
-use kupari_types::{Batch, Certificate, Head, MemberId, MerkleTree, Receipt};
+use kupari_types::{Batch, Certificate, Head, MemberId, MerkleTree, Receipt, ReceiptGroup};
 
 use super::{MemberState, Record, Recovery, Stage};
 use crate::api::{Failure, MissingRange};
@@ -15,6 +15,8 @@ use crate::message::Direction;
 pub(crate) enum HistorySink<'a> {
     /// The records are not committed, or the history is not needed.
     Discard,
+    /// Must start empty for each log entry: receipts are grouped, and replicas commit log entries
+    /// in different groups.
     Collect(&'a mut Vec<HistoryEntry>),
 }
 
@@ -23,6 +25,18 @@ impl HistorySink<'_> {
         if let Self::Collect(entries) = self {
             entries.push(HistoryEntry { time_ms, body: create_body() });
         }
+    }
+
+    /// Adds `receipt` to the last entry if they can share their encoding, or else to a new one.
+    fn push_received(&mut self, time_ms: u64, receipt: &Receipt) {
+        if let Self::Collect(entries) = self
+            && let Some(last) = entries.last_mut().filter(|last| last.time_ms == time_ms)
+            && let HistoryBody::Received(group) = &mut last.body
+            && group.try_push(receipt)
+        {
+            return;
+        }
+        self.push(time_ms, || HistoryBody::Received(ReceiptGroup::new(receipt.clone())));
     }
 }
 
@@ -188,7 +202,7 @@ impl MemberState {
         if receipt.remittances.is_none() {
             coverage.widen_hole(header.first_sequence);
         }
-        history.push(self.time_ms, || HistoryBody::Received(receipt.clone()));
+        history.push_received(self.time_ms, receipt);
     }
 
     fn recover_outgoing(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {

@@ -7,4 +7,5 @@ mod decoding;
 mod fixture;
 mod format;
 mod receipt;
+mod receipt_group;
 mod signatures;

@@ -13,7 +13,7 @@ use kupari_types::MemberId;
 use kupari_types::encoding::{decode, encode};
 
 use super::{Class, Key};
-use crate::reports::row::{get_header, is_late, list_rows};
+use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
 const FORMAT_VERSION: u32 = 1;
@@ -108,7 +108,7 @@ impl SegmentBuilder {
     pub fn add_entry(&mut self, entry: &HistoryEntry, next: HistoryPosition) {
         let (offset, summary) = (self.get_history_bytes(), &mut self.summary);
         let mut add_key = |key: Key| self.postings.push(key.0 << OFFSET_BITS | offset);
-        for row in list_rows(entry) {
+        for (_, row) in list_rows(entry) {
             add_key(Key::from_party(
                 Class(row.direction, row.get_public_status()),
                 row.counterparty,
@@ -118,7 +118,7 @@ impl SegmentBuilder {
                 add_key(Key::from_reference(&remittance.reference));
             }
         }
-        if let Some(header) = get_header(entry) {
+        for header in entry.iter_headers() {
             summary.add_sequences(header.payer, header.first_sequence..header.next_sequence());
             if is_late(entry) {
                 summary.has_late_entry = true;

@@ -1,0 +1,163 @@
+//! A compact encoding of similar values, for the history.
+//!
+//! Each value is stored as the runs of bytes in which its Borsh encoding differs from the previous
+//! value's. A compression library would save a little more, but the history's checksums need an
+//! encoding that no library upgrade can change.
+//!
+//! A value is its length, and then pairs of a count of bytes to keep and a count of bytes that
+//! follow, until the length is reached. The counts are LEB128. Absent previous bytes are zero.
+
+use std::io::{self, Read, Write};
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{create_decode_error, decode, read_varint, write_varint};
+
+/// The longest encoding of one value. It bounds what a few input bytes can expand to.
+const MAX_VALUE_BYTES: u64 = 1 << 16;
+/// A run costs two bytes, so fewer equal bytes than this are not worth ending one for.
+const MIN_KEPT_BYTES: usize = 3;
+
+/// Writes or reads one sequence of values.
+#[derive(Default)]
+pub struct DeltaCodec {
+    previous: Vec<u8>,
+}
+
+fn read_count(reader: &mut impl Read, limit: u64) -> io::Result<usize> {
+    let mut bytes = [0; 3];
+    for byte in &mut bytes {
+        *byte = u8::deserialize_reader(reader)?;
+        if *byte < 0x80 {
+            break;
+        }
+    }
+    let count = read_varint(&mut &bytes[..]).filter(|&count| count <= limit);
+    Ok(count.ok_or_else(|| create_decode_error("a delta count is out of range"))? as usize)
+}
+
+/// Iterates over the runs that turn `previous` into `current`, which has the same length.
+fn iter_runs<'a>(previous: &'a [u8], current: &'a [u8]) -> impl Iterator<Item = Range<usize>> + 'a {
+    let is_kept = |index: usize| current.get(index) == previous.get(index);
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let start = (end..current.len()).find(|&index| !is_kept(index))?;
+        end = (start..).find(|&index| (index..index + MIN_KEPT_BYTES).all(is_kept))?;
+        Some(start..end)
+    })
+}
+
+impl DeltaCodec {
+    /// Writes `value`, whose Borsh encoding must not exceed 64 KiB.
+    pub fn write(
+        &mut self,
+        value: &impl BorshSerialize,
+        writer: &mut impl Write,
+    ) -> io::Result<()> {
+        let current = borsh::to_vec(value)?;
+        let length = current.len();
+        assert!(length as u64 <= MAX_VALUE_BYTES, "callers bound the size of a value");
+        self.previous.resize(length, 0);
+        let mut output = Vec::with_capacity(length + 8);
+        write_varint(&mut output, length as u64);
+        let mut offset = 0;
+        for run in iter_runs(&self.previous, &current) {
+            write_varint(&mut output, (run.start - offset) as u64);
+            write_varint(&mut output, run.len() as u64);
+            offset = run.end;
+            output.extend_from_slice(&current[run]);
+        }
+        if offset < length {
+            write_varint(&mut output, (length - offset) as u64);
+        }
+        self.previous = current;
+        writer.write_all(&output)
+    }
+
+    /// Reads the next value.
+    pub fn read<T: BorshDeserialize>(&mut self, reader: &mut impl Read) -> io::Result<T> {
+        let length = read_count(reader, MAX_VALUE_BYTES)?;
+        self.previous.resize(length, 0);
+        let (mut current, mut runs, mut offset) = (self.previous.clone(), Vec::new(), 0);
+        while offset < length {
+            offset += read_count(reader, (length - offset) as u64)?;
+            if offset < length {
+                let run = offset..offset + read_count(reader, (length - offset) as u64)?;
+                if run.is_empty() {
+                    return Err(create_decode_error("a delta has an empty run"));
+                }
+                reader.read_exact(&mut current[run.clone()])?;
+                offset = run.end;
+                runs.push(run);
+            }
+        }
+        if !iter_runs(&self.previous, &current).eq(runs) {
+            return Err(create_decode_error("a delta is not in its canonical form"));
+        }
+        self.previous = current;
+        decode(&self.previous)
+    }
+
+    /// Writes the number of `values`, and each of them.
+    pub fn write_list<T: BorshSerialize>(
+        &mut self,
+        values: &[T],
+        writer: &mut impl Write,
+    ) -> io::Result<()> {
+        u16::try_from(values.len()).map_err(io::Error::other)?.serialize(writer)?;
+        values.iter().try_for_each(|value| self.write(value, writer))
+    }
+
+    /// Reads what [`Self::write_list`] wrote.
+    pub fn read_list<T: BorshDeserialize>(&mut self, reader: &mut impl Read) -> io::Result<Vec<T>> {
+        (0..u16::deserialize_reader(reader)?).map(|_| self.read(reader)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn encode_list<T: BorshSerialize>(values: &[T]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        DeltaCodec::default().write_list(values, &mut bytes).unwrap();
+        bytes
+    }
+
+    #[test]
+    fn values_of_any_length_round_trip() {
+        let mut rng = StdRng::seed_from_u64(1);
+        let create_value = |_| {
+            let (length, alphabet_size) = (rng.random_range(0..400), rng.random_range(1..4));
+            (0..length).map(|_| rng.random_range(0..alphabet_size)).collect()
+        };
+        let values: Vec<Vec<u8>> = (0..2_000).map(create_value).collect();
+        let bytes = encode_list(&values);
+        let mut input = bytes.as_slice();
+        assert_eq!(DeltaCodec::default().read_list::<Vec<u8>>(&mut input).unwrap(), values);
+        assert!(input.is_empty());
+    }
+
+    #[test]
+    fn similar_values_take_a_few_bytes_each() {
+        let values: Vec<_> = (0..100u64).map(|it| (format!("invoice-2027-{it:06}"), it)).collect();
+        assert!(encode_list(&values).len() < 10 * values.len());
+    }
+
+    #[test]
+    fn overlong_empty_or_needless_run_is_an_error() {
+        for mut input in [
+            &[4, 5][..],
+            &[4, 1, 4, 0, 0, 0, 0],
+            &[0xff, 0xff, 0x7f],
+            &[4, 1, 0, 3],
+            &[4, 0, 1, 0, 3],
+        ] {
+            assert!(DeltaCodec::default().read::<u32>(&mut input).is_err());
+        }
+    }
+}

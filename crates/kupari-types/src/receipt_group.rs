@@ -1,0 +1,171 @@
+//! The stored form of a payee's receipts from one bundle.
+//!
+//! Receipts are most of a node's disk use, and most of a receipt is hashes. This encoding has the
+//! certificate and each node of the bundle's tree once, and omits every root, which decoding
+//! recomputes. So it reproduces only receipts whose Merkle paths are valid.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::crypto::Signature;
+use crate::encoding::{DeltaCodec, create_decode_error};
+use crate::merkle::{read_multiproof, write_multiproof};
+use crate::remittance::hash_group;
+use crate::{
+    Certificate, CertifiedHeader, Digest, Header, HeaderBody, MemberId, PaymentChunk, PaymentList,
+    Receipt, RemittanceGroup, RemittanceProof,
+};
+
+/// Bounds the hashing that reading one receipt of a group costs.
+const MAX_RECEIPT_COUNT: usize = 32;
+
+/// One or more verified receipts with the same certificate and payee, in the order of the bundle.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReceiptGroup(Vec<Receipt>);
+
+/// The fields of a receipt that have a fixed size and cannot be derived.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct FixedFields {
+    index: u64,
+    first_sequence: u64,
+    outflow: u128,
+    chunk_count: u16,
+    has_remittances: bool,
+    sequence_count: u16,
+    payer: MemberId,
+    previous: Digest,
+    totals_digest: Digest,
+    signature: Signature,
+}
+
+/// The state that the receipts of one group are encoded with.
+#[derive(Default)]
+struct Codec {
+    fields: DeltaCodec,
+    remittances: DeltaCodec,
+}
+
+/// A decoded receipt that lacks its certificate.
+type PartialReceipt = (Header, Signature, Vec<PaymentChunk>, Option<RemittanceProof>);
+
+impl ReceiptGroup {
+    /// Returns the group of only `receipt`.
+    pub fn new(receipt: Receipt) -> Self {
+        Self(vec![receipt])
+    }
+
+    /// Appends `receipt` if it can share this group's encoding, and returns whether it did.
+    pub fn try_push(&mut self, receipt: &Receipt) -> bool {
+        let last = &self.0[self.0.len() - 1];
+        let is_compatible = self.0.len() < MAX_RECEIPT_COUNT
+            && last.payee == receipt.payee
+            && last.certified.proof.leaf_index < receipt.certified.proof.leaf_index
+            && last.certified.certificate == receipt.certified.certificate;
+        if is_compatible {
+            self.0.push(receipt.clone());
+        }
+        is_compatible
+    }
+
+    /// Returns the receipts.
+    pub fn as_slice(&self) -> &[Receipt] {
+        &self.0
+    }
+}
+
+impl Codec {
+    fn write_receipt(&mut self, receipt: &Receipt, writer: &mut impl Write) -> io::Result<()> {
+        let header = &receipt.certified.header;
+        let HeaderBody::Payments { remittance_root, .. } = &header.body else {
+            unreachable!("a verified receipt has payments");
+        };
+        let fields = FixedFields {
+            index: header.index,
+            first_sequence: header.first_sequence,
+            outflow: header.outflow,
+            chunk_count: receipt.chunks.len().try_into().map_err(io::Error::other)?,
+            has_remittances: receipt.remittances.is_some(),
+            sequence_count: header.sequence_count,
+            payer: header.payer,
+            previous: header.previous,
+            totals_digest: header.totals_digest,
+            signature: receipt.signature,
+        };
+        self.fields.write(&fields, writer)?;
+        receipt.chunks.iter().try_for_each(|chunk| chunk.payments.serialize(writer))?;
+        write_multiproof(&receipt.chunks.iter().map(|it| &it.proof).collect::<Vec<_>>(), writer)?;
+        let Some(RemittanceProof { group, proof }) = &receipt.remittances else {
+            return remittance_root.serialize(writer);
+        };
+        group.salt.serialize(writer)?;
+        self.remittances.write_list(&group.remittances, writer)?;
+        write_multiproof(&[proof], writer)
+    }
+
+    fn read_receipt(
+        &mut self,
+        payee: MemberId,
+        reader: &mut impl Read,
+    ) -> io::Result<PartialReceipt> {
+        let fields: FixedFields = self.fields.read(reader)?;
+        let lists = (0..fields.chunk_count).map(|_| PaymentList::deserialize_reader(reader));
+        let lists = lists.collect::<io::Result<Vec<_>>>()?;
+        let (payments_root, proofs) =
+            read_multiproof(lists.iter().map(PaymentList::hash_as_chunk), reader)?;
+        let chunks = lists.into_iter().zip(proofs);
+        let chunks = chunks.map(|(payments, proof)| PaymentChunk { payments, proof }).collect();
+        let (remittance_root, remittances) = if fields.has_remittances {
+            let salt = BorshDeserialize::deserialize_reader(reader)?;
+            let group = RemittanceGroup { salt, remittances: self.remittances.read_list(reader)? };
+            let (root, mut proofs) = read_multiproof([hash_group(payee, &group)], reader)?;
+            (root, proofs.pop().map(|proof| RemittanceProof { group, proof }))
+        } else {
+            (Digest::deserialize_reader(reader)?, None)
+        };
+        let header = Header {
+            payer: fields.payer,
+            index: fields.index,
+            first_sequence: fields.first_sequence,
+            sequence_count: fields.sequence_count,
+            previous: fields.previous,
+            totals_digest: fields.totals_digest,
+            outflow: fields.outflow,
+            body: HeaderBody::Payments { payments_root, remittance_root },
+        };
+        Ok((header, fields.signature, chunks, remittances))
+    }
+}
+
+impl BorshSerialize for ReceiptGroup {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Receipt { certified, payee, .. } = &self.0[0];
+        let Certificate { signers, aggregate, .. } = certified.certificate.as_ref();
+        (self.0.len() as u8, payee, signers, aggregate).serialize(writer)?;
+        let mut codec = Codec::default();
+        self.0.iter().try_for_each(|receipt| codec.write_receipt(receipt, writer))?;
+        write_multiproof(&self.0.iter().map(|it| &it.certified.proof).collect::<Vec<_>>(), writer)
+    }
+}
+
+impl BorshDeserialize for ReceiptGroup {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (count, payee, signers, aggregate): (u8, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        if usize::from(count) > MAX_RECEIPT_COUNT {
+            return Err(create_decode_error("a receipt group has too many receipts"));
+        }
+        let mut codec = Codec::default();
+        let receipts = (0..count).map(|_| codec.read_receipt(payee, reader));
+        let receipts = receipts.collect::<io::Result<Vec<_>>>()?;
+        let leaves = receipts.iter().map(|(header, ..)| header.compute_digest());
+        let (root, proofs) = read_multiproof(leaves, reader)?;
+        let certificate = Arc::new(Certificate { root, signers, aggregate });
+        let complete_receipt = |((header, signature, chunks, remittances), proof)| {
+            let certified = CertifiedHeader { header, certificate: certificate.clone(), proof };
+            Receipt { certified, signature, payee, chunks, remittances }
+        };
+        Ok(Self(receipts.into_iter().zip(proofs).map(complete_receipt).collect()))
+    }
+}

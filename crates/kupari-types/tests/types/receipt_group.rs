@@ -1,0 +1,112 @@
+//! The stored form of receipts reproduces them exactly.
+
+use std::sync::Arc;
+
+use kupari_types::crypto::Signer;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::testing::TestNetwork;
+use kupari_types::{
+    Batch, Certificate, Cut, Head, MemberId, MerkleTree, PaymentList, Receipt, ReceiptGroup,
+    Remittance, RemittanceSet,
+};
+use sha2::{Digest, Sha256};
+
+use crate::fixture::create_verifier;
+
+const MEMBER_COUNT: u16 = 13;
+const PAYEE: MemberId = MemberId(0);
+
+/// Returns the receipts of `PAYEE` from one bundle. Payer `i` sends `i * i` payments to up to three
+/// payees, and payer 5 withholds its remittances.
+fn create_receipts(network: &TestNetwork) -> Vec<Receipt> {
+    let mut cut = Cut::new(&network.committee);
+    let create_batch = |payer: u16| {
+        let payees =
+            || (0..payer * payer).map(|it| MemberId([0, payer + 1, MEMBER_COUNT][it as usize % 3]));
+        let payments = PaymentList::new(payees().zip(1..));
+        let remittances: Vec<_> = (0..payer * payer)
+            .map(|offset| Remittance { id: format!("id-{offset}"), reference: "leg".to_owned() })
+            .collect();
+        let set = RemittanceSet::new(&[payer as u8; 16], payees().zip(&remittances));
+        network.pay(&mut cut, MemberId(payer), &[]);
+        let header = cut.create_payment_header(MemberId(payer), &payments, set.root()).unwrap();
+        let signed = header.sign(&network.committee, network.keys[usize::from(payer)].as_ref());
+        let proof = set.into_proofs().next().filter(|_| payer != 5).map(|(_, proof)| proof);
+        (Batch::new(signed, payments), proof)
+    };
+    let batches: Vec<_> = (1..MEMBER_COUNT).map(create_batch).collect();
+    let tree = MerkleTree::new(batches.iter().map(|(batch, _)| *batch.digest()).collect());
+    let message = Certificate::get_endorsed_message(&network.committee, &tree.root());
+    let shares: Vec<_> = network.keys.iter().map(|key| key.endorse(&message)).collect();
+    let certificate = Arc::new(Certificate {
+        root: tree.root(),
+        signers: network.committee.members().collect(),
+        aggregate: network.committee.verifier().aggregate_endorsements(&shares).unwrap(),
+    });
+    let create_receipt = |(leaf_index, (batch, remittances)): (usize, (Batch, _))| {
+        let head = Head::new(&batch, &certificate, &tree, leaf_index);
+        Receipt { remittances, ..Receipt::new(head, batch.payments(), PAYEE) }
+    };
+    batches.into_iter().enumerate().map(create_receipt).collect()
+}
+
+fn create_group<'a>(mut receipts: impl Iterator<Item = &'a Receipt>) -> ReceiptGroup {
+    let mut group = ReceiptGroup::new(receipts.next().unwrap().clone());
+    assert!(receipts.all(|receipt| group.try_push(receipt)));
+    group
+}
+
+#[test]
+fn decoded_receipts_are_equal_and_verify() {
+    let network = TestNetwork::new(MEMBER_COUNT.into(), 1_000_000);
+    let receipts = create_receipts(&network);
+    for (first_index, step) in (0..receipts.len()).flat_map(|a| (1..6).map(move |b| (a, b))) {
+        let group = create_group(receipts[first_index..].iter().step_by(step));
+        let decoded: ReceiptGroup = decode(&encode(&group)).unwrap();
+        assert_eq!(decoded, group);
+        assert_eq!(Receipt::verify_all(decoded.as_slice(), &mut create_verifier(&network)), Ok(()));
+    }
+}
+
+/// The history's checksums cover these bytes, so a change needs a new storage format version.
+#[test]
+fn encoding_is_unchanged_and_much_smaller_than_the_receipts() {
+    let receipts = create_receipts(&TestNetwork::new(MEMBER_COUNT.into(), 1_000_000));
+    let bytes = encode(&create_group(receipts.iter()));
+    assert!(bytes.len() < encode(&receipts).len() * 6 / 10);
+    assert_eq!(
+        hex::encode(Sha256::digest(&bytes)),
+        "32a3d643bbbe20b94364507d5552ae7b7a9642c34c20abd9519abf4e8f9d4c1f"
+    );
+}
+
+#[test]
+fn receipt_that_cannot_share_the_encoding_is_not_added() {
+    let receipts = create_receipts(&TestNetwork::new(MEMBER_COUNT.into(), 1_000_000));
+    let mut other_certificate = receipts[2].clone();
+    Arc::make_mut(&mut other_certificate.certified.certificate).aggregate.0[9] ^= 1;
+    let other_payee = Receipt { payee: MemberId(4), ..receipts[2].clone() };
+    let mut group = ReceiptGroup::new(receipts[1].clone());
+    for receipt in [&receipts[0], &receipts[1], &other_certificate, &other_payee] {
+        assert!(!group.try_push(receipt));
+    }
+    assert_eq!(group.as_slice(), &receipts[1..2]);
+}
+
+#[test]
+fn mutated_encoding_never_yields_other_valid_receipts() {
+    let network = TestNetwork::new(MEMBER_COUNT.into(), 1_000_000);
+    let group = create_group(create_receipts(&network)[2..5].iter());
+    let (bytes, mut verifier) = (encode(&group), create_verifier(&network));
+    let mut decoded_count = 0;
+    for index in 0..bytes.len() {
+        let mut modified = bytes.clone();
+        modified[index] ^= 1 << (index % 8);
+        let Ok(decoded) = decode::<ReceiptGroup>(&modified) else { continue };
+        assert!(
+            decoded == group || Receipt::verify_all(decoded.as_slice(), &mut verifier).is_err()
+        );
+        decoded_count += 1;
+    }
+    assert!(decoded_count > 100, "only {decoded_count} mutations were decoded");
+}
