@@ -10,6 +10,7 @@ mod reader;
 mod remote;
 mod router;
 mod session;
+mod soak;
 mod submitter;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use crate::{Devnet, Fault, Report, Workload, WorkloadOptions};
 use monitor::Monitor;
 pub use remote::{RemoteReport, WorkerReport, run_worker};
 use session::Session;
+pub use soak::{SoakOptions, SoakReport, run_soak};
 pub use submitter::CallMode;
 
 /// The shortest time over which the number of cores is averaged.

@@ -241,7 +241,12 @@ impl Checker<'_> {
                 WrongBalance,
                 "member {index} reports {balance:?}, expected {expected:?}"
             );
-            let settled = self.history.final_accounts.data[index].settled_minor;
+            let [old, new] = [&self.history.initial_accounts, &self.history.final_accounts]
+                .map(|accounts| &accounts.data[index]);
+            // The ledger pays a closed account's settled balance out.
+            let is_closed = new.status == ledger::Status::Closed;
+            let released = if is_closed { new.withdrawn_minor - old.withdrawn_minor } else { 0 };
+            let settled = new.settled_minor + released;
             require!(
                 self,
                 !self.history.is_settled || is_expected(settled),

@@ -56,6 +56,17 @@ pub struct MemberHistory {
 }
 
 impl MemberHistory {
+    /// Reserves the records of a member that sends and receives these numbers of payments. Growing
+    /// a large vector would block every client, and show in the finality.
+    pub(crate) fn with_capacity([sent_count, received_count]: [usize; 2]) -> Self {
+        Self {
+            // An acknowledgement and an event per payment, and the final reads.
+            observations: Vec::with_capacity(2 * sent_count + sent_count / 8),
+            arrivals: Vec::with_capacity(received_count),
+            ..Self::default()
+        }
+    }
+
     /// Returns whether the member's latest outage has not ended.
     pub fn is_offline(&self) -> bool {
         self.outages.last().is_some_and(|outage| outage.end == u64::MAX)

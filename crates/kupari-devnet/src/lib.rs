@@ -8,6 +8,7 @@ mod bench;
 mod cheater;
 mod checker;
 mod demo;
+mod disk_usage;
 mod faults;
 pub mod history;
 mod input;
@@ -21,6 +22,7 @@ mod workload;
 pub use bench::{
     BenchOptions, CallMode, Load, RemoteReport, WorkerReport, run_bench, run_scenario, run_worker,
 };
+pub use bench::{SoakOptions, SoakReport, run_soak};
 pub use cheater::{Answers, Branch, Coalition};
 pub use checker::{Verdict, ViolationKind, Violations, check_history};
 pub use demo::{create_demo, run_demo};

@@ -48,12 +48,12 @@ pub struct RecoveryTimes {
 }
 
 /// Microseconds from the start of the run.
-struct Timeline {
-    kill_us: u64,
+pub(crate) struct Timeline {
+    pub kill_us: u64,
     /// The origin of the [`RecoveryTimes`].
-    origin_us: u64,
-    endorsing_us: u64,
-    missed_until_us: u64,
+    pub origin_us: u64,
+    pub endorsing_us: u64,
+    pub missed_until_us: u64,
 }
 
 /// Runs a benchmark in which `member` suffers `outage`, and sets [`Report::recovery`].
@@ -66,12 +66,22 @@ pub async fn measure_recovery(
     let nodes = devnet.resolve_targets(&[Target::Member(member)])?;
     let scenario = async |start| apply_outage(devnet, &nodes, outage, start).await;
     let (mut report, history, timeline) = run_scenario(devnet, options, scenario).await?;
-    let Timeline { kill_us, origin_us, endorsing_us, missed_until_us } = timeline;
+    report.recovery = Some(compute_recovery_times(devnet, &history, member, &timeline).await);
+    Ok((report, history))
+}
+
+pub(crate) async fn compute_recovery_times(
+    devnet: &Devnet,
+    history: &History,
+    member: u16,
+    timeline: &Timeline,
+) -> RecoveryTimes {
+    let Timeline { kill_us, origin_us, endorsing_us, missed_until_us } = *timeline;
     let convert_to_ms = |time_us: u64| match time_us {
         u64::MAX => f64::MAX,
         _ => time_us.saturating_sub(origin_us) as f64 / 1e3,
     };
-    let outcomes = Outcomes::new(&history);
+    let outcomes = Outcomes::new(history);
     let list_arrivals_us = |is_selected: &dyn Fn(&ScheduledPayment) -> bool| -> Vec<u64> {
         let payments = history.workload.payments().iter().zip(&outcomes.payments);
         let selected = payments.filter(|(it, _)| it.offset_us > kill_us && is_selected(it));
@@ -87,16 +97,17 @@ pub async fn measure_recovery(
     let mut sequences_by_payer = vec![Vec::new(); devnet.member_count()];
     arrivals.for_each(|it| sequences_by_payer[usize::from(it.payer)].push(it.sequence));
     let (sequences, payer) =
-        sequences_by_payer.iter().zip(0..).max_by_key(|(it, _)| it.len()).context("no members")?;
-    report.recovery = Some(RecoveryTimes {
+        sequences_by_payer.into_iter().zip(0..).max_by_key(|(it, _)| it.len()).unwrap_or_default();
+    let batch_count = count_batches(devnet, payer, &sequences).await;
+    let batch_count = batch_count.inspect_err(|error| tracing::warn!("no batch count: {error:#}"));
+    RecoveryTimes {
         member,
         endorses_ms: convert_to_ms(endorsing_us),
         pays_ms: convert_to_ms(sent_us.into_iter().min().unwrap_or(u64::MAX)),
         feed_complete_ms: convert_to_ms(missed_us.iter().copied().max().unwrap_or(0)),
         missed_count: missed_us.len(),
-        missed_batch_count: count_batches(devnet, payer, sequences).await?,
-    });
-    Ok((report, history))
+        missed_batch_count: batch_count.unwrap_or(0),
+    }
 }
 
 async fn apply_outage(
@@ -106,10 +117,6 @@ async fn apply_outage(
     start: Instant,
 ) -> anyhow::Result<Timeline> {
     let (member, get_time_us) = (nodes[0].member, || start.elapsed().as_micros() as u64);
-    let is_endorsing = |status: &MemberStatus| {
-        let connected_count = usize::from(status.connected_member_count);
-        status.endorsing && connected_count >= devnet.committee().quorum_size()
-    };
     sleep(MARGIN).await;
     let timeline = match outage {
         Outage::Leader => {
@@ -119,12 +126,12 @@ async fn apply_outage(
                 devnet.ledger().wait_for_view(Some(height)).await?;
             }
             // That block may have changed the pair's leader.
-            wait_for_status(devnet, member, is_endorsing).await?;
+            wait_until_endorsing(devnet, member).await?;
             let leader = devnet.find_leader(member).await.context("the member has no leader")?;
             let origin_us = get_time_us();
             devnet.kill(&[leader])?;
             let kill_us = get_time_us();
-            wait_for_status(devnet, member, is_endorsing).await?;
+            wait_until_endorsing(devnet, member).await?;
             let endorsing_us = get_time_us();
             Timeline { kill_us, origin_us, endorsing_us, missed_until_us: endorsing_us }
         }
@@ -134,11 +141,11 @@ async fn apply_outage(
             sleep(absence).await;
             let origin_us = get_time_us();
             devnet.restart(nodes).await?;
-            wait_for_status(devnet, member, is_endorsing).await?;
+            wait_until_endorsing(devnet, member).await?;
             Timeline { kill_us, origin_us, endorsing_us: get_time_us(), missed_until_us: origin_us }
         }
     };
-    wait_for_status(devnet, member, |it| it.accepting && it.incomplete_feed_count == 0).await?;
+    wait_for_feed(devnet, member).await?;
     sleep(MARGIN).await;
     if matches!(outage, Outage::Leader) {
         let mut killed_nodes = nodes.to_vec();
@@ -147,6 +154,19 @@ async fn apply_outage(
     }
     devnet.wait_until_ready(nodes, RECOVERY_TIMEOUT).await?;
     Ok(timeline)
+}
+
+pub(crate) async fn wait_until_endorsing(devnet: &Devnet, member: u16) -> anyhow::Result<()> {
+    let is_endorsing = |status: &MemberStatus| {
+        let connected_count = usize::from(status.connected_member_count);
+        status.endorsing && connected_count >= devnet.committee().quorum_size()
+    };
+    wait_for_status(devnet, member, is_endorsing).await
+}
+
+/// Waits until `member` accepts payments and has a complete feed.
+pub(crate) async fn wait_for_feed(devnet: &Devnet, member: u16) -> anyhow::Result<()> {
+    wait_for_status(devnet, member, |it| it.accepting && it.incomplete_feed_count == 0).await
 }
 
 async fn wait_for_status(

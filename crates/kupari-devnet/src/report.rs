@@ -9,7 +9,7 @@ use crate::history::History;
 use crate::outcome::Outcomes;
 use crate::{NodeId, RecoveryTimes, RemoteReport, Verdict, check_history};
 
-const WINDOW_US: u64 = 10_000_000;
+pub(crate) const WINDOW_US: u64 = 10_000_000;
 /// An outage that begins this long after a payment was scheduled does not excuse its delay.
 const LATE_US: u64 = 2_000_000;
 /// The finality of a payment that is refused or never arrives.
@@ -77,16 +77,10 @@ pub struct Report {
 impl Report {
     /// Checks `history` and computes its statistics.
     pub fn new(history: &History, resources: Resources) -> Self {
-        let violations = check_history(history);
         let payments = history.workload.payments();
-        let mut report = Self {
-            submitted_count: payments.len() as u64,
-            violation_count: violations.values().map(|it| it.count).sum(),
-            is_settlement_checked: history.is_settled,
-            resources,
-            violations,
-            ..Self::default()
-        };
+        let mut report =
+            Self { submitted_count: payments.len() as u64, resources, ..Self::default() };
+        report.set_verdict(check_history(history), history.is_settled);
         let duration_us = history.workload.get_duration().as_micros() as u64;
         // A last window of less than a second joins the one before it.
         let window_count = duration_us.saturating_sub(1_000_000) / WINDOW_US + 1;
@@ -132,6 +126,11 @@ impl Report {
         report.finality_ms = Percentiles::new(&mut windows.concat());
         report
     }
+
+    pub(crate) fn set_verdict(&mut self, verdict: Verdict, is_settlement_checked: bool) {
+        self.violation_count = verdict.values().map(|it| it.count).sum();
+        (self.violations, self.is_settlement_checked) = (verdict, is_settlement_checked);
+    }
 }
 
 /// Returns the end of the last of `outages` that overlaps a payment's `lifetime`, unless the
@@ -147,13 +146,13 @@ fn find_return<'a>(
     (span.start < lifetime.start + LATE_US).then_some(span.end)
 }
 
-fn measure_finality(start_us: u64, arrival_us: Option<u64>) -> u64 {
+pub(crate) fn measure_finality(start_us: u64, arrival_us: Option<u64>) -> u64 {
     arrival_us.map_or(INFINITE_US, |time_us| time_us.saturating_sub(start_us))
 }
 
 impl Percentiles {
     /// Computes exact nearest-rank percentiles, which are 0 without samples.
-    fn new(samples_us: &mut [u64]) -> Self {
+    pub(crate) fn new(samples_us: &mut [u64]) -> Self {
         samples_us.sort_unstable();
         let [p50, p90, p99, max] = [50, 90, 99, 100].map(|percent| {
             let rank = (samples_us.len() * percent).div_ceil(100);

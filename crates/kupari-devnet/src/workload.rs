@@ -166,6 +166,16 @@ impl Workload {
         &self.payments
     }
 
+    /// Returns how many payments each of `member_count` members sends and receives.
+    pub(crate) fn count_payments(&self, member_count: usize) -> Vec<[usize; 2]> {
+        let mut counts = vec![[0; 2]; member_count];
+        for payment in &self.payments {
+            counts[usize::from(payment.payer)][0] += 1;
+            counts[usize::from(payment.payee)][1] += 1;
+        }
+        counts
+    }
+
     /// Returns the reference of the payment at `index`.
     pub fn get_reference(&self, index: usize) -> Cow<'_, str> {
         match &self.references {

@@ -23,6 +23,7 @@ mod receipt;
 mod reconcile;
 mod restore;
 mod settle;
+mod soak;
 mod statement;
 mod status;
 mod token;
@@ -41,6 +42,8 @@ pub enum Command {
     Bench(bench::Args),
     /// Run the clients of some members for a `kupari bench` on another machine.
     BenchWorker(bench_worker::Args),
+    /// Load a devnet for an hour with members offline, then have one node settle alone.
+    Soak(soak::Args),
     /// Pay another member, or every row of a CSV or pain.001 file.
     Pay(pay::Args),
     /// Cancel a payment that is still queued.
@@ -97,6 +100,7 @@ impl Command {
             Self::Devnet(args) => devnet::run(args),
             Self::Bench(args) => bench::run(args),
             Self::BenchWorker(args) => bench_worker::run(args),
+            Self::Soak(args) => soak::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Cancel(args) => cancel::run(args),
             Self::Withdraw(args) => withdraw::run(args),

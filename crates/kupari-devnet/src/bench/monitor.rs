@@ -1,15 +1,15 @@
 //! Samples the processes of a devnet: their CPU time, their memory, and which members are offline.
 
 use std::collections::{BTreeMap, HashMap};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use serde::Serialize;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate, System};
 use tokio::task::JoinSet;
 
 use super::session::Session;
+use crate::disk_usage::DiskUsage;
 use crate::{NodeId, Resources};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,6 +20,33 @@ pub(super) struct Monitor {
     timer: JoinSet<()>,
 }
 
+/// The latest sample. Memory is resident memory.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Usage {
+    #[serde(skip)]
+    time_us: u64,
+    /// Of the nodes and the ledger, since offset 0.
+    #[serde(skip)]
+    cpu_time_ms: u64,
+    pub running_node_count: usize,
+    pub median_node_memory_bytes: u64,
+    pub largest_node_memory_bytes: u64,
+    pub largest_node: Option<NodeId>,
+    pub bench_memory_bytes: u64,
+}
+
+impl Usage {
+    /// Returns the mean number of cores that the nodes and the ledger used since `earlier`.
+    pub(super) fn compute_cores_since(&self, earlier: &Self) -> f64 {
+        let cpu_time_ms = self.cpu_time_ms.saturating_sub(earlier.cpu_time_ms);
+        compute_cores(cpu_time_ms, self.time_us.saturating_sub(earlier.time_us))
+    }
+}
+
+fn compute_cores(cpu_time_ms: u64, duration_us: u64) -> f64 {
+    (cpu_time_ms as f64 * 1e5 / duration_us.max(1) as f64).round() / 100.0
+}
+
 struct Sampler {
     session: Arc<Session>,
     system: System,
@@ -27,6 +54,7 @@ struct Sampler {
     cpu_times_ms: HashMap<Pid, [u64; 2]>,
     peak_memory_by_node: BTreeMap<NodeId, u64>,
     resources: Resources,
+    usage: Usage,
 }
 
 impl Monitor {
@@ -38,6 +66,7 @@ impl Monitor {
             cpu_times_ms: HashMap::new(),
             peak_memory_by_node: BTreeMap::new(),
             resources: Resources::default(),
+            usage: Usage::default(),
         }));
         let (mut timer, timer_sampler) = (JoinSet::new(), sampler.clone());
         timer.spawn(async move {
@@ -57,15 +86,16 @@ impl Monitor {
         take_sample(&self.sampler, time_us).await;
     }
 
+    pub fn get_usage(&self) -> Usage {
+        lock_sampler(&self.sampler).usage
+    }
+
     /// Ends the period over which cores are averaged, at `time_us`.
     pub async fn finish_cpu_measurement(&self, time_us: u64) {
         self.sample(time_us).await;
         let mut sampler = lock_sampler(&self.sampler);
-        let [cpu_cores, bench_cpu_cores] = [false, true].map(|is_own| {
-            let times = sampler.cpu_times_ms.iter().filter(|it| (*it.0 == get_own_pid()) == is_own);
-            let total_ms: u64 = times.map(|(_, [first, last])| last.saturating_sub(*first)).sum();
-            (total_ms as f64 * 1e5 / time_us as f64).round() / 100.0
-        });
+        let [cpu_cores, bench_cpu_cores] =
+            [false, true].map(|is_own| compute_cores(sampler.sum_cpu_time_ms(is_own), time_us));
         sampler.resources = Resources { cpu_cores, bench_cpu_cores, ..sampler.resources.clone() };
     }
 
@@ -75,11 +105,10 @@ impl Monitor {
         let devnet = &sampler.session.devnet;
         let mut peaks: Vec<u64> = sampler.peak_memory_by_node.values().copied().collect();
         peaks.sort_unstable();
-        let directories = devnet.list_all_processes().into_iter().map(|it| it.get_data_directory());
         Ok(Resources {
             peak_node_memory_bytes: peaks.last().copied().unwrap_or(0),
             median_node_memory_bytes: peaks.get(peaks.len() / 2).copied().unwrap_or(0),
-            disk_bytes: directories.map(|directory| measure_disk_usage(&directory)).sum(),
+            disk_bytes: DiskUsage::measure(devnet).get_data_bytes(),
             unexpected_exits: devnet.list_unexpected_exits()?,
             ..sampler.resources.clone()
         })
@@ -101,6 +130,13 @@ fn get_own_pid() -> Pid {
 }
 
 impl Sampler {
+    /// Returns the CPU time since offset 0: of the benchmark if `is_own`, else of the devnet.
+    fn sum_cpu_time_ms(&self, is_own: bool) -> u64 {
+        let own_pid = get_own_pid();
+        let times = self.cpu_times_ms.iter().filter(|it| (*it.0 == own_pid) == is_own);
+        times.map(|(_, [first, last])| last.saturating_sub(*first)).sum()
+    }
+
     fn sample(&mut self, time_us: u64) {
         let devnet = &self.session.devnet;
         let find_pid = |node| Some((node, Pid::from_u32(devnet.get_process(node).get_pid()?)));
@@ -123,12 +159,26 @@ impl Sampler {
         for node in devnet.list_nodes().into_iter().filter(|&node| !devnet.is_local(node)) {
             is_online[usize::from(node.member)] = true;
         }
+        let mut node_memories = Vec::new();
         for (node, pid) in nodes {
             let Some(process) = self.system.process(pid) else { continue };
             is_online[usize::from(node.member)] |= process.status() != ProcessStatus::Stop;
             let peak = self.peak_memory_by_node.entry(node).or_default();
             *peak = process.memory().max(*peak);
+            node_memories.push((process.memory(), node));
         }
+        node_memories.sort_unstable();
+        self.usage = Usage {
+            time_us,
+            cpu_time_ms: self.sum_cpu_time_ms(false),
+            running_node_count: node_memories.len(),
+            median_node_memory_bytes: node_memories
+                .get(node_memories.len() / 2)
+                .map_or(0, |it| it.0),
+            largest_node_memory_bytes: node_memories.last().map_or(0, |it| it.0),
+            largest_node: node_memories.last().map(|it| it.1),
+            bench_memory_bytes: self.system.process(get_own_pid()).map_or(0, |it| it.memory()),
+        };
         for (member, is_online) in self.session.lock_history().members.iter_mut().zip(is_online) {
             match (member.is_offline(), member.outages.last_mut()) {
                 (true, Some(outage)) if is_online => outage.end = time_us.max(outage.start),
@@ -137,14 +187,4 @@ impl Sampler {
             }
         }
     }
-}
-
-/// Returns the bytes allocated under `path`. A file that vanishes meanwhile counts as 0.
-fn measure_disk_usage(path: &Path) -> u64 {
-    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-    let measure_entry = |entry: std::fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => measure_disk_usage(&entry.path()),
-        metadata => metadata.map_or(0, |metadata| metadata.blocks() * 512),
-    };
-    entries.map(measure_entry).sum()
 }

@@ -43,9 +43,10 @@ impl Session {
         workload: Arc<Workload>,
         id_prefix: String,
     ) -> Self {
-        let members = (0..devnet.member_count() as u16).map(|member| MemberHistory {
+        let counts = workload.count_payments(devnet.member_count());
+        let members = (0..).zip(counts).map(|(member, counts)| MemberHistory {
             is_external: devnet.is_external(member),
-            ..MemberHistory::default()
+            ..MemberHistory::with_capacity(counts)
         });
         let history = History {
             workload: workload.clone(),

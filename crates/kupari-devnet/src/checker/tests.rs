@@ -1,6 +1,7 @@
 //! Each check fails on a correct history with one defect.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kupari_types::ledger::LedgerView;
 use kupari_types::testing::TestNetwork;
@@ -9,7 +10,7 @@ use super::ViolationKind::*;
 use super::*;
 use crate::history::{Arrival, MemberHistory, MissingRange};
 use crate::workload::References;
-use crate::{Report, Resources, ScheduledPayment, Workload};
+use crate::{Report, Resources, ScheduledPayment, Workload, WorkloadOptions};
 
 const DEPOSIT: u64 = 100;
 
@@ -247,4 +248,63 @@ fn later_outage_does_not_hide_a_payment_that_was_already_late() {
     history.members[2].outages.push(30_000_000..u64::MAX);
     let report = Report::new(&history, Resources::default());
     assert_eq!((report.offline_count, report.finality_ms.max), (0, f64::MAX));
+}
+
+#[test]
+fn released_funds_of_a_closed_account_count_as_settled() {
+    for (withdrawn, forfeited, expected) in [(40, 0, &[][..]), (39, 1, &[WrongSettledBalance])] {
+        assert_violations(expected, |history| {
+            let account = &mut history.final_accounts.data[0];
+            account.status = ledger::Status::Closed;
+            (account.settled_minor, account.withdrawn_minor) = (0, withdrawn);
+            history.final_accounts.forfeited_minor = forfeited;
+        });
+    }
+}
+
+#[test]
+#[ignore = "needs 4 GB; run it with --release"]
+fn history_of_an_hour_at_peak_load_is_checked() {
+    const MEMBER_COUNT: usize = 300;
+    const HOUR_DEPOSIT: u64 = 1 << 50;
+    let options = WorkloadOptions::new(6_000, Duration::from_secs(3_900));
+    let workload = Arc::new(Workload::generate(&options, MEMBER_COUNT, u64::MAX).unwrap());
+    let counts = workload.count_payments(MEMBER_COUNT);
+    let mut members: Vec<_> = counts.into_iter().map(MemberHistory::with_capacity).collect();
+    let mut balances = [u128::from(HOUR_DEPOSIT); MEMBER_COUNT];
+    for (payment, index) in workload.payments().iter().zip(0..) {
+        let ScheduledPayment { offset_us, payer, payee, amount } = *payment;
+        let observations = &mut members[usize::from(payer)].observations;
+        let sequence = observations.len() as u64 / 2 + 1;
+        observations.push(create_observation(index, Status::Queued, 0, 0));
+        observations.push(create_observation(index, Status::Saved, sequence, 10));
+        members[usize::from(payee)].arrivals.push(Arrival {
+            origin: Origin::Workload(index),
+            reference_hash: hash_reference(&workload.get_reference(index as usize)),
+            time_us: offset_us + 200_000 + amount % 200_000,
+            payer,
+            sequence,
+            amount,
+        });
+        balances[usize::from(payer)] -= u128::from(amount);
+        balances[usize::from(payee)] += u128::from(amount);
+    }
+    let committee = TestNetwork::new(MEMBER_COUNT, HOUR_DEPOSIT).committee;
+    let initial_accounts =
+        AccountList::from_view(&committee, &LedgerView::from_genesis(&committee));
+    let mut final_accounts = initial_accounts.clone();
+    for ((member, account), balance) in
+        members.iter_mut().zip(&mut final_accounts.data).zip(balances)
+    {
+        (member.initial_balance, member.is_available) = (Some(HOUR_DEPOSIT.into()), true);
+        (member.final_balance, account.settled_minor) = (Some(balance), balance);
+    }
+    let mut history =
+        History { workload, members, initial_accounts, final_accounts, is_settled: true };
+    let start = Instant::now();
+    let report = Report::new(&history, Resources::default());
+    println!("{report}checked and summarized in {:.1?}", start.elapsed());
+    assert_eq!((report.saved_count, report.violation_count), (23_400_000, 0));
+    history.members[7].arrivals.remove(1_000);
+    assert_eq!(check_history(&history).into_keys().collect::<Vec<_>>(), [Lost]);
 }

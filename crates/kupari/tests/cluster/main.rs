@@ -15,5 +15,6 @@ mod payments;
 mod recovery;
 mod runbook;
 mod scenario;
+mod soak;
 mod storage;
 mod treasury;
