@@ -28,8 +28,22 @@ Not changed:
 
 - `config check` takes only a node's file, and reports an unknown field for the ledger's.
 - A payee's letter case is ignored in a file, but not in `--payee`.
-- A payment run counts rows as "submitted before" when it has itself repeated a call. That was seen for 4,000 rows during a failover.
 - A backup of a young node reports "0 bytes of history", because its payments are still in the log.
+
+## 4,000 rows that were "submitted before"
+
+A run of new rows reported 4,000 of them as submitted before, after a change of leader. 4,000 is the size of one request. The old leader
+had committed that request and then answered 503, as it does for every open call. The client repeated it, the new leader rightly
+answered `replayed`, and the command passed that on. Nothing was paid twice, but the report was false.
+
+| Option | Why not |
+|---|---|
+| Treat every replay after a retry as new | False when a file really is sent again during a failover |
+| Compare `accepted_at` with the start of the run | Two leaders and the client have three clocks |
+| Store a request id with each payment | Bytes in every history, forever, for one line of a summary |
+| **Report those rows as unknown** | Chosen. Only an attempt with an unknown outcome counts: not a refused connection, and not a 4xx |
+
+The test drops the response to the first request in a relay.
 
 ## Payment files
 

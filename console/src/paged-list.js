@@ -5,13 +5,14 @@
 import { describeError } from "./api.js";
 import { createButton, createElement } from "./dom.js";
 
-const PAGE_SIZE = 50;
+const DEFAULT_PAGE_SIZE = 50;
 
 /** @template T */
 export class PagedList {
   #client;
   #path;
   #createTable;
+  #pageSize;
   #frame = createElement("div", "table-frame");
   #message = createElement("span", "note");
   #newerButton = createButton("Newer", "", () => this.#loadPage(this.#cursors.slice(0, -1)));
@@ -32,8 +33,10 @@ export class PagedList {
    * @param {string} path
    * @param {HTMLElement} container
    * @param {(items: T[]) => HTMLElement} createTable
+   * @param {number} pageSize
    */
-  constructor(client, path, container, createTable) {
+  constructor(client, path, container, createTable, pageSize = DEFAULT_PAGE_SIZE) {
+    this.#pageSize = pageSize;
     this.#client = client;
     this.#path = path;
     this.#createTable = createTable;
@@ -63,7 +66,7 @@ export class PagedList {
     try {
       // The node bounds the work of each request, so a short page may not be the last.
       do {
-        const limit = String(PAGE_SIZE - items.length);
+        const limit = String(this.#pageSize - items.length);
         /** @type {Page<T>} */
         const page = await this.#client.getJson(this.#path, {
           ...this.#query,
@@ -76,7 +79,7 @@ export class PagedList {
         items.push(...page.data);
         cursor = page.next_cursor;
         this.#frame.replaceChildren(this.#createTable(items));
-      } while (cursor !== null && items.length < PAGE_SIZE);
+      } while (cursor !== null && items.length < this.#pageSize);
     } catch (error) {
       if (loadNumber === this.#loadCount) {
         this.#showMessage("error", describeError(error));

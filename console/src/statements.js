@@ -2,13 +2,14 @@
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Column } from "./dom.js" */
-/** @import { StatementSummary } from "./types.js" */
+/** @import { DailyStatement, StatementSummary } from "./types.js" */
 import { formatAmount } from "./amount.js";
 import { describeError } from "./api.js";
 import { createButton, createElement, createTable, getElement, setText } from "./dom.js";
 import { PagedList } from "./paged-list.js";
 import { formatTime } from "./time.js";
 
+const DAYS_PER_PAGE = 7;
 const FORMATS = [
   { label: "CSV", format: "csv", extension: "csv" },
   { label: "camt.053", format: "camt053", extension: "xml" },
@@ -22,6 +23,39 @@ const FORMATS = [
  */
 function createAmountColumn(title, getAmount) {
   return { title, className: "amount", createCell: (it) => formatAmount(getAmount(it)) };
+}
+
+/** @type {Column<StatementSummary>[]} */
+const FIGURE_COLUMNS = [
+  { title: "Block", className: "", createCell: (it) => String(it.ledger_height) },
+  createAmountColumn("Opening", (it) => it.opening_minor),
+  createAmountColumn("Received", (it) => it.received_minor),
+  createAmountColumn("Sent", (it) => it.sent_minor),
+  createAmountColumn("Deposited", (it) => it.deposited_minor),
+  createAmountColumn(
+    "Withdrawn or released",
+    (it) => BigInt(it.withdrawn_minor) + BigInt(it.released_minor),
+  ),
+  createAmountColumn("Closing", (it) => it.closing_minor),
+];
+
+/** @param {DailyStatement[]} days */
+function createDayTable(days) {
+  if (days.length === 0) {
+    return createElement("p", "empty", "No day has a statement yet.");
+  }
+  /** @param {DailyStatement} day */
+  const createDateCell = ({ date, complete }) =>
+    createElement("span", "", date, createElement("span", "note", complete ? "" : " so far"));
+  return createTable(
+    "",
+    [
+      { title: "Day (UTC)", className: "", createCell: createDateCell },
+      { title: "Statements", className: "", createCell: (it) => `${it.first_number}–${it.number}` },
+      ...FIGURE_COLUMNS,
+    ],
+    days,
+  );
 }
 
 /**
@@ -57,16 +91,7 @@ function createStatementTable(client, statements) {
     [
       { title: "Number", className: "", createCell: (it) => String(it.number) },
       { title: "Settled", className: "", createCell: (it) => formatTime(it.settled_at) },
-      { title: "Block", className: "", createCell: (it) => String(it.ledger_height) },
-      createAmountColumn("Opening", (it) => it.opening_minor),
-      createAmountColumn("Received", (it) => it.received_minor),
-      createAmountColumn("Sent", (it) => it.sent_minor),
-      createAmountColumn("Deposited", (it) => it.deposited_minor),
-      createAmountColumn(
-        "Withdrawn or released",
-        (it) => BigInt(it.withdrawn_minor) + BigInt(it.released_minor),
-      ),
-      createAmountColumn("Closing", (it) => it.closing_minor),
+      ...FIGURE_COLUMNS,
       {
         title: "Download",
         className: "action",
@@ -78,7 +103,7 @@ function createStatementTable(client, statements) {
 }
 
 /**
- * Returns a function that loads the newest statements.
+ * Returns a function that loads the newest days and statements.
  * @param {ApiClient} client
  */
 export function createStatementsPage(client) {
@@ -89,5 +114,15 @@ export function createStatementsPage(client) {
     container,
     createStatementTable.bind(null, client),
   );
-  return () => list.loadFirstPage({});
+  const dayContainer = getElement("day-results", HTMLElement);
+  const days = new PagedList(
+    client,
+    "daily-statements",
+    dayContainer,
+    createDayTable,
+    DAYS_PER_PAGE,
+  );
+  return async () => {
+    await Promise.all([days.loadFirstPage({}), list.loadFirstPage({})]);
+  };
 }

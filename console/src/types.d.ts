@@ -91,3 +91,9 @@ export interface StatementSummary {
   released_minor: string;
   closing_minor: string;
 }
+
+export interface DailyStatement extends StatementSummary {
+  date: string;
+  complete: boolean;
+  first_number: number;
+}

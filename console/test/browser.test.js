@@ -205,18 +205,20 @@ testSignedIn("search filters and pages", async (page) => {
   assert.ok(rows.every((row) => row.includes("member-2") && row.includes("leg 2")));
 });
 
-testSignedIn("a statement adds up and downloads", async (page) => {
+testSignedIn("a statement and its day add up, and it downloads", async (page) => {
   await devnet.runCommand("settle --member 0");
   await page.locator("#settled").filter({ hasNotText: "5,000,000.00" }).waitFor();
   await page.getByRole("link", { name: "Statements" }).click();
   const row = page.locator("#statement-results tbody tr").last();
-  await row.waitFor();
+  for (const figures of [row, page.locator("#day-results tbody tr").last()]) {
+    await figures.waitFor();
+    const amounts = await figures.locator(".amount").allTextContents();
+    const [opening, received, sent, closing] = [0, 1, 2, 5].map((index) =>
+      parseAmount(amounts[index] ?? ""),
+    );
+    assert.equal((opening ?? 0n) + (received ?? 0n) - (sent ?? 0n), closing);
+  }
   await saveScreenshot(page, "statements");
-  const amounts = await row.locator(".amount").allTextContents();
-  const [opening, received, sent, closing] = [0, 1, 2, 5].map((index) =>
-    parseAmount(amounts[index] ?? ""),
-  );
-  assert.equal((opening ?? 0n) + (received ?? 0n) - (sent ?? 0n), closing);
   const csvFile = await downloadFile(row.getByRole("button", { name: "CSV" }));
   assert.match(await readFile(csvFile, "utf8"), /Invoice 1001/);
 });

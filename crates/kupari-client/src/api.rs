@@ -12,19 +12,23 @@ mod status;
 pub use account::{Acknowledgement, Balance, Member, MemberList};
 pub use event::{Event, EventData, EventPage, LATEST_CURSOR, MissingRange, ReceivedPayment};
 pub use jiff::Timestamp;
+pub use jiff::civil::Date;
 pub use payment::{
     BulkRequest, BulkResponse, BulkResult, FundsPolicy, NewPayment, Payment, PaymentStatus,
     REPLAYED_HEADER, RefusalReason, Submission, WaitingOn,
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-pub use problem::{ErrorCode, Problem};
+pub use problem::{ErrorCode, Problem, REQUEST_ID_HEADER};
 pub use receipt::{ReceiptDocument, ReceiptDocumentError};
 pub use search::{Direction, ListedPayment, Order, PaymentPage, PaymentQuery};
 pub use statement::{
-    EntryKind, ExportQuery, Statement, StatementEntry, StatementFormat, StatementPage,
-    StatementQuery, StatementSummary,
+    DailyStatement, DailyStatementPage, DailyStatementQuery, EntryKind, ExportQuery, Statement,
+    StatementEntry, StatementFormat, StatementPage, StatementQuery, StatementSummary,
 };
-pub use status::{Health, MemberStatus, NodeStatus, SiblingStatus, Status};
+pub use status::{
+    CheckName, Health, MemberStatus, NodeStatus, ReadinessCheck, SiblingStatus, Status,
+    UnreadyProblem,
+};
 
 /// Percent-encodes all but the unreserved characters of RFC 3986. The `url` crate would drop tabs
 /// and line breaks instead, and so name another payment.

@@ -133,7 +133,7 @@ impl LedgerClient {
         self.verify_statement(status, &body)
     }
 
-    /// Returns the verified settlements that `query` selects: consecutive, and newest first.
+    /// Returns the verified settlements that `query` selects, newest first.
     pub async fn list_settlements(
         &self,
         query: &SettlementQuery,
@@ -143,9 +143,22 @@ impl LedgerClient {
         let SettlementList { member, settlements } = self.verify_statement(status, &body)?;
         // A signature does not show which query it answers.
         let pair_count = if query.with_pairs { self.committee.member_count() + 1 } else { 0 };
-        let is_selected =
-            |it: &Settlement| it.block.number <= query.last && it.pairs.len() == pair_count;
-        if member.0 != query.member || !settlements.iter().all(is_selected) {
+        let is_selected = |it: &Settlement| {
+            it.block.number <= query.last
+                && query.before_ms.is_none_or(|time_ms| it.block.time_ms < time_ms)
+                && it.pairs.len() == pair_count
+        };
+        let is_successor = |later: &Settlement, earlier: &Settlement| {
+            if query.is_daily {
+                earlier.block.time_ms < later.block.get_day_start_ms()
+            } else {
+                later.block.number.checked_sub(1) == Some(earlier.block.number)
+            }
+        };
+        if member.0 != query.member
+            || !settlements.iter().all(is_selected)
+            || !settlements.is_sorted_by(is_successor)
+        {
             return Err(LedgerError::Malformed(status));
         }
         Ok(settlements)

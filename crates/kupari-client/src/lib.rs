@@ -10,5 +10,5 @@ pub mod spreadsheet;
 
 pub use http::{TrustRoots, create_http_client};
 pub use ledger::{LedgerClient, LedgerError, Sender};
-pub use member::MemberClient;
+pub use member::{EarlierAttempts, MemberClient};
 pub use node::{NodeClient, NodeError, StatementDownload};

@@ -69,6 +69,14 @@ impl NodeError {
             Self::InvalidArgument(_) => false,
         }
     }
+
+    /// Returns whether the member may have executed the call in spite of the error.
+    pub fn is_outcome_unknown(&self) -> bool {
+        match self {
+            Self::Transport(error) => !error.is_connect(),
+            _ => self.status().is_some_and(|status| !(400..500).contains(&status)),
+        }
+    }
 }
 
 /// Calls one node, without retries. Clones share their connections.

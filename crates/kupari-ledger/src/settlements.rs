@@ -11,7 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_contract::{ExecutedBlock, MaturedCut};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::SettlementQuery;
-use kupari_types::ledger::{MAX_SETTLEMENT_LIMIT, SettledPair, Settlement, SettlementList};
+use kupari_types::ledger::{
+    MAX_DAILY_LIMIT, MAX_SETTLEMENT_LIMIT, SettledPair, Settlement, SettlementList,
+};
 use kupari_types::{Committee, Cut, MemberId, Totals};
 
 use crate::storage::{decode_checked, replace_checked_file};
@@ -50,19 +52,46 @@ impl SettlementDirectory {
         settlement_count: u64,
     ) -> Result<SettlementList> {
         let member = MemberId(query.member);
-        let limit = query.limit.min(if query.with_pairs { 2 } else { MAX_SETTLEMENT_LIMIT });
-        let read_settlement = |number| {
-            let MaturedCut { block, accounts } = self.read_file(format!("{number}.settlement"))?;
+        let max_limit = if query.is_daily { MAX_DAILY_LIMIT } else { MAX_SETTLEMENT_LIMIT };
+        let limit = query.limit.min(if query.with_pairs { 2 } else { max_limit });
+        let (mut number, mut before_ms) = (query.last.min(settlement_count), query.before_ms);
+        let mut settlements = Vec::new();
+        for _ in 0..limit {
+            if let Some(time_ms) = before_ms {
+                number = self.count_settlements_before(time_ms, number)?;
+            }
+            if number == 0 {
+                break;
+            }
+            let MaturedCut { block, accounts } = self.read_matured_cut(number)?;
             let mut pairs = Vec::new();
             if query.with_pairs {
                 let chains = self.read_file(format!("{}.cut", block.checkpoint_height))?;
                 pairs = select_pairs(&chains, member);
             }
-            Ok(Settlement { block, account: accounts[member.index()], pairs })
-        };
-        let numbers = (1..=query.last.min(settlement_count)).rev().take(limit as usize);
-        let settlements = numbers.map(read_settlement).collect::<Result<_>>()?;
+            settlements.push(Settlement { block, account: accounts[member.index()], pairs });
+            (number, before_ms) = (number - 1, query.is_daily.then(|| block.get_day_start_ms()));
+        }
         Ok(SettlementList { member, settlements })
+    }
+
+    /// Returns how many of the first `count` settlements are before `time_ms`. Block times never
+    /// decrease, so this is a binary search.
+    fn count_settlements_before(&self, time_ms: u64, count: u64) -> Result<u64> {
+        let (mut low, mut high) = (0, count);
+        while low < high {
+            let middle = (low + high).div_ceil(2);
+            if self.read_matured_cut(middle)?.block.time_ms < time_ms {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        Ok(low)
+    }
+
+    fn read_matured_cut(&self, number: u64) -> Result<MaturedCut> {
+        self.read_file(format!("{number}.settlement"))
     }
 
     fn write_file(&self, name: String, value: &impl BorshSerialize) -> Result<()> {
@@ -88,10 +117,45 @@ fn select_pairs(chains: &CutTotals, member: MemberId) -> Vec<SettledPair> {
 #[cfg(test)]
 mod tests {
     use kupari_contract::{AuthenticatedTransaction, Contract};
-    use kupari_types::ledger::{SignedTransaction, Transaction};
+    use kupari_types::ledger::{DAY_MS, SettlementBlock, SignedTransaction, Transaction};
     use kupari_types::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn daily_list_has_the_last_settlement_of_each_day() {
+        let directory = tempfile::tempdir().unwrap();
+        let settlements = SettlementDirectory(directory.path().into());
+        let times_ms = [5, DAY_MS - 1, DAY_MS, DAY_MS, DAY_MS + 7, 4 * DAY_MS, 5 * DAY_MS - 1];
+        for (number, time_ms) in (1..).zip(times_ms) {
+            let block_digest = Default::default();
+            let block = SettlementBlock {
+                number,
+                height: number,
+                time_ms,
+                block_digest,
+                checkpoint_height: 0,
+            };
+            let cut = MaturedCut { block, accounts: vec![Default::default()] };
+            settlements.write_file(format!("{number}.settlement"), &cut).unwrap();
+        }
+        let list_numbers = |before_ms, limit| -> Vec<u64> {
+            let query = SettlementQuery {
+                last: u64::MAX,
+                limit,
+                is_daily: true,
+                before_ms,
+                ..Default::default()
+            };
+            let list = settlements.read_settlements(&query, times_ms.len() as u64).unwrap();
+            list.settlements.iter().map(|it| it.block.number).collect()
+        };
+        assert_eq!(list_numbers(None, 10), [7, 5, 2]);
+        assert_eq!(list_numbers(None, 2), [7, 5]);
+        assert_eq!(list_numbers(Some(3 * DAY_MS), 10), [5, 2]);
+        assert_eq!(list_numbers(Some(DAY_MS), 10), [2]);
+        assert_eq!(list_numbers(Some(0), 10), [0; 0]);
+    }
 
     #[test]
     fn overlapping_windows_give_each_settlement_its_own_cut() {
@@ -123,7 +187,13 @@ mod tests {
         assert_eq!(contract.get_settlement_count(), 3);
 
         let read_settlement = |member: MemberId, last| {
-            let query = SettlementQuery { member: member.0, last, limit: 1, with_pairs: true };
+            let query = SettlementQuery {
+                member: member.0,
+                last,
+                limit: 1,
+                with_pairs: true,
+                ..Default::default()
+            };
             settlements.read_settlements(&query, 3).unwrap().settlements.remove(0)
         };
         for number in 1..=3 {
@@ -139,7 +209,7 @@ mod tests {
             assert_eq!(read_settlement(payee, number).pairs[0], expected);
         }
         // A file of a block that is not committed is never served.
-        let query = SettlementQuery { member: 0, last: u64::MAX, limit: 10, with_pairs: false };
+        let query = SettlementQuery { last: u64::MAX, limit: 10, ..Default::default() };
         assert_eq!(settlements.read_settlements(&query, 2).unwrap().settlements.len(), 2);
     }
 }

@@ -8,6 +8,7 @@ mod authorization;
 mod budget;
 mod config;
 mod console;
+mod daily_statements;
 mod error;
 mod events;
 mod extract;
@@ -16,7 +17,10 @@ mod json;
 mod metrics;
 mod openapi;
 mod payments;
+mod quota;
+mod readiness;
 mod receipts;
+mod request_log;
 mod search;
 mod server;
 mod statements;
@@ -24,6 +28,8 @@ mod token;
 mod views;
 mod volumes;
 
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,6 +46,8 @@ use self::authorization::TokenSet;
 use self::budget::MemoryBudget;
 pub use self::config::{ApiConfig, TlsConfig};
 use self::metrics::RequestMetrics;
+use self::quota::Quota;
+use self::request_log::RequestLog;
 pub use self::token::{Scope, TokenRecord, create_token};
 pub(crate) use self::views::convert_time;
 pub use self::volumes::Volume;
@@ -50,6 +58,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a call may continue after the shutdown has begun.
 const CALL_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+const MAX_MONITORING_CONNECTIONS: NonZeroU16 = NonZeroU16::new(64).unwrap();
 
 /// What the API takes from the process around it.
 #[derive(Default)]
@@ -64,6 +74,9 @@ pub struct Environment {
 struct Api {
     node: NodeHandle,
     tokens: TokenSet,
+    request_quota: Quota,
+    row_quota: Quota,
+    request_log: RequestLog,
     /// For request bodies and bulk results.
     write_budget: MemoryBudget,
     /// For events and receipts. It is separate so that readers cannot keep payments out.
@@ -118,11 +131,14 @@ pub async fn serve(
     node: NodeHandle,
     environment: Environment,
 ) -> anyhow::Result<()> {
-    let address = config.listen_address;
-    let listener = TcpListener::bind(address)
-        .await
-        .with_context(|| format!("cannot listen on api.listen_address {address}"))?;
+    let listener = bind_listener("api.listen_address", config.listen_address).await?;
     serve_listener(listener, config, node, environment).await
+}
+
+async fn bind_listener(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address)
+        .await
+        .with_context(|| format!("cannot listen on {setting} {address}"))
 }
 
 /// Like [`serve`], on `listener` instead of `config.listen_address`.
@@ -140,6 +156,15 @@ pub async fn serve_listener(
     let api = Arc::new(Api {
         node,
         tokens: TokenSet::new(config.tokens, config.source_file),
+        request_quota: Quota::new(
+            "api.max_requests_per_second",
+            config.max_requests_per_second.get(),
+        ),
+        row_quota: Quota::new(
+            "api.max_bulk_rows_per_second",
+            config.max_bulk_rows_per_second.get(),
+        ),
+        request_log: RequestLog::new(),
         write_budget: MemoryBudget::new(),
         read_budget: MemoryBudget::new(),
         event_calls: Arc::new(Semaphore::new(events::MAX_CALLS)),
@@ -150,9 +175,28 @@ pub async fn serve_listener(
         volumes: environment.volumes,
         shutdown: environment.shutdown,
     });
-    let router = create_router().with_state(api.clone());
-    server::accept_connections(listener, tls_acceptor, config.max_connections, router, api).await;
+    let serve_router = |listener, tls_acceptor, max_connections, router: Router<Arc<Api>>| {
+        let router =
+            router.method_not_allowed_fallback(error::reject_method).fallback(error::reject_route);
+        let router = router.with_state(api.clone());
+        server::accept_connections(listener, tls_acceptor, max_connections, router, api.clone())
+    };
+    let mut servers =
+        vec![serve_router(listener, tls_acceptor, config.max_connections, create_router())];
+    if let Some(address) = config.monitoring_listen_address {
+        let listener = bind_listener("api.monitoring_listen_address", address).await?;
+        let router = create_monitoring_router();
+        servers.push(serve_router(listener, None, MAX_MONITORING_CONNECTIONS, router));
+    }
+    futures_util::future::join_all(servers).await;
     Ok(())
+}
+
+fn create_monitoring_router() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/livez", get(health::check_liveness))
+        .route("/readyz", get(readiness::check_readiness))
+        .route("/metrics", get(metrics::get_metrics))
 }
 
 fn create_router() -> Router<Arc<Api>> {
@@ -171,15 +215,12 @@ fn create_router() -> Router<Arc<Api>> {
         .route("/v1/receipts/{payer}/{sequence}", get(receipts::get_receipt))
         .route("/v1/statements", get(statements::list_statements))
         .route("/v1/statements/{number}", get(statements::get_statement))
+        .route("/v1/daily-statements", get(daily_statements::list_daily_statements))
         .route("/v1/balance", get(account::get_balance))
         .route("/v1/members", get(account::list_members))
         .route("/v1/settlements", post(account::request_settlement))
         .route("/v1/status", get(health::get_status))
-        .route("/livez", get(health::check_liveness))
-        .route("/readyz", get(health::check_readiness))
-        .route("/metrics", get(metrics::get_metrics))
         .route("/openapi.json", get(openapi::get_openapi))
         .merge(console::create_router())
-        .method_not_allowed_fallback(error::reject_method)
-        .fallback(error::reject_route)
+        .merge(create_monitoring_router())
 }

@@ -26,7 +26,9 @@ use kupari_types::ledger::ReplicaId;
 use kupari_types::{Digest, MemberId};
 
 use crate::Setup;
-pub use backup::{BackupSummary, ExistingData, RestoreSummary, create_backup, restore_backup};
+pub use backup::{
+    BackupSummary, ExistingData, RestoreSummary, create_backup, restore_backup, verify_directory,
+};
 use directory::{FORMAT_VERSION, LockedDirectory};
 use history::IndexOptions;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};

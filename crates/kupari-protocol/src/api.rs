@@ -338,6 +338,10 @@ pub struct MemberStatus {
     pub queued_count: u32,
     /// The number of pending payments.
     pub pending_count: u32,
+    /// When the oldest queued payment was accepted.
+    pub oldest_queued_ms: Option<u64>,
+    /// When the oldest pending payment was accepted.
+    pub oldest_pending_ms: Option<u64>,
     /// The number of payers whose saved payments are not all in the event feed yet.
     pub incomplete_feed_count: u16,
     /// Outgoing payments that the member lost with its disks and has not got back.

@@ -47,6 +47,10 @@ pub struct SettlementStatus {
     pub uncovered_payer_count: u16,
     /// The number of fraud proofs submitted after the latest view, because it did not show them.
     pub unresolved_proof_count: u16,
+    /// The latest block that accepted a checkpoint, or 0.
+    pub checkpoint_height: u64,
+    /// The number of members that are slashed, or against which this node holds evidence.
+    pub conflict_count: u16,
 }
 
 /// Each payer's outflow at one moment. Unlike an index it ignores skips, which need no settling.
@@ -132,6 +136,7 @@ impl Watcher {
         SettlementStatus {
             next_submission_height: tasks().map(|task| task.due_height).min(),
             deadline_height: tasks().filter_map(|task| task.deadline_height).min(),
+            checkpoint_height: self.checkpoint_height,
             ..self.status
         }
     }
@@ -150,6 +155,7 @@ impl Watcher {
             self.update_deadline(now);
             transactions.extend(iter_fraud_proofs(state, view).take(MAX_PROOFS_PER_BLOCK));
             self.status.unresolved_proof_count = transactions.len() as u16;
+            self.status.conflict_count = self.count_offenders(state, view) as u16;
         }
         if now.monotonic_ms >= self.deadline_ms {
             transactions.extend(self.submit_checkpoint(state, view));
@@ -303,6 +309,14 @@ impl Watcher {
 
     fn collect_outflows(&self, state: &impl SettlementState) -> Outflows {
         self.committee.members().map(|payer| state.cut().get_outflow(payer)).collect()
+    }
+
+    fn count_offenders(&self, state: &impl SettlementState, view: &LedgerView) -> usize {
+        let accused: Vec<_> = state.iter_evidence().map(|proof| proof.get_offenders()).collect();
+        let is_offender = |&member: &MemberId| {
+            view.get_account(member).is_slashed || accused.iter().any(|it| it.contains(member))
+        };
+        self.committee.members().filter(is_offender).count()
     }
 
     fn get_parameters(&self) -> Parameters {

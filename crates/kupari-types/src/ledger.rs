@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::fraud_proof::{FraudProof, FraudProofError};
 pub use self::settlement::{
-    MAX_SETTLEMENT_LIMIT, SettledAccount, SettledPair, Settlement, SettlementBlock, SettlementList,
+    DAY_MS, MAX_DAILY_LIMIT, MAX_SETTLEMENT_LIMIT, SettledAccount, SettledPair, Settlement,
+    SettlementBlock, SettlementList,
 };
 pub use self::signed::{Block, LedgerSigned, LedgerStatement, SignedTransaction};
 use crate::{Committee, CutEntry, Digest, Header, MemberId, SignedHeader};

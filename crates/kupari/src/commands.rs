@@ -27,6 +27,7 @@ mod soak;
 mod statement;
 mod status;
 mod token;
+mod verify;
 mod withdraw;
 
 pub use devnet::create_launcher;
@@ -86,7 +87,10 @@ pub enum Command {
     Config(config::Args),
     /// Copy a node's data to a new directory. The node may be running.
     Backup(backup::Args),
+    /// Check every checksum of a data directory or a backup. Changes nothing; the node may be running.
+    Verify(verify::Args),
     /// Install a backup in a stopped node's data directory.
+    #[command(visible_alias = "recover")]
     Restore(restore::Args),
     /// Resume payments to a payee after a loss of all disks left some of its payments unrecovered.
     Reconcile(reconcile::Args),
@@ -120,6 +124,7 @@ impl Command {
             Self::Genesis(args) => genesis::run(args),
             Self::Config(args) => config::run(args),
             Self::Backup(args) => backup::run(args),
+            Self::Verify(args) => verify::run(args),
             Self::Restore(args) => restore::run(args),
             Self::Reconcile(args) => reconcile::run(args),
         }

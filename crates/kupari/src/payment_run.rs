@@ -18,6 +18,7 @@ use kupari_client::{MemberClient, NodeClient};
 use serde_json::json;
 
 use self::results::{ResultFile, Summary};
+pub use self::submit::Accepted;
 use self::validate::Validator;
 
 /// The number of errors or warnings that are printed in full.

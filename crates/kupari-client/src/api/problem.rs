@@ -22,7 +22,16 @@ pub struct Problem {
     /// The JSON field, parameter or header that caused the error.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub field: Option<String>,
+    /// With `rate_limited`, the time until the token may call again. `Retry-After` rounds it up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
+    /// The response's `X-Request-Id`, which is also in the node's log. Absent in a bulk result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<Box<str>>,
 }
+
+/// The header of every response that identifies its request.
+pub const REQUEST_ID_HEADER: &str = "x-request-id";
 
 /// The stable identifier of an error. Later versions may add values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -48,6 +57,7 @@ pub enum ErrorCode {
     RequestTooLarge,
     QueueFull,
     Overloaded,
+    RateLimited,
     NotReady,
     /// Also any code that this version does not know.
     #[serde(other)]
@@ -74,14 +84,15 @@ impl ErrorCode {
             Self::IdConflict | Self::NotCancellable => StatusCode::CONFLICT,
             Self::UnknownCursor => StatusCode::GONE,
             Self::RequestTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::QueueFull | Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Self::QueueFull | Self::Overloaded | Self::RateLimited => StatusCode::TOO_MANY_REQUESTS,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             Self::NotReady => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 
     fn is_retryable(self) -> bool {
-        matches!(self, Self::RequestTimeout | Self::QueueFull | Self::Overloaded | Self::NotReady)
+        matches!(self, Self::RequestTimeout | Self::NotReady)
+            || self.get_status() == StatusCode::TOO_MANY_REQUESTS
     }
 }
 
@@ -99,6 +110,8 @@ impl Problem {
             detail: detail.to_string(),
             retryable: code.is_retryable(),
             field: None,
+            retry_after_ms: None,
+            request_id: None,
         }
     }
 
@@ -111,7 +124,8 @@ impl Problem {
 
 impl fmt::Display for Problem {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} ({} {})", self.detail, self.status, self.code)
+        write!(formatter, "{} ({} {})", self.detail, self.status, self.code)?;
+        self.request_id.iter().try_for_each(|id| write!(formatter, " [request {id}]"))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use jiff::Timestamp;
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -19,6 +20,45 @@ pub struct StatementQuery {
     /// The largest number of statements. The default is 100.
     #[param(minimum = 1, maximum = 100)]
     pub limit: Option<u32>,
+}
+
+/// The query of `GET /v1/daily-statements`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DailyStatementQuery {
+    /// The latest day to list: any date, or the `next_cursor` of the previous page.
+    #[param(value_type = Option<String>, format = Date)]
+    pub cursor: Option<Date>,
+    /// The largest number of days. The default and the maximum is 31.
+    #[param(minimum = 1, maximum = 31)]
+    pub limit: Option<u32>,
+}
+
+/// The days that have a statement, newest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DailyStatementPage {
+    /// The days.
+    pub data: Vec<DailyStatement>,
+    /// The `cursor` of the next page. Null on the last page.
+    #[schema(value_type = Option<String>, format = Date)]
+    pub next_cursor: Option<Date>,
+}
+
+/// The roll-up of the statements `first_number` to `number`, which were settled on one UTC day. It
+/// has the opening of the first, the sums of all, and the closing and the block of the last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DailyStatement {
+    /// The day.
+    #[schema(value_type = String, format = Date)]
+    pub date: Date,
+    /// Whether the ledger has a block after the day's end, so that the figures can no longer change.
+    pub complete: bool,
+    /// The number of the day's first statement.
+    pub first_number: u64,
+    /// The figures.
+    #[serde(flatten)]
+    pub summary: StatementSummary,
 }
 
 /// The query of `GET /v1/statements/{number}`.
@@ -127,6 +167,10 @@ pub struct Statement {
     pub entries: Vec<StatementEntry<'static>>,
     /// The length of `entries`.
     pub entry_count: u64,
+    /// The number of incoming entries.
+    pub incoming_count: u64,
+    /// The number of outgoing entries.
+    pub outgoing_count: u64,
 }
 
 /// One change of the settled balance.

@@ -4,14 +4,55 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::MissingRange;
+use super::{MissingRange, Problem};
 
 /// The body of a successful health check.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Health {
     /// Always true. A failed check is an error response.
     pub healthy: bool,
+    /// Present only for `/readyz?verbose`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub checks: Vec<ReadinessCheck>,
 }
+
+/// The body of a failed `/readyz`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UnreadyProblem {
+    /// The fields of every error.
+    #[serde(flatten)]
+    pub problem: Problem,
+    /// Present only for `/readyz?verbose`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub checks: Vec<ReadinessCheck>,
+}
+
+/// One condition of readiness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReadinessCheck {
+    /// The condition.
+    pub name: CheckName,
+    /// Whether it is known to hold.
+    pub passed: bool,
+    /// What it waits for. Null if `passed`.
+    pub waiting_on: Option<String>,
+}
+
+/// `storage`: the data directory is open and has no fault. `replication`: this node is in sync.
+/// `leader`: the member's leader answers. `quorum`: enough members are connected. `payments`: the
+/// member can pay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
+pub enum CheckName {
+    Storage,
+    Replication,
+    Leader,
+    Quorum,
+    Payments,
+}
+
+serde_plain::derive_display_from_serialize!(CheckName);
 
 /// The state of one node and of its member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -24,12 +65,17 @@ pub struct Status {
     pub ready: bool,
     /// What the node or the member waits for. Null if `ready`.
     pub waiting_on: Option<String>,
+    /// The conditions of `ready`. `waiting_on` is from the first that fails.
+    pub checks: Vec<ReadinessCheck>,
     /// Conditions that do not stop payments but need an operator's attention.
     pub warnings: Vec<String>,
     /// The number of members in the network.
     pub member_count: usize,
     /// The number of members that must endorse a payment.
     pub quorum_size: usize,
+    /// How long all of the member's nodes may be down without relying on any other member to
+    /// report its saved payments to the ledger.
+    pub max_safe_outage_seconds: u64,
     /// What this node knows by itself. Null while it is starting or stopped by an error.
     pub node: Option<NodeStatus>,
     /// The leader's view of the member. Null if no leader answers.
@@ -66,8 +112,16 @@ pub struct NodeStatus {
     pub next_settlement_at: Option<Timestamp>,
     /// The number of payers with saved payments that no checkpoint on the ledger covers yet.
     pub uncovered_payer_count: u16,
+    /// The latest block that accepted a checkpoint, from any member.
+    pub last_checkpoint_height: Option<u64>,
+    /// The time until that checkpoint matures. Null once it has.
+    pub challenge_window_seconds_left: Option<u64>,
     /// The block that ends the earliest challenge or closing window that needs an answer.
     pub challenge_deadline_height: Option<u64>,
+    /// The time until `challenge_deadline_height`, if the ledger misses no block.
+    pub challenge_deadline_seconds_left: Option<u64>,
+    /// The number of members that this node, or the ledger, knows to have signed a conflict.
+    pub conflict_count: u16,
     /// The number of fraud proofs that this node has submitted and the ledger does not show yet.
     pub unresolved_proof_count: u16,
 }
@@ -98,6 +152,12 @@ pub struct MemberStatus {
     pub queued_count: u32,
     /// The number of pending payments.
     pub pending_count: u32,
+    /// When the oldest queued payment was accepted.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub oldest_queued_at: Option<Timestamp>,
+    /// When the oldest pending payment was accepted.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub oldest_pending_at: Option<Timestamp>,
     /// The number of payers whose saved payments are not all in the event feed yet.
     pub incomplete_feed_count: u16,
     /// Outgoing payments whose details the member lost with its disks and has not recovered.

@@ -6,7 +6,8 @@ use reqwest::{Method, Response};
 
 use super::{NodeClient, NodeError, fetch_json, send};
 use crate::api::{
-    ExportQuery, PaymentPage, PaymentQuery, Statement, StatementPage, StatementQuery,
+    DailyStatementPage, DailyStatementQuery, ExportQuery, PaymentPage, PaymentQuery, Statement,
+    StatementPage, StatementQuery,
 };
 
 /// How long the whole of one export may take.
@@ -35,6 +36,14 @@ impl NodeClient {
         query: &StatementQuery,
     ) -> Result<StatementPage, NodeError> {
         fetch_json(self.create_request(Method::GET, &["v1", "statements"]).query(query)).await
+    }
+
+    /// Returns one page of daily roll-ups, newest first.
+    pub async fn list_daily_statements(
+        &self,
+        query: &DailyStatementQuery,
+    ) -> Result<DailyStatementPage, NodeError> {
+        fetch_json(self.create_request(Method::GET, &["v1", "daily-statements"]).query(query)).await
     }
 
     /// Returns statement `number` with all of its entries in memory.

@@ -83,6 +83,11 @@ impl Caller {
         Err(ApiError::new(ErrorCode::InsufficientScope, "Authorization", detail))
     }
 
+    /// Counts the rows of a bulk request toward the token's rate limit.
+    pub(super) fn charge_rows(&self, api: &Api, row_count: usize) -> Result<(), ApiError> {
+        api.row_quota.charge_units(self.token_hash, row_count as u64)
+    }
+
     /// Fails if the token has been revoked since the request began.
     pub(super) fn reauthenticate(&self, tokens: &TokenSet) -> Result<(), ApiError> {
         tokens.authenticate(self.token_hash).map(drop)
@@ -100,6 +105,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
                 if let Some(AnonymousSlot(lease)) = parts.extensions.get() {
                     lease.release_units();
                 }
+                api.request_quota.charge_units(caller.token_hash, 1)?;
                 Ok(caller)
             }
             _ => Err(reject_token("the header `Authorization: Bearer TOKEN` is required")),

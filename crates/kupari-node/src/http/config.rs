@@ -1,7 +1,7 @@
 //! The `api` section of the node's configuration file.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,6 +21,12 @@ pub struct ApiConfig {
     pub listen_address: SocketAddr,
     /// The largest number of open connections. The default is 2,048.
     pub max_connections: NonZeroU16,
+    /// The rate limit of each token on this node. The default is 100,000.
+    pub max_requests_per_second: NonZeroU32,
+    /// The same for the rows of bulk requests. The default is 1,000,000.
+    pub max_bulk_rows_per_second: NonZeroU32,
+    /// A second address, without TLS, that serves only `/livez`, `/readyz` and `/metrics`.
+    pub monitoring_listen_address: Option<SocketAddr>,
     /// Serves HTTPS instead of HTTP.
     pub tls: Option<TlsConfig>,
     /// The accepted tokens. With none, only the health checks, metrics and OpenAPI are reachable.
@@ -46,6 +52,9 @@ impl Default for ApiConfig {
         Self {
             listen_address: (Ipv4Addr::LOCALHOST, 7001).into(),
             max_connections: const { NonZeroU16::new(2_048).unwrap() },
+            max_requests_per_second: const { NonZeroU32::new(100_000).unwrap() },
+            max_bulk_rows_per_second: const { NonZeroU32::new(1_000_000).unwrap() },
+            monitoring_listen_address: None,
             tls: None,
             tokens: Vec::new(),
             source_file: None,

@@ -8,6 +8,9 @@ use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use kupari_client::api::{ErrorCode, Problem};
 use kupari_protocol::api::{PaymentError, RequestError};
+use serde::Serialize;
+
+use super::request_log::get_request_id;
 
 /// Error texts quote the client's input, so they are truncated to bound a bulk response.
 const MAX_TEXT_CHARS: usize = 256;
@@ -29,17 +32,26 @@ impl ApiError {
     }
 }
 
+/// Creates the response for `problem`. `body` is that problem, possibly with further fields.
+pub(super) fn create_problem_response(problem: &Problem, body: impl Serialize) -> Response {
+    let status = StatusCode::from_u16(problem.status).expect("an ErrorCode has a valid status");
+    let content_type = [(CONTENT_TYPE, Problem::CONTENT_TYPE)];
+    let mut response = (status, content_type, Json(body)).into_response();
+    if problem.retryable {
+        let delay_seconds = problem.retry_after_ms.map_or(1, |it| it.div_ceil(1_000));
+        response.headers_mut().insert(RETRY_AFTER, delay_seconds.into());
+    } else if problem.code == ErrorCode::Unauthenticated {
+        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let Self(problem) = self;
-        let status = StatusCode::from_u16(problem.status).expect("an ErrorCode has a valid status");
-        let content_type = [(CONTENT_TYPE, Problem::CONTENT_TYPE)];
-        let mut response = (status, content_type, Json(&problem)).into_response();
-        if problem.retryable {
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
-        } else if problem.code == ErrorCode::Unauthenticated {
-            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
+        let problem = Problem { request_id: get_request_id(), ..self.0 };
+        let mut response = create_problem_response(&problem, &problem);
+        // For the log.
+        response.extensions_mut().insert(problem);
         response
     }
 }

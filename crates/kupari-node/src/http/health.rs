@@ -3,14 +3,14 @@
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use kupari_client::api::{
-    ErrorCode, Health, MemberStatus, NodeStatus, Problem, SiblingStatus, Status, Timestamp,
-};
+use kupari_client::api::{Health, MemberStatus, NodeStatus, SiblingStatus, Status, Timestamp};
 use kupari_protocol::api::{self as core, Request, RequestError, Response};
+use kupari_types::Parameters;
 
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{NoParameters, Query};
+use super::readiness::run_checks;
 use super::views::{convert_range, convert_time, get_name};
 use super::{Api, ApiState};
 use crate::handle::{LocalStatus, NodeHandle};
@@ -20,6 +20,8 @@ pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const SHARED_STATUS_LIFETIME: Duration = Duration::from_millis(10);
 /// The age of the latest ledger block, in block intervals, above which the status warns.
 const MAX_LEDGER_LAG_BLOCKS: u64 = 10;
+/// The blocks until a checkpoint is included, at 300 members of which f send the largest ones.
+const INCLUSION_BLOCKS: u64 = 10;
 
 /// Get the state of this node and its member
 ///
@@ -40,23 +42,7 @@ pub(super) async fn get_status(api: ApiState, _: Caller, _: Query<NoParameters>)
     responses((status = 200, description = "The process responds.", body = Health)),
 )]
 pub(super) async fn check_liveness() -> Json<Health> {
-    Json(Health { healthy: true })
-}
-
-/// Check that this node is in sync and the member can pay
-///
-/// Otherwise responds with 503 and a `detail` that says what it waits for.
-#[utoipa::path(
-    get, path = "/readyz", tag = "operations", security(()),
-    responses((status = 200, description = "The node is ready.", body = Health)),
-)]
-pub(super) async fn check_readiness(api: ApiState) -> Result<Json<Health>, ApiError> {
-    match get_shared_status(&api).await.waiting_on {
-        None => Ok(Json(Health { healthy: true })),
-        Some(reason) => {
-            Err(ApiError(Problem::new(ErrorCode::NotReady, format!("waiting on: {reason}"))))
-        }
-    }
+    Json(Health { healthy: true, checks: Vec::new() })
 }
 
 /// Returns the status for a caller without a token. However many ask, they share one call to the
@@ -84,22 +70,36 @@ async fn collect_status(api: &Api) -> Status {
     };
     let local = api.node.get_local_status();
     let node = convert_node_status(&api.node, &local);
-    let node_waiting_on = local.node.and_then(|status| status.replication.waiting_on);
-    let waiting_on = local.fault.or(node_waiting_on).or(member_waiting_on);
+    let committee = api.node.committee();
+    let checks = run_checks(
+        &local,
+        member_status.as_ref(),
+        member_waiting_on.as_deref(),
+        committee.quorum_size(),
+    );
+    let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
     let mut warnings = list_warnings(node.as_ref(), member_status.as_ref());
     warnings.extend(local.repair.map(|damage| format!("repaired at start-up: {damage}")));
-    let committee = api.node.committee();
     Status {
         member: get_name(&api.node, api.node.member()),
         replica: api.node.replica(),
         ready: waiting_on.is_none(),
         waiting_on,
+        checks,
         warnings,
         member_count: committee.member_count(),
         quorum_size: committee.quorum_size(),
+        max_safe_outage_seconds: compute_max_safe_outage_seconds(committee.genesis().parameters),
         node,
         member_status,
     }
+}
+
+/// A member that closes its account gets its funds after the closing window. Members endorse for
+/// half of it without a new block, which leaves the other half to report what they endorsed.
+fn compute_max_safe_outage_seconds(parameters: Parameters) -> u64 {
+    let block_count = (parameters.closing_window_blocks / 2).saturating_sub(INCLUSION_BLOCKS);
+    block_count.saturating_mul(parameters.block_interval_ms) / 1_000
 }
 
 fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Vec<String> {
@@ -122,7 +122,18 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
 fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeStatus> {
     let status = local.node.as_ref()?;
     let now_ms = u64::try_from(Timestamp::now().as_millisecond()).unwrap_or(0);
-    let block_interval_ms = node.committee().genesis().parameters.block_interval_ms;
+    let Parameters { block_interval_ms, challenge_window_blocks, .. } =
+        node.committee().genesis().parameters;
+    // Windows count blocks, so they do not run while the ledger is down. This assumes that it is
+    // up, which is the worse case.
+    let ledger_age_ms = now_ms.saturating_sub(status.ledger_time_ms);
+    let compute_seconds_left = |height: u64| {
+        let block_count = height.saturating_sub(status.ledger_height);
+        block_count.saturating_mul(block_interval_ms).saturating_sub(ledger_age_ms) / 1_000
+    };
+    let last_checkpoint_height = Some(status.settlement.checkpoint_height).filter(|&it| it > 0);
+    let window_end_height =
+        last_checkpoint_height.map(|it| it.saturating_add(challenge_window_blocks));
     let links = local.sibling_links.iter();
     Some(NodeStatus {
         leading: status.is_leading,
@@ -137,10 +148,19 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
         history_bytes: status.history_bytes,
         archived_bytes: local.archived_bytes,
         ledger_height: status.ledger_height,
-        ledger_lag_blocks: now_ms.saturating_sub(status.ledger_time_ms) / block_interval_ms,
+        ledger_lag_blocks: ledger_age_ms / block_interval_ms,
         next_settlement_at: status.settlement.next_settlement_ms.map(convert_time),
         uncovered_payer_count: status.settlement.uncovered_payer_count,
+        last_checkpoint_height,
+        challenge_window_seconds_left: window_end_height
+            .filter(|&it| it > status.ledger_height)
+            .map(compute_seconds_left),
         challenge_deadline_height: status.settlement.deadline_height,
+        challenge_deadline_seconds_left: status
+            .settlement
+            .deadline_height
+            .map(compute_seconds_left),
+        conflict_count: status.settlement.conflict_count,
         unresolved_proof_count: status.settlement.unresolved_proof_count,
     })
 }
@@ -155,6 +175,8 @@ fn convert_member_status(node: &NodeHandle, status: &core::MemberStatus) -> Memb
         next_sequence: status.next_sequence,
         queued_count: status.queued_count,
         pending_count: status.pending_count,
+        oldest_queued_at: status.oldest_queued_ms.map(convert_time),
+        oldest_pending_at: status.oldest_pending_ms.map(convert_time),
         incomplete_feed_count: status.incomplete_feed_count,
         unrecovered: unrecovered
             .map(|range| convert_range(node, node.member(), range.counterparty, range))

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use kupari_client::api::{MemberStatus, NodeStatus};
+use kupari_client::api::{MemberStatus, NodeStatus, Timestamp};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -73,7 +73,24 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
         let block_count = height.saturating_sub(node.ledger_height) as i64;
         ("challenge_deadline_blocks", "Blocks left to answer on the ledger", block_count)
     });
+    let optional_gauges = [
+        (
+            "challenge_deadline_seconds",
+            "Time left to answer on the ledger",
+            node.challenge_deadline_seconds_left,
+        ),
+        (
+            "challenge_window_seconds",
+            "Time until the last checkpoint matures",
+            node.challenge_window_seconds_left,
+        ),
+        ("last_checkpoint_height", "Latest block with a checkpoint", node.last_checkpoint_height),
+    ];
+    let optional_gauges = optional_gauges
+        .into_iter()
+        .filter_map(|(name, description, value)| Some((name, description, value? as i64)));
     let gauges = [
+        ("conflicts_seen", "Members known to have signed a conflict", node.conflict_count.into()),
         ("leading", "1 if this node leads the member", node.leading.into()),
         ("single_node", "1 if new writes are on one disk only", node.single_node.into()),
         ("in_sync_nodes", "The member's nodes that are in sync", node.in_sync_count as i64),
@@ -85,16 +102,20 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
         ("uncovered_payers", "Payers ahead of the ledger", node.uncovered_payer_count.into()),
         ("unresolved_proofs", "Fraud proofs not on the ledger", node.unresolved_proof_count.into()),
     ];
-    gauges.into_iter().chain(next_settlement).chain(challenge_deadline)
+    gauges.into_iter().chain(next_settlement).chain(challenge_deadline).chain(optional_gauges)
 }
 
-fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 6] {
+fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 7] {
     let quorum_margin = i64::from(member.connected_member_count) - quorum_size as i64;
+    let pending_seconds = member
+        .oldest_pending_at
+        .map_or(0, |it| Timestamp::now().duration_since(it).as_secs().max(0));
     [
         ("endorsing", "1 if the member endorses payments", member.endorsing.into()),
         ("quorum_margin", "Connected members minus the quorum size", quorum_margin),
         ("queued_payments", "Accepted and not signed yet", member.queued_count.into()),
         ("pending_payments", "Signed and not saved yet", member.pending_count.into()),
+        ("oldest_pending_seconds", "Age of the oldest pending payment", pending_seconds),
         ("next_sequence", "One past the last saved payment", member.next_sequence as i64),
         ("incomplete_feeds", "Payers ahead of the event feed", member.incomplete_feed_count.into()),
     ]
@@ -117,6 +138,11 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
     let has_fault = api.node.get_local_status().fault.is_some();
     let mut gauges = vec![
         ("ready", "1 if this node is in sync and the member can pay", status.ready.into()),
+        (
+            "max_safe_outage_seconds",
+            "How long all nodes may be down",
+            status.max_safe_outage_seconds as i64,
+        ),
         ("fault", "1 if an error has stopped this node", has_fault.into()),
     ];
     gauges.extend(status.node.iter().flat_map(list_node_gauges));

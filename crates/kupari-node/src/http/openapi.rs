@@ -9,7 +9,10 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
-use super::{account, events, health, metrics, payments, receipts, search, statements};
+use super::{
+    account, daily_statements, events, health, metrics, payments, readiness, receipts, search,
+    statements,
+};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -27,6 +30,7 @@ use super::{account, events, health, metrics, payments, receipts, search, statem
         search::list_payments,
         statements::list_statements,
         statements::get_statement,
+        daily_statements::list_daily_statements,
         events::get_events,
         events::stream_events,
         receipts::get_receipt,
@@ -36,7 +40,7 @@ use super::{account, events, health, metrics, payments, receipts, search, statem
         account::request_settlement,
         health::get_status,
         health::check_liveness,
-        health::check_readiness,
+        readiness::check_readiness,
         metrics::get_metrics,
     ),
     components(schemas(Problem)),
@@ -63,7 +67,7 @@ impl Modify for SharedDefinitions {
                 let response = ResponseBuilder::new()
                     .description(description)
                     .content(Problem::CONTENT_TYPE, content);
-                operation.responses.responses.insert(status.to_owned(), response.into());
+                operation.responses.responses.entry(status.to_owned()).or_insert(response.into());
             }
         }
     }

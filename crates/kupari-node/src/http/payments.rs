@@ -92,6 +92,7 @@ pub(super) async fn submit_bulk(
     caller.require_scope(Scope::Pay)?;
     let (body, body_reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.write_budget).await?;
     let rows = split_rows(&body)?;
+    caller.charge_rows(&api, rows.len())?;
     let reservation = api.write_budget.reserve(rows.len() * ROW_BYTES)?;
     let mut requests = Vec::with_capacity(rows.len());
     let parse_row = |row: &serde_json::value::RawValue| {

@@ -62,12 +62,12 @@ pub(super) async fn list_payments(
 }
 
 pub(super) fn check_limit(limit: Option<u32>, max_limit: u32) -> Result<u32, ApiError> {
-    Some(limit.unwrap_or(DEFAULT_LIMIT)).filter(|it| (1..=max_limit).contains(it)).ok_or_else(
-        || {
+    Some(limit.unwrap_or(DEFAULT_LIMIT.min(max_limit)))
+        .filter(|it| (1..=max_limit).contains(it))
+        .ok_or_else(|| {
             let detail = format!("limit must be from 1 to {max_limit}");
             ApiError::new(ErrorCode::InvalidParameter, "limit", detail)
-        },
-    )
+        })
 }
 
 pub(super) fn get_reports(api: &Api) -> Result<Arc<Reports>, ApiError> {

@@ -125,13 +125,16 @@ impl Connection {
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let mut stream = pin!(stream);
-        let (router, metrics) = (TowerToHyperService::new(self.router), &self.api.metrics);
+        let (router, api) = (TowerToHyperService::new(self.router), &self.api);
         let service = service_fn(|mut request: hyper::Request<_>| {
             if let Some(slot) = &self.slot {
                 request.extensions_mut().insert(slot.clone());
             }
-            let response = router.call(request);
-            async { response.await.inspect(|response| metrics.count_response(response.status())) }
+            let (method, uri) = (request.method().clone(), request.uri().clone());
+            let response = api.request_log.trace_request(method, uri, router.call(request));
+            async {
+                response.await.inspect(|response| api.metrics.count_response(response.status()))
+            }
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())

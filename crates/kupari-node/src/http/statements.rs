@@ -49,7 +49,8 @@ pub(super) async fn list_statements(
     let last = query.cursor.map_or(Ok(u64::MAX), |cursor| cursor.parse()).map_err(|_| {
         ApiError::new(ErrorCode::InvalidParameter, "cursor", "cursor must be a page's next_cursor")
     })?;
-    let settlements = fetch_settlements(&api, last, u64::from(limit) + 1, false).await?;
+    let query = SettlementQuery { last, limit: u64::from(limit) + 1, ..Default::default() };
+    let settlements = fetch_settlements(&api, query).await?;
     let (committee, member) = (api.node.committee(), api.node.member());
     let summaries =
         settlements.iter().enumerate().take(limit as usize).map(|(index, settlement)| {
@@ -81,7 +82,8 @@ pub(super) async fn get_statement(
 ) -> Result<Response, ApiError> {
     let format = select_format(query)?;
     let permit = api.exports.clone().try_acquire_owned().map_err(|_| RequestError::Overloaded)?;
-    let settlements = fetch_settlements(&api, number, 2, true).await?;
+    let query = SettlementQuery { last: number, limit: 2, with_pairs: true, ..Default::default() };
+    let settlements = fetch_settlements(&api, query).await?;
     let settlement =
         settlements.first().filter(|it| it.block.number == number).ok_or_else(|| {
             let detail = format!("there is no statement {number}; /v1/statements lists them");
@@ -136,13 +138,12 @@ fn select_format(query: ExportQuery) -> Result<ExportFormat, ApiError> {
     })
 }
 
-async fn fetch_settlements(
+/// Asks the ledger `query` about this node's member.
+pub(super) async fn fetch_settlements(
     api: &Api,
-    last: u64,
-    limit: u64,
-    with_pairs: bool,
+    query: SettlementQuery,
 ) -> Result<Vec<Settlement>, ApiError> {
-    let query = SettlementQuery { member: api.node.member().0, last, limit, with_pairs };
+    let query = SettlementQuery { member: api.node.member().0, ..query };
     let reports = get_reports(api)?;
     let cause =
         match tokio::time::timeout(LEDGER_TIMEOUT, reports.ledger.list_settlements(&query)).await {

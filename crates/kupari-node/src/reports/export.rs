@@ -9,6 +9,7 @@ use kupari_client::amount::format_decimal;
 use kupari_client::api::StatementSummary;
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 
+use super::statement::EntryCounts;
 use super::{IndexView, Period};
 
 const CSV_COLUMNS: [&str; 11] = [
@@ -71,19 +72,25 @@ pub fn export_statement(
     output.flush()
 }
 
-fn describe_block(summary: &StatementSummary) -> String {
-    format!("ledger block {} {}", summary.ledger_height, summary.block_digest)
+fn describe_closing(summary: &StatementSummary, counts: EntryCounts) -> String {
+    let StatementSummary { ledger_height, block_digest, checkpoint_height, .. } = summary;
+    let EntryCounts { incoming, outgoing } = counts;
+    format!(
+        "ledger block {ledger_height} {block_digest} with the checkpoint of block \
+         {checkpoint_height}: {incoming} incoming and {outgoing} outgoing entries"
+    )
 }
 
 fn write_json(period: &Period, view: &IndexView, output: &mut impl Write) -> io::Result<()> {
     write!(output, r#"{{"summary":{},"entries":["#, serde_json::to_string(&period.summary)?)?;
     let mut entry_count = 0u64;
-    period.write_entries(view, |entry| {
+    let EntryCounts { incoming, outgoing } = period.write_entries(view, |entry| {
         output.write_all(if entry_count == 0 { b"\n" } else { b",\n" })?;
         entry_count += 1;
         Ok(serde_json::to_writer(&mut *output, entry)?)
     })?;
-    writeln!(output, "\n],\"entry_count\":{entry_count}}}")
+    write!(output, "\n],\"entry_count\":{entry_count},")?;
+    writeln!(output, r#""incoming_count":{incoming},"outgoing_count":{outgoing}}}"#)
 }
 
 fn format_signed_decimal(amount_minor: i128) -> String {
@@ -104,7 +111,7 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
     let opening =
         create_balance_row("opening", String::new(), summary.opening_minor, summary.opened_at);
     writer.serialize(opening)?;
-    period.write_entries(view, |entry| {
+    let counts = period.write_entries(view, |entry| {
         Ok(writer.serialize((
             (number, entry.kind, entry.direction, escape_formulas(&entry.counterparty)),
             entry.sequence,
@@ -115,7 +122,7 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
             (entry.saved_at, &settled_at),
         ))?)
     })?;
-    let (reference, time) = (describe_block(summary), Some(summary.settled_at));
+    let (reference, time) = (describe_closing(summary, counts), Some(summary.settled_at));
     writer.serialize(create_balance_row("closing", reference, summary.closing_minor, time))?;
     writer.flush()
 }

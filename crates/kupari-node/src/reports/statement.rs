@@ -35,7 +35,14 @@ pub struct Period {
     closing_pairs: Vec<SettledPair>,
 }
 
-/// Returns the figures of `settlement`. `previous` is its predecessor, unless it is the first.
+/// The number of a statement's entries in each direction.
+#[derive(Clone, Copy, Default)]
+pub(super) struct EntryCounts {
+    pub incoming: u64,
+    pub outgoing: u64,
+}
+
+/// Returns the figures from `previous`, or else from genesis, to `settlement`.
 pub fn summarize_settlement(
     committee: &Committee,
     member: MemberId,
@@ -109,8 +116,16 @@ impl Period {
     pub(super) fn write_entries(
         &self,
         view: &IndexView,
-        write_entry: impl FnMut(&StatementEntry<'_>) -> io::Result<()>,
-    ) -> io::Result<()> {
+        mut write_entry: impl FnMut(&StatementEntry<'_>) -> io::Result<()>,
+    ) -> io::Result<EntryCounts> {
+        let mut counts = EntryCounts::default();
+        let write_entry = |entry: &StatementEntry<'_>| {
+            match entry.direction {
+                Direction::Incoming => counts.incoming += 1,
+                Direction::Outgoing => counts.outgoing += 1,
+            }
+            write_entry(entry)
+        };
         let balance = self.summary.opening_minor as i128;
         let mut writer = EntryWriter { committee: &self.committee, balance, write_entry };
         let (ledger, summary) = (self.committee.ledger_payee(), &self.summary);
@@ -190,7 +205,7 @@ impl Period {
         if writer.balance != summary.closing_minor as i128 {
             return Err(io::Error::other("the entries do not add up to the closing balance"));
         }
-        Ok(())
+        Ok(counts)
     }
 }
 

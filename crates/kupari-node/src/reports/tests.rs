@@ -453,7 +453,7 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
         assert!(matches!(result, Err(ReportError::DetailsPending { .. })));
 
         let statement = export_json(&fixture, &period);
-        let Statement { summary, entries, entry_count } = &statement;
+        let Statement { summary, entries, entry_count, .. } = &statement;
         let sum = |kind| {
             entries.iter().filter(|it| it.kind == kind).map(|it| it.amount_minor).sum::<u128>()
         };

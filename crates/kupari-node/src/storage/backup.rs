@@ -1,12 +1,13 @@
-//! Backup and restore. A backup is a data directory without the index, which is derived, and
+//! Backup, verification and restore. A backup is a data directory without the index, which is derived, and
 //! with the archived history in its history file.
 //!
 //! Restoring is safe at any age, because replication treats every restarted node as possibly old.
 
 use std::path::{Path, PathBuf};
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
 use kupari_protocol::history::HistoryPosition;
+use kupari_replication::StoredLog;
 use serde::Serialize;
 
 use super::directory::{
@@ -99,42 +100,65 @@ fn create_staging_directory(parent: &Path) -> Result<tempfile::TempDir, StorageE
     Ok(staging.map_err(describe_error("create a directory in", parent))?)
 }
 
+/// Reads all of the data directory or backup `directory`, with its archive, and checks every
+/// checksum. Returns the node that wrote it. Takes no lock and writes nothing.
+pub fn verify_directory(directory: &Path) -> Result<(Identity, BackupSummary), StorageError> {
+    let (owner, stored) = read_intact_log(directory)?;
+    // The other file would pass as an older state.
+    if let Some(path) = LOG_FILES.map(|name| directory.join(name)).iter().find(|it| !it.exists()) {
+        return Err(StorageError::Damaged { cause: format!("{} is missing", path.display()) });
+    }
+    Ok((owner, read_history(directory, &stored, |_, _| Ok(()))?))
+}
+
 /// Writes the state of `source` to the empty directory `destination`, checking every checksum.
 fn copy_verified(
     source: &Path,
     identity: Identity,
     destination: &Path,
 ) -> Result<BackupSummary, StorageError> {
+    let (owner, stored) = read_intact_log(source)?;
+    identity.check_owner(&owner, source)?;
+    let output = HistoryFile::open(&destination.join(HISTORY_FILE), HistoryPosition::default())?;
+    let summary = read_history(source, &stored, |encoded, next| output.append(encoded, next))?;
+    output.sync()?;
+
+    directory::write_format_version(destination)?;
+    for file_index in 0..LOG_FILES.len() {
+        LogFiles::create(destination, file_index, file_index as u64 + 1, identity, &stored)?;
+    }
+    Ok(summary)
+}
+
+fn read_intact_log(source: &Path) -> Result<(Identity, StoredLog), StorageError> {
     fs::metadata(source).map_err(describe_error("open", source))?;
     directory::check_format_version(source)?;
     let scan = LogScan::read_concurrently(source)?;
     if let Some(error) = scan.find_corruption() {
         return Err(StorageError::Damaged { cause: error.to_string() });
     }
-    let (owner, stored) =
-        scan.into_newest_log().ok_or_else(|| StorageError::NoLog { path: source.to_owned() })?;
-    identity.check_owner(&owner, source)?;
+    scan.into_newest_log().ok_or_else(|| StorageError::NoLog { path: source.to_owned() })
+}
 
+/// Passes each verified entry that the snapshot of `stored` includes, and its end, to `visit_entry`.
+fn read_history(
+    source: &Path,
+    stored: &StoredLog,
+    mut visit_entry: impl FnMut(&[u8], HistoryPosition) -> io::Result<()>,
+) -> io::Result<BackupSummary> {
     // The history before the snapshot's position was durable before the snapshot. Should a running
     // node replace it meanwhile, the chained checksums do not lead to `end`.
-    let end = get_history_position(&stored)?;
+    let end = get_history_position(stored)?;
     let input = HistoryFile::open_read_only(&source.join(HISTORY_FILE), end)?;
     let mut position = HistoryPosition::default();
-    let output = HistoryFile::open(&destination.join(HISTORY_FILE), position)?;
     while position != end {
         let (encoded, next) = match input.read(position, end) {
             // A running node has archived the frame since its catalog was read.
             Err(_) if input.reload_catalog()? => continue,
             result => result?,
         };
-        output.append(&encoded, next)?;
+        visit_entry(&encoded, next)?;
         position = next;
-    }
-    output.sync()?;
-
-    directory::write_format_version(destination)?;
-    for file_index in 0..LOG_FILES.len() {
-        LogFiles::create(destination, file_index, file_index as u64 + 1, identity, &stored)?;
     }
     let last_log_index = stored.get_snapshot_index() + stored.entries.len() as u64;
     Ok(BackupSummary { last_log_index, history_bytes: end.offset })

@@ -102,7 +102,7 @@ impl Account {
 }
 
 /// The query of `GET /v1/settlements`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SettlementQuery {
     /// The index of the member.
@@ -115,6 +115,12 @@ pub struct SettlementQuery {
     /// Whether to fill [`Settlement::pairs`](super::Settlement::pairs).
     #[serde(default)]
     pub with_pairs: bool,
+    /// Whether to skip from each settlement to the last one of an earlier UTC day. The ledger then
+    /// caps `limit` at [`MAX_DAILY_LIMIT`](super::MAX_DAILY_LIMIT).
+    #[serde(default)]
+    pub is_daily: bool,
+    /// Leaves out the settlements from this Unix time on.
+    pub before_ms: Option<u64>,
 }
 
 /// The body of the answers to `POST /v1/transactions` and `GET /v1/transactions/{id}`.

@@ -7,6 +7,10 @@ use crate::{Digest, Domain, MemberId};
 
 /// The largest number of settlements in one [`SettlementList`]: a page and its predecessor.
 pub const MAX_SETTLEMENT_LIMIT: u64 = 101;
+/// The same for a daily list: a month and the day before it.
+pub const MAX_DAILY_LIMIT: u64 = 32;
+/// The length of a UTC day in Unix time, which has no leap seconds.
+pub const DAY_MS: u64 = 86_400_000;
 
 /// The block in which a cut matured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,6 +25,13 @@ pub struct SettlementBlock {
     pub block_digest: Digest,
     /// The block that accepted the cut.
     pub checkpoint_height: u64,
+}
+
+impl SettlementBlock {
+    /// Returns the Unix time at which the UTC day of the block starts.
+    pub fn get_day_start_ms(&self) -> u64 {
+        self.time_ms - self.time_ms % DAY_MS
+    }
 }
 
 /// One member's sums from genesis to the end of a [`SettlementBlock`].
@@ -76,7 +87,7 @@ pub struct Settlement {
 pub struct SettlementList {
     /// The member whose parts these are.
     pub member: MemberId,
-    /// Consecutive settlements, newest first.
+    /// The selected settlements, newest first.
     pub settlements: Vec<Settlement>,
 }
 

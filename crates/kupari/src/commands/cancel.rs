@@ -1,9 +1,8 @@
 //! `kupari cancel`.
 
-use kupari_client::api::Submission;
-
 use super::pay::print_submission;
 use crate::connection::ConnectionArgs;
+use crate::payment_run::Accepted;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,5 +20,5 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.connection.create_client()?;
     let payment = client.call(|node| node.cancel_payment(&args.id)).await?;
-    print_submission(&Submission { payment, replayed: false }, args.json)
+    print_submission(&Accepted { payment, replayed: Some(false) }, args.json)
 }

@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use kupari_client::EarlierAttempts;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{FundsPolicy, NewPayment, Payment, Submission, Timestamp};
 
 use crate::connection::ConnectionArgs;
-use crate::payment_run::{RunArgs, execute_run};
+use crate::payment_run::{Accepted, RunArgs, execute_run};
 
 /// The longest `wait` of one request, so that a node that stops responding is noticed.
 const POLL_WAIT: Duration = Duration::from_secs(2);
@@ -104,16 +105,17 @@ pub async fn submit_single_payment(
     let mut first_replayed = None;
     let submission = loop {
         let wait = options.wait.saturating_sub(start.elapsed()).min(POLL_WAIT);
-        let Submission { payment, replayed } = match client
-            .call(|node| node.submit_payment(&request, wait))
-            .await
-        {
-            Err(error) if !error.is_retryable() && first_replayed.is_none() => bail!(error),
+        let (result, earlier_attempts) =
+            client.call_traced(|node| node.submit_payment(&request, wait)).await;
+        let is_first_attempt =
+            first_replayed.is_none() && earlier_attempts == EarlierAttempts::NotExecuted;
+        let Submission { payment, replayed } = match result {
+            Err(error) if !error.is_retryable() && is_first_attempt => bail!(error),
             result => result.with_context(|| format!("the outcome is unknown; {retry_advice}"))?,
         };
-        let replayed = *first_replayed.get_or_insert(replayed);
+        let replayed = *first_replayed.get_or_insert(earlier_attempts.interpret_replayed(replayed));
         if payment.status.is_final() || start.elapsed() >= options.wait {
-            break Submission { payment, replayed };
+            break Accepted { payment, replayed };
         }
     };
 
@@ -129,12 +131,12 @@ pub async fn submit_single_payment(
     Ok(())
 }
 
-pub(super) fn print_submission(submission: &Submission, is_json: bool) -> Result<()> {
+pub(super) fn print_submission(submission: &Accepted, is_json: bool) -> Result<()> {
     if is_json {
         println!("{}", serde_json::to_string(submission)?);
         return Ok(());
     }
-    let Submission { payment, replayed } = submission;
+    let Accepted { payment, replayed } = submission;
     println!(
         "{}: {} from {} to {}, id {:?}{}{}",
         describe_status(payment),
@@ -143,7 +145,7 @@ pub(super) fn print_submission(submission: &Submission, is_json: bool) -> Result
         payment.payee,
         payment.id,
         payment.sequence.map(|sequence| format!(", sequence {sequence}")).unwrap_or_default(),
-        if *replayed { " (submitted before)" } else { "" },
+        if *replayed == Some(true) { " (submitted before)" } else { "" },
     );
     Ok(())
 }

@@ -6,7 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use kupari_client::amount::format_decimal;
-use kupari_client::api::{ExportQuery, StatementFormat, StatementQuery, StatementSummary};
+use kupari_client::api::{
+    DailyStatement, DailyStatementQuery, Date, ExportQuery, StatementFormat, StatementQuery,
+    StatementSummary,
+};
 use kupari_client::{MemberClient, StatementDownload};
 use tempfile::NamedTempFile;
 
@@ -19,6 +22,12 @@ pub struct Args {
     /// List the figures of the latest statements, or of those up to NUMBER, instead.
     #[arg(long, conflicts_with_all = ["format", "currency", "output_file"])]
     list: bool,
+    /// List the figures of the latest 31 UTC days that have a statement, instead.
+    #[arg(long, conflicts_with_all = ["number", "list", "format", "currency", "output_file"])]
+    daily: bool,
+    /// With --daily, the latest day to list, such as 2027-01-31.
+    #[arg(long, value_name = "DATE", requires = "daily")]
+    last_day: Option<Date>,
     /// The format of the export. camt053 is ISO 20022 camt.053.001.08.
     #[arg(long, default_value = "csv")]
     #[arg(value_parser = PossibleValuesParser::new(["csv", "json", "camt053"])
@@ -40,6 +49,15 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let client = args.connection.create_client()?;
+    if args.daily {
+        let query = DailyStatementQuery { cursor: args.last_day, limit: None };
+        let page = client.call(|node| node.list_daily_statements(&query)).await?;
+        return Ok(if args.json {
+            writeln!(io::stdout(), "{}", serde_json::to_string(&page)?)
+        } else {
+            print_days(&page.data)
+        }?);
+    }
     if args.list {
         let query = StatementQuery { cursor: args.number.map(|it| it.to_string()), limit: None };
         let page = client.call(|node| node.list_statements(&query)).await?;
@@ -90,13 +108,29 @@ async fn copy_download(mut download: StatementDownload, output: &mut impl Write)
 }
 
 fn print_summaries(summaries: &[StatementSummary]) -> io::Result<()> {
+    let rows = summaries.iter().map(|it| (format!("{:>6} {:.0}", it.number, it.settled_at), it));
+    print_table(&format!("{:>6} {:<20}", "number", "settled at"), rows)
+}
+
+fn print_days(days: &[DailyStatement]) -> io::Result<()> {
+    let rows = days.iter().map(|day| {
+        let numbers = format!("{}-{}", day.first_number, day.summary.number);
+        let state = if day.complete { "" } else { "so far" };
+        (format!("{} {state:<6} {numbers:>13}", day.date), &day.summary)
+    });
+    print_table(&format!("{:<17} {:>13}", "day (UTC)", "statements"), rows)
+}
+
+/// Prints the figures of each row after its label, which is as wide as `label_title`.
+fn print_table<'a>(
+    label_title: &str,
+    rows: impl Iterator<Item = (String, &'a StatementSummary)>,
+) -> io::Result<()> {
     let align = |cells: &[String]| cells.iter().map(|it| format!(" {it:>15}")).collect::<String>();
     let names = ["opening", "received", "sent", "deposited", "withdrawn", "released", "closing"];
     let mut output = io::stdout().lock();
-    let columns = align(&names.map(str::to_owned));
-    writeln!(output, "{:>6} {:<20} {:>8}{columns}", "number", "settled at", "block")?;
-    for summary in summaries {
-        let StatementSummary { number, settled_at, ledger_height, .. } = summary;
+    writeln!(output, "{label_title} {:>8}{}", "block", align(&names.map(str::to_owned)))?;
+    for (label, summary) in rows {
         let amounts = [
             summary.opening_minor,
             summary.received_minor,
@@ -107,7 +141,7 @@ fn print_summaries(summaries: &[StatementSummary]) -> io::Result<()> {
             summary.closing_minor,
         ];
         let amounts = align(&amounts.map(format_decimal));
-        writeln!(output, "{number:>6} {settled_at:.0} {ledger_height:>8}{amounts}")?;
+        writeln!(output, "{label} {:>8}{amounts}", summary.ledger_height)?;
     }
     Ok(())
 }

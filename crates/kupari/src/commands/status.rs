@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use kupari_client::NodeClient;
 use kupari_client::amount::format_decimal;
-use kupari_client::api::Status;
+use kupari_client::api::{NodeStatus, Status, Timestamp};
 use serde::Serialize;
 
 use crate::connection::ConnectionArgs;
@@ -84,13 +84,19 @@ fn print_status(status: &Status, nodes: &[NodeReport]) {
             "quorum    {} of {} members connected, {} required",
             member.connected_member_count, status.member_count, status.quorum_size
         );
-        println!("payments  {} queued, {} pending", member.queued_count, member.pending_count);
+        let describe_oldest = |time: Option<Timestamp>| {
+            time.map(|time| format!(" (oldest from {time:.0})")).unwrap_or_default()
+        };
+        println!(
+            "payments  {} queued{}, {} pending{}",
+            member.queued_count,
+            describe_oldest(member.oldest_queued_at),
+            member.pending_count,
+            describe_oldest(member.oldest_pending_at),
+        );
     }
-    if let Some(node) = &status.node {
-        let next_settlement =
-            node.next_settlement_at.map(|time| format!(", next settlement {time:.0}"));
-        println!("ledger    block {}{}", node.ledger_height, next_settlement.unwrap_or_default());
-    }
+    status.node.iter().for_each(print_settlement);
+    println!("outage    safe for {}", format_seconds(status.max_safe_outage_seconds));
     for node in nodes {
         println!("node      {}", format_node(node));
     }
@@ -108,14 +114,42 @@ fn print_status(status: &Status, nodes: &[NodeReport]) {
     }
 }
 
-fn format_node(node: &NodeReport) -> String {
-    let state = match &node.result {
-        NodeResult::Status(status) => match (&status.waiting_on, &status.node) {
-            (Some(reason), _) => format!("waiting on: {reason}"),
-            (None, Some(node)) if node.leading => "ready, leader".to_owned(),
-            (None, _) => "ready".to_owned(),
-        },
+fn print_settlement(node: &NodeStatus) {
+    let next_settlement = node.next_settlement_at.map(|it| format!(", next settlement {it:.0}"));
+    println!("ledger    block {}{}", node.ledger_height, next_settlement.unwrap_or_default());
+    let checkpoint = match (node.last_checkpoint_height, node.challenge_window_seconds_left) {
+        (None, _) => "no checkpoint yet".to_owned(),
+        (Some(height), None) => format!("last checkpoint in block {height}, matured"),
+        (Some(height), Some(seconds)) => format!(
+            "last checkpoint in block {height}, {} left in its challenge window",
+            format_seconds(seconds)
+        ),
+    };
+    println!("          {checkpoint}");
+    match node.challenge_deadline_height.zip(node.challenge_deadline_seconds_left) {
+        Some((height, seconds)) => {
+            println!("deadline  answer by block {height}, in {}", format_seconds(seconds));
+        }
+        None => println!("deadline  none: the ledger needs no answer"),
+    }
+}
+
+fn format_seconds(seconds: u64) -> impl std::fmt::Display {
+    humantime::format_duration(Duration::from_secs(seconds))
+}
+
+fn format_node(report: &NodeReport) -> String {
+    let state = match &report.result {
+        NodeResult::Status(status) => {
+            let readiness =
+                status.waiting_on.as_ref().map_or("ready".into(), |it| format!("waiting on: {it}"));
+            let replication = status.node.as_ref().map(|node| {
+                let role = if node.leading { "leader" } else { "follower" };
+                format!(", {role}, {} unapplied log entries", node.unapplied_entry_count)
+            });
+            readiness + &replication.unwrap_or_default()
+        }
         NodeResult::Error(error) => format!("error: {error}"),
     };
-    format!("{}  {state}", node.url)
+    format!("{}  {state}", report.url)
 }

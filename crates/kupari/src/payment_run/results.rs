@@ -8,12 +8,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use kupari_client::amount::{format_decimal, minor_units};
-use kupari_client::api::Submission;
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 use serde::Serialize;
 
 use super::Row;
-use super::submit::Outcome;
+use super::submit::{Accepted, Outcome};
 
 const HEADER: [&str; 9] =
     ["line", "id", "payee", "amount", "reference", "status", "sequence", "replayed", "detail"];
@@ -40,10 +39,10 @@ impl ResultFile {
         writer.write_record(HEADER)?;
         for (Row { line, payment: request }, outcome) in rows.iter().zip(outcomes) {
             let (status, sequence, replayed, detail) = match outcome {
-                Some(Ok(Submission { payment, replayed })) => {
+                Some(Ok(Accepted { payment, replayed })) => {
                     let waiting_on = payment.waiting_on.map(|it| format!("waiting on {it}"));
                     let detail = waiting_on.or(payment.refusal_reason.map(|it| it.to_string()));
-                    (payment.status.to_string(), payment.sequence, Some(replayed), detail)
+                    (payment.status.to_string(), payment.sequence, *replayed, detail)
                 }
                 Some(Err(problem)) => {
                     ("rejected".to_owned(), None, None, Some(problem.to_string()))
@@ -73,8 +72,10 @@ pub struct Summary {
     saved_minor: u128,
     failed_count: usize,
     unfinished_count: usize,
-    /// The rows whose ids the member had accepted before.
+    /// The rows whose ids the member had accepted before this run.
     replayed_count: usize,
+    /// The rows that the member had accepted either before this run or from an interrupted request.
+    resent_count: usize,
     result_file: String,
 }
 
@@ -85,7 +86,10 @@ impl Summary {
         for (row, outcome) in rows.iter().zip(outcomes) {
             let amount = u128::from(row.payment.amount_minor);
             summary.total_minor += amount;
-            summary.replayed_count += usize::from(matches!(outcome, Some(Ok(it)) if it.replayed));
+            if let Some(Ok(Accepted { replayed, .. })) = outcome {
+                summary.replayed_count += usize::from(*replayed == Some(true));
+                summary.resent_count += usize::from(replayed.is_none());
+            }
             match outcome.as_ref().map(|result| result.as_ref().map(|it| it.payment.status)) {
                 Some(Ok(status)) if status.is_saved() => {
                     summary.saved_count += 1;
@@ -118,13 +122,20 @@ impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{} saved (total {}), {} failed, {} unfinished; {} were submitted before; see {}",
+            "{} saved (total {}), {} failed, {} unfinished; {} were submitted before",
             self.saved_count,
             format_decimal(self.saved_minor),
             self.failed_count,
             self.unfinished_count,
             self.replayed_count,
-            self.result_file,
-        )
+        )?;
+        if self.resent_count > 0 {
+            let count = self.resent_count;
+            write!(
+                formatter,
+                ", unknown for {count} that an interrupted request may have submitted"
+            )?;
+        }
+        write!(formatter, "; see {}", self.result_file)
     }
 }

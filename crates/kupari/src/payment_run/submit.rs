@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use kupari_client::api::{Problem, Submission};
+use kupari_client::api::{Payment, Problem, Submission};
 use kupari_client::{MemberClient, NodeError};
 
 use super::Row;
@@ -14,12 +14,21 @@ const CHUNK_WAIT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A payment that the member has accepted.
+#[derive(Clone, serde::Serialize)]
+pub struct Accepted {
+    #[serde(flatten)]
+    pub payment: Payment,
+    /// Whether the id was submitted before this command, unless an interrupted request hides that.
+    pub replayed: Option<bool>,
+}
+
 /// The latest result of a row, or `None` if no node has answered for it.
-pub type Outcome = Option<Result<Submission, Problem>>;
+pub type Outcome = Option<Result<Accepted, Problem>>;
 
 fn is_final(outcome: &Outcome) -> bool {
     match outcome {
-        Some(Ok(submission)) => submission.payment.status.is_final(),
+        Some(Ok(accepted)) => accepted.payment.status.is_final(),
         Some(Err(problem)) => !problem.retryable,
         None => false,
     }
@@ -40,15 +49,21 @@ pub async fn submit_rows(
         for indexes in unfinished.chunks(CHUNK_ROW_COUNT) {
             let payments: Vec<_> =
                 indexes.iter().map(|&index| rows[index].payment.clone()).collect();
-            let request = client.call(|node| node.submit_payments(&payments, wait.min(CHUNK_WAIT)));
-            let results = match request.await {
+            let (results, earlier_attempts) = client
+                .call_traced(|node| node.submit_payments(&payments, wait.min(CHUNK_WAIT)))
+                .await;
+            let results = match results {
                 Ok(results) => results,
                 Err(error) => return (outcomes, Err(error)),
             };
-            for (&index, mut result) in indexes.iter().zip(results) {
-                if let (Some(Ok(previous)), Ok(submission)) = (&outcomes[index], &mut result) {
-                    submission.replayed = previous.replayed;
-                }
+            for (&index, result) in indexes.iter().zip(results) {
+                let result = result.map(|Submission { payment, replayed }| {
+                    let replayed = match &outcomes[index] {
+                        Some(Ok(previous)) => previous.replayed,
+                        _ => earlier_attempts.interpret_replayed(replayed),
+                    };
+                    Accepted { payment, replayed }
+                });
                 outcomes[index] = Some(result);
                 if is_final(&outcomes[index]) {
                     (finished_count, progressed_at) = (finished_count + 1, Instant::now());

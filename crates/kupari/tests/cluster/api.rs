@@ -5,7 +5,9 @@ mod errors;
 mod events;
 mod lifecycle;
 mod manual;
+mod monitoring;
 mod payment_runs;
+mod rate_limits;
 mod tokens;
 
 use std::process::Output;
@@ -44,4 +46,16 @@ async fn run_as_member(cluster: &Cluster, arguments: &str, paths: &[&std::path::
     let paths = paths.iter().map(|path| path.to_str().unwrap());
     let connection = ["--member", "0", "--directory", cluster.directory().to_str().unwrap()];
     run_kupari(arguments.split(' ').chain(paths).chain(connection)).await
+}
+
+/// Replaces or adds the TOML `options` in the `api` section of [`FIRST_NODE`], and restarts it.
+async fn set_api_options(cluster: &Cluster, options: &str) {
+    let path = cluster.get_process(FIRST_NODE).get_config_file();
+    let mut config: toml_edit::DocumentMut =
+        std::fs::read_to_string(&path).unwrap().parse().unwrap();
+    for (name, value) in options.parse::<toml_edit::DocumentMut>().unwrap().iter() {
+        config["api"][name] = value.clone();
+    }
+    std::fs::write(&path, config.to_string()).unwrap();
+    cluster.restart_and_wait(&[FIRST_NODE]).await;
 }

@@ -169,6 +169,7 @@ async fn every_command_works_as_written() {
     assert!(output.contains("queued") && output.contains("available"), "{output}");
     operator.complete_block("Add funds").await;
     operator.complete_block("Back up").await;
+    operator.complete_block("Verify a backup or the data directory").await;
     operator.cluster.pay("after-backup", MEMBER, PAYEE, 200).await;
     operator.complete_block("Restore a backup").await;
 

@@ -9,7 +9,7 @@ use kupari_client::amount::format_decimal;
 use kupari_client::api::{Direction, StatementEntry, StatementSummary};
 use quick_xml::escape::escape;
 
-use super::describe_block;
+use super::describe_closing;
 use crate::reports::{IndexView, Period};
 
 /// The schema gives amounts and sums 18 digits.
@@ -87,11 +87,12 @@ pub(super) fn write_document(
     let dates = format!(
         "<BookgDt><DtTm>{settled_at}</DtTm></BookgDt><ValDt><DtTm>{settled_at}</DtTm></ValDt>"
     );
-    period.write_entries(view, |entry| write_entry(period, entry, currency, &dates, output))?;
+    let counts =
+        period.write_entries(view, |entry| write_entry(period, entry, currency, &dates, output))?;
     writeln!(
         output,
         "<AddtlStmtInf>{}</AddtlStmtInf></Stmt>\n</BkToCstmrStmt></Document>",
-        describe_block(summary)
+        describe_closing(summary, counts)
     )
 }
 

@@ -4,9 +4,11 @@ use std::fs;
 
 use kupari_client::NodeClient;
 use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
-use super::run_as_member;
-use crate::harness::{Cluster, DEPOSIT, expect_failure, expect_success};
+use super::{FIRST_NODE, run_as_member};
+use crate::harness::{Cluster, DEPOSIT, expect_failure, expect_success, run_kupari};
 
 const HEADER: &str = "id,payee,amount,reference\n";
 
@@ -65,4 +67,63 @@ async fn result_file_gives_each_row_its_status() {
         "4,small,member-2,3.00,'=1+1,saved,2,false,",
     ];
     assert_eq!(results.lines().skip(1).collect::<Vec<_>>(), expected);
+}
+
+/// Relays connections to `node_address` until the node begins its first response to a POST, and
+/// closes that connection instead. To a client, a change of leader has the same effect.
+async fn relay_until_post_response(listener: &TcpListener, node_address: &str) {
+    let (mut request, mut response) = (vec![0; 1 << 16], vec![0; 1 << 16]);
+    loop {
+        let (mut client, _) = listener.accept().await.unwrap();
+        let (mut node, mut is_post) = (TcpStream::connect(node_address).await.unwrap(), false);
+        loop {
+            tokio::select! {
+                result = client.read(&mut request) => {
+                    let Ok(length @ 1..) = result else { break };
+                    is_post |= request.starts_with(b"POST ");
+                    node.write_all(&request[..length]).await.unwrap();
+                }
+                result = node.read(&mut response) => {
+                    if is_post {
+                        return;
+                    }
+                    client.write_all(&response[..result.unwrap()]).await.unwrap();
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn rows_of_an_interrupted_request_are_not_reported_as_submitted_before() {
+    let cluster = Cluster::start(4).await;
+    let (path, token_file) =
+        (cluster.directory().join("run.csv"), cluster.directory().join("token"));
+    fs::write(&token_file, cluster.get_token(0)).unwrap();
+    fs::write(&path, format!("{HEADER}a,member-1,1,\nb,member-2,2,\n")).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node_url = cluster.get_url(FIRST_NODE);
+    let urls = format!("http://{},{node_url}", listener.local_addr().unwrap());
+    let [path_text, token_text] = [&path, &token_file].map(|path| path.to_str().unwrap());
+    let run = run_kupari([
+        "pay",
+        "--yes",
+        "--file",
+        path_text,
+        "--url",
+        &urls,
+        "--token-file",
+        token_text,
+    ]);
+    let relay = async move {
+        relay_until_post_response(&listener, node_url.trim_start_matches("http://")).await;
+    };
+    let summary = expect_success(tokio::join!(run, relay).0);
+    assert!(
+        summary.contains("2 saved") && summary.contains("0 were submitted before, unknown for 2"),
+        "{summary}"
+    );
+    let results = fs::read_to_string(path.with_extension("result.csv")).unwrap();
+    assert_eq!(results.lines().nth(1), Some("2,a,member-1,1.00,,saved,1,,"));
+    assert_eq!(get_spent_amount(&cluster).await, 300);
 }

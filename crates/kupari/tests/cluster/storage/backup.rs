@@ -1,6 +1,7 @@
 //! `kupari backup` and `kupari restore`.
 
 use std::ffi::OsStr;
+use std::fs;
 use std::path::Path;
 use std::process::Output;
 
@@ -22,6 +23,7 @@ async fn run_for_node(
 }
 
 const BACKUP: &[&str] = &["backup", "--output-directory"];
+const VERIFY: &[&str] = &["verify", "--directory"];
 const RESTORE: &[&str] = &["restore", "--backup-directory"];
 const REPLACE: &[&str] = &["restore", "--replace", "--backup-directory"];
 
@@ -78,4 +80,42 @@ async fn backup_and_restore_name_the_cause_of_each_refusal() {
     assert_refused(node, REPLACE, missing, "No such file").await;
     assert_refused(other_node, REPLACE, backup, "belongs to member 0").await;
     cluster.restart_and_wait(&[node, other_node]).await;
+}
+
+#[tokio::test]
+async fn verify_names_the_damaged_file_and_changes_nothing() {
+    let mut scenario = Scenario::start(THREE_NODE_MEMBER).await;
+    let node = scenario.list_nodes()[0];
+    let data_directory = scenario.cluster.get_process(node).get_data_directory();
+    // The history counts from the first snapshot on.
+    while expect_success(run_for_node(&scenario.cluster, node, VERIFY, &data_directory).await)
+        .contains(" 0 bytes of history")
+    {
+        scenario.add_early_payments().await;
+    }
+    let (cluster, backup) = (&scenario.cluster, &scenario.cluster.directory().join("backup"));
+    expect_success(run_for_node(cluster, node, BACKUP, backup).await);
+    let run_verify = async || run_kupari(["verify", "--directory", backup.to_str().unwrap()]).await;
+    let read_files = || {
+        let paths = fs::read_dir(backup).unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (fs::read(&path).unwrap(), path)).collect::<Vec<_>>()
+    };
+    for (name, offset) in [("history", 100), ("log-1", 10)] {
+        let (path, intact) = (backup.join(name), fs::read(backup.join(name)).unwrap());
+        let mut damaged = intact.clone();
+        damaged[offset] ^= 1;
+        fs::write(&path, damaged).unwrap();
+        let files = read_files();
+        assert!(expect_failure(run_verify().await).contains(name));
+        assert!(read_files() == files);
+        fs::remove_file(&path).unwrap();
+        assert!(expect_failure(run_verify().await).contains(name));
+        fs::write(&path, intact).unwrap();
+        assert!(expect_success(run_verify().await).starts_with("intact"));
+    }
+    let other_node = NodeId::new(node.member + 1, 0);
+    assert!(
+        expect_failure(run_for_node(cluster, other_node, VERIFY, backup).await)
+            .contains("belongs to member")
+    );
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kupari_client::api::{
-    Direction, EntryKind, ErrorCode, ExportQuery, NewPayment, Statement, StatementFormat,
-    StatementQuery,
+    DailyStatementQuery, Direction, EntryKind, ErrorCode, ExportQuery, NewPayment, Statement,
+    StatementFormat, StatementQuery, StatementSummary,
 };
 use kupari_client::{MemberClient, NodeClient};
 use kupari_devnet::NodeId;
@@ -42,6 +42,9 @@ async fn read_statements(cluster: &Cluster, member: u16) -> Vec<Statement> {
             assert_eq!(entry.balance_minor, balance);
         }
         assert_eq!(summary.closing_minor as i128, balance);
+        let incoming = statement.entries.iter().filter(|it| it.direction == Direction::Incoming);
+        assert_eq!(statement.incoming_count, incoming.count() as u64);
+        assert_eq!(statement.incoming_count + statement.outgoing_count, statement.entry_count);
         assert_eq!(
             summary.opening_minor + summary.received_minor + summary.deposited_minor,
             summary.closing_minor
@@ -193,4 +196,42 @@ async fn payments_without_details_are_a_sum_in_the_right_statement_and_stay_one(
     })
     .await;
     assert_eq!(read_statements(&cluster, 3).await[..statements.len()], statements);
+}
+
+#[tokio::test]
+async fn daily_roll_ups_are_the_sums_of_their_statements_on_every_node() {
+    let cluster = Cluster::start(4).await;
+    let (client, query) = (cluster.create_client(0), DailyStatementQuery::default());
+    assert_eq!(client.call(|node| node.list_daily_statements(&query)).await.unwrap().data, []);
+    for (id, payer, payee, amount) in [("a", 0, 1, 10), ("b", 1, 0, 200), ("c", 0, 2, 3_000)] {
+        cluster.pay(id, payer, payee, amount).await;
+        settle_member(&cluster, payer).await;
+    }
+    let statements = read_statements(&cluster, 0).await;
+    let days = client.call(|node| node.list_daily_statements(&query)).await.unwrap().data;
+    // There are two days if the test runs at midnight.
+    let mut remaining: Vec<_> = statements.iter().map(|it| &it.summary).collect();
+    for day in &days {
+        let summaries = remaining.split_off(day.first_number as usize - 1);
+        let date = day.date.to_string();
+        assert!(summaries.iter().all(|it| it.settled_at.to_string().starts_with(&date)));
+        let expected = StatementSummary {
+            opened_at: summaries[0].opened_at,
+            opening_minor: summaries[0].opening_minor,
+            received_minor: summaries.iter().map(|it| it.received_minor).sum(),
+            sent_minor: summaries.iter().map(|it| it.sent_minor).sum(),
+            ..summaries[summaries.len() - 1].clone()
+        };
+        assert_eq!(day.summary, expected);
+    }
+    assert!(remaining.is_empty() && statements.len() >= 3);
+    for node in client.nodes() {
+        let page = client.call(|_| node.list_daily_statements(&query)).await.unwrap();
+        assert!(page.data.iter().map(|it| &it.summary).eq(days.iter().map(|it| &it.summary)));
+    }
+
+    let table = expect_success(run_as_member(&cluster, 0, "statement --daily").await);
+    assert!(table.lines().nth(1).unwrap().ends_with(" 9999971.90"), "{table}");
+    let arguments = "statement --daily --last-day 2001-01-01";
+    assert_eq!(expect_success(run_as_member(&cluster, 0, arguments).await).lines().count(), 1);
 }

@@ -1,0 +1,76 @@
+//! `/readyz`, and the named checks that decide it.
+
+use axum::Json;
+use axum::response::{IntoResponse, Response};
+use kupari_client::api::{
+    CheckName, ErrorCode, Health, MemberStatus, Problem, ReadinessCheck, UnreadyProblem,
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::ApiState;
+use super::error::create_problem_response;
+use super::extract::Query;
+use super::health::get_shared_status;
+use super::request_log::get_request_id;
+use crate::handle::LocalStatus;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadinessParameters {
+    /// If present, with any value or none, the response lists each check.
+    verbose: Option<String>,
+}
+
+/// Check that this node is in sync and the member can pay
+#[utoipa::path(
+    get, path = "/readyz", tag = "operations", security(()), params(ReadinessParameters),
+    responses(
+        (status = 200, description = "The node is ready.", body = Health),
+        (status = 503, description = "`detail` says what the node waits for.",
+            body = UnreadyProblem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn check_readiness(
+    api: ApiState,
+    Query(parameters): Query<ReadinessParameters>,
+) -> Response {
+    let status = get_shared_status(&api).await;
+    let checks = if parameters.verbose.is_some() { status.checks } else { Vec::new() };
+    let Some(reason) = status.waiting_on else {
+        return Json(Health { healthy: true, checks }).into_response();
+    };
+    // This is not logged as an error, because a load balancer polls it.
+    let problem = Problem::new(ErrorCode::NotReady, format!("waiting on: {reason}"));
+    let body =
+        UnreadyProblem { problem: Problem { request_id: get_request_id(), ..problem }, checks };
+    create_problem_response(&body.problem, &body)
+}
+
+/// Returns every check, in the order in which a starting node passes them. `member_waiting_on` is
+/// why the member cannot pay or, without `member`, why no leader answered.
+pub(super) fn run_checks(
+    local: &LocalStatus,
+    member: Option<&MemberStatus>,
+    member_waiting_on: Option<&str>,
+    quorum_size: usize,
+) -> Vec<ReadinessCheck> {
+    let unopened = local.node.is_none().then_some("this node to open its data directory");
+    let storage = local.fault.as_deref().or(unopened);
+    let replication =
+        local.node.as_ref().map_or(storage, |it| it.replication.waiting_on.as_deref());
+    let has_quorum = member.is_some_and(|it| usize::from(it.connected_member_count) >= quorum_size);
+    let checks = [
+        (CheckName::Storage, storage),
+        (CheckName::Replication, replication),
+        (CheckName::Leader, member_waiting_on.filter(|_| member.is_none())),
+        (CheckName::Quorum, member_waiting_on.filter(|_| !has_quorum)),
+        (CheckName::Payments, member_waiting_on),
+    ];
+    let create_check = |(name, waiting_on): (_, Option<&str>)| ReadinessCheck {
+        name,
+        passed: waiting_on.is_none(),
+        waiting_on: waiting_on.map(str::to_owned),
+    };
+    checks.map(create_check).into()
+}

@@ -1,0 +1,118 @@
+//! What an operator sees: request ids, readiness checks, metrics and `kupari status`.
+
+use std::fs;
+use std::time::Duration;
+
+use kupari_client::NodeClient;
+use kupari_client::api::{
+    CheckName, Health, Problem, REQUEST_ID_HEADER, ReadinessCheck, UnreadyProblem,
+};
+use kupari_client::{TrustRoots, create_http_client};
+use kupari_devnet::DevnetOptions;
+
+use super::{FIRST_NODE, create_request, run_as_member, set_api_options};
+use crate::harness::{Cluster, create_options, expect_success, wait_until};
+
+fn list_failed_checks(checks: &[ReadinessCheck]) -> Vec<CheckName> {
+    assert_eq!(checks.len(), 5);
+    checks.iter().filter(|check| !check.passed).map(|check| check.name).collect()
+}
+
+async fn read_gauge(cluster: &Cluster, name: &str) -> Option<i64> {
+    let response = create_request(cluster, FIRST_NODE, "GET /metrics").send().await.unwrap();
+    let (text, prefix) = (response.text().await.unwrap(), format!("kupari_{name} "));
+    text.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
+}
+
+#[tokio::test]
+async fn request_id_of_an_error_is_in_its_body_its_header_and_the_log() {
+    let cluster = Cluster::start(4).await;
+    let send_request =
+        async |path| create_request(&cluster, FIRST_NODE, path).send().await.unwrap();
+    let success = send_request("GET /v1/balance").await;
+    let failure = send_request("GET /v1/payments?reference=private&limit=0").await;
+    let [success_id, failure_id] = [&success, &failure]
+        .map(|response| response.headers()[REQUEST_ID_HEADER].to_str().unwrap().to_owned());
+    assert_ne!(success_id, failure_id);
+    assert_eq!(failure.json::<Problem>().await.unwrap().request_id.as_deref(), Some(&*failure_id));
+
+    let log = fs::read_to_string(cluster.get_process(FIRST_NODE).get_log_file()).unwrap();
+    let line = log.lines().find(|line| line.contains(&failure_id)).unwrap();
+    assert!(line.contains("invalid_parameter") && line.contains("/v1/payments"), "{line}");
+    for absent in [&success_id, "private", cluster.get_token(0)] {
+        assert!(!log.contains(absent), "{absent} is in:\n{log}");
+    }
+}
+
+#[tokio::test]
+async fn verbose_readiness_names_the_checks_that_fail() {
+    use CheckName::*;
+
+    let cluster = Cluster::start(4).await;
+    let send_request =
+        async |path| create_request(&cluster, FIRST_NODE, path).send().await.unwrap();
+    assert_eq!(send_request("GET /readyz").await.text().await.unwrap(), r#"{"healthy":true}"#);
+    let health: Health = send_request("GET /readyz?verbose").await.json().await.unwrap();
+    assert_eq!(list_failed_checks(&health.checks), []);
+    let wait_for_failures = async |expected: &[CheckName]| {
+        wait_until(&format!("the checks {expected:?} fail"), async || {
+            let response = send_request("GET /readyz?verbose").await;
+            let body: UnreadyProblem = response.json().await.ok()?;
+            assert!(body.problem.status == 503 && body.problem.request_id.is_some());
+            let mut failed = list_failed_checks(&body.checks);
+            failed.retain(|&name| name != Replication);
+            (failed == expected).then_some(())
+        })
+        .await;
+    };
+
+    cluster.kill(&[cluster.list_member_nodes(2), cluster.list_member_nodes(3)].concat()).unwrap();
+    wait_for_failures(&[Quorum, Payments]).await;
+    assert_eq!(read_gauge(&cluster, "quorum_margin").await, Some(-1));
+    assert_eq!(send_request("GET /livez").await.status(), 200);
+    let (client, request) = (cluster.create_client(0), cluster.create_payment("a", 1, 5));
+    let submit = client.call(|node| node.submit_payment(&request, Duration::from_secs(1)));
+    let payment = submit.await.unwrap().payment;
+    let member = client.call(NodeClient::get_status).await.unwrap().member_status.unwrap();
+    assert_eq!(member.oldest_pending_at.or(member.oldest_queued_at), Some(payment.accepted_at));
+
+    cluster.kill(&cluster.list_member_nodes(0)[1..]).unwrap();
+    wait_for_failures(&[Leader, Quorum, Payments]).await;
+}
+
+#[tokio::test]
+async fn status_shows_the_challenge_window_and_the_safe_outage() {
+    let challenge_window = Some(Duration::from_secs(600));
+    let cluster =
+        Cluster::start_with(&DevnetOptions { challenge_window, ..create_options(4) }).await;
+    let output = expect_success(run_as_member(&cluster, "status", &[]).await);
+    assert!(output.contains("no checkpoint yet") && output.contains("safe for"), "{output}");
+    cluster.pay("a", 0, 1, 5).await;
+    cluster.create_client(0).call(NodeClient::request_settlement).await.unwrap();
+    let seconds_left = wait_until("the ledger has a checkpoint", async || {
+        read_gauge(&cluster, "challenge_window_seconds").await
+    });
+    assert!((500..=600).contains(&seconds_left.await));
+    let output = wait_until("the status shows the window", async || {
+        let output = expect_success(run_as_member(&cluster, "status", &[]).await);
+        output.contains("left in its challenge window").then_some(output)
+    });
+    let output = output.await;
+    assert!(output.contains("leader") && output.contains("unapplied log entries"), "{output}");
+    assert!(read_gauge(&cluster, "max_safe_outage_seconds").await > Some(600));
+    assert_eq!(read_gauge(&cluster, "conflicts_seen").await, Some(0));
+}
+
+#[tokio::test]
+async fn monitoring_address_serves_metrics_and_no_payments() {
+    let cluster = Cluster::start(4).await;
+    // The devnet has reserved this port on 127.0.0.1, and so no other test uses it.
+    let address = cluster.get_url(FIRST_NODE).replace("http://127.0.0.1", "127.0.0.2");
+    set_api_options(&cluster, &format!("monitoring_listen_address = '{address}'")).await;
+    let http = create_http_client(&TrustRoots::None).unwrap();
+    for (path, expected_status) in [("metrics", 200), ("readyz", 200), ("v1/balance", 404)] {
+        let request =
+            http.get(format!("http://{address}/{path}")).bearer_auth(cluster.get_token(0));
+        assert_eq!(request.send().await.unwrap().status(), expected_status, "{path}");
+    }
+}
