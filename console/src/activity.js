@@ -63,7 +63,8 @@ export class Activity {
     for (const event of events) {
       this.#countEvent(event);
     }
-    const newest = events.slice(-RECENT_PAYMENT_COUNT).reverse();
+    const paymentEvents = events.filter((event) => event.type.startsWith("payment."));
+    const newest = paymentEvents.slice(-RECENT_PAYMENT_COUNT).reverse();
     this.addPayments(newest.map((event) => convertEvent(event, this.#member)));
     const lastSecond = Math.max(...this.buckets.keys());
     for (const second of this.buckets.keys()) {

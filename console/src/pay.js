@@ -22,9 +22,9 @@ import {
   showDialog,
 } from "./dom.js";
 import { createPaymentDetails } from "./payments.js";
-import { sleep } from "./time.js";
+import { formatTime, sleep } from "./time.js";
 
-const MAX_REFERENCE_BYTES = 140;
+const MAX_REFERENCE_CHARS = 140;
 const POLL_DELAY_MS = 1000;
 
 function createPaymentId() {
@@ -48,27 +48,34 @@ function readPayment(payees) {
     throw new Error(`No other member is named "${payee}". Choose a payee from the list.`);
   }
   const reference = getInput("reference").value;
-  const byteCount = new TextEncoder().encode(reference).length;
-  if (byteCount > MAX_REFERENCE_BYTES) {
+  const charCount = [...reference].length;
+  if (charCount > MAX_REFERENCE_CHARS) {
     throw new Error(
-      `The reference has ${byteCount} bytes, but the limit is ${MAX_REFERENCE_BYTES}.`,
+      `The reference has ${charCount} characters, but the limit is ${MAX_REFERENCE_CHARS}.`,
     );
   }
+  const localTime = getInput("process-after").value;
   return {
     id: getInput("id").value.trim(),
     payee,
     amount_minor: String(parseAmount(getInput("amount").value)),
     reference,
+    invoice: getInput("invoice").value.trim(),
+    shipment: getInput("shipment").value.trim(),
     on_insufficient_funds: getElement("pay-policy", HTMLSelectElement).value,
+    priority: getElement("pay-priority", HTMLSelectElement).value,
+    process_after: localTime ? new Date(localTime).toISOString() : null,
   };
 }
 
 /** @param {NewPayment} payment */
-function createSummary({ id, payee, amount_minor, reference }) {
+function createSummary({ id, payee, amount_minor, reference, invoice, process_after }) {
   return createFieldList([
     ["Amount", createElement("strong", "", formatAmount(amount_minor))],
     ["Payee", createIsolatedText(payee)],
     ["Reference", reference && createIsolatedText(reference)],
+    ["Invoice", invoice && createIsolatedText(invoice)],
+    ["Not before", process_after && formatTime(process_after)],
     ["Payment id", createIsolatedText(id)],
   ]);
 }

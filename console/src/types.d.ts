@@ -8,7 +8,11 @@ export interface NewPayment {
   payee: string;
   amount_minor: string;
   reference: string;
+  invoice: string;
+  shipment: string;
   on_insufficient_funds: string;
+  priority: string;
+  process_after: string | null;
 }
 
 interface PaymentFields {
@@ -21,6 +25,13 @@ interface PaymentFields {
   sequence: number | null;
   waiting_on?: string | null;
   refusal_reason?: string;
+  memo?: string;
+  invoice?: string;
+  shipment?: string;
+  leg?: string;
+  priority?: string;
+  process_after?: string;
+  shortfall_minor?: string;
 }
 
 export interface Payment extends PaymentFields {
@@ -58,6 +69,9 @@ export interface Balance {
   queued_minor: string;
   settled_minor: string;
   bond_minor: string;
+  withdrawable_minor: string;
+  shortfall_minor: string;
+  alert: { is_low: boolean } | null;
   ledger_height: number;
 }
 

@@ -116,6 +116,20 @@ testSignedIn("an invalid payment is explained, and a repeated id pays nothing", 
   assert.equal(await getAvailableMinor(), expectedMinor);
 });
 
+testSignedIn("a scheduled payment is found by its invoice and cancelled", async (page) => {
+  await page.getByRole("link", { name: "New payment" }).click();
+  await page.getByLabel("Invoice number").fill("88/2");
+  await page.getByLabel("Not before").fill("2999-01-02T03:04");
+  await enterPayment(page, { amount: "3", id: "scheduled" });
+  await page.getByRole("button", { name: "Pay 3.00" }).click();
+  await page.locator("#pay-outcome").getByText("process after").waitFor();
+  await page.locator("#pay-outcome").getByText("2999-01-02 03:04:00").waitFor();
+  const results = await searchPayments(page, { Invoice: "88/2" });
+  await results.locator("tbody tr:only-child").getByRole("button", { name: "Details" }).click();
+  await page.getByRole("button", { name: "Cancel payment" }).click();
+  await page.locator("#dialog").getByText("cancelled").waitFor();
+});
+
 testSignedIn("a retry after a lost response and a reload pays once", async (page) => {
   const expectedMinor = (await getAvailableMinor()) - 700n;
   /** @param {import("playwright-core").Route} route */

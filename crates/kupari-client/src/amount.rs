@@ -92,6 +92,12 @@ pub fn format_decimal(amount_minor: impl Into<u128>) -> String {
     format!("{}.{:02}", amount / divisor, amount % divisor)
 }
 
+/// Like [`format_decimal`], with a leading `-` if the amount is negative.
+pub fn format_signed_decimal(amount_minor: i128) -> String {
+    let magnitude = format_decimal(amount_minor.unsigned_abs());
+    if amount_minor < 0 { format!("-{magnitude}") } else { magnitude }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -5,21 +5,26 @@ mod event;
 mod payment;
 mod problem;
 mod receipt;
+mod remittance;
 mod search;
 mod statement;
 mod status;
 
-pub use account::{Acknowledgement, Balance, Member, MemberList};
-pub use event::{Event, EventData, EventPage, LATEST_CURSOR, MissingRange, ReceivedPayment};
+pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, NewBalanceAlert};
+pub use event::{
+    BalanceCrossing, Event, EventData, EventPage, LATEST_CURSOR, MissingRange, ReceivedPayment,
+};
 pub use jiff::Timestamp;
 pub use jiff::civil::Date;
 pub use payment::{
-    BulkRequest, BulkResponse, BulkResult, FundsPolicy, NewPayment, Payment, PaymentStatus,
-    REPLAYED_HEADER, RefusalReason, Submission, WaitingOn,
+    BulkRequest, BulkResponse, BulkResult, FundsPolicy, IDEMPOTENCY_KEY_HEADER, NewPayment,
+    Payment, PaymentStatus, Priority, PrivateFields, REPLAYED_HEADER, RefusalReason, Submission,
+    WaitingOn,
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 pub use problem::{ErrorCode, Problem, REQUEST_ID_HEADER};
 pub use receipt::{ReceiptDocument, ReceiptDocumentError};
+pub use remittance::RemittanceDetails;
 pub use search::{Direction, ListedPayment, Order, PaymentPage, PaymentQuery};
 pub use statement::{
     DailyStatement, DailyStatementPage, DailyStatementQuery, EntryKind, ExportQuery, Statement,

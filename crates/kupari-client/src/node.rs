@@ -11,8 +11,8 @@ use serde::de::DeserializeOwned;
 pub use self::reports::StatementDownload;
 use crate::api::{
     Balance, BulkRequest, BulkResponse, BulkResult, ErrorCode, EventPage, Member, MemberList,
-    NewPayment, Payment, Problem, REPLAYED_HEADER, ReceiptDocument, Status, Submission,
-    encode_path_segment,
+    NewBalanceAlert, NewPayment, Payment, Problem, REPLAYED_HEADER, ReceiptDocument, Status,
+    Submission, encode_path_segment,
 };
 use crate::{TrustRoots, create_http_client};
 
@@ -191,6 +191,19 @@ impl NodeClient {
     /// Returns the member's funds.
     pub async fn get_balance(&self) -> Result<Balance, NodeError> {
         fetch_json(self.create_request(Method::GET, &["v1", "balance"])).await
+    }
+
+    /// Replaces the low-balance alert, or removes it. Returns the member's funds.
+    pub async fn set_balance_alert(
+        &self,
+        alert: Option<NewBalanceAlert>,
+    ) -> Result<Balance, NodeError> {
+        let path = ["v1", "balance", "alert"];
+        fetch_json(match alert {
+            Some(alert) => self.create_request(Method::PUT, &path).json(&alert),
+            None => self.create_request(Method::DELETE, &path),
+        })
+        .await
     }
 
     /// Returns the members of the network.

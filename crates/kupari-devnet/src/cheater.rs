@@ -138,7 +138,7 @@ impl Coalition {
     /// Signs a payment at index 2 of the payer's chain, and sends its remittance to `payee`.
     pub async fn sign_payment(&self, payee: u16, amount: u64) -> anyhow::Result<Arc<Batch>> {
         let payee = MemberId(payee);
-        let remittance = Remittance { id: format!("to-{payee}"), reference: "double spend".into() };
+        let remittance = Remittance::new(format!("to-{payee}"), "double spend".into());
         let remittances = RemittanceSet::new(&rand::random(), [(payee, &remittance)]);
         let payments = PaymentList::new([(payee, amount)]);
         let header =

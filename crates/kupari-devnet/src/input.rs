@@ -5,9 +5,10 @@ mod columns;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use kupari_types::MAX_REFERENCE_BYTES;
 
-use crate::workload::{MAX_PAYMENT_COUNT, References, ScheduledPayment, Workload};
+use crate::workload::{
+    MAX_PAYMENT_COUNT, MAX_REFERENCE_BYTES, References, ScheduledPayment, Workload,
+};
 use columns::{Cell, visit_rows};
 
 /// The largest `offset_ms` or `at_ms`: 30 days.
@@ -160,7 +161,7 @@ mod tests {
             let Ok(workload) = parse_trace(&text, 2) else { continue };
             for (index, payment) in workload.payments.iter().enumerate() {
                 assert!(payment.payer + payment.payee == 1 && payment.amount > 0, "{text:?}");
-                assert!(workload.get_reference(index).len() <= kupari_types::MAX_REFERENCE_BYTES);
+                assert!(workload.get_reference(index).len() <= MAX_REFERENCE_BYTES);
             }
         }
     }

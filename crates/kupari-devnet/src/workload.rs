@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::MAX_REFERENCE_BYTES;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{SliceRandom, index};
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, LogNormal, Zipf};
 
+/// The longest reference of a workload.
+pub(crate) const MAX_REFERENCE_BYTES: usize = 140;
 /// The largest number of payments in a workload. Each takes about 130 bytes of memory in a run.
 pub const MAX_PAYMENT_COUNT: usize = 400_000_000;
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kupari_node::storage::{Identity, Storage};
-use kupari_protocol::api::{FundsPolicy, PaymentRequest};
+use kupari_protocol::api::PaymentRequest;
 use kupari_protocol::history::{
     AcceptedPayment, HistoryBody, HistoryEntry, HistoryStore, SentBatch,
 };
@@ -88,11 +88,10 @@ fn create_entry(certified: &CertifiedHeader, index: u64) -> Arc<HistoryEntry> {
     let create_payment = |offset| {
         let id = format!("{:032x}", xxhash_rust::xxh3::xxh3_128(&encode(&(index, offset))));
         let request = PaymentRequest {
-            remittance: Remittance { id, reference: String::new() },
+            remittance: Remittance::new(id, String::new()),
             payee: MemberId(1),
             amount: 1,
-            on_insufficient_funds: FundsPolicy::Refuse,
-            expires_at_ms: None,
+            options: Default::default(),
         };
         AcceptedPayment { request, accepted_at_ms: 0 }
     };

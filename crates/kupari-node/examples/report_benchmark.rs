@@ -17,7 +17,7 @@ use kupari_node::handle::NodeHandle;
 use kupari_node::http::{ApiConfig, Scope, create_token, serve_listener};
 use kupari_node::reports::{ExportFormat, Period, ReportError, Reports, export_statement};
 use kupari_node::storage::{DiskHistory, Identity, Storage};
-use kupari_protocol::api::{FundsPolicy, Listing, PaymentRequest, Response};
+use kupari_protocol::api::{Listing, PaymentRequest, Response};
 use kupari_protocol::history::{
     AcceptedPayment, HistoryBody, HistoryEntry, HistoryStore, SentBatch,
 };
@@ -51,7 +51,7 @@ struct Generator {
 }
 
 fn create_remittance(index: u64) -> Remittance {
-    Remittance { id: format!("payment-{index}"), reference: format!("shipment {index}, leg 2") }
+    Remittance::new(format!("payment-{index}"), format!("shipment {index}, leg 2"))
 }
 
 fn choose_counterparty(rng: &mut StdRng) -> MemberId {
@@ -82,8 +82,7 @@ impl Generator {
                 remittance: self.create_remittance(),
                 payee,
                 amount: AMOUNT,
-                on_insufficient_funds: FundsPolicy::Queue,
-                expires_at_ms: None,
+                options: Default::default(),
             };
             AcceptedPayment { request, accepted_at_ms: time_ms }
         };

@@ -35,7 +35,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::Router;
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use kupari_client::api::Status;
 use kupari_protocol::api::{Request, RequestError, Response};
 use tokio::net::TcpListener;
@@ -217,6 +217,10 @@ fn create_router() -> Router<Arc<Api>> {
         .route("/v1/statements/{number}", get(statements::get_statement))
         .route("/v1/daily-statements", get(daily_statements::list_daily_statements))
         .route("/v1/balance", get(account::get_balance))
+        .route(
+            "/v1/balance/alert",
+            put(account::set_balance_alert).delete(account::remove_balance_alert),
+        )
         .route("/v1/members", get(account::list_members))
         .route("/v1/settlements", post(account::request_settlement))
         .route("/v1/status", get(health::get_status))

@@ -3,9 +3,14 @@
 //! The leader executes every [`Request`]; another node forwards it. A [`Response`] reflects only
 //! committed state, and is never older than a response that was returned before the request.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Committee, MAX_ID_BYTES, MAX_REFERENCE_BYTES, MemberId, Receipt, Remittance};
+mod payment;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::{MemberId, Receipt, Remittance};
+
+pub use self::payment::{
+    FundsPolicy, PaymentError, PaymentOptions, PaymentRequest, Priority, SparseOptions,
+};
 use crate::history::HistoryPosition;
 
 /// The largest number of payments in one [`Request::Submit`].
@@ -16,7 +21,7 @@ pub const MAX_EVENT_LIMIT: u32 = 10_000;
 pub const MAX_LIST_LIMIT: u32 = 2_000;
 /// The largest `wait_ms`.
 pub const MAX_WAIT_MS: u32 = 60_000;
-/// The time after which a queued payment without `expires_at_ms` expires.
+/// How long a payment without `expires_at_ms` stays queued once it is due.
 pub const DEFAULT_EXPIRY_MS: u64 = 24 * 60 * 60 * 1_000;
 
 /// Pairs a [`Response`] with its [`Request`]. Unique within one run of a node.
@@ -72,9 +77,11 @@ pub enum Request {
     /// Stops refusing payments to `payee` as [`Failure::PossibleDuplicate`]. Answered with
     /// [`Response::Done`].
     Reconcile {
-        /// A member, or [`Committee::ledger_payee`].
+        /// A member, or the ledger.
         payee: MemberId,
     },
+    /// Replaces or removes the low-balance alert. Answered with [`Response::Balance`].
+    SetBalanceAlert(Option<BalanceAlert>),
 }
 
 /// The successful result of a [`Request`].
@@ -112,67 +119,6 @@ pub enum RequestError {
     InvalidReceipt(String),
 }
 
-/// A payment as a client submits it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PaymentRequest {
-    /// The idempotency key and the reference.
-    pub remittance: Remittance,
-    /// Another member, or [`Committee::ledger_payee`] for a withdrawal.
-    pub payee: MemberId,
-    /// Minor units.
-    pub amount: u64,
-    /// What to do if the payment is not funded when its turn comes.
-    pub on_insufficient_funds: FundsPolicy,
-    /// When the payment expires if it is still queued; [`DEFAULT_EXPIRY_MS`] after its acceptance
-    /// if `None`.
-    pub expires_at_ms: Option<u64>,
-}
-
-/// What happens to a payment that is not funded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum FundsPolicy {
-    /// It waits for funds, and later payments that are funded go ahead of it.
-    Queue,
-    /// It is refused for good.
-    Refuse,
-}
-
-/// Why one payment was not accepted. It used no id and no sequence number.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum PaymentError {
-    #[error("id must have 1 to {MAX_ID_BYTES} bytes")]
-    InvalidId,
-    #[error("reference must have at most {MAX_REFERENCE_BYTES} bytes")]
-    InvalidReference,
-    #[error("payee must be another member")]
-    InvalidPayee,
-    #[error("amount_minor must be greater than 0")]
-    InvalidAmount,
-    #[error("id belongs to a payment with a different {field}")]
-    IdConflict { field: String },
-    /// Retryable.
-    #[error("the payment queue is full")]
-    QueueFull,
-}
-
-impl PaymentRequest {
-    /// Checks the fields of a payment by `payer`.
-    pub fn validate(&self, committee: &Committee, payer: MemberId) -> Result<(), PaymentError> {
-        if !(1..=MAX_ID_BYTES).contains(&self.remittance.id.len()) {
-            Err(PaymentError::InvalidId)
-        } else if self.remittance.reference.len() > MAX_REFERENCE_BYTES {
-            Err(PaymentError::InvalidReference)
-        } else if self.payee == payer || self.payee > committee.ledger_payee() {
-            Err(PaymentError::InvalidPayee)
-        } else if self.amount == 0 {
-            Err(PaymentError::InvalidAmount)
-        } else {
-            Ok(())
-        }
-    }
-}
-
 /// An accepted payment of a [`Request::Submit`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Submission {
@@ -191,6 +137,8 @@ pub struct PaymentView {
     pub payee: MemberId,
     /// Minor units.
     pub amount: u64,
+    /// The options of the request. The defaults, if they were lost with the member's disks.
+    pub options: SparseOptions,
     /// When the member accepted the payment, or recovered it from its payee.
     pub accepted_at_ms: u64,
     /// The progress of the payment.
@@ -201,8 +149,8 @@ pub struct PaymentView {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum PaymentStatus {
-    /// Durable, without a sequence number.
-    Queued { waiting_on: WaitingOn, expires_at_ms: u64 },
+    /// Durable, without a sequence number. `shortfall` is the amount less the available balance.
+    Queued { waiting_on: WaitingOn, expires_at_ms: u64, shortfall: u64 },
     /// In a batch that is signed and waits for a quorum.
     Pending { sequence: u64 },
     /// Certified, and so final.
@@ -222,6 +170,8 @@ pub enum WaitingOn {
     EarlierPayment,
     /// The member lost its disks, and the payee has not yet said which payments it received.
     Recovery,
+    /// The payment's `process_after_ms` is in the future.
+    ProcessAfter,
 }
 
 /// Why a payment will never be paid.
@@ -284,6 +234,28 @@ pub enum EventBody {
     Missing(MissingRange),
     /// An outgoing payment is saved or failed.
     Finished(PaymentView),
+    /// The available balance crossed a level of the [`BalanceAlert`].
+    Balance(BalanceCrossing),
+}
+
+/// The two levels of the low-balance alert. Between them, the alert keeps its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BalanceAlert {
+    /// The balance becomes low when less than this is available.
+    pub low_below: u64,
+    /// It stops being low when at least this, and at least `low_below`, is available.
+    pub restored_at: u64,
+}
+
+/// A change of the state of the [`BalanceAlert`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BalanceCrossing {
+    /// The new state.
+    pub is_low: bool,
+    /// The available balance at that moment.
+    pub available: u128,
+    /// The levels at that moment.
+    pub alert: BalanceAlert,
 }
 
 /// Saved payments between two members whose details could not be obtained. Other payments in the
@@ -315,8 +287,18 @@ pub struct Balance {
     pub settled: u128,
     /// The bond.
     pub bond: u64,
+    /// `available - queued`, or 0 if the ledger would not pay out a withdrawal.
+    pub withdrawable: u128,
+    /// The saved incoming payments that are not in the feed yet.
+    pub unreported: u128,
     /// The latest ledger block that the member has seen.
     pub ledger_height: u64,
+    /// The end of the feed.
+    pub cursor: Cursor,
+    /// The leader's Unix time.
+    pub time_ms: u64,
+    /// The low-balance alert, and whether the balance is low.
+    pub alert: Option<(BalanceAlert, bool)>,
 }
 
 /// The leader's view of the member.

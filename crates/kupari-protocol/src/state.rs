@@ -1,6 +1,7 @@
 //! The replicated state machine: everything that a member must not forget, except its history.
 
 mod apply;
+mod balance;
 mod coverage;
 mod locks;
 mod logged_batch;
@@ -22,7 +23,7 @@ pub(crate) use locks::LockSlot;
 pub(crate) use outbox::{Outbox, Stage, Ticket};
 pub(crate) use record::Record;
 
-use crate::api::{MissingRange, PaymentRequest};
+use crate::api::{BalanceAlert, MissingRange, PaymentRequest};
 use crate::history::HistoryPosition;
 use crate::message::Direction;
 use crate::watcher::SettlementState;
@@ -55,6 +56,8 @@ pub struct MemberState {
     ledger: Arc<LedgerView>,
     evidence: Vec<FraudProof>,
     recovery: Option<Recovery>,
+    /// The alert, and whether its latest event said that the balance is low.
+    balance_alert: Option<(BalanceAlert, bool)>,
 }
 
 impl MemberState {
@@ -72,6 +75,7 @@ impl MemberState {
             ledger: Arc::new(LedgerView::from_genesis(committee)),
             evidence: Vec::new(),
             recovery: None,
+            balance_alert: None,
         }
     }
 
@@ -192,11 +196,6 @@ impl MemberState {
     /// Returns the largest outflow of `payer` that the cut and the ledger's deposits fund.
     pub(crate) fn get_outflow_limit(&self, payer: MemberId) -> u128 {
         self.ledger.get_account(payer).compute_outflow_limit(self.cut.get_inflow(payer))
-    }
-
-    /// Returns the member's own funds after its saved payments.
-    pub(crate) fn get_saved_balance(&self) -> u128 {
-        self.get_outflow_limit(self.member).saturating_sub(self.cut.get_outflow(self.member))
     }
 
     /// Returns the payer and the payee of the payments with `counterparty` in `direction`.

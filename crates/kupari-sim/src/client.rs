@@ -4,7 +4,10 @@ mod feed;
 mod payments;
 
 use kupari_protocol::Input;
-use kupari_protocol::api::{Balance, FundsPolicy, PaymentRequest, Request, RequestError, Response};
+use kupari_protocol::api::{
+    Balance, BalanceAlert, FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request,
+    RequestError, Response,
+};
 use kupari_types::{CertificateVerifier, MemberId, Remittance};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -65,11 +68,10 @@ impl Client {
     pub fn add_payment(&mut self, payee: MemberId, unit_count: u64) -> usize {
         let amount = unit_count * AMOUNT_UNIT + self.payments.len() as u64;
         self.payments.push(TrackedPayment::new(PaymentRequest {
-            remittance: Remittance { id: create_id(amount), reference: "leg".to_owned() },
+            remittance: Remittance::new(create_id(amount), "leg".to_owned()),
             payee,
             amount,
-            on_insufficient_funds: FundsPolicy::Queue,
-            expires_at_ms: None,
+            options: Default::default(),
         }));
         self.payments.len() - 1
     }
@@ -121,12 +123,23 @@ impl Simulation {
             }
             let payee = payee.unwrap_or(self.committee.ledger_payee());
             let index = client.add_payment(payee, self.rng.random_range(1..=4));
+            let (mut options, unix_ms) =
+                (PaymentOptions::default(), START_UNIX_MS + self.queue.now_ms());
             let request = &mut client.payments[index].request;
             match self.rng.random_range(0..10) {
-                0 => request.on_insufficient_funds = FundsPolicy::Refuse,
-                1 => request.expires_at_ms = Some(START_UNIX_MS + self.queue.now_ms() + 2_000),
+                0 => options.on_insufficient_funds = FundsPolicy::Refuse,
+                1 => options.expires_at_ms = Some(unix_ms + 2_000),
+                2 => options.process_after_ms = Some(unix_ms + 100 * (index as u64 % 7).pow(3)),
+                3 => options.priority = Priority::High,
+                4 => options.priority = Priority::Low,
+                5 => {
+                    options.metadata.insert("index".to_owned(), index.to_string());
+                    let texts = ["leg", "memo", "invoice", "", "2"].map(str::to_owned);
+                    request.remittance = Remittance::from_texts(create_id(request.amount), texts);
+                }
                 _ => {}
             }
+            request.options = options.into();
             indexes.push(index);
         }
         self.submit_payments(group, &indexes);
@@ -174,6 +187,13 @@ impl Simulation {
             (8, _) => (Request::GetMemberStatus, CallKind::Other),
             (9, _) if self.rng.random_bool(0.1) => (Request::Settle, CallKind::Other),
             (10, _) => return self.reread_feed(group),
+            (11, _) => {
+                // Near the latest balance, so that it is crossed.
+                let available = client.latest_balance.map_or(0, |it| it.available as u64);
+                let low_below = available.saturating_sub(AMOUNT_UNIT);
+                let alert = BalanceAlert { low_below, restored_at: available + AMOUNT_UNIT };
+                (Request::SetBalanceAlert(Some(alert)), CallKind::Other)
+            }
             _ => return,
         };
         self.send_request(group, 1, request, kind);

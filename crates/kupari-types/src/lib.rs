@@ -40,7 +40,8 @@ pub use rate::RateLimit;
 pub use receipt::{Receipt, ReceiptError, Transfer};
 pub use receipt_group::ReceiptGroup;
 pub use remittance::{
-    MAX_ID_BYTES, MAX_REFERENCE_BYTES, Remittance, RemittanceGroup, RemittanceProof, RemittanceSet,
+    MAX_BATCH_REMITTANCE_BYTES, MAX_ID_BYTES, REMITTANCE_TEXTS, Remittance, RemittanceGroup,
+    RemittanceProof, RemittanceSet,
 };
 pub use time::Time;
 pub use totals::Totals;

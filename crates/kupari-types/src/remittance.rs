@@ -8,16 +8,23 @@ use crate::{Digest, Domain, MemberId, MerkleProof, MerkleTree};
 
 /// The longest payment id.
 pub const MAX_ID_BYTES: usize = 200;
-/// The longest payment reference.
-pub const MAX_REFERENCE_BYTES: usize = 140;
+/// The name of each text of a [`Remittance`], and its limit in characters. The limits are those of
+/// ISO 20022 for unstructured remittance information and for identifiers.
+pub const REMITTANCE_TEXTS: [(&str, usize); 5] =
+    [("reference", 140), ("memo", 140), ("invoice", 35), ("shipment", 35), ("leg", 35)];
+/// The limit on the sum of [`Remittance::count_bytes`] in one batch, which keeps a receipt well
+/// within one message.
+pub const MAX_BATCH_REMITTANCE_BYTES: usize = 5 << 20;
 
 /// What a payment is for.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Remittance {
     /// The idempotency key chosen by the payer's client.
     pub id: String,
     /// Free text for the payee.
     pub reference: String,
+    /// The other [`REMITTANCE_TEXTS`], unless all are empty.
+    details: Option<Box<[String; 4]>>,
 }
 
 /// The remittances of one batch for one payee: one leaf of the batch's remittance tree.
@@ -45,9 +52,41 @@ pub struct RemittanceSet {
 }
 
 impl Remittance {
-    /// Returns whether both fields are within their size limits.
+    /// Creates a remittance whose only text is `reference`.
+    pub fn new(id: String, reference: String) -> Self {
+        Self { id, reference, details: None }
+    }
+
+    /// Creates a remittance with `texts` in the order of [`REMITTANCE_TEXTS`].
+    pub fn from_texts(id: String, texts: [String; 5]) -> Self {
+        let [reference, details @ ..] = texts;
+        let has_details = details.iter().any(|text| !text.is_empty());
+        Self { id, reference, details: has_details.then(|| Box::new(details)) }
+    }
+
+    /// Returns the texts in the order of [`REMITTANCE_TEXTS`]. An absent one is empty.
+    pub fn list_texts(&self) -> [&str; 5] {
+        match self.details.as_deref() {
+            Some([memo, invoice, shipment, leg]) => [&self.reference, memo, invoice, shipment, leg],
+            None => [&self.reference, "", "", "", ""],
+        }
+    }
+
+    /// Returns the total length of the id and the texts.
+    pub fn count_bytes(&self) -> usize {
+        self.id.len() + self.list_texts().map(str::len).iter().sum::<usize>()
+    }
+
+    /// Returns the element of [`REMITTANCE_TEXTS`] of the first text that exceeds its limit.
+    pub fn find_long_text(&self) -> Option<(&'static str, usize)> {
+        let is_long = |text: &str, limit| text.len() > limit && text.chars().count() > limit;
+        let mut texts = self.list_texts().into_iter().zip(REMITTANCE_TEXTS);
+        texts.find(|&(text, (_, limit))| is_long(text, limit)).map(|(_, field)| field)
+    }
+
+    /// Returns whether the id and every text are within their size limits.
     pub fn is_valid(&self) -> bool {
-        (1..=MAX_ID_BYTES).contains(&self.id.len()) && self.reference.len() <= MAX_REFERENCE_BYTES
+        (1..=MAX_ID_BYTES).contains(&self.id.len()) && self.find_long_text().is_none()
     }
 }
 
@@ -90,8 +129,11 @@ impl RemittanceSet {
 impl RemittanceProof {
     /// Returns whether this is `payee`'s group under `root`, with `payment_count` valid entries.
     pub fn verify(&self, payee: MemberId, payment_count: usize, root: &Digest) -> bool {
-        self.group.remittances.len() == payment_count
-            && self.group.remittances.iter().all(Remittance::is_valid)
+        let remittances = || self.group.remittances.iter();
+        remittances().len() == payment_count
+            && remittances().all(Remittance::is_valid)
+            && remittances().map(Remittance::count_bytes).sum::<usize>()
+                <= MAX_BATCH_REMITTANCE_BYTES
             && self.proof.verify(hash_group(payee, &self.group), root)
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_client::api::NewPayment;
+use kupari_client::api::{NewPayment, Timestamp};
 use kupari_client::{MemberClient, NodeClient};
 use serde_json::json;
 
@@ -28,9 +28,9 @@ const MAX_PRINTED_MESSAGES: usize = 100;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Payment runs")]
 pub struct RunArgs {
-    /// A CSV file with the columns id, payee, amount and optionally reference, or a pain.001 file.
+    /// A CSV file with the columns id, payee, amount and optional others, or a pain.001 file.
     #[arg(long, value_name = "FILE")]
-    #[arg(conflicts_with_all = ["payee", "amount", "id", "reference"])]
+    #[arg(conflicts_with_all = ["payee", "amount", "id", "reference", "memo", "invoice", "shipment", "leg"])]
     file: Option<PathBuf>,
     /// Validate the file and print its count and total, but pay nothing.
     #[arg(long, requires = "file", conflicts_with = "payee")]
@@ -54,8 +54,8 @@ struct Row {
     payment: NewPayment,
 }
 
-/// Validates the file and, unless that fails, pays its rows. Fails unless every row is saved, or
-/// `wait` is zero and every row is accepted.
+/// Validates the file and, unless that fails, pays its rows. Fails unless every row is saved or
+/// scheduled, or `wait` is zero and every row is accepted.
 pub async fn execute_run(
     args: &RunArgs,
     client: &MemberClient,
@@ -83,7 +83,13 @@ pub async fn execute_run(
     print_messages("warning", &warnings);
 
     let total: u128 = rows.iter().map(|row| u128::from(row.payment.amount_minor)).sum();
-    let preview = format!("{} payments from {payer}, total {}", rows.len(), format_decimal(total));
+    let mut preview =
+        format!("{} payments from {payer}, total {}", rows.len(), format_decimal(total));
+    let now = Some(Timestamp::now());
+    let scheduled_count = rows.iter().filter(|row| row.payment.process_after > now).count();
+    if scheduled_count > 0 {
+        preview += &format!(" ({scheduled_count} scheduled for later)");
+    }
     if let Some(expected) = args.control_total.filter(|&expected| u128::from(expected) != total) {
         bail!(
             "{preview}, but --control-total is {}; nothing was submitted",

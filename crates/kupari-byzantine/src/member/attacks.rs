@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_node::Setup;
-use kupari_protocol::api::{FundsPolicy, PaymentRequest, Request};
+use kupari_protocol::api::{FundsPolicy, PaymentOptions, PaymentRequest, Request};
 use kupari_protocol::message::{Bundle, Direction, ReceiptQuery, Summary};
 use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
 use kupari_sim::Behavior;
@@ -87,12 +87,12 @@ impl Attacker {
 
     pub fn create_payment_request(&self) -> Request {
         let id = rand::random::<u64>().to_string();
+        let on_insufficient_funds = FundsPolicy::Refuse;
         let payment = PaymentRequest {
-            remittance: Remittance { id, reference: String::new() },
+            remittance: Remittance::new(id, String::new()),
             payee: self.payee,
             amount: 1,
-            on_insufficient_funds: FundsPolicy::Refuse,
-            expires_at_ms: None,
+            options: PaymentOptions { on_insufficient_funds, ..PaymentOptions::default() }.into(),
         };
         Request::Submit { payments: vec![payment], wait_ms: 0 }
     }

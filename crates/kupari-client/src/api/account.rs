@@ -1,11 +1,13 @@
 //! A member's funds and counterparties.
 
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::statement::signed_minor_units;
 use crate::amount::minor_units;
 
-/// The member's funds, in minor units.
+/// The member's funds, in minor units, all as of one instant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Balance {
     /// What the member can pay now: `saved_minor` - `pending_out_minor`.
@@ -24,6 +26,10 @@ pub struct Balance {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub saved_minor: u128,
+    /// `saved_minor` - `settled_minor`. It is negative if more was sent than received.
+    #[serde(with = "signed_minor_units")]
+    #[schema(value_type = String, pattern = "^(0|-?[1-9][0-9]*)$")]
+    pub saved_unsettled_minor: i128,
     /// The balance on the ledger, without the bond.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
@@ -32,8 +38,59 @@ pub struct Balance {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub bond_minor: u64,
+    /// What can be withdrawn while every queued payment stays funded: `available_minor` -
+    /// `queued_minor`. 0 if the account is closing or closed, or the ledger has halted payouts.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub withdrawable_minor: u128,
+    /// The deposit that would fund every queued payment: `queued_minor` - `available_minor`, or 0.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub shortfall_minor: u128,
+    /// The part of `saved_minor` that was received, and whose events will follow `cursor`.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub unreported_minor: u128,
     /// The latest ledger block that the member has seen.
     pub ledger_height: u64,
+    /// The position in the event feed. The figures include every payment up to it and, apart from
+    /// `pending_out_minor`, `queued_minor` and `unreported_minor`, none after it.
+    pub cursor: String,
+    /// When the figures were read.
+    #[schema(value_type = String, format = DateTime)]
+    pub as_of: Timestamp,
+    /// Null unless a low-balance alert is set.
+    pub alert: Option<BalanceAlert>,
+}
+
+/// The levels at which the feed reports `balance.low` and `balance.restored`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewBalanceAlert {
+    /// The balance becomes low when less than this is available.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^[1-9][0-9]{0,19}$", example = "5000000")]
+    pub low_below_minor: u64,
+    /// It stops being low when this much is available. At least `low_below_minor`. The default, or
+    /// 0, is a quarter above `low_below_minor`.
+    #[serde(default, with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,19})$", example = "8000000")]
+    pub restored_at_minor: u64,
+}
+
+/// The member's low-balance alert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BalanceAlert {
+    /// The balance becomes low when less than this is available.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub low_below_minor: u64,
+    /// It stops being low when this much is available.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub restored_at_minor: u64,
+    /// Whether the balance is low.
+    pub is_low: bool,
 }
 
 /// The members of the network.

@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Payment;
+use super::{Payment, RemittanceDetails};
 use crate::amount::minor_units;
 
 /// The value of `after` that skips every existing event.
@@ -54,6 +54,12 @@ pub enum EventData {
     /// An outgoing payment has expired.
     #[serde(rename = "payment.expired")]
     Expired(Payment),
+    /// The available balance has fallen below the alert's `low_below_minor`.
+    #[serde(rename = "balance.low")]
+    BalanceLow(BalanceCrossing),
+    /// The available balance was low, and has reached the alert's `restored_at_minor`.
+    #[serde(rename = "balance.restored")]
+    BalanceRestored(BalanceCrossing),
 }
 
 impl EventData {
@@ -66,6 +72,8 @@ impl EventData {
             Self::Refused(_) => "payment.refused",
             Self::Cancelled(_) => "payment.cancelled",
             Self::Expired(_) => "payment.expired",
+            Self::BalanceLow(_) => "balance.low",
+            Self::BalanceRestored(_) => "balance.restored",
         }
     }
 }
@@ -85,6 +93,9 @@ pub struct ReceivedPayment {
     pub id: Option<String>,
     /// The payer's text. Null if the payer withheld it.
     pub reference: Option<String>,
+    /// The payer's other texts.
+    #[serde(flatten)]
+    pub details: RemittanceDetails,
 }
 
 /// Saved payments between two members whose details could not be obtained.
@@ -102,4 +113,17 @@ pub struct MissingRange {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub amount_minor: u64,
+}
+
+/// The available balance when it crossed a level of the low-balance alert.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BalanceCrossing {
+    /// The available balance.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub available_minor: u128,
+    /// The level that it crossed.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub level_minor: u64,
 }

@@ -1,22 +1,28 @@
 //! A member's outgoing payments.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use super::Problem;
-use crate::amount::minor_units;
+use super::{Problem, RemittanceDetails};
+use crate::amount::{format_decimal, minor_units};
 
 /// The response header whose value is `true` if the payment's id had been accepted before.
 pub const REPLAYED_HEADER: &str = "idempotent-replayed";
+
+/// The request header that may hold the `id` of a single payment.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "Idempotency-Key";
 
 /// A payment to submit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewPayment {
     /// The idempotency key: 1 to 200 bytes of UTF-8, other than `.` and `..`. The payee sees it.
+    /// Required, unless the request has an `Idempotency-Key` header.
+    #[serde(default, deserialize_with = "read_id")]
     #[schema(min_length = 1, max_length = 200, example = "invoice-1001")]
     pub id: String,
     /// The registered name of another member, or `ledger` for a withdrawal.
@@ -26,22 +32,80 @@ pub struct NewPayment {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^[1-9][0-9]{0,19}$", example = "125050")]
     pub amount_minor: u64,
-    /// Text that only the payee receives: up to 140 bytes of UTF-8.
+    /// Text that only the payee receives.
     #[serde(default, deserialize_with = "read_null_as_empty")]
     #[serde(skip_serializing_if = "String::is_empty")]
     #[schema(nullable, max_length = 140, example = "shipment 77, leg 2")]
     pub reference: String,
+    /// Further text, which only the payee receives.
+    #[serde(default, deserialize_with = "read_null_as_empty")]
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(nullable, max_length = 140)]
+    pub memo: String,
+    /// The invoice number, which only the payee receives.
+    #[serde(default, deserialize_with = "read_null_as_empty")]
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(nullable, max_length = 35)]
+    pub invoice: String,
+    /// The shipment id, which only the payee receives.
+    #[serde(default, deserialize_with = "read_null_as_empty")]
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(nullable, max_length = 35)]
+    pub shipment: String,
+    /// The leg of the shipment, which only the payee receives.
+    #[serde(default, deserialize_with = "read_null_as_empty")]
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(nullable, max_length = 35)]
+    pub leg: String,
+    /// Strings that never leave the member: up to 16 entries, and 1,024 bytes of keys and values.
+    #[serde(default, deserialize_with = "read_null_as_empty")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(nullable)]
+    pub metadata: BTreeMap<String, String>,
+    /// Which queued payments are offered the available funds first.
+    #[serde(default, skip_serializing_if = "Priority::is_normal")]
+    pub priority: Priority,
+    /// The payment stays queued until this time, and reserves no funds meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub process_after: Option<Timestamp>,
     /// What happens if the payment is not funded when its turn comes.
     #[serde(default, skip_serializing_if = "FundsPolicy::is_queue")]
     pub on_insufficient_funds: FundsPolicy,
-    /// When the payment expires if it is still queued. The default is 24 hours after acceptance.
+    /// When the payment expires if it is still queued. The default is 24 hours after acceptance
+    /// or after `process_after`, whichever is later.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
 }
 
-fn read_null_as_empty<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+/// Rejects an empty `id`, so that an empty field means an absent one.
+fn read_id<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let id = Some(String::deserialize(deserializer)?).filter(|id| !id.is_empty());
+    id.ok_or_else(|| serde::de::Error::custom("must not be empty"))
+}
+
+fn read_null_as_empty<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
     Option::deserialize(deserializer).map(Option::unwrap_or_default)
+}
+
+/// Funds are offered to `high`, `normal` and then `low` payments, and oldest first within each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
+pub enum Priority {
+    High,
+    #[default]
+    Normal,
+    Low,
+}
+
+impl Priority {
+    fn is_normal(&self) -> bool {
+        *self == Self::Normal
+    }
 }
 
 /// `queue`: wait for funds while funded payments go ahead. `refuse`: fail permanently.
@@ -75,6 +139,9 @@ pub struct Payment {
     pub amount_minor: u64,
     /// The text for the payee.
     pub reference: String,
+    /// The other texts for the payee.
+    #[serde(flatten)]
+    pub details: RemittanceDetails,
     /// The progress of the payment.
     pub status: PaymentStatus,
     /// The position in the payer's chain. Null until the payment is `pending`.
@@ -87,10 +154,59 @@ pub struct Payment {
     /// When the member accepted the payment.
     #[schema(value_type = String, format = DateTime)]
     pub accepted_at: Timestamp,
+    /// What only the payer sees.
+    #[serde(flatten)]
+    pub private: PrivateFields,
+}
+
+impl Payment {
+    /// Returns whether the payment is queued until its `process_after`.
+    pub fn is_scheduled(&self) -> bool {
+        self.waiting_on == Some(WaitingOn::ProcessAfter)
+    }
+
+    /// Returns, for people, what the payment waits on or why it is refused.
+    pub fn describe_cause(&self) -> Option<String> {
+        Some(match (self.waiting_on, self.private.process_after) {
+            (None, _) => self.refusal_reason?.to_string(),
+            (Some(WaitingOn::ProcessAfter), Some(time)) => format!("scheduled for {time}"),
+            (Some(WaitingOn::Funds), _) => {
+                format!(
+                    "waiting on funds, shortfall {}",
+                    format_decimal(self.private.shortfall_minor)
+                )
+            }
+            (Some(waiting_on), _) => format!("waiting on {waiting_on}"),
+        })
+    }
+}
+
+/// The fields of an outgoing payment that never leave the member. Each is absent unless it applies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PrivateFields {
+    /// Present unless it is `normal`.
+    #[serde(default, skip_serializing_if = "Priority::is_normal")]
+    pub priority: Priority,
+    /// As submitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub process_after: Option<Timestamp>,
     /// Present only if the payment is `queued`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
+    /// The amount less the available balance. Present only if that is positive and the payment is
+    /// `queued`. Other queued payments may take new funds first.
+    #[serde(default, skip_serializing_if = "is_zero", with = "minor_units")]
+    #[schema(value_type = String, pattern = "^[1-9][0-9]*$")]
+    pub shortfall_minor: u64,
+    /// As submitted.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub metadata: BTreeMap<String, String>,
+}
+
+fn is_zero(amount: &u64) -> bool {
+    *amount == 0
 }
 
 /// Moves one way: `queued`, `pending` (signed), `saved` (final), `settled`. Only a `queued`
@@ -126,7 +242,8 @@ impl PaymentStatus {
 }
 
 /// `funds`: the amount exceeds the available balance. `earlier_payment`: the previous batch is not
-/// certified yet. `recovery`: the member is recovering its history. `quorum`: endorsements.
+/// certified yet. `recovery`: the member is recovering its history. `process_after`: that time
+/// has not come. `quorum`: endorsements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
@@ -134,6 +251,7 @@ pub enum WaitingOn {
     Funds,
     EarlierPayment,
     Recovery,
+    ProcessAfter,
     Quorum,
 }
 
@@ -153,6 +271,7 @@ pub enum RefusalReason {
 serde_plain::derive_display_from_serialize!(PaymentStatus);
 serde_plain::derive_display_from_serialize!(WaitingOn);
 serde_plain::derive_display_from_serialize!(RefusalReason);
+serde_plain::derive_fromstr_from_deserialize!(Priority);
 
 /// An accepted payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -183,6 +302,7 @@ pub struct BulkResponse {
 /// The result of one row of a bulk request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum BulkResult {
     /// The row is durably accepted.
     Accepted(Submission),

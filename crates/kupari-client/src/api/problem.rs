@@ -28,6 +28,9 @@ pub struct Problem {
     /// The response's `X-Request-Id`, which is also in the node's log. Absent in a bulk result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_id: Option<Box<str>>,
+    /// With `id_conflict`, the id of the existing payment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payment_id: Option<Box<str>>,
 }
 
 /// The header of every response that identifies its request.
@@ -112,6 +115,7 @@ impl Problem {
             field: None,
             retry_after_ms: None,
             request_id: None,
+            payment_id: None,
         }
     }
 

@@ -6,6 +6,7 @@ use kupari_types::{Committee, Receipt};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::RemittanceDetails;
 use crate::amount::minor_units;
 
 /// The proof of one saved payment, verifiable offline against the genesis file.
@@ -28,6 +29,9 @@ pub struct ReceiptDocument {
     pub id: Option<String>,
     /// The payer's text. Null if the payer withheld it.
     pub reference: Option<String>,
+    /// The payer's other texts. Absent if it sent none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub details: Option<RemittanceDetails>,
     /// The header, certificate and Merkle paths, in Base64. The other fields are derived from it.
     pub proof: String,
 }
@@ -67,6 +71,8 @@ impl ReceiptDocument {
             amount_minor: transfer.amount,
             id: transfer.remittance.map(|remittance| remittance.id.clone()),
             reference: transfer.remittance.map(|remittance| remittance.reference.clone()),
+            details: Some(RemittanceDetails::new(transfer.remittance))
+                .filter(|details| *details != RemittanceDetails::default()),
             proof: BASE64_STANDARD.encode(encode(receipt)),
         })
     }
@@ -86,6 +92,7 @@ impl ReceiptDocument {
             (self.amount_minor == expected.amount_minor, Mismatch("amount_minor")),
             (self.id == expected.id, Mismatch("id")),
             (self.reference == expected.reference, Mismatch("reference")),
+            (self.details == expected.details, Mismatch("details")),
         ];
         checks
             .into_iter()

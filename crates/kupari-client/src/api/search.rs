@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{PaymentStatus, RefusalReason, WaitingOn};
+use super::{PaymentStatus, PrivateFields, RefusalReason, RemittanceDetails, WaitingOn};
 use crate::amount::minor_units;
 
 /// The query of `GET /v1/payments`. A payment must satisfy every filter that is set.
@@ -21,12 +21,20 @@ pub struct PaymentQuery {
     /// The current status. `saved` excludes `settled`.
     #[param(inline)]
     pub status: Option<PaymentStatus>,
-    /// The payer's id of the payment.
+    /// The payer's id of the payment, which is its idempotency key.
     pub id: Option<String>,
     /// The whole reference, exactly.
     pub reference: Option<String>,
     /// A part of the reference, in any letter case. It has no index, so pages may be short.
     pub reference_contains: Option<String>,
+    /// A part of the memo, like `reference_contains`.
+    pub memo_contains: Option<String>,
+    /// The invoice number, exactly.
+    pub invoice: Option<String>,
+    /// The shipment id, exactly.
+    pub shipment: Option<String>,
+    /// The leg, exactly.
+    pub leg: Option<String>,
     /// The earliest `timestamp`, inclusive.
     #[param(value_type = Option<String>, format = DateTime)]
     pub since: Option<Timestamp>,
@@ -101,6 +109,9 @@ pub struct ListedPayment {
     pub id: Option<String>,
     /// The payer's text. Null if the other party withheld it.
     pub reference: Option<String>,
+    /// The payer's other texts.
+    #[serde(flatten)]
+    pub details: RemittanceDetails,
     /// The progress of the payment. An incoming one is `saved` or `settled`.
     pub status: PaymentStatus,
     /// The position in the payer's chain. Null unless the payment is `pending`, `saved` or `settled`.
@@ -113,8 +124,7 @@ pub struct ListedPayment {
     /// Present only if the payment is `refused`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal_reason: Option<RefusalReason>,
-    /// Present only if the payment is `queued`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub expires_at: Option<Timestamp>,
+    /// What only the payer sees.
+    #[serde(flatten)]
+    pub private: PrivateFields,
 }

@@ -189,6 +189,9 @@ pub struct StatementEntry<'a> {
     pub id: Option<Cow<'a, str>>,
     /// The payer's text, if it is known.
     pub reference: Option<Cow<'a, str>>,
+    /// The payer's other texts.
+    #[serde(flatten)]
+    pub details: super::RemittanceDetails,
     /// Minor units.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
@@ -217,7 +220,7 @@ pub enum EntryKind {
 
 serde_plain::derive_display_from_serialize!(EntryKind);
 
-mod signed_minor_units {
+pub(super) mod signed_minor_units {
     use serde::{Deserialize, Deserializer, de};
 
     pub use crate::amount::minor_units::serialize;

@@ -1,15 +1,22 @@
 //! The member's balance, its counterparties and settlement.
 
 use axum::Json;
+use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use kupari_client::api::{Acknowledgement, Balance, Member, MemberList};
-use kupari_protocol::api::{Request, Response};
+use kupari_client::api::{
+    self as json, Acknowledgement, Balance, ErrorCode, Member, MemberList, NewBalanceAlert,
+};
+use kupari_protocol::api::{BalanceAlert, Request, Response};
 
 use super::authorization::Caller;
 use super::error::ApiError;
-use super::extract::{NoParameters, Query};
+use super::extract::{NoParameters, Query, read_body};
+use super::json::parse_object;
+use super::views::{convert_time, format_cursor};
 use super::{Api, ApiState, Scope};
+
+const MAX_ALERT_BODY_BYTES: usize = 1_024;
 
 /// Get the member's funds
 #[utoipa::path(
@@ -21,7 +28,59 @@ pub(super) async fn get_balance(
     _: Caller,
     _: Query<NoParameters>,
 ) -> Result<Json<Balance>, ApiError> {
-    let Response::Balance(balance) = api.call(Request::GetBalance).await? else {
+    call_for_balance(&api, Request::GetBalance).await
+}
+
+/// Set the low-balance alert
+///
+/// The feed reports `balance.low` when the available balance is below `low_below_minor`, and no
+/// further one until it has reported `balance.restored`. Requires the `admin` scope.
+#[utoipa::path(
+    put, path = "/v1/balance/alert", tag = "account", request_body = NewBalanceAlert,
+    responses((status = 200, description = "The balance, with the alert.", body = Balance)),
+)]
+pub(super) async fn set_balance_alert(
+    api: ApiState,
+    caller: Caller,
+    _: Query<NoParameters>,
+    body: Body,
+) -> Result<Json<Balance>, ApiError> {
+    caller.require_scope(Scope::Admin)?;
+    let (body, _) = read_body(body, MAX_ALERT_BODY_BYTES, &api.write_budget).await?;
+    let NewBalanceAlert { low_below_minor: low_below, restored_at_minor } = parse_object(&body)?;
+    let restored_at = match restored_at_minor {
+        0 => low_below.saturating_add(low_below / 4),
+        amount => amount,
+    };
+    if low_below == 0 {
+        let detail = "low_below_minor must be greater than 0";
+        return Err(ApiError::new(ErrorCode::InvalidField, "low_below_minor", detail));
+    } else if restored_at < low_below {
+        let detail = "restored_at_minor must be at least low_below_minor";
+        return Err(ApiError::new(ErrorCode::InvalidField, "restored_at_minor", detail));
+    }
+    let alert = BalanceAlert { low_below, restored_at };
+    call_for_balance(&api, Request::SetBalanceAlert(Some(alert))).await
+}
+
+/// Remove the low-balance alert
+///
+/// Requires the `admin` scope.
+#[utoipa::path(
+    delete, path = "/v1/balance/alert", tag = "account",
+    responses((status = 200, description = "The balance.", body = Balance)),
+)]
+pub(super) async fn remove_balance_alert(
+    api: ApiState,
+    caller: Caller,
+    _: Query<NoParameters>,
+) -> Result<Json<Balance>, ApiError> {
+    caller.require_scope(Scope::Admin)?;
+    call_for_balance(&api, Request::SetBalanceAlert(None)).await
+}
+
+async fn call_for_balance(api: &Api, request: Request) -> Result<Json<Balance>, ApiError> {
+    let Response::Balance(balance) = api.call(request).await? else {
         return Err(ApiError::unexpected_response());
     };
     Ok(Json(Balance {
@@ -29,9 +88,20 @@ pub(super) async fn get_balance(
         pending_out_minor: balance.pending_out,
         queued_minor: balance.queued,
         saved_minor: balance.saved,
+        saved_unsettled_minor: balance.saved.wrapping_sub(balance.settled).cast_signed(),
         settled_minor: balance.settled,
         bond_minor: balance.bond,
+        withdrawable_minor: balance.withdrawable,
+        shortfall_minor: balance.queued.saturating_sub(balance.available),
+        unreported_minor: balance.unreported,
         ledger_height: balance.ledger_height,
+        cursor: format_cursor(balance.cursor),
+        as_of: convert_time(balance.time_ms),
+        alert: balance.alert.map(|(alert, is_low)| json::BalanceAlert {
+            low_below_minor: alert.low_below,
+            restored_at_minor: alert.restored_at,
+            is_low,
+        }),
     }))
 }
 

@@ -72,10 +72,15 @@ impl From<PaymentError> for ApiError {
     fn from(error: PaymentError) -> Self {
         let (code, field) = match &error {
             PaymentError::InvalidId => (ErrorCode::InvalidField, "id"),
-            PaymentError::InvalidReference => (ErrorCode::InvalidField, "reference"),
+            PaymentError::TextTooLong { field, .. } => (ErrorCode::InvalidField, field.as_str()),
+            PaymentError::InvalidExpiry => (ErrorCode::InvalidField, "expires_at"),
+            PaymentError::InvalidMetadata => (ErrorCode::InvalidField, "metadata"),
             PaymentError::InvalidPayee => (ErrorCode::InvalidField, "payee"),
             PaymentError::InvalidAmount => (ErrorCode::InvalidField, "amount_minor"),
-            PaymentError::IdConflict { field } => (ErrorCode::IdConflict, field.as_str()),
+            PaymentError::IdConflict { id, field } => {
+                let Self(problem) = Self::new(ErrorCode::IdConflict, field, &error);
+                return Self(Problem { payment_id: Some(id.as_str().into()), ..problem });
+            }
             PaymentError::QueueFull => return Self(Problem::new(ErrorCode::QueueFull, error)),
         };
         Self::new(code, field, &error)

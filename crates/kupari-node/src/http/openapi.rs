@@ -36,6 +36,8 @@ use super::{
         receipts::get_receipt,
         receipts::import_receipt,
         account::get_balance,
+        account::set_balance_alert,
+        account::remove_balance_alert,
         account::list_members,
         account::request_settlement,
         health::get_status,
@@ -61,7 +63,9 @@ impl Modify for SharedDefinitions {
             ("503", "The member is not ready. Repeat the request, on any of its nodes."),
         ];
         let path_items = document.paths.paths.values_mut();
-        for operation in path_items.flat_map(|item| item.get.iter_mut().chain(&mut item.post)) {
+        let methods =
+            path_items.flat_map(|it| [&mut it.get, &mut it.post, &mut it.put, &mut it.delete]);
+        for operation in methods.flatten() {
             for (status, description) in errors {
                 let content = Content::new(Some(Ref::from_schema_name("Problem")));
                 let response = ResponseBuilder::new()

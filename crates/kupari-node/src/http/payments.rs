@@ -4,15 +4,18 @@ use std::time::Instant;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::StatusCode;
 use axum::http::header::LOCATION;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{
-    self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode, NewPayment,
-    Payment, PaymentStatus, REPLAYED_HEADER, Submission,
+    self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode,
+    IDEMPOTENCY_KEY_HEADER, NewPayment, Payment, PaymentStatus, REPLAYED_HEADER, Submission,
+    Timestamp,
 };
-use kupari_protocol::api::{FundsPolicy, PaymentRequest, Request, RequestError, Response};
-use kupari_types::{Committee, Genesis, MemberId, Remittance};
+use kupari_protocol::api::{
+    FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request, RequestError, Response,
+};
+use kupari_types::{Committee, Genesis, MAX_ID_BYTES, MemberId, Remittance};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -25,7 +28,7 @@ use super::views::convert_payment;
 use super::{Api, ApiState, Scope};
 
 const MAX_PAYMENT_BODY_BYTES: usize = 16 * 1024;
-/// The estimated memory of a bulk row, from parsing until its result is sent.
+/// The estimated memory of a bulk row beyond its text, from parsing until its result is sent.
 const ROW_BYTES: usize = 512;
 
 #[derive(Deserialize, IntoParams)]
@@ -44,7 +47,12 @@ pub(super) struct SubmitParameters {
 /// the same payment, so after a timeout or a retryable error, send it again to any node. Requires
 /// the `pay` scope, or `admin` for the payee `ledger`.
 #[utoipa::path(
-    post, path = "/v1/payments", tag = "payments", params(SubmitParameters),
+    post, path = "/v1/payments", tag = "payments",
+    params(
+        SubmitParameters,
+        ("Idempotency-Key" = Option<String>, Header, nullable = false,
+            description = "The payment's `id`, if the body has none."),
+    ),
     request_body = NewPayment,
     responses(
         (status = 201, description = "Saved or settled: final.", body = Payment,
@@ -57,11 +65,14 @@ pub(super) async fn submit_payment(
     api: ApiState,
     caller: Caller,
     Query(parameters): Query<SubmitParameters>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<HttpResponse, ApiError> {
     caller.require_scope(Scope::Pay)?;
     let (body, _) = read_body(body, MAX_PAYMENT_BODY_BYTES, &api.write_budget).await?;
-    let request = parse_payment(&api, &caller, &body)?;
+    let mut payment = parse_object(&body)?;
+    apply_idempotency_key(&mut payment, &headers)?;
+    let request = convert_request(&api, &caller, payment)?;
     let result = submit_requests(&api, vec![request], parameters.wait).await?.next();
     let Submission { payment, replayed } = result.ok_or_else(ApiError::unexpected_response)??;
     let status = match payment.status {
@@ -93,10 +104,11 @@ pub(super) async fn submit_bulk(
     let (body, body_reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.write_budget).await?;
     let rows = split_rows(&body)?;
     caller.charge_rows(&api, rows.len())?;
-    let reservation = api.write_budget.reserve(rows.len() * ROW_BYTES)?;
+    let reservation = api.write_budget.reserve(rows.len() * ROW_BYTES + body.len())?;
     let mut requests = Vec::with_capacity(rows.len());
     let parse_row = |row: &serde_json::value::RawValue| {
-        parse_payment(&api, &caller, row.get().as_bytes()).map(|request| requests.push(request))
+        let payment = parse_object(row.get().as_bytes())?;
+        convert_request(&api, &caller, payment).map(|request| requests.push(request))
     };
     let parse_results: Vec<_> = rows.into_iter().map(parse_row).collect();
     drop((body, body_reservation));
@@ -113,23 +125,60 @@ pub(super) async fn submit_bulk(
     Ok(reservation.into_json_response(&BulkResponse { data: results.collect() }))
 }
 
-fn parse_payment(api: &Api, caller: &Caller, json: &[u8]) -> Result<PaymentRequest, ApiError> {
-    let payment: NewPayment = parse_object(json)?;
-    if matches!(payment.id.as_str(), "." | "..") {
+/// Makes the `Idempotency-Key` header, if there is one, the id of `payment`.
+fn apply_idempotency_key(payment: &mut NewPayment, headers: &HeaderMap) -> Result<(), ApiError> {
+    let create_error = |problem: &str| {
+        let detail = format!("{IDEMPOTENCY_KEY_HEADER} {problem}");
+        ApiError::new(ErrorCode::InvalidParameter, IDEMPOTENCY_KEY_HEADER, detail)
+    };
+    for value in headers.get_all(IDEMPOTENCY_KEY_HEADER) {
+        let key = str::from_utf8(value.as_bytes()).ok();
+        let key = key.filter(|key| (1..=MAX_ID_BYTES).contains(&key.len()));
+        let key = key.ok_or_else(|| {
+            create_error(&format!("must have 1 to {MAX_ID_BYTES} bytes of UTF-8"))
+        })?;
+        if !payment.id.is_empty() && payment.id != key {
+            return Err(create_error("and id must be equal if the request has both"));
+        }
+        key.clone_into(&mut payment.id);
+    }
+    Ok(())
+}
+
+fn convert_request(
+    api: &Api,
+    caller: &Caller,
+    payment: NewPayment,
+) -> Result<PaymentRequest, ApiError> {
+    if payment.id.is_empty() {
+        return Err(ApiError::new(ErrorCode::MissingField, "id", "id is required"));
+    } else if matches!(payment.id.as_str(), "." | "..") {
         let detail = "id must not be \".\" or \"..\", which URL parsers remove from a path";
         return Err(ApiError::new(ErrorCode::InvalidField, "id", detail));
     }
     let committee = api.node.committee();
     let payee = find_payee(committee, caller, &payment.payee)?;
-    let request = PaymentRequest {
-        remittance: Remittance { id: payment.id, reference: payment.reference },
-        payee,
-        amount: payment.amount_minor,
+    let convert_time = |time: Timestamp| time.as_millisecond().try_into().unwrap_or(0);
+    let options = PaymentOptions {
         on_insufficient_funds: match payment.on_insufficient_funds {
             json::FundsPolicy::Queue => FundsPolicy::Queue,
             json::FundsPolicy::Refuse => FundsPolicy::Refuse,
         },
-        expires_at_ms: payment.expires_at.map(|time| time.as_millisecond().try_into().unwrap_or(0)),
+        priority: match payment.priority {
+            json::Priority::High => Priority::High,
+            json::Priority::Normal => Priority::Normal,
+            json::Priority::Low => Priority::Low,
+        },
+        process_after_ms: payment.process_after.map(convert_time),
+        expires_at_ms: payment.expires_at.map(convert_time),
+        metadata: payment.metadata,
+    };
+    let texts = [payment.reference, payment.memo, payment.invoice, payment.shipment, payment.leg];
+    let request = PaymentRequest {
+        remittance: Remittance::from_texts(payment.id, texts),
+        payee,
+        amount: payment.amount_minor,
+        options: options.into(),
     };
     request.validate(committee, api.node.member())?;
     Ok(request)

@@ -8,8 +8,8 @@ use kupari_client::api::{
     Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, Problem, Timestamp,
 };
 use kupari_protocol::api::{ListQuery, Listing, PaymentView, Request, RequestError, Response};
+use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{Genesis, Remittance};
 use tokio::task::spawn_blocking;
 
 use super::authorization::Caller;
@@ -116,8 +116,9 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
         direction: query.direction,
         status: query.status,
         id: query.id,
-        reference: query.reference,
-        reference_part: query.reference_contains.map(|part| part.to_lowercase()),
+        texts: [query.reference, None, query.invoice, query.shipment, query.leg],
+        text_parts: [query.reference_contains, query.memo_contains]
+            .map(|part| Some(part?.to_lowercase())),
         since_ms: query.since.map(round_up_ms),
         until_ms: query.until.map(round_up_ms),
     })
@@ -125,11 +126,11 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
 
 fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
     let has_remittance = row.remittance.is_some();
-    let empty_remittance = Remittance { id: String::new(), reference: String::new() };
     let view = PaymentView {
-        remittance: row.remittance.map_or(empty_remittance, Cow::into_owned),
+        remittance: row.remittance.map(Cow::into_owned).unwrap_or_default(),
         payee: row.counterparty,
         amount: row.amount,
+        options: row.options,
         accepted_at_ms: row.time_ms,
         status: row.status,
     };
@@ -145,12 +146,13 @@ fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
         amount_minor: payment.amount_minor,
         id: has_remittance.then_some(payment.id),
         reference: has_remittance.then_some(payment.reference),
+        details: payment.details,
         status: payment.status,
         sequence: payment.sequence,
         timestamp: payment.accepted_at,
         waiting_on: payment.waiting_on,
         refusal_reason: payment.refusal_reason,
-        expires_at: payment.expires_at,
+        private: payment.private,
     }
 }
 

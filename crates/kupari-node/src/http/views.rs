@@ -1,8 +1,9 @@
 //! Conversions from the core's values to their JSON form.
 
-use kupari_client::api::{self as json, EventData, RefusalReason, Timestamp};
+use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails, Timestamp};
 use kupari_protocol::api::{
-    Cursor, Event, EventBody, Failure, MissingRange, PaymentStatus, PaymentView, WaitingOn,
+    BalanceCrossing, Cursor, Event, EventBody, Failure, MissingRange, PaymentStatus, PaymentView,
+    Priority, WaitingOn,
 };
 use kupari_types::MemberId;
 use kupari_types::encoding::{decode, encode};
@@ -39,7 +40,19 @@ fn convert_failure(failure: Failure) -> (json::PaymentStatus, Option<RefusalReas
 }
 
 pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Payment {
+    let private = json::PrivateFields {
+        priority: match view.options.priority {
+            Priority::High => json::Priority::High,
+            Priority::Normal => json::Priority::Normal,
+            Priority::Low => json::Priority::Low,
+        },
+        process_after: view.options.process_after_ms.map(convert_time),
+        expires_at: None,
+        shortfall_minor: 0,
+        metadata: view.options.metadata.clone(),
+    };
     let mut payment = json::Payment {
+        details: RemittanceDetails::new(Some(&view.remittance)),
         id: view.remittance.id,
         payer: get_name(node, node.member()),
         payee: get_name(node, view.payee),
@@ -50,15 +63,17 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         waiting_on: None,
         refusal_reason: None,
         accepted_at: convert_time(view.accepted_at_ms),
-        expires_at: None,
+        private,
     };
     match view.status {
-        PaymentStatus::Queued { waiting_on, expires_at_ms } => {
-            payment.expires_at = Some(convert_time(expires_at_ms));
+        PaymentStatus::Queued { waiting_on, expires_at_ms, shortfall } => {
+            payment.private.expires_at = Some(convert_time(expires_at_ms));
+            payment.private.shortfall_minor = shortfall;
             payment.waiting_on = Some(match waiting_on {
                 WaitingOn::Funds => json::WaitingOn::Funds,
                 WaitingOn::EarlierPayment => json::WaitingOn::EarlierPayment,
                 WaitingOn::Recovery => json::WaitingOn::Recovery,
+                WaitingOn::ProcessAfter => json::WaitingOn::ProcessAfter,
             });
         }
         PaymentStatus::Pending { sequence } => {
@@ -96,14 +111,27 @@ pub(super) fn convert_range(
 pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
     let data = match event.body {
         EventBody::Received { payer, sequence, amount, remittance } => {
+            let details = RemittanceDetails::new(remittance.as_ref());
             let (id, reference) = remittance.map(|it| (it.id, it.reference)).unzip();
             let payer = get_name(node, payer);
-            let payment =
-                json::ReceivedPayment { payer, sequence, amount_minor: amount, id, reference };
+            let payment = json::ReceivedPayment {
+                payer,
+                sequence,
+                amount_minor: amount,
+                id,
+                reference,
+                details,
+            };
             EventData::Received(payment)
         }
         EventBody::Missing(range) => {
             EventData::MissingRange(convert_range(node, range.counterparty, node.member(), &range))
+        }
+        EventBody::Balance(BalanceCrossing { is_low, available, alert }) => {
+            let level_minor = if is_low { alert.low_below } else { alert.restored_at };
+            let create_data =
+                if is_low { EventData::BalanceLow } else { EventData::BalanceRestored };
+            create_data(json::BalanceCrossing { available_minor: available, level_minor })
         }
         EventBody::Finished(view) => {
             let create_data = match view.status {

@@ -5,14 +5,14 @@ mod camt;
 
 use std::io::{self, Write};
 
-use kupari_client::amount::format_decimal;
+use kupari_client::amount::{format_decimal, format_signed_decimal};
 use kupari_client::api::StatementSummary;
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 
 use super::statement::EntryCounts;
 use super::{IndexView, Period};
 
-const CSV_COLUMNS: [&str; 11] = [
+const CSV_COLUMNS: [&str; 15] = [
     "statement",
     "type",
     "direction",
@@ -24,6 +24,10 @@ const CSV_COLUMNS: [&str; 11] = [
     "balance",
     "saved_at",
     "settled_at",
+    "memo",
+    "invoice",
+    "shipment",
+    "leg",
 ];
 
 /// A file format, with its options.
@@ -93,11 +97,6 @@ fn write_json(period: &Period, view: &IndexView, output: &mut impl Write) -> io:
     writeln!(output, r#""incoming_count":{incoming},"outgoing_count":{outgoing}}}"#)
 }
 
-fn format_signed_decimal(amount_minor: i128) -> String {
-    let magnitude = format_decimal(amount_minor.unsigned_abs());
-    if amount_minor < 0 { format!("-{magnitude}") } else { magnitude }
-}
-
 fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::Result<()> {
     output.write_all(BYTE_ORDER_MARK.as_bytes())?;
     let mut writer =
@@ -105,7 +104,7 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
     let summary = &period.summary;
     let (number, settled_at) = (summary.number, summary.settled_at.to_string());
     let create_balance_row = |kind, reference: String, balance: u128, time| {
-        (number, kind, ["", "", "", ""], reference, "", format_decimal(balance), "", time)
+        (number, kind, ["", "", "", ""], reference, "", format_decimal(balance), "", time, [""; 4])
     };
     writer.write_record(CSV_COLUMNS)?;
     let opening =
@@ -120,6 +119,7 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
             format_signed_decimal(entry.direction.apply_sign(entry.amount_minor)),
             format_signed_decimal(entry.balance_minor),
             (entry.saved_at, &settled_at),
+            entry.details.list_fields().map(|(_, text)| escape_formulas(text)),
         ))?)
     })?;
     let (reference, time) = (describe_closing(summary, counts), Some(summary.settled_at));

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use kupari_client::api::{self as json, Direction};
-use kupari_protocol::api::{Failure, PaymentStatus, PaymentView};
+use kupari_protocol::api::{Failure, PaymentStatus, PaymentView, SparseOptions};
 use kupari_protocol::history::{AcceptedPayment, HistoryBody, HistoryEntry};
 use kupari_types::{Header, MemberId, Receipt, Remittance};
 
@@ -18,6 +18,8 @@ pub struct Row<'a> {
     pub amount: u64,
     /// The id and reference, if known.
     pub remittance: Option<Cow<'a, Remittance>>,
+    /// The options of an outgoing payment, if known.
+    pub options: SparseOptions,
     /// The progress of the payment. The history itself never says `Settled`.
     pub status: PaymentStatus,
     /// When the member recorded the status.
@@ -49,6 +51,7 @@ impl From<PaymentView> for Row<'static> {
             counterparty: view.payee,
             amount: view.amount,
             remittance: Some(Cow::Owned(view.remittance)),
+            options: view.options,
             status: view.status,
             time_ms: view.accepted_at_ms,
         }
@@ -68,6 +71,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
         counterparty: payment.request.payee,
         amount: payment.request.amount,
         remittance: Some(Cow::Borrowed(&payment.request.remittance)),
+        options: payment.request.options.clone(),
         status,
         time_ms,
     };
@@ -78,6 +82,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
                 counterparty,
                 amount: transfer.amount,
                 remittance: transfer.remittance.map(Cow::Borrowed),
+                options: SparseOptions::default(),
                 status: PaymentStatus::Saved { sequence: transfer.sequence },
                 time_ms,
             };

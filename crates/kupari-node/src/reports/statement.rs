@@ -15,7 +15,9 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use kupari_client::api::{Direction, EntryKind, StatementEntry, StatementSummary};
+use kupari_client::api::{
+    Direction, EntryKind, RemittanceDetails, StatementEntry, StatementSummary,
+};
 use kupari_protocol::api::{Listing, PaymentStatus};
 use kupari_types::ledger::{SettledAccount, SettledPair, Settlement};
 use kupari_types::{Committee, MemberId};
@@ -182,6 +184,7 @@ impl Period {
                         sequence: Some(sequence),
                         id: remittance.map(|it| Cow::from(&it.id)),
                         reference: remittance.map(|it| Cow::from(&it.reference)),
+                        details: RemittanceDetails::new(remittance),
                         saved_at,
                         ..entry
                     })?;
@@ -233,6 +236,7 @@ impl<'a, F: FnMut(&StatementEntry<'_>) -> io::Result<()>> EntryWriter<'a, F> {
             sequence: None,
             id: None,
             reference: None,
+            details: RemittanceDetails::default(),
             amount_minor,
             balance_minor: self.balance,
             saved_at: None,

@@ -5,7 +5,7 @@ use std::fs;
 
 use kupari_client::api::{self as json, Direction, EntryKind, Order, Statement};
 use kupari_protocol::api::{
-    Failure, FundsPolicy, Listing, PaymentRequest, PaymentStatus, PaymentView, WaitingOn,
+    Failure, Listing, PaymentRequest, PaymentStatus, PaymentView, WaitingOn,
 };
 use kupari_protocol::history::{
     AcceptedPayment, HistoryBody, HistoryEntry, HistoryStore, SentBatch,
@@ -85,9 +85,17 @@ impl Fixture {
     ) -> Row<'static> {
         let [id, reference] =
             [300, 8].map(|count| format!("Text {}", self.rng.random_range(0..count)));
-        let remittance = Some(Cow::Owned(Remittance { id, reference }));
+        let remittance = Some(Cow::Owned(Remittance::new(id, reference)));
         let amount = self.rng.random_range(1..100);
-        Row { direction, counterparty, amount, remittance, status, time_ms: self.time_ms }
+        Row {
+            direction,
+            counterparty,
+            amount,
+            remittance,
+            options: Default::default(),
+            status,
+            time_ms: self.time_ms,
+        }
     }
 
     /// Returns the next batch of `payer`, and the payments in it that concern the member.
@@ -199,13 +207,20 @@ impl Fixture {
     }
 
     fn queue_payments(&mut self, count: u64) {
-        let status = PaymentStatus::Queued { waiting_on: WaitingOn::Funds, expires_at_ms: 0 };
+        let status =
+            PaymentStatus::Queued { waiting_on: WaitingOn::Funds, expires_at_ms: 0, shortfall: 1 };
         for ticket in 0..count {
             let row = self.create_row(Direction::Outgoing, MemberId(2), status);
-            let remittance =
-                Remittance { id: format!("queued {ticket}"), reference: String::new() };
+            let remittance = Remittance::new(format!("queued {ticket}"), String::new());
             let (payee, amount, accepted_at_ms) = (row.counterparty, row.amount, row.time_ms);
-            let view = PaymentView { remittance, payee, amount, accepted_at_ms, status };
+            let view = PaymentView {
+                remittance,
+                payee,
+                amount,
+                options: Default::default(),
+                accepted_at_ms,
+                status,
+            };
             self.unfinished.push((2 * ticket, view));
         }
     }
@@ -307,8 +322,7 @@ fn create_payment(row: &Row<'_>) -> AcceptedPayment {
         remittance: row.remittance.clone().unwrap().into_owned(),
         payee: row.counterparty,
         amount: row.amount,
-        on_insufficient_funds: FundsPolicy::Queue,
-        expires_at_ms: None,
+        options: Default::default(),
     };
     AcceptedPayment { request, accepted_at_ms: 0 }
 }
@@ -330,8 +344,8 @@ fn create_random_filter(rng: &mut StdRng, end_ms: u64) -> Filter {
         direction: [Direction::Incoming, Direction::Outgoing].choose(rng).copied().filter(|_| b),
         status: statuses.choose(rng).copied().filter(|_| c),
         id: d.then(|| format!("Text {}", rng.random_range(0..300))),
-        reference: e.then(|| format!("Text {}", rng.random_range(0..9))),
-        reference_part: f.then(|| "text 3".to_owned()),
+        texts: [e.then(|| format!("Text {}", rng.random_range(0..9))), None, None, None, None],
+        text_parts: [f.then(|| "text 3".to_owned()), None],
         since_ms: g.then(|| rng.random_range(0..end_ms)),
         until_ms: h.then(|| rng.random_range(0..end_ms)),
     }

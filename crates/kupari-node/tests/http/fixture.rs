@@ -73,6 +73,7 @@ impl Server {
             remittance: request.remittance,
             payee: request.payee,
             amount: request.amount,
+            options: request.options,
             accepted_at_ms: 0,
             status: PaymentStatus::Saved { sequence: 1 },
         };

@@ -9,7 +9,7 @@ use kupari_types::{
     CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceSet,
 };
 
-use crate::api::{DEFAULT_EXPIRY_MS, Failure, MissingRange, PaymentRequest};
+use crate::api::{BalanceCrossing, DEFAULT_EXPIRY_MS, Failure, MissingRange, PaymentRequest};
 
 /// One element of the history.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +35,8 @@ pub enum HistoryBody {
     Missing(MissingRange),
     /// Details arrived after the feed had moved past them. This entry has no event.
     ReceivedLate(Receipt),
+    /// The available balance became low, or stopped being low.
+    Balance(BalanceCrossing),
 }
 
 /// A payment that the member has made durable.
@@ -71,7 +73,9 @@ fn read_payments(reader: &mut impl io::Read) -> io::Result<Vec<AcceptedPayment>>
 impl AcceptedPayment {
     /// Returns when the payment expires if it is still queued.
     pub fn get_expiry_ms(&self) -> u64 {
-        self.request.expires_at_ms.unwrap_or(self.accepted_at_ms.saturating_add(DEFAULT_EXPIRY_MS))
+        let options = &self.request.options;
+        let due_ms = self.accepted_at_ms.max(options.process_after_ms.unwrap_or(0));
+        options.expires_at_ms.unwrap_or(due_ms.saturating_add(DEFAULT_EXPIRY_MS))
     }
 }
 

@@ -7,7 +7,9 @@ use kupari_types::{MemberId, Receipt, SignedHeader};
 
 use super::entry::{create_batch_key, create_id_key};
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore};
-use crate::api::{Cursor, Event, EventBody, PaymentRequest, PaymentStatus, PaymentView};
+use crate::api::{
+    Cursor, Event, EventBody, PaymentRequest, PaymentStatus, PaymentView, SparseOptions,
+};
 
 /// The number of index entries that one receipt page examines.
 const PAGE_SCAN_LIMIT: usize = 256;
@@ -20,17 +22,16 @@ const PAGE_BYTE_LIMIT: u64 = 1 << 20;
 #[derive(Clone)]
 pub(crate) struct OwnPayment {
     pub view: PaymentView,
-    /// The policy and expiry of the request, unless they were lost with the member's disks.
-    pub options: Option<(crate::api::FundsPolicy, Option<u64>)>,
+    /// False if the options of the request were lost with the member's disks.
+    pub are_options_known: bool,
 }
 
 impl OwnPayment {
     pub fn new(payment: &AcceptedPayment, status: PaymentStatus) -> Self {
-        let PaymentRequest { remittance, payee, amount, on_insufficient_funds, expires_at_ms } =
-            payment.request.clone();
+        let PaymentRequest { remittance, payee, amount, options } = payment.request.clone();
         let accepted_at_ms = payment.accepted_at_ms;
-        let view = PaymentView { remittance, payee, amount, accepted_at_ms, status };
-        Self { view, options: Some((on_insufficient_funds, expires_at_ms)) }
+        let view = PaymentView { remittance, payee, amount, options, accepted_at_ms, status };
+        Self { view, are_options_known: true }
     }
 }
 
@@ -60,10 +61,11 @@ fn iter_own_payments<'a>(
                     remittance: transfer.remittance.filter(|it| is_selected(&it.id))?.clone(),
                     payee: receipt.payee,
                     amount: transfer.amount,
+                    options: SparseOptions::default(),
                     accepted_at_ms: entry.time_ms,
                     status: PaymentStatus::Saved { sequence: transfer.sequence },
                 };
-                Some(OwnPayment { view, options: None })
+                Some(OwnPayment { view, are_options_known: false })
             }))
         }
         _ => Box::new(std::iter::empty()),
@@ -88,6 +90,9 @@ fn iter_events(
         }
         HistoryBody::Missing(range) => {
             Box::new([EventBody::Missing(*range)].into_iter().skip(skip_count))
+        }
+        HistoryBody::Balance(crossing) => {
+            Box::new([EventBody::Balance(*crossing)].into_iter().skip(skip_count))
         }
         _ => {
             let payments = iter_own_payments(entry, skip_count, |_| true);

@@ -81,7 +81,8 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
         Request::Submit { .. }
         | Request::GetPayment { .. }
         | Request::Cancel { .. }
-        | Request::Reconcile { .. } => false,
+        | Request::Reconcile { .. }
+        | Request::SetBalanceAlert(_) => false,
     }
 }
 
@@ -147,6 +148,11 @@ impl Clients {
                 context.after_commit(Action::Answer(id));
                 (Work::Other(request), 0)
             }
+            Request::SetBalanceAlert(alert) => {
+                context.record(Record::SetBalanceAlert(alert));
+                context.after_commit(Action::Answer(id));
+                (Work::Other(request), 0)
+            }
             request => {
                 context.gate.push_read(Action::Answer(id));
                 (Work::Other(request), 0)
@@ -189,8 +195,7 @@ impl Clients {
                 return self.answer_or_wait(context, committed, call);
             }
             Work::Other(Request::GetPayment { id } | Request::Cancel { id }) => {
-                let lookup =
-                    PaymentLookup::new(committed, context.member, [id.as_str()].into_iter())?;
+                let lookup = PaymentLookup::new(context, committed, [id.as_str()].into_iter())?;
                 lookup.find(id).map(|it| Response::Payment(it.view)).ok_or(RequestError::NotFound)
             }
             Work::Other(Request::GetReceipt { payer, sequence }) => {
@@ -198,10 +203,10 @@ impl Clients {
                 receipt.map(|it| Response::Receipt(Box::new(it))).ok_or(RequestError::NotFound)
             }
             Work::Other(Request::List(query)) => {
-                Ok(Response::Listing(create_listing(committed, context.member, *query)))
+                Ok(Response::Listing(create_listing(context, committed, *query)))
             }
-            Work::Other(Request::GetBalance) => {
-                Ok(Response::Balance(get_balance(committed.state, context.member)))
+            Work::Other(Request::GetBalance | Request::SetBalanceAlert(_)) => {
+                Ok(Response::Balance(get_balance(context, committed)))
             }
             Work::Other(Request::GetMemberStatus) => {
                 Ok(Response::MemberStatus(get_status(context)))
@@ -224,7 +229,7 @@ impl Clients {
         let is_due = context.is_due(call.wait_until_ms);
         let response = match &mut call.work {
             Work::Submit(submit) => (is_due || submit.is_finished(committed.state))
-                .then(|| submit.create_response(committed, context.member))
+                .then(|| submit.create_response(context, committed))
                 .transpose()?,
             Work::Events { after, limit } => {
                 let cursor = match *after {

@@ -21,7 +21,7 @@ pub(crate) enum HistorySink<'a> {
 }
 
 impl HistorySink<'_> {
-    fn push(&mut self, time_ms: u64, create_body: impl FnOnce() -> HistoryBody) {
+    pub(super) fn push(&mut self, time_ms: u64, create_body: impl FnOnce() -> HistoryBody) {
         if let Self::Collect(entries) = self {
             entries.push(HistoryEntry { time_ms, body: create_body() });
         }
@@ -114,7 +114,9 @@ impl MemberState {
                 self.recovery = Some(Recovery::Skip);
             }
             Record::FinishRecovery => self.recovery = None,
+            Record::SetBalanceAlert(alert) => self.set_balance_alert(*alert),
         }
+        self.update_balance_alert(history);
     }
 
     /// Returns whether `proof` would add to what the member holds and the ledger has done.

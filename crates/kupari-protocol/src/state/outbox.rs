@@ -31,6 +31,7 @@ pub(crate) enum Stage {
 pub(crate) struct Outbox {
     queue: BTreeMap<Ticket, Arc<AcceptedPayment>>,
     queued_amount: u128,
+    queued_text_bytes: usize,
     pending: Option<PendingBatch>,
     /// Covers both the queue and the pending batch.
     tickets_by_id: HashMap<String, Ticket>,
@@ -44,6 +45,10 @@ impl Outbox {
 
     pub fn queued_amount(&self) -> u128 {
         self.queued_amount
+    }
+
+    pub fn queued_text_bytes(&self) -> usize {
+        self.queued_text_bytes
     }
 
     pub fn pending(&self) -> Option<&PendingBatch> {
@@ -96,12 +101,14 @@ impl Outbox {
 
     fn enqueue(&mut self, ticket: Ticket, payment: Arc<AcceptedPayment>) {
         self.queued_amount += u128::from(payment.request.amount);
+        self.queued_text_bytes += payment.request.count_text_bytes();
         self.queue.insert(ticket, payment);
     }
 
     fn dequeue(&mut self, ticket: Ticket) -> Arc<AcceptedPayment> {
         let payment = self.queue.remove(&ticket).expect("records name only queued tickets");
         self.queued_amount -= u128::from(payment.request.amount);
+        self.queued_text_bytes -= payment.request.count_text_bytes();
         payment
     }
 

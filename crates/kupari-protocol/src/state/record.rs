@@ -8,7 +8,7 @@ use kupari_types::{Batch, Certificate, CutEntry, Head, Header, MemberId, Receipt
 
 use super::Ticket;
 use super::logged_batch::LoggedBatch;
-use crate::api::{Failure, MissingRange, PaymentRequest};
+use crate::api::{BalanceAlert, Failure, MissingRange, PaymentRequest};
 use crate::message::Direction;
 
 /// One change to a [`MemberState`](super::MemberState). The leader verifies everything in a record
@@ -51,6 +51,8 @@ pub(crate) enum Record {
     FinishRecovery,
     /// Drops the unrecovered range of this payee, which the operator has reconciled.
     Reconcile(MemberId),
+    /// Replaces or removes the low-balance alert.
+    SetBalanceAlert(Option<BalanceAlert>),
 }
 
 impl Record {

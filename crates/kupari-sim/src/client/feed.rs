@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kupari_protocol::api::{Event, EventBody, EventStart, Request, RequestError, Response};
+use kupari_protocol::api::{
+    BalanceCrossing, Event, EventBody, EventStart, Request, RequestError, Response,
+};
 use kupari_types::MemberId;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -20,6 +22,7 @@ pub(crate) struct Feed {
     /// By payer.
     received: BTreeMap<MemberId, Received>,
     finished_indexes: BTreeSet<usize>,
+    is_balance_low: bool,
 }
 
 /// What a feed has reported of one payer.
@@ -151,6 +154,17 @@ impl Simulation {
                         && omitted.iter().map(|(_, amount)| amount).sum::<u64>() == range.amount,
                     Feed,
                     "member {member} reported {range:?} for {omitted:?}"
+                );
+            }
+            EventBody::Balance(BalanceCrossing { is_low, available, alert }) => {
+                self.report.increment("balance crossed a level");
+                let feed = &mut self.groups[group].client.feed;
+                let level = if *is_low { alert.low_below } else { alert.restored_at };
+                require!(
+                    std::mem::replace(&mut feed.is_balance_low, *is_low) != *is_low
+                        && *is_low == (*available < level.into()),
+                    Feed,
+                    "member {member} reported {event:?} without a change of its alert's state"
                 );
             }
             EventBody::Finished(view) => {

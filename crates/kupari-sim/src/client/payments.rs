@@ -6,8 +6,9 @@ use kupari_protocol::api::{
 };
 use kupari_types::ledger::AccountStatus;
 
+use crate::config::MAX_CLOCK_SKEW_MS;
 use crate::report::{Outcome, require, violation};
-use crate::simulation::{GroupId, Simulation};
+use crate::simulation::{GroupId, START_UNIX_MS, Simulation};
 
 /// A payment, and the most advanced status that its client has seen.
 #[derive(Debug)]
@@ -131,6 +132,15 @@ impl Simulation {
             Status,
             "member {member} changed {request:?} from {earlier:?} to {view:?}"
         );
+        let latest_clock_ms = START_UNIX_MS + self.queue.now_ms() + MAX_CLOCK_SKEW_MS;
+        let is_early = request.options.process_after_ms.is_some_and(|it| it > latest_clock_ms);
+        require!(
+            (!is_intact
+                || (&view.remittance, &view.options) == (&request.remittance, &request.options))
+                && !(is_early && matches!(get_decision(view.status), Some(Ok(_)))),
+            Status,
+            "member {member} did not follow the options of {request:?}: {view:?}"
+        );
         let sequences = self.checker.chains.get_sequences(member, request.amount);
         let account = self.ledger.view().get_account(member);
         let is_justified = match view.status {
@@ -142,9 +152,9 @@ impl Simulation {
             PaymentStatus::Failed(Failure::PossibleDuplicate) => !is_intact,
             PaymentStatus::Failed(_) if !sequences.is_empty() && is_intact => false,
             PaymentStatus::Failed(Failure::Cancelled) => payment.is_cancel_requested,
-            PaymentStatus::Failed(Failure::Expired) => request.expires_at_ms.is_some(),
+            PaymentStatus::Failed(Failure::Expired) => request.options.expires_at_ms.is_some(),
             PaymentStatus::Failed(Failure::InsufficientFunds) => {
-                request.on_insufficient_funds == FundsPolicy::Refuse
+                request.options.on_insufficient_funds == FundsPolicy::Refuse
             }
             PaymentStatus::Failed(Failure::AccountClosed) => {
                 account.status != AccountStatus::Active

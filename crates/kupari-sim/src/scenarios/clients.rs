@@ -1,7 +1,7 @@
 //! What a member's clients see across failover, catch-up and restore.
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::api::FundsPolicy;
+use kupari_protocol::api::{FundsPolicy, PaymentOptions};
 use kupari_protocol::message::{Direction, ReceiptPage, ReceiptQuery};
 use kupari_types::{Head, MemberId, Receipt};
 
@@ -20,7 +20,9 @@ fn retry_during_failover_finishes_once() -> Outcome {
             let mut simulation = start_network(create_config(4, 0))?;
             let client = &mut simulation.groups[MEMBER.index()].client;
             let index = client.add_payment(MemberId(2), unit_count);
-            client.payments[index].request.on_insufficient_funds = FundsPolicy::Refuse;
+            let on_insufficient_funds = FundsPolicy::Refuse;
+            client.payments[index].request.options =
+                PaymentOptions { on_insufficient_funds, ..PaymentOptions::default() }.into();
             simulation.submit_payments(MEMBER.index(), &[index]);
             simulation.run_for(crash_delay_ms)?;
             simulation.crash_process(simulation.find_leader(MEMBER).unwrap());

@@ -29,9 +29,8 @@ pub fn create_opened_cut(network: &TestNetwork) -> Cut {
 pub fn create_receipt(network: &TestNetwork) -> (Batch, Receipt) {
     let payees = || (0..210).map(|offset| MemberId(1 + offset % 3));
     let payments = PaymentList::new(payees().zip(1..));
-    let remittances: Vec<_> = (0..210)
-        .map(|offset| Remittance { id: format!("id-{offset}"), reference: "leg".to_owned() })
-        .collect();
+    let remittances: Vec<_> =
+        (0..210).map(|offset| Remittance::new(format!("id-{offset}"), "leg".to_owned())).collect();
     let set = RemittanceSet::new(&[7; 16], payees().zip(&remittances));
     let cut = create_opened_cut(network);
     let header = cut.create_payment_header(PAYER, &payments, set.root()).unwrap();

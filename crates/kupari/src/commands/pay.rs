@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use kupari_client::EarlierAttempts;
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_client::api::{FundsPolicy, NewPayment, Payment, Submission, Timestamp};
+use kupari_client::api::{FundsPolicy, NewPayment, Payment, Priority, Submission, Timestamp};
 
 use crate::connection::ConnectionArgs;
 use crate::payment_run::{Accepted, RunArgs, execute_run};
@@ -36,9 +36,21 @@ pub struct PaymentDetails {
     /// The idempotency key: the same id never pays twice. The default is a new random id.
     #[arg(long)]
     id: Option<String>,
-    /// Text that only the payee receives, up to 140 bytes.
+    /// Text that only the payee receives, up to 140 characters.
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
+    /// Further text for the payee, up to 140 characters.
+    #[arg(long, value_name = "TEXT")]
+    memo: Option<String>,
+    /// The invoice number for the payee, up to 35 characters.
+    #[arg(long, value_name = "TEXT")]
+    invoice: Option<String>,
+    /// The shipment id for the payee, up to 35 characters.
+    #[arg(long, value_name = "TEXT")]
+    shipment: Option<String>,
+    /// The leg of the shipment for the payee, up to 35 characters.
+    #[arg(long, value_name = "TEXT")]
+    leg: Option<String>,
 }
 
 /// The options of every command that submits payments.
@@ -47,7 +59,17 @@ pub struct SubmitOptions {
     /// Whether a payment that is not funded waits for funds or fails permanently.
     #[arg(long, value_name = "POLICY", default_value = "queue", value_parser = ["queue", "refuse"])]
     on_insufficient_funds: String,
-    /// When a payment that is still queued expires, in RFC 3339. The default is in 24 hours.
+    /// Which queued payments get funds first: `high`, `normal` or `low`.
+    #[arg(long, default_value = "normal")]
+    priority: Priority,
+    /// Keep the payment queued until this time, in RFC 3339. Acceptance then counts as success.
+    #[arg(long, value_name = "TIME")]
+    process_after: Option<Timestamp>,
+    /// A string that never leaves the member. Repeat the option for several.
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
+    metadata: Vec<(String, String)>,
+    /// When a payment that is still queued expires, in RFC 3339. The default is 24 hours after it
+    /// is due.
     #[arg(long, value_name = "TIME")]
     expires_at: Option<Timestamp>,
     /// How long to wait for the status `saved`. With 0s, acceptance counts as success.
@@ -68,8 +90,20 @@ impl SubmitOptions {
             "refuse" => FundsPolicy::Refuse,
             _ => FundsPolicy::Queue,
         };
-        NewPayment { on_insufficient_funds, expires_at: self.expires_at, ..NewPayment::default() }
+        NewPayment {
+            on_insufficient_funds,
+            priority: self.priority,
+            process_after: self.process_after,
+            expires_at: self.expires_at,
+            metadata: self.metadata.iter().cloned().collect(),
+            ..NewPayment::default()
+        }
     }
+}
+
+fn parse_metadata_entry(text: &str) -> Result<(String, String)> {
+    let (key, value) = text.split_once('=').context("expected KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -82,7 +116,7 @@ pub async fn run(args: Args) -> Result<()> {
     execute_run(&payment_run, &client, options.create_template(), options.wait, options.json).await
 }
 
-/// Submits one payment, waits for it and prints it. Fails unless it is saved.
+/// Submits one payment, waits for it and prints it. Fails unless it is saved or scheduled.
 pub async fn submit_single_payment(
     payee: String,
     amount_minor: u64,
@@ -96,8 +130,20 @@ pub async fn submit_single_payment(
         eprintln!("submitting with --id {id}");
         id
     });
-    let reference = details.reference.unwrap_or_default();
-    let request = NewPayment { id, payee, amount_minor, reference, ..options.create_template() };
+    let [reference, memo, invoice, shipment, leg] =
+        [details.reference, details.memo, details.invoice, details.shipment, details.leg]
+            .map(Option::unwrap_or_default);
+    let request = NewPayment {
+        id,
+        payee,
+        amount_minor,
+        reference,
+        memo,
+        invoice,
+        shipment,
+        leg,
+        ..options.create_template()
+    };
     let retry_advice =
         format!("repeat the command with --id {:?}, which cannot pay twice", request.id);
 
@@ -114,7 +160,7 @@ pub async fn submit_single_payment(
             result => result.with_context(|| format!("the outcome is unknown; {retry_advice}"))?,
         };
         let replayed = *first_replayed.get_or_insert(earlier_attempts.interpret_replayed(replayed));
-        if payment.status.is_final() || start.elapsed() >= options.wait {
+        if payment.status.is_final() || payment.is_scheduled() || start.elapsed() >= options.wait {
             break Accepted { payment, replayed };
         }
     };
@@ -123,7 +169,10 @@ pub async fn submit_single_payment(
     let status = describe_status(&submission.payment);
     if submission.payment.status.is_failed() {
         bail!("the payment is {status}, and will never be paid");
-    } else if !submission.payment.status.is_saved() && !options.wait.is_zero() {
+    } else if !submission.payment.status.is_saved()
+        && !submission.payment.is_scheduled()
+        && !options.wait.is_zero()
+    {
         bail!(
             "the payment is still {status}, and may yet be paid; to keep waiting, {retry_advice}"
         );
@@ -151,9 +200,8 @@ pub(super) fn print_submission(submission: &Accepted, is_json: bool) -> Result<(
 }
 
 fn describe_status(payment: &Payment) -> String {
-    match (payment.waiting_on, payment.refusal_reason) {
-        (Some(waiting_on), _) => format!("{} (waiting on {waiting_on})", payment.status),
-        (_, Some(reason)) => format!("{} ({reason})", payment.status),
-        (None, None) => payment.status.to_string(),
+    match payment.describe_cause() {
+        Some(cause) => format!("{} ({cause})", payment.status),
+        None => payment.status.to_string(),
     }
 }

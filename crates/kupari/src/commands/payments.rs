@@ -30,6 +30,18 @@ pub struct Args {
     /// A part of the reference, in any letter case. Slow on a long history without other filters.
     #[arg(long, value_name = "TEXT")]
     reference_contains: Option<String>,
+    /// A part of the memo, like --reference-contains.
+    #[arg(long, value_name = "TEXT")]
+    memo_contains: Option<String>,
+    /// The invoice number, exactly.
+    #[arg(long, value_name = "TEXT")]
+    invoice: Option<String>,
+    /// The shipment id, exactly.
+    #[arg(long, value_name = "TEXT")]
+    shipment: Option<String>,
+    /// The leg of the shipment, exactly.
+    #[arg(long, value_name = "TEXT")]
+    leg: Option<String>,
     /// The earliest time, inclusive, in RFC 3339, such as 2027-01-07T00:00:00+02:00.
     #[arg(long, value_name = "TIME")]
     since: Option<Timestamp>,
@@ -60,6 +72,10 @@ pub async fn run(args: Args) -> Result<()> {
         id: args.id,
         reference: args.reference,
         reference_contains: args.reference_contains,
+        memo_contains: args.memo_contains,
+        invoice: args.invoice,
+        shipment: args.shipment,
+        leg: args.leg,
         since: args.since,
         until: args.until,
         order: Some(args.order),
@@ -89,10 +105,13 @@ fn describe_payment(payment: &ListedPayment) -> String {
         Direction::Incoming => format!("from {}", payment.payer),
         Direction::Outgoing => format!("to   {}", payment.payee),
     };
-    let details = match payment.id.as_ref().zip(payment.reference.as_ref()) {
+    let mut details = match payment.id.as_ref().zip(payment.reference.as_ref()) {
         Some((id, reference)) => format!("id {id:?}, reference {reference:?}"),
         None => "details withheld".to_owned(),
     };
+    for (name, text) in payment.details.list_fields().iter().filter(|(_, text)| !text.is_empty()) {
+        details += &format!(", {name} {text:?}");
+    }
     let (status, amount) = (payment.status.to_string(), format_decimal(payment.amount_minor));
     format!("{:.3} {status:<9} {amount:>15} {party:<20} {details}", payment.timestamp)
 }

@@ -61,7 +61,8 @@ pub async fn run(args: Args) -> Result<()> {
             ("imported", document)
         }
     };
-    let ReceiptDocument { payer, payee, sequence, amount_minor, id, reference, .. } = document;
+    let ReceiptDocument { payer, payee, sequence, amount_minor, id, reference, details, .. } =
+        document;
     if args.json {
         let result = json!({
             "status": status,
@@ -71,6 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
             "amount_minor": amount_minor.to_string(),
             "id": id,
             "reference": reference,
+            "details": details,
         });
         println!("{result}");
     } else {

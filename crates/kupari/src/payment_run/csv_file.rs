@@ -1,5 +1,7 @@
 //! The columns of a CSV payment file.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use kupari_files::table::{
     DELIMITERS, MAX_TITLE_ROW_COUNT, Record, Records, normalize_column_name,
@@ -8,10 +10,26 @@ use kupari_files::table::{
 use super::validate::{Cells, Validator};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
+/// Bounds the work per row. Rows may fill different ones.
+const MAX_METADATA_COLUMNS: usize = 64;
 
 /// The columns that are read. Names are compared in lower case, without punctuation or spaces.
-const COLUMNS: [&[&str]; 5] =
-    [&["id", "key", "paymentid"], &["payee"], &["amount"], &["reference", "memo"], &["currency"]];
+const COLUMNS: [&[&str]; 12] = [
+    &["id", "key", "paymentid"],
+    &["payee"],
+    &["amount"],
+    &["currency"],
+    &["priority"],
+    &["processafter"],
+    &["expiresat"],
+    &["reference"],
+    &["memo"],
+    &["invoice", "invoicenumber", "invoiceno"],
+    &["shipment", "shipmentid"],
+    &["leg"],
+];
+/// A column named `metadata.KEY` holds the metadata value of `KEY` in lower case.
+const METADATA_PREFIX: &str = "metadata.";
 const REQUIRED_COLUMN_COUNT: usize = 3;
 
 /// The field index of each of [`COLUMNS`].
@@ -21,8 +39,19 @@ type ColumnIndexes = [Option<usize>; COLUMNS.len()];
 pub fn read_rows(text: &str, validator: &mut Validator) -> Result<()> {
     let (header, records) = find_header(text, validator)?;
     let indexes = find_columns(&header)?;
+    let mut metadata_indexes = BTreeMap::new();
     for (index, name) in header.iter_fields().enumerate() {
-        if !name.is_empty() && !indexes.contains(&Some(index)) {
+        if let Some((prefix, key)) = name.split_at_checked(METADATA_PREFIX.len())
+            && prefix.eq_ignore_ascii_case(METADATA_PREFIX)
+        {
+            let is_new = metadata_indexes.insert(key.to_lowercase(), index).is_none();
+            ensure!(is_new, "line {}: the column {name:?} occurs twice", header.line);
+            ensure!(
+                metadata_indexes.len() <= MAX_METADATA_COLUMNS,
+                "line {}: there are more than {MAX_METADATA_COLUMNS} metadata columns",
+                header.line
+            );
+        } else if !name.is_empty() && !indexes.contains(&Some(index)) {
             validator.warnings.push(format!("column {name:?} is ignored"));
         }
     }
@@ -34,9 +63,24 @@ pub fn read_rows(text: &str, validator: &mut Validator) -> Result<()> {
             validator.add_error(record.line, error);
             continue;
         }
-        let [id, payee, amount, reference, currency] =
+        let [id, payee, amount, currency, priority, process_after, expires_at, texts @ ..] =
             indexes.map(|index| index.map_or("", |index| record.get_field(index)));
-        validator.add_row(record.line, &Cells { id, payee, amount, reference, currency });
+        let metadata = metadata_indexes
+            .iter()
+            .map(|(key, &index)| (&**key, record.get_field(index)))
+            .collect();
+        let cells = Cells {
+            id,
+            payee,
+            amount,
+            currency,
+            texts,
+            priority,
+            process_after,
+            expires_at,
+            metadata,
+        };
+        validator.add_row(record.line, &cells);
     }
     ensure!(row_count > 0, "the file has no payment below its header");
     Ok(())
@@ -115,7 +159,7 @@ fn check_structure(record: &Record, header: &Record, indexes: &ColumnIndexes) ->
 
 #[cfg(test)]
 mod tests {
-    use kupari_client::api::{Member, NewPayment};
+    use kupari_client::api::{Member, NewPayment, Priority};
 
     use super::*;
 
@@ -133,7 +177,7 @@ mod tests {
         for text in [
             "id,payee,amount,reference\na1,Acme,1250.50,\"leg 1, Oulu\"\na2,beta,7.00,\n",
             "Run 7;;;\n\nID;Payee;Amount;Reference\na1;ACME;1.250,50;leg 1, Oulu\n;;;\na2;beta;7;",
-            "Memo\tnote\tamount\tpayee\tKey\nleg 1, Oulu\tx\t 1,250.5 \tacme\ta1\n\t\t7\tbeta\ta2\n",
+            "Reference\tnote\tamount\tpayee\tKey\nleg 1, Oulu\tx\t 1,250.5 \tacme\ta1\n\t\t7\tbeta\ta2\n",
             "sep=,\n,Payment ID,payee,amount,reference\n0,a1,Acme,1250.5,\"leg 1, Oulu\"\n1,a2,beta,7\n",
         ] {
             let validator = validate_text(text).unwrap();
@@ -146,7 +190,7 @@ mod tests {
 
     #[test]
     fn every_invalid_row_is_reported_with_its_line() {
-        let long_reference = format!("h,Acme,1,{}", "ä".repeat(71));
+        let long_reference = format!("h,Acme,1,{}", "ä".repeat(141));
         let cases = [
             ("a,Acme,12,50,", "more fields than the header"),
             ("b,Acme,1,leg 1, Oulu", "more fields than the header"),
@@ -159,7 +203,7 @@ mod tests {
             (",Acme,1,", "id is empty"),
             ("=A1,Acme,1,", "formula"),
             ("1.23457E+15,Acme,1,", "scientific notation"),
-            (&long_reference, "reference has 142 bytes"),
+            (&long_reference, "reference has 141 characters"),
             ("i,Acme,1,\"leg\nj,Acme,1,", "a quoted field is not closed"),
         ];
         let rows: String = cases.iter().map(|(row, _)| format!("{row}\n\n")).collect();
@@ -200,6 +244,39 @@ mod tests {
         let validator =
             validate_text(&format!("{HEADER}a,Acme,1,inv 7\nb,acme,1,inv 7\n")).unwrap();
         assert_eq!(validator.warnings, ["line 3 has the same payee and reference as line 2"]);
+    }
+
+    #[test]
+    fn optional_columns_are_read_and_never_guessed() {
+        let header = "key,payee,amount,Invoice No.,Shipment ID,leg,memo,Priority,Process after,expires_at,Metadata.Order\n";
+        let rows = "a,Acme,1,7,S1,2,toll,HIGH,2027-01-08 09:00+02:00,,x\nb,Acme,1,7,S1,2,,,,,\n";
+        let validator = validate_text(&format!("{header}{rows}")).unwrap();
+        let expected = NewPayment {
+            id: "a".into(),
+            payee: "Acme".into(),
+            amount_minor: 100,
+            memo: "toll".into(),
+            invoice: "7".into(),
+            shipment: "S1".into(),
+            leg: "2".into(),
+            metadata: [("order".into(), "x".into())].into(),
+            priority: Priority::High,
+            process_after: "2027-01-08T07:00:00Z".parse().ok(),
+            ..NewPayment::default()
+        };
+        assert_eq!(validator.rows[0].payment, expected);
+        assert!(validator.rows[1].payment.metadata.is_empty());
+        assert_eq!(validator.warnings, ["line 3 has the same payee and invoice as line 2"]);
+
+        for (cells, expected) in [
+            ("1,,", "priority \"1\" is not"),
+            (",2027-01-08,", "process_after \"2027-01-08\" is not a time with a UTC offset"),
+            (",,01/08/2027 09:00", "expires_at \"01/08/2027 09:00\" is not"),
+            (",2027-01-08T09:00Z,2027-01-08T09:00Z", "expires_at must be later"),
+        ] {
+            let errors = validate_text(&format!("{header}a,Acme,1,,,,,{cells},\n")).unwrap().errors;
+            assert!(errors.len() == 1 && errors[0].contains(expected), "{errors:?}");
+        }
     }
 
     #[test]

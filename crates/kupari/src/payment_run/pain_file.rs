@@ -139,7 +139,7 @@ impl Reader<'_> {
             let date = text.get(..self.latest_date.len()).unwrap_or_default();
             ensure!(
                 date <= self.latest_date.as_str(),
-                "ReqdExctnDt is {text:?}, but payments are made at once; send the file on that day"
+                "ReqdExctnDt is {text:?}, which does not schedule a payment; send the file on that day"
             );
         }
         let debtor = find_party(group, "Dbtr")?.unwrap_or_default();
@@ -164,8 +164,9 @@ impl Reader<'_> {
             id: &id,
             payee: &payee,
             amount: &format_decimal(amount),
-            reference: &read_reference(transaction)?,
             currency,
+            texts: [&read_reference(transaction)?, "", "", "", ""],
+            ..Cells::default()
         };
         self.validator.add_row(self.get_line(transaction), &cells);
         Ok(amount)

@@ -40,8 +40,7 @@ impl ResultFile {
         for (Row { line, payment: request }, outcome) in rows.iter().zip(outcomes) {
             let (status, sequence, replayed, detail) = match outcome {
                 Some(Ok(Accepted { payment, replayed })) => {
-                    let waiting_on = payment.waiting_on.map(|it| format!("waiting on {it}"));
-                    let detail = waiting_on.or(payment.refusal_reason.map(|it| it.to_string()));
+                    let detail = payment.describe_cause();
                     (payment.status.to_string(), payment.sequence, *replayed, detail)
                 }
                 Some(Err(problem)) => {
@@ -61,7 +60,8 @@ impl ResultFile {
     }
 }
 
-/// Each row is in exactly one of `saved_count`, `failed_count` and `unfinished_count`.
+/// Each row is in exactly one of `saved_count`, `scheduled_count`, `failed_count` and
+/// `unfinished_count`.
 #[derive(Default, Serialize)]
 pub struct Summary {
     payment_count: usize,
@@ -70,6 +70,7 @@ pub struct Summary {
     saved_count: usize,
     #[serde(with = "minor_units")]
     saved_minor: u128,
+    scheduled_count: usize,
     failed_count: usize,
     unfinished_count: usize,
     /// The rows whose ids the member had accepted before this run.
@@ -90,12 +91,13 @@ impl Summary {
                 summary.replayed_count += usize::from(*replayed == Some(true));
                 summary.resent_count += usize::from(replayed.is_none());
             }
-            match outcome.as_ref().map(|result| result.as_ref().map(|it| it.payment.status)) {
-                Some(Ok(status)) if status.is_saved() => {
+            match outcome.as_ref().map(|result| result.as_ref().map(|it| &it.payment)) {
+                Some(Ok(payment)) if payment.is_scheduled() => summary.scheduled_count += 1,
+                Some(Ok(payment)) if payment.status.is_saved() => {
                     summary.saved_count += 1;
                     summary.saved_minor += amount;
                 }
-                Some(Ok(status)) if status.is_failed() => summary.failed_count += 1,
+                Some(Ok(payment)) if payment.status.is_failed() => summary.failed_count += 1,
                 Some(Err(_)) => summary.failed_count += 1,
                 Some(Ok(_)) | None => summary.unfinished_count += 1,
             }
@@ -122,9 +124,10 @@ impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{} saved (total {}), {} failed, {} unfinished; {} were submitted before",
+            "{} saved (total {}), {} scheduled, {} failed, {} unfinished; {} were submitted before",
             self.saved_count,
             format_decimal(self.saved_minor),
+            self.scheduled_count,
             self.failed_count,
             self.unfinished_count,
             self.replayed_count,

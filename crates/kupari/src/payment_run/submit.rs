@@ -10,6 +10,8 @@ use super::Row;
 /// Rows per request. It is well below the largest batch, and one request is in progress at a
 /// time, so the member's other payments never wait behind a run.
 const CHUNK_ROW_COUNT: usize = 4_000;
+/// Below the node's limit on the body of a bulk request.
+const CHUNK_BYTES: usize = 4 << 20;
 const CHUNK_WAIT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,9 +28,10 @@ pub struct Accepted {
 /// The latest result of a row, or `None` if no node has answered for it.
 pub type Outcome = Option<Result<Accepted, Problem>>;
 
+/// Returns whether the run has no reason to wait for the row.
 fn is_final(outcome: &Outcome) -> bool {
     match outcome {
-        Some(Ok(accepted)) => accepted.payment.status.is_final(),
+        Some(Ok(Accepted { payment, .. })) => payment.status.is_final() || payment.is_scheduled(),
         Some(Err(problem)) => !problem.retryable,
         None => false,
     }
@@ -45,8 +48,11 @@ pub async fn submit_rows(
     let mut unfinished: Vec<usize> = (0..rows.len()).collect();
     let (mut finished_count, mut progressed_at, mut printed_at) =
         (0, Instant::now(), Instant::now());
+    let row_sizes =
+        rows.iter().flat_map(|row| serde_json::to_vec(&row.payment)).map(|json| json.len());
+    let chunk_row_count = (CHUNK_BYTES / row_sizes.max().unwrap_or(1)).clamp(1, CHUNK_ROW_COUNT);
     loop {
-        for indexes in unfinished.chunks(CHUNK_ROW_COUNT) {
+        for indexes in unfinished.chunks(chunk_row_count) {
             let payments: Vec<_> =
                 indexes.iter().map(|&index| rows[index].payment.clone()).collect();
             let (results, earlier_attempts) = client

@@ -4,20 +4,27 @@ use std::collections::HashMap;
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
-use kupari_client::api::{Member, NewPayment};
+use kupari_client::api::{Member, NewPayment, Timestamp};
 use kupari_client::spreadsheet::FORMULA_PREFIXES;
-use kupari_types::{Genesis, MAX_ID_BYTES, MAX_REFERENCE_BYTES};
+use kupari_protocol::api::PaymentOptions;
+use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS};
 
 use super::Row;
 use super::amount::parse_amount;
 
 /// The text of one row. An absent column is empty.
+#[derive(Default)]
 pub struct Cells<'a> {
     pub id: &'a str,
     pub payee: &'a str,
     pub amount: &'a str,
-    pub reference: &'a str,
     pub currency: &'a str,
+    /// In the order of [`REMITTANCE_TEXTS`].
+    pub texts: [&'a str; 5],
+    pub priority: &'a str,
+    pub process_after: &'a str,
+    pub expires_at: &'a str,
+    pub metadata: Vec<(&'a str, &'a str)>,
 }
 
 /// Collects the valid rows of a file and the messages about the others.
@@ -30,7 +37,7 @@ pub struct Validator {
     names_by_lowercase: HashMap<String, String>,
     template: NewPayment,
     lines_by_id: HashMap<String, u64>,
-    lines_by_payee_and_reference: HashMap<(String, String), u64>,
+    lines_by_purpose: HashMap<(&'static str, [String; 4]), u64>,
     first_currency: Option<String>,
 }
 
@@ -47,7 +54,7 @@ impl Validator {
             names_by_lowercase: names.collect(),
             template,
             lines_by_id: HashMap::new(),
-            lines_by_payee_and_reference: HashMap::new(),
+            lines_by_purpose: HashMap::new(),
             first_currency: None,
         }
     }
@@ -62,26 +69,35 @@ impl Validator {
             self.register_id(line, cells.id),
             self.find_payee(cells.payee),
             parse_amount(cells.amount).with_context(|| format!("amount {}", quote(cells.amount))),
-            check_length("reference", cells.reference, MAX_REFERENCE_BYTES),
+            read_optional_fields(cells, self.template.clone()),
             self.check_currency(cells.currency),
         );
-        let (payee, amount_minor) = match results {
-            (Ok(()), Ok(payee), Ok(amount_minor), Ok(()), Ok(())) => (payee, amount_minor),
-            (id, payee, amount, reference, currency) => {
-                let errors = [id.err(), payee.err(), amount.err(), reference.err(), currency.err()];
+        let payment = match results {
+            (Ok(()), Ok(payee), Ok(amount_minor), Ok(fields), Ok(())) => {
+                NewPayment { id: cells.id.to_owned(), payee, amount_minor, ..fields }
+            }
+            (id, payee, amount, fields, currency) => {
+                let errors = [id.err(), payee.err(), amount.err(), fields.err(), currency.err()];
                 return errors.into_iter().flatten().for_each(|error| self.add_error(line, error));
             }
         };
-        let (id, reference) = (cells.id.to_owned(), cells.reference.to_owned());
-        let key = (payee.clone(), reference.clone());
-        if !reference.is_empty()
-            && let Some(previous) = self.lines_by_payee_and_reference.insert(key, line)
+        self.warn_if_repeated(line, &payment);
+        self.rows.push(Row { line, payment });
+    }
+
+    /// Warns if an earlier row pays the same invoice or, without one, the same reference.
+    fn warn_if_repeated(&mut self, line: u64, payment: &NewPayment) {
+        let (column, text) = match payment.invoice.as_str() {
+            "" => ("reference", &payment.reference),
+            _ => ("invoice", &payment.invoice),
+        };
+        let key = [&payment.payee, text, &payment.shipment, &payment.leg].map(String::clone);
+        if !text.is_empty()
+            && let Some(previous) = self.lines_by_purpose.insert((column, key), line)
         {
             self.warnings
-                .push(format!("line {line} has the same payee and reference as line {previous}"));
+                .push(format!("line {line} has the same payee and {column} as line {previous}"));
         }
-        let payment = NewPayment { id, payee, amount_minor, reference, ..self.template.clone() };
-        self.rows.push(Row { line, payment });
     }
 
     /// Returns the registered name of another member.
@@ -102,7 +118,11 @@ impl Validator {
     /// would be paid a second time.
     fn register_id(&mut self, line: u64, id: &str) -> Result<()> {
         ensure!(!id.is_empty(), "id is empty");
-        check_length("id", id, MAX_ID_BYTES)?;
+        ensure!(
+            id.len() <= MAX_ID_BYTES,
+            "id has {} bytes, but the limit is {MAX_ID_BYTES}",
+            id.len()
+        );
         ensure!(!matches!(id, "." | ".."), "id must not be {id:?}");
         ensure!(!id.starts_with(FORMULA_PREFIXES), "id {id:?} starts like a spreadsheet formula");
         ensure!(
@@ -127,13 +147,50 @@ impl Validator {
     }
 }
 
-fn check_length(column: &str, text: &str, max_bytes: usize) -> Result<()> {
-    ensure!(
-        text.len() <= max_bytes,
-        "{column} has {} bytes, but the limit is {max_bytes}",
-        text.len()
-    );
-    Ok(())
+/// Returns `payment` with the texts and options of `cells`. An empty cell keeps the option.
+fn read_optional_fields(cells: &Cells, mut payment: NewPayment) -> Result<NewPayment> {
+    for (text, (column, max_chars)) in cells.texts.into_iter().zip(REMITTANCE_TEXTS) {
+        let char_count = text.chars().count();
+        ensure!(
+            char_count <= max_chars,
+            "{column} has {char_count} characters, but the limit is {max_chars}"
+        );
+    }
+    [payment.reference, payment.memo, payment.invoice, payment.shipment, payment.leg] =
+        cells.texts.map(str::to_owned);
+    if !cells.priority.is_empty() {
+        let priority = cells.priority.to_lowercase().parse().ok();
+        payment.priority = priority.with_context(|| {
+            format!("priority {} is not high, normal or low", quote(cells.priority))
+        })?;
+    }
+    payment.process_after =
+        parse_time("process_after", cells.process_after)?.or(payment.process_after);
+    payment.expires_at = parse_time("expires_at", cells.expires_at)?.or(payment.expires_at);
+    let entries = cells.metadata.iter().filter(|(_, value)| !value.is_empty());
+    payment.metadata.extend(entries.map(|&(key, value)| (key.to_owned(), value.to_owned())));
+
+    let convert_time = |time: Timestamp| time.as_millisecond().try_into().unwrap_or(0);
+    let options = PaymentOptions {
+        process_after_ms: payment.process_after.map(convert_time),
+        expires_at_ms: payment.expires_at.map(convert_time),
+        metadata: payment.metadata.clone(),
+        ..PaymentOptions::default()
+    };
+    options.validate()?;
+    Ok(payment)
+}
+
+/// A date, or a time without an offset, is refused: its instant depends on an unknown time zone.
+fn parse_time(column: &str, text: &str) -> Result<Option<Timestamp>> {
+    let time = Some(text).filter(|text| !text.is_empty()).map(str::parse).transpose().ok();
+    time.with_context(|| {
+        format!(
+            "{column} {} is not a time with a UTC offset; format the column as text, and write it \
+             like 2027-01-08T09:00+02:00",
+            quote(text)
+        )
+    })
 }
 
 /// Quotes the start of `text`, with control characters escaped.

@@ -7,14 +7,16 @@ mod lifecycle;
 mod manual;
 mod monitoring;
 mod payment_runs;
+mod queue;
 mod rate_limits;
+mod remittance;
 mod tokens;
 
 use std::process::Output;
 use std::time::Duration;
 
 use kupari_client::api::{ErrorCode, Problem};
-use kupari_client::{NodeError, TrustRoots, create_http_client};
+use kupari_client::{NodeClient, NodeError, TrustRoots, create_http_client};
 use kupari_devnet::NodeId;
 use reqwest::RequestBuilder;
 
@@ -39,6 +41,12 @@ fn expect_problem<T: std::fmt::Debug>(result: Result<T, NodeError>) -> (ErrorCod
         Err(NodeError::Api(Problem { code, field, .. })) => (code, field.unwrap_or_default()),
         other => panic!("expected an error response, got {other:?}"),
     }
+}
+
+/// Kills the leader of `member`, which has three nodes, and waits until another node can pay.
+async fn kill_leader(cluster: &Cluster, member: u16) {
+    cluster.kill(&[cluster.wait_until_in_sync(member).await]).unwrap();
+    cluster.create_client(member).call(NodeClient::check_ready).await.unwrap();
 }
 
 /// Runs `kupari` as member 0. `arguments` are separated by spaces; `paths` follow them.

@@ -238,6 +238,7 @@ impl Cluster {
                         failed.push((it.payer, Some(it.id)));
                     }
                     EventData::MissingRange(range) => panic!("{range:?} has no details"),
+                    EventData::BalanceLow(_) | EventData::BalanceRestored(_) => {}
                 }
             }
             let balance = client.call(|node| node.get_balance()).await.unwrap().saved_minor;

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::io::{self, Write};
 
 use kupari_client::amount::format_decimal;
-use kupari_client::api::{Direction, StatementEntry, StatementSummary};
+use kupari_client::api::{Direction, RemittanceDetails, StatementEntry, StatementSummary};
 use quick_xml::escape::escape;
 
 use super::describe_closing;
@@ -127,9 +127,7 @@ fn write_entry(
          <RltdPties><{role}><Pty><Nm>{counterparty}</Nm></Pty></{role}></RltdPties>",
         escape_text(short_id.unwrap_or("NOTPROVIDED"))
     )?;
-    if let Some(reference) = entry.reference.as_deref().filter(|it| !it.is_empty()) {
-        write!(output, "<RmtInf><Ustrd>{}</Ustrd></RmtInf>", escape_text(reference))?;
-    }
+    write_remittance(entry, output)?;
     if let Some(saved_at) = entry.saved_at {
         write!(output, "<RltdDts><AccptncDtTm>{saved_at}</AccptncDtTm></RltdDts>")?;
     }
@@ -137,4 +135,34 @@ fn write_entry(
         write!(output, "<AddtlTxInf>{}</AddtlTxInf>", escape_text(long_id))?;
     }
     output.write_all(b"</TxDtls></NtryDtls></Ntry>\n")
+}
+
+fn write_remittance(entry: &StatementEntry<'_>, output: &mut impl Write) -> io::Result<()> {
+    let RemittanceDetails { memo, invoice, shipment, leg } = &entry.details;
+    let unstructured = [
+        ("<Ustrd>", entry.reference.as_deref().unwrap_or_default(), "</Ustrd>"),
+        ("<Ustrd>", memo, "</Ustrd>"),
+    ];
+    let structured = [
+        (
+            "<RfrdDocInf><Tp><CdOrPrtry><Cd>CINV</Cd></CdOrPrtry></Tp><Nb>",
+            &**invoice,
+            "</Nb></RfrdDocInf>",
+        ),
+        ("<AddtlRmtInf>shipment ", shipment, "</AddtlRmtInf>"),
+        ("<AddtlRmtInf>leg ", leg, "</AddtlRmtInf>"),
+    ];
+    // An element whose text is empty is left out, and so is a parent without children.
+    let append_elements = |xml: &mut String, elements: &[(&str, &str, &str)]| {
+        for &(start, text, end) in elements.iter().filter(|(_, text, _)| !text.is_empty()) {
+            xml.extend([start, &escape_text(text), end]);
+        }
+    };
+    let (mut children, mut structured_children) = (String::new(), String::new());
+    append_elements(&mut children, &unstructured);
+    append_elements(&mut structured_children, &structured);
+    if !structured_children.is_empty() {
+        children.extend(["<Strd>", &structured_children, "</Strd>"]);
+    }
+    if children.is_empty() { Ok(()) } else { write!(output, "<RmtInf>{children}</RmtInf>") }
 }

@@ -51,8 +51,9 @@ impl Key {
         Self::new(1, xxh3_64(id.as_bytes()))
     }
 
-    pub fn from_reference(reference: &str) -> Self {
-        Self::new(2, xxh3_64(reference.as_bytes()))
+    /// Returns the key of the remittance text at `index`. An empty text is not indexed.
+    pub fn from_text(index: usize, text: &str) -> Option<Self> {
+        (!text.is_empty()).then(|| Self::new(2, xxh3_64(text.as_bytes()) ^ index as u64))
     }
 
     /// Returns the key of the late details of the batch `header`.

@@ -115,7 +115,10 @@ impl SegmentBuilder {
             ));
             if let Some(remittance) = &row.remittance {
                 add_key(Key::from_id(&remittance.id));
-                add_key(Key::from_reference(&remittance.reference));
+                let texts = remittance.list_texts().into_iter().enumerate();
+                texts
+                    .filter_map(|(index, text)| Key::from_text(index, text))
+                    .for_each(&mut add_key);
             }
         }
         for header in entry.iter_headers() {

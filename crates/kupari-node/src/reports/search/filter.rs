@@ -17,24 +17,28 @@ pub struct Filter {
     pub direction: Option<Direction>,
     pub status: Option<PaymentStatus>,
     pub id: Option<String>,
-    pub reference: Option<String>,
-    /// In lower case.
-    pub reference_part: Option<String>,
+    /// Whole texts, in the order of [`kupari_types::REMITTANCE_TEXTS`].
+    pub texts: [Option<String>; 5],
+    /// Parts of the first texts, in lower case.
+    pub text_parts: [Option<String>; 2],
     pub since_ms: Option<u64>,
     pub until_ms: Option<u64>,
 }
 
 impl Filter {
     pub(in crate::reports) fn matches(&self, row: &Row<'_>) -> bool {
-        let (id, reference) = row.remittance.as_ref().map(|it| (&it.id, &it.reference)).unzip();
+        let remittance = row.remittance.as_deref();
+        let (id, texts) = remittance.map(|it| (&it.id, it.list_texts())).unzip();
         self.counterparty.is_none_or(|it| it == row.counterparty)
             && self.direction.is_none_or(|it| it == row.direction)
             && self.status.is_none_or(|it| it == row.get_public_status())
             && self.overlaps_times(row.time_ms, row.time_ms)
             && self.id.as_ref().is_none_or(|it| Some(it) == id)
-            && self.reference.as_ref().is_none_or(|it| Some(it) == reference)
-            && (self.reference_part.as_ref())
-                .is_none_or(|part| reference.is_some_and(|it| it.to_lowercase().contains(part)))
+            && iter_present(&self.texts)
+                .all(|(index, text)| texts.is_some_and(|it| it[index] == text))
+            && iter_present(&self.text_parts).all(|(index, part)| {
+                texts.is_some_and(|it| it[index].to_lowercase().contains(part))
+            })
     }
 
     fn overlaps_times(&self, earliest_ms: u64, latest_ms: u64) -> bool {
@@ -77,10 +81,11 @@ impl Filter {
         }
 
         let id_key = self.id.as_deref().map(Key::from_id);
-        let reference_key = self.reference.as_deref().map(Key::from_reference);
+        let exact_keys =
+            iter_present(&self.texts).filter_map(|(index, text)| Key::from_text(index, text));
         let classes = self.list_classes().into_iter();
         let party_keys = classes.map(|class| Key::select_parties(class, self.counterparty));
-        let text_keys = id_key.into_iter().chain(reference_key).map(|key| vec![key..=key]);
+        let text_keys = id_key.into_iter().chain(exact_keys).map(|key| vec![key..=key]);
         let mut intersection: Option<Vec<u64>> = None;
         for key_ranges in text_keys.chain([party_keys.collect()]) {
             let mut offsets = find_union(segment, &key_ranges)?;
@@ -93,6 +98,11 @@ impl Filter {
         }
         Ok(intersection.unwrap_or_default())
     }
+}
+
+/// Iterates over the `texts` that are set, with their indexes.
+fn iter_present(texts: &[Option<String>]) -> impl Iterator<Item = (usize, &str)> {
+    texts.iter().enumerate().filter_map(|(index, text)| Some((index, text.as_deref()?)))
 }
 
 fn find_union(segment: &Segment, key_ranges: &[RangeInclusive<Key>]) -> io::Result<Vec<u64>> {

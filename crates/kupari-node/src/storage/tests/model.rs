@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, LazyLock};
 
-use kupari_protocol::api::{Failure, FundsPolicy, PaymentRequest};
+use kupari_protocol::api::{Failure, PaymentRequest};
 use kupari_protocol::history::{
     AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, MemoryHistory,
     SentBatch,
@@ -83,11 +83,10 @@ pub fn create_random(seed: u64) -> StdRng {
 
 pub fn create_payment(id: String, reference: String) -> AcceptedPayment {
     let request = PaymentRequest {
-        remittance: Remittance { id, reference },
+        remittance: Remittance::new(id, reference),
         payee: MemberId(1),
         amount: 1,
-        on_insufficient_funds: FundsPolicy::Refuse,
-        expires_at_ms: None,
+        options: Default::default(),
     };
     AcceptedPayment { request, accepted_at_ms: 0 }
 }

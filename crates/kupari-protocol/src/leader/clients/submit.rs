@@ -3,14 +3,16 @@
 use std::collections::HashSet;
 use std::io;
 
-use kupari_types::MemberId;
-
 use super::views::PaymentLookup;
 use crate::api::{PaymentError, PaymentRequest, Response};
 use crate::history::query::contains_payment;
 use crate::leader::Committed;
 use crate::leader::context::Context;
 use crate::state::{MemberState, Record};
+
+/// The ids, texts and metadata in the queue beyond which new payments are turned away. It keeps a
+/// snapshot within one message to a sibling.
+const MAX_QUEUED_TEXT_BYTES: usize = 96 << 20;
 
 /// The payments of one request, from their acceptance to the answer.
 pub(super) struct Submit {
@@ -33,6 +35,7 @@ impl Submit {
     ) -> io::Result<Self> {
         let outbox = context.state().outbox();
         let room = context.tuning.max_queued_payments.saturating_sub(outbox.queue().len());
+        let mut text_bytes = outbox.queued_text_bytes();
         let (mut accepted, mut accepted_ids) = (Vec::new(), HashSet::new());
         let mut outcomes = Vec::with_capacity(payments.len());
         for payment in &payments {
@@ -46,11 +49,12 @@ impl Submit {
                 || committed.state.outbox().contains(id)
                 || context.gate.is_finished_id(id)
                 || contains_payment(committed.history, id)?;
-            if !is_replay && accepted.len() == room {
+            if !is_replay && (accepted.len() == room || text_bytes >= MAX_QUEUED_TEXT_BYTES) {
                 outcomes.push(Err(PaymentError::QueueFull));
                 continue;
             }
             if !is_replay {
+                text_bytes += payment.count_text_bytes();
                 accepted_ids.insert(id);
                 accepted.push(payment.clone());
             }
@@ -80,11 +84,11 @@ impl Submit {
     /// Returns the result of each row. The acceptance must be committed.
     pub fn create_response(
         &self,
+        context: &Context,
         committed: &mut Committed<'_>,
-        member: MemberId,
     ) -> io::Result<Response> {
         let ids = self.rows.iter().flatten().map(|(payment, _)| payment.remittance.id.as_str());
-        let lookup = PaymentLookup::new(committed, member, ids)?;
+        let lookup = PaymentLookup::new(context, committed, ids)?;
         let results = self.rows.iter().map(|row| match row {
             Ok((payment, is_replay)) => lookup.create_submission(payment, *is_replay),
             Err(error) => Some(Err(error.clone())),

@@ -4,38 +4,48 @@ use std::collections::HashMap;
 use std::io;
 
 use kupari_types::MemberId;
+use kupari_types::ledger::AccountStatus;
 
 use crate::api::{
-    Balance, ListQuery, Listing, MAX_LIST_LIMIT, PaymentError, PaymentRequest, PaymentStatus,
-    PaymentView, Submission, WaitingOn,
+    Balance, Cursor, ListQuery, Listing, MAX_LIST_LIMIT, PaymentError, PaymentRequest,
+    PaymentStatus, Submission, WaitingOn,
 };
+use crate::history::AcceptedPayment;
 use crate::history::query::{OwnPayment, find_payments};
 use crate::leader::Committed;
+use crate::leader::context::Context;
 use crate::message::Direction;
 use crate::state::{MemberState, Stage};
 
-pub(super) fn get_balance(state: &MemberState, member: MemberId) -> Balance {
-    let (saved, account) = (state.get_saved_balance(), state.ledger().get_account(member));
-    let pending = state.outbox().pending();
-    let pending_out = pending.map_or(0, |it| it.header.outflow - state.cut().get_outflow(member));
+pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balance {
+    let (state, ledger) = (committed.state, committed.state.ledger());
+    let account = ledger.get_account(context.member);
+    let (available, queued) = (state.get_available_balance(), state.outbox().queued_amount());
+    let can_withdraw = account.status == AccountStatus::Active && !ledger.is_halted;
+    let get_unreported = |payer| u128::from(state.get_uncovered_amount(Direction::Incoming, payer));
     Balance {
-        available: saved.saturating_sub(pending_out),
-        pending_out,
-        queued: state.outbox().queued_amount(),
-        saved,
+        available,
+        pending_out: state.get_pending_amount(),
+        queued,
+        saved: state.get_saved_balance(),
         settled: account.settled,
         bond: account.bond,
-        ledger_height: state.ledger().height,
+        withdrawable: if can_withdraw { available.saturating_sub(queued) } else { 0 },
+        unreported: context.committee.members().map(get_unreported).sum(),
+        ledger_height: ledger.height,
+        cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
+        time_ms: context.now.unix_ms,
+        alert: state.balance_alert(),
     }
 }
 
 pub(super) fn create_listing(
+    context: &Context,
     committed: &Committed<'_>,
-    member: MemberId,
     query: ListQuery,
 ) -> Listing {
     let (state, accounts) = (committed.state, &committed.state.ledger().accounts);
-    let lookup = PaymentLookup { state, member, finished: HashMap::new() };
+    let lookup = PaymentLookup::from_parts(context, state, HashMap::new());
     let limit = query.limit.min(MAX_LIST_LIMIT) as usize;
     let payments = state.outbox().list_payments(query.boundary_ticket, query.is_descending, limit);
     let unfinished = payments.into_iter().filter_map(|(ticket, payment)| {
@@ -58,19 +68,28 @@ pub(super) fn create_listing(
 pub(super) struct PaymentLookup<'a> {
     state: &'a MemberState,
     member: MemberId,
+    unix_ms: u64,
     finished: HashMap<String, OwnPayment>,
 }
 
 impl<'a> PaymentLookup<'a> {
     pub fn new<'b>(
+        context: &Context,
         committed: &mut Committed<'a>,
-        member: MemberId,
         ids: impl Iterator<Item = &'b str>,
     ) -> io::Result<Self> {
         let state = committed.state;
         let finished =
             find_payments(committed.history, ids.filter(|id| !state.outbox().contains(id)))?;
-        Ok(Self { state, member, finished })
+        Ok(Self::from_parts(context, state, finished))
+    }
+
+    fn from_parts(
+        context: &Context,
+        state: &'a MemberState,
+        finished: HashMap<String, OwnPayment>,
+    ) -> Self {
+        Self { state, member: context.member, unix_ms: context.now.unix_ms, finished }
     }
 
     pub fn find(&self, id: &str) -> Option<OwnPayment> {
@@ -86,22 +105,25 @@ impl<'a> PaymentLookup<'a> {
         };
         let status = match stage {
             Stage::Pending { sequence } => PaymentStatus::Pending { sequence },
-            Stage::Queued(_) => PaymentStatus::Queued {
-                waiting_on: self.get_waiting_on(&payment.request),
-                expires_at_ms: payment.get_expiry_ms(),
-            },
+            Stage::Queued(_) => self.create_queued_status(payment),
         };
         Some(OwnPayment::new(payment, status))
     }
 
-    fn get_waiting_on(&self, request: &PaymentRequest) -> WaitingOn {
-        if self.state.is_held_for_recovery(request) {
+    fn create_queued_status(&self, payment: &AcceptedPayment) -> PaymentStatus {
+        let request = &payment.request;
+        let available = self.state.get_available_balance().try_into().unwrap_or(u64::MAX);
+        let shortfall = request.amount.saturating_sub(available);
+        let waiting_on = if self.state.is_held_for_recovery(request) {
             WaitingOn::Recovery
-        } else if u128::from(request.amount) > get_balance(self.state, self.member).available {
+        } else if request.options.process_after_ms.is_some_and(|due_ms| due_ms > self.unix_ms) {
+            WaitingOn::ProcessAfter
+        } else if shortfall > 0 {
             WaitingOn::Funds
         } else {
             WaitingOn::EarlierPayment
-        }
+        };
+        PaymentStatus::Queued { waiting_on, expires_at_ms: payment.get_expiry_ms(), shortfall }
     }
 
     /// Returns the result for `request`, whose id is accepted, or `None` if it is not.
@@ -110,27 +132,12 @@ impl<'a> PaymentLookup<'a> {
         request: &PaymentRequest,
         is_replay: bool,
     ) -> Option<Result<Submission, PaymentError>> {
-        let OwnPayment { view, options } = self.find(&request.remittance.id)?;
-        Some(match find_different_field(request, &view, options) {
-            Some(field) => Err(PaymentError::IdConflict { field: field.to_owned() }),
+        let OwnPayment { view, are_options_known } = self.find(&request.remittance.id)?;
+        Some(match request.find_different_field(&view, are_options_known) {
+            Some(field) => {
+                Err(PaymentError::IdConflict { id: view.remittance.id, field: field.to_owned() })
+            }
             None => Ok(Submission { payment: view, is_replay }),
         })
     }
-}
-
-fn find_different_field(
-    request: &PaymentRequest,
-    view: &PaymentView,
-    options: Option<(crate::api::FundsPolicy, Option<u64>)>,
-) -> Option<&'static str> {
-    let (policy, expires_at_ms) =
-        options.unwrap_or((request.on_insufficient_funds, request.expires_at_ms));
-    let differences = [
-        ("payee", request.payee != view.payee),
-        ("amount_minor", request.amount != view.amount),
-        ("reference", request.remittance.reference != view.remittance.reference),
-        ("on_insufficient_funds", request.on_insufficient_funds != policy),
-        ("expires_at", request.expires_at_ms != expires_at_ms),
-    ];
-    differences.into_iter().find(|&(_, is_different)| is_different).map(|(field, _)| field)
 }

@@ -21,7 +21,11 @@ fn list_invalid_payments() -> Vec<(Value, ErrorCode, &'static str)> {
         ("payee", json!(["member-0", 1, null, ["member-1"]])),
         ("amount_minor", json!(["0", "-5", "+5", "05", "5.0", "1e3", " 5", "", 5, 5.5, -5, true])),
         ("amount_minor", json!(["18446744073709551616", "9".repeat(1_000)])),
-        ("reference", json!(["ä".repeat(71), 7, {}])),
+        ("reference", json!(["ä".repeat(141), 7, {}])),
+        ("invoice", json!(["x".repeat(36), 7])),
+        ("metadata", json!([{"": "a"}, {"a": 7}, {"a": {}}, "a"])),
+        ("priority", json!(["urgent", 1, null])),
+        ("process_after", json!(["2030-01-01", 1_900_000_000])),
         ("on_insufficient_funds", json!(["wait", "QUEUE", 0, null])),
         ("expires_at", json!(["tomorrow", "2030-01-01", "2030-01-01T00:00:00", 1_900_000_000])),
     ];

@@ -91,7 +91,12 @@ async fn statements_tie_to_the_ledger_and_are_the_same_on_every_node_and_later()
     let cluster = Cluster::start(4).await;
     let (payer, payee) = (cluster.create_client(1), cluster.create_client(0));
     let reference = "=1+1 <b>&\u{1}".to_owned();
-    let payment = NewPayment { reference, ..cluster.create_payment("@a", 0, 125_050) };
+    let payment = NewPayment {
+        reference,
+        invoice: "=7".into(),
+        leg: "2".into(),
+        ..cluster.create_payment("@a", 0, 125_050)
+    };
     payer.call(|node| node.submit_payment(&payment, TIMEOUT / 2)).await.unwrap();
     settle_member(&cluster, 1).await;
     expect_success(run_as_member(&cluster, 0, "deposit --amount 7").await);
@@ -120,6 +125,9 @@ async fn statements_tie_to_the_ledger_and_are_the_same_on_every_node_and_later()
         texts.push(export_text(&payee, 0, number, format).await);
     }
     assert!(texts[0].contains(",'@a,'=1+1 <b>&\u{1},1250.50,10001250.50,"), "{}", texts[0]);
+    assert!(texts[0].contains("Z,,'=7,,2\r\n"), "{}", texts[0]);
+    assert!(texts[1].contains("<Nb>=7</Nb></RfrdDocInf><AddtlRmtInf>leg 2</AddtlRmtInf></Strd>"));
+    assert!(texts[2].contains(r#""invoice":"=7","leg":"2""#), "{}", texts[2]);
     let document = roxmltree::Document::parse(&texts[1]).unwrap();
     let text = document.descendants().find(|it| it.has_tag_name("Ustrd")).unwrap().text();
     assert_eq!(text, Some("=1+1 <b>&\u{fffd}"));
