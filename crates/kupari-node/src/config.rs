@@ -43,6 +43,8 @@ pub struct Config {
     pub archive: Option<ArchiveConfig>,
     /// Replaces the default of [`kupari_protocol::Tuning::max_direct_bytes`].
     pub max_direct_bytes: Option<usize>,
+    /// Replaces the default of [`kupari_protocol::Tuning::recent_bytes`].
+    pub retained_batch_bytes: Option<usize>,
     /// The HTTP API.
     #[serde(default)]
     pub api: ApiConfig,

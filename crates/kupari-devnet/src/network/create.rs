@@ -160,6 +160,7 @@ impl Creator<'_> {
                 worker_threads: None,
                 archive: None,
                 max_direct_bytes: None,
+                retained_batch_bytes: None,
                 api: ApiConfig {
                     listen_address: get_listen_address(host, api_port),
                     tokens: vec![token_record.clone()],

@@ -58,6 +58,7 @@ impl Driver {
         let (replicas, seed, mut tuning) =
             (setup.list_replicas(), rand::random(), Tuning::default());
         tuning.max_direct_bytes = setup.config.max_direct_bytes.unwrap_or(tuning.max_direct_bytes);
+        tuning.recent_bytes = setup.config.retained_batch_bytes.unwrap_or(tuning.recent_bytes);
         let siblings = replicas.iter().filter(|&&other| other != replica);
         let sibling_links = siblings.map(|&sibling| (sibling, false)).collect();
         let options = NodeOptions { member, replica, replicas, seed, tuning };

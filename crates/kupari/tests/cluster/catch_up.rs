@@ -3,20 +3,33 @@
 use kupari_client::api::MemberStatus;
 
 use crate::harness::{Cluster, wait_until};
-use crate::scenario::{MEMBER, test_pair_and_trio};
+use crate::scenario::{MEMBER, create_uniform_options, test_pair_and_trio};
 
 test_pair_and_trio!(
     returning_member_merges_a_cut_and_fills_its_feed_in_order,
     returning_member_pays_while_an_offline_payer_delays_its_feed,
 );
 
-/// From one payer. At this rate they take several pages of receipts.
+/// From one payer.
 const MISSED_PAYMENT_COUNT: usize = 40;
+/// A batch counts as more than 600 bytes, so a leader retains fewer than 14.
+const RETAINED_BATCH_BYTES: usize = 8 << 10;
+/// Each wait for payments spans two batches.
+const OVERFLOW_WAIT_COUNT: usize = 8;
 /// The line that a node logs when it takes heads without their batches.
 const MERGE_MESSAGE: &str = "merged a peer's cut";
 
-/// Kills the member, and makes every peer forget batches that were certified since. Only a leader
-/// retains applied batches, and only in memory.
+async fn start_with_short_retention(replica_count: u8) -> Cluster {
+    let cluster = Cluster::create(&create_uniform_options(4, replica_count)).await;
+    for node in cluster.list_nodes() {
+        cluster.edit_config(node, |it| it.retained_batch_bytes = Some(RETAINED_BATCH_BYTES));
+    }
+    cluster.up().await.unwrap();
+    cluster
+}
+
+/// Kills the member, and waits until its peers, which keep running, have evicted batches that were
+/// certified since.
 async fn outlast_retention(cluster: &Cluster) {
     cluster.wait_for_payments(MEMBER).await;
     cluster.kill(&cluster.list_member_nodes(MEMBER)).unwrap();
@@ -25,13 +38,11 @@ async fn outlast_retention(cluster: &Cluster) {
         payments.iter().filter(|payment| payment.payee == cluster.get_name(MEMBER)).count()
     };
     let expected_count = count_payments().await + MISSED_PAYMENT_COUNT;
+    for _ in 0..OVERFLOW_WAIT_COUNT {
+        cluster.wait_for_payments(1).await;
+    }
     let has_missed = async || (count_payments().await >= expected_count).then_some(());
     wait_until("member 1 has paid the absent member", has_missed).await;
-    for peer in 1..4 {
-        let leader = cluster.wait_until_in_sync(peer).await;
-        cluster.restart(&[leader]).await.unwrap();
-        cluster.wait_for_payments(peer).await;
-    }
 }
 
 fn count_merges(cluster: &Cluster) -> usize {
@@ -43,7 +54,7 @@ fn count_merges(cluster: &Cluster) -> usize {
 }
 
 async fn returning_member_merges_a_cut_and_fills_its_feed_in_order(replica_count: u8) {
-    let cluster = Cluster::start_uniform(replica_count).await;
+    let cluster = start_with_short_retention(replica_count).await;
     let scenario = async || {
         outlast_retention(&cluster).await;
         let merge_count = count_merges(&cluster);
@@ -60,7 +71,7 @@ async fn returning_member_merges_a_cut_and_fills_its_feed_in_order(replica_count
 }
 
 async fn returning_member_pays_while_an_offline_payer_delays_its_feed(replica_count: u8) {
-    let cluster = Cluster::start_uniform(replica_count).await;
+    let cluster = start_with_short_retention(replica_count).await;
     let payer_nodes = cluster.list_member_nodes(1);
     let scenario = async || {
         outlast_retention(&cluster).await;

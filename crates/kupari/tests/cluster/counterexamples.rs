@@ -1,4 +1,5 @@
-//! Schedules that each break a plausible variant of the protocol, against a real cheating peer.
+//! Schedules that each break a plausible variant of the protocol, against a real cheating peer and
+//! under load. `docs/testing.md` numbers them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use kupari_types::ledger::{FraudProof, Transaction};
 use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId};
 
 use crate::harness::{Cluster, DEPOSIT, TIMEOUT, wait_until};
+use crate::retrying_load::RetryingLoad;
 use crate::scenario::{MEMBER, create_uniform_options, test_pair_and_trio};
 
 test_pair_and_trio!(
@@ -25,6 +27,9 @@ const CHEATER: u16 = 3;
 const HONEST_MEMBERS: [u16; 3] = [0, 1, 2];
 /// Leaves each honest member with the cheater alone, so that none can finish or announce a batch.
 const ISOLATED_SIDES: [&[u16]; 3] = [&[0], &[1], &[2]];
+const CAPTURED_ID: &str = "captured";
+/// Larger than any amount of the load.
+const CAPTURED_AMOUNT: u64 = 77;
 
 /// Starts a cluster whose last member is the cheater.
 async fn start_with_cheater(member_count: u16, replica_count: u8) -> (Cluster, Coalition) {
@@ -49,27 +54,31 @@ async fn isolate_members(cluster: &Cluster, sides: &[&[u16]]) {
     }
 }
 
-/// Has the member, which reaches no quorum, sign a payment. Returns the batch as the cheater got it.
-async fn capture_payment(cluster: &Cluster, cheater: &Coalition, id: &str) -> Arc<Batch> {
-    let (client, request) = (cluster.create_client(MEMBER), cluster.create_payment(id, 1, 77));
+/// Isolates `sides`, so that the member reaches no quorum, and has it sign a payment. Returns the
+/// batch as the cheater got it, once the load has queued more payments behind it.
+async fn capture_payment(
+    cluster: &Cluster,
+    load: &RetryingLoad<'_>,
+    cheater: &Coalition,
+    sides: &[&[u16]],
+) -> Arc<Batch> {
+    let pause = load.drain(MEMBER).await;
+    isolate_members(cluster, sides).await;
+    let request = cluster.create_payment(CAPTURED_ID, 1, CAPTURED_AMOUNT);
+    let client = cluster.create_client(MEMBER);
     client.call(|node| node.submit_payment(&request, Duration::ZERO)).await.unwrap();
-    let is_payment = |batch: &Arc<Batch>| batch.payments().iter().any(|it| it.amount == 77);
+    let is_payment = |it: &Arc<Batch>| it.payments().iter().any(|it| it.amount == CAPTURED_AMOUNT);
     let probe = async || cheater.list_batches(MEMBER).into_iter().find(is_payment);
-    wait_until("the cheater holds the signed batch", probe).await
+    let batch = wait_until("the cheater holds the signed batch", probe).await;
+    drop(pause);
+    cluster.wait_for_member_status(MEMBER, "has a queue", |it| it.queued_count > 0).await;
+    batch
 }
 
-/// Has `member` alone settle, and waits until the ledger shows `expected` for it.
-async fn settle_balance(cluster: &Cluster, member: u16, expected: u64) {
-    let (client, expected) = (cluster.create_client(member), u128::from(expected));
-    wait_until("the member holds the payment", async || {
-        (client.call(|node| node.get_balance()).await.unwrap().saved_minor == expected)
-            .then_some(())
-    })
-    .await;
-    client.call(|node| node.request_settlement()).await.unwrap();
-    wait_until("the payment is settled", async || {
-        let accounts = cluster.ledger().get_accounts().await.unwrap();
-        (accounts.data[usize::from(member)].settled_minor == expected).then_some(())
+async fn wait_for_cheater_payment(cluster: &Cluster, payee: u16) {
+    wait_until("the cheater's payment arrives", async || {
+        let mut payments = cluster.list_received(payee).await.into_iter();
+        payments.find(|payment| payment.payer == cluster.get_name(CHEATER))
     })
     .await;
 }
@@ -87,60 +96,78 @@ async fn certificate_shown_only_to_its_payee_settles_after_the_endorsers_restart
     replica_count: u8,
 ) {
     let (cluster, mut cheater) = start_with_cheater(4, replica_count).await;
-    isolate_members(&cluster, &ISOLATED_SIDES).await;
-    let batch = cheater.sign_payment(2, 500).await.unwrap();
-    let answers = cheater.collect_answers(vec![batch], &[0, 1]).await.unwrap();
-    answers.certificate.verify(cluster.committee()).unwrap();
-    cheater.send_certificate(&answers, &[2]).await.unwrap();
-    wait_until("the payment is saved", async || cluster.list_received(2).await.pop()).await;
-    drop(cheater);
+    let scenario = async |load: &RetryingLoad| {
+        let pause = load.drain(2).await;
+        isolate_members(&cluster, &ISOLATED_SIDES).await;
+        drop(pause);
+        let batch = cheater.sign_payment(2, 500).await.unwrap();
+        let answers = cheater.collect_answers(vec![batch], &[0, 1]).await.unwrap();
+        answers.certificate.verify(cluster.committee()).unwrap();
+        cheater.send_certificate(&answers, &[2]).await.unwrap();
+        wait_for_cheater_payment(&cluster, 2).await;
+        load.expect_cheater_payment(2, 500);
+        drop(cheater);
 
-    cluster.kill_all().unwrap();
-    cluster.wipe(&cluster.list_member_nodes(2)).unwrap();
-    cluster.up().await.unwrap();
-    settle_balance(&cluster, 2, DEPOSIT + 500).await;
+        cluster.kill_all().unwrap();
+        cluster.wipe(&cluster.list_member_nodes(2)).unwrap();
+        cluster.up().await.unwrap();
+        cluster.settle_balance(2, CHEATER, (DEPOSIT - 500).into()).await;
+    };
+    cluster.run_under_retrying_load(scenario).await;
 }
 
+/// Only for a pair: no node of a trio writes alone. The next test rolls back a whole trio.
 #[tokio::test]
 async fn lone_node_that_forgets_a_hidden_header_is_not_slashed() {
     let (cluster, mut cheater) = start_with_cheater(4, 2).await;
-    let node = cluster.wait_until_in_sync(MEMBER).await;
-    cluster.kill(&cluster.list_siblings(node)).unwrap();
-    cluster.pay("alone", MEMBER, 1, 5).await;
-    // A batch that was sealed before the takeover is saved ahead of the new term's skip.
-    cluster.wait_until_ready(&[node], TIMEOUT).await.unwrap();
-    assert_eq!(cluster.get_node_set(MEMBER).await.solo.unwrap().replica, node.replica);
-    cluster.copy_disks(&[node]);
-    forget_hidden_header(&cluster, &mut cheater, &[node]).await;
+    let scenario = async |load: &RetryingLoad| {
+        let node = cluster.wait_until_in_sync(MEMBER).await;
+        cluster.kill(&cluster.list_siblings(node)).unwrap();
+        cluster.pay("alone", MEMBER, 1, 5).await;
+        // A batch that was sealed before the takeover is saved ahead of the new term's skip.
+        cluster.wait_until_ready(&[node], TIMEOUT).await.unwrap();
+        assert_eq!(cluster.get_node_set(MEMBER).await.solo.unwrap().replica, node.replica);
+        cluster.copy_disks(&[node]);
+        cluster.wait_for_payments(MEMBER).await;
+        forget_hidden_header(&cluster, load, &mut cheater, &[node]).await;
+    };
+    cluster.run_under_retrying_load(scenario).await;
+    cluster.assert_no_double_spend(&cheater).await;
 }
 
 async fn backup_with_a_pending_skip_gets_nobody_slashed(replica_count: u8) {
     let (cluster, mut cheater) = start_with_cheater(4, replica_count).await;
     let nodes = cluster.list_member_nodes(MEMBER);
-    cluster.pay("first", MEMBER, 1, 5).await;
-    isolate_members(&cluster, &[&[0], &[1, 2]]).await;
-    cluster.restart(&[cluster.wait_until_in_sync(MEMBER).await]).await.unwrap();
-    let skip = wait_until("the new leader signs its skip", async || {
-        cheater.list_batches(MEMBER).pop().filter(|batch| batch.header().is_skip())
-    })
-    .await;
-    cluster.wait_until_in_sync(MEMBER).await;
-    cluster.copy_disks(&nodes);
-    cluster.heal().unwrap();
-    cluster.wait_until_ready(&nodes, TIMEOUT).await.unwrap();
-    let hidden = forget_hidden_header(&cluster, &mut cheater, &nodes).await;
-    assert!(hidden.header().index > skip.header().index);
+    let scenario = async |load: &RetryingLoad| {
+        let pause = load.drain(MEMBER).await;
+        isolate_members(&cluster, &[&[0], &[1, 2]]).await;
+        let last_index = cheater.list_batches(MEMBER).pop().unwrap().header().index;
+        cluster.restart(&[cluster.wait_until_in_sync(MEMBER).await]).await.unwrap();
+        let is_new_skip = |it: &Arc<Batch>| it.header().is_skip() && it.header().index > last_index;
+        let probe = async || cheater.list_batches(MEMBER).pop().filter(is_new_skip);
+        let skip = wait_until("the new leader signs its skip", probe).await;
+        drop(pause);
+        cluster.wait_until_in_sync(MEMBER).await;
+        cluster.wait_for_member_status(MEMBER, "has a queue", |it| it.queued_count > 0).await;
+        cluster.copy_disks(&nodes);
+        cluster.heal().unwrap();
+        cluster.wait_for_payments(MEMBER).await;
+        let hidden = forget_hidden_header(&cluster, load, &mut cheater, &nodes).await;
+        assert!(hidden.header().index > skip.header().index);
+    };
+    cluster.run_under_retrying_load(scenario).await;
+    cluster.assert_no_double_spend(&cheater).await;
 }
 
 /// Lets the member sign a header that only the cheater sees, rolls `nodes` back, and pays on. The
 /// cheater then uses the header in every way that it can. Returns it.
 async fn forget_hidden_header(
     cluster: &Cluster,
+    load: &RetryingLoad<'_>,
     cheater: &mut Coalition,
     nodes: &[NodeId],
 ) -> Arc<Batch> {
-    isolate_members(cluster, &[&[0], &[1, 2]]).await;
-    let hidden = capture_payment(cluster, cheater, "hidden").await;
+    let hidden = capture_payment(cluster, load, cheater, &[&[0], &[1, 2]]).await;
     cluster.roll_back_disks(nodes);
     cluster.heal().unwrap();
     cluster.restart_and_wait(nodes).await;
@@ -162,9 +189,7 @@ async fn forget_hidden_header(
     assert!(error.as_ref().is_err_and(|error| !error.is_retryable()), "{error:?}");
 
     // The client never saw the hidden payment saved, so it retries.
-    cluster.pay("hidden", MEMBER, 1, 77).await;
-    settle_balance(cluster, 1, DEPOSIT + 5 + 77).await;
-    cluster.assert_no_double_spend(cheater).await;
+    cluster.pay(CAPTURED_ID, MEMBER, 1, CAPTURED_AMOUNT).await;
     hidden
 }
 
@@ -172,45 +197,52 @@ async fn forget_hidden_header(
 async fn header_with_too_few_locks_for_a_quorum_is_finished_after_recovery(replica_count: u8) {
     let (cluster, mut cheater) = start_with_cheater(7, replica_count).await;
     let nodes = cluster.list_member_nodes(MEMBER);
-    isolate_members(&cluster, &[&[0, 1], &[2], &[3], &[4], &[5]]).await;
-    let batch = capture_payment(&cluster, &cheater, "locked").await;
-    let answers = cheater.collect_answers(vec![batch.clone()], &[1, 2, 3]).await.unwrap();
-    assert!(answers.objections.is_empty());
-    drop(cheater);
-    cluster.wipe(&nodes).unwrap();
-    cluster.restart(&nodes).await.unwrap();
-    cluster.wait_for_reason(nodes[0], "a quorum").await;
-    cluster.heal().unwrap();
+    let scenario = async |load: &RetryingLoad| {
+        let sides: [&[u16]; 5] = [&[0, 1], &[2], &[3], &[4], &[5]];
+        let batch = capture_payment(&cluster, load, &cheater, &sides).await;
+        let answers = cheater.collect_answers(vec![batch.clone()], &[1, 2, 3]).await.unwrap();
+        assert!(answers.objections.is_empty());
+        drop(cheater);
+        cluster.wipe(&nodes).unwrap();
+        cluster.restart(&nodes).await.unwrap();
+        cluster.wait_for_reason(nodes[0], "a quorum").await;
+        cluster.heal().unwrap();
 
-    let payment = cluster.pay("locked", MEMBER, 1, 77).await;
-    assert_eq!(payment.sequence, Some(batch.header().first_sequence));
-    cluster.pay("next", MEMBER, 1, 5).await;
-    settle_balance(&cluster, 1, DEPOSIT + 77 + 5).await;
-    cluster.assert_feeds_agree().await;
+        let payment = cluster.pay(CAPTURED_ID, MEMBER, 1, CAPTURED_AMOUNT).await;
+        assert_eq!(payment.sequence, Some(batch.header().first_sequence));
+    };
+    cluster.run_under_retrying_load(scenario).await;
 }
 
 async fn skip_over_a_privately_certified_header_is_never_certified(replica_count: u8) {
     let (cluster, mut cheater) = start_with_cheater(4, replica_count).await;
-    isolate_members(&cluster, &ISOLATED_SIDES).await;
-    let batch = cheater.sign_payment(2, 500).await.unwrap();
-    let hidden = cheater.collect_answers(vec![batch.clone()], &[0, 1]).await.unwrap();
-    hidden.certificate.verify(cluster.committee()).unwrap();
-    let skip = cheater.sign_skip(MAX_BATCH_PAYMENTS as u16);
-    let answers = cheater.collect_answers(vec![skip.clone()], &HONEST_MEMBERS).await.unwrap();
-    assert_refused_for(&answers, &[0, 1], &batch);
+    let scenario = async |load: &RetryingLoad| {
+        isolate_members(&cluster, &ISOLATED_SIDES).await;
+        let batch = cheater.sign_payment(2, 500).await.unwrap();
+        let hidden = cheater.collect_answers(vec![batch.clone()], &[0, 1]).await.unwrap();
+        hidden.certificate.verify(cluster.committee()).unwrap();
+        let skip = cheater.sign_skip(MAX_BATCH_PAYMENTS as u16);
+        let answers = cheater.collect_answers(vec![skip.clone()], &HONEST_MEMBERS).await.unwrap();
+        assert_refused_for(&answers, &[0, 1], &batch);
 
-    // One more endorsement would certify the skip. One endorser restarts; the other forgets all.
-    cluster.heal().unwrap();
-    cluster.restart_and_wait(&cluster.list_member_nodes(1)).await;
-    cluster.wipe(&cluster.list_member_nodes(0)).unwrap();
-    cluster.restart_and_wait(&cluster.list_member_nodes(0)).await;
-    let answers = cheater.collect_answers(vec![skip], &[0, 1]).await.unwrap();
-    assert_eq!(answers.certificate.signers.len(), 1);
+        // One more endorsement would certify the skip. One endorser restarts; the other forgets all.
+        cluster.heal().unwrap();
+        cluster.restart_and_wait(&cluster.list_member_nodes(1)).await;
+        let pause = load.drain(MEMBER).await;
+        cluster.wipe(&cluster.list_member_nodes(MEMBER)).unwrap();
+        drop(pause);
+        cluster.restart_and_wait(&cluster.list_member_nodes(MEMBER)).await;
+        let answers = cheater.collect_answers(vec![skip], &[0, 1]).await.unwrap();
+        assert_eq!(answers.certificate.signers.len(), 1);
 
-    cheater.send_certificate(&hidden, &[2]).await.unwrap();
-    settle_balance(&cluster, 2, DEPOSIT + 500).await;
+        cheater.send_certificate(&hidden, &[2]).await.unwrap();
+        load.expect_cheater_payment(2, 500);
+        cluster.settle_balance(2, CHEATER, (DEPOSIT - 500).into()).await;
+    };
+    cluster.run_under_retrying_load(scenario).await;
 }
 
+/// Only for a trio. The next test is the nearest case for a pair, which has no majority.
 #[tokio::test]
 async fn old_disk_and_lagging_node_do_not_form_a_majority() {
     let cluster = Cluster::start_uniform(3).await;
@@ -226,21 +258,44 @@ async fn old_disk_and_lagging_node_do_not_form_a_majority() {
         cluster.roll_back_disks(&[restored]);
         cluster.heal().unwrap();
         cluster.restart(&[restored]).await.unwrap();
-
-        // Only the killed leader holds the last writes. The wait outlasts every election timeout.
-        let reason = format!("node {} to become reachable or be declared lost", leader.replica);
-        for delay in [Duration::ZERO, Duration::from_secs(4)] {
-            tokio::time::sleep(delay).await;
-            for node in [restored, lagging] {
-                cluster.wait_for_reason(node, &reason).await;
-                assert!(cluster.create_node_client(node).get_balance().await.is_err());
-            }
-        }
+        assert_nodes_wait_for(&cluster, leader).await;
         cluster.restart(&[leader]).await.unwrap();
         cluster.wait_for_payments(MEMBER).await;
     };
     cluster.run_under_load(scenario).await;
     cluster.assert_feeds_agree().await;
+}
+
+#[tokio::test]
+async fn excluded_node_of_a_pair_does_not_replace_the_node_that_wrote_alone() {
+    let cluster = Cluster::start_uniform(2).await;
+    let scenario = async || {
+        cluster.wait_for_payments(MEMBER).await;
+        let node = cluster.wait_until_in_sync(MEMBER).await;
+        cluster.partition_from_siblings(node);
+        wait_until("one node writes alone", async || cluster.get_node_set(MEMBER).await.solo).await;
+        let solo = cluster.wait_for_payments(MEMBER).await;
+        cluster.kill(&[solo]).unwrap();
+        cluster.heal().unwrap();
+        assert_nodes_wait_for(&cluster, solo).await;
+        cluster.restart(&[solo]).await.unwrap();
+        cluster.wait_for_payments(MEMBER).await;
+    };
+    cluster.run_under_load(scenario).await;
+    cluster.assert_feeds_agree().await;
+}
+
+/// Asserts that the siblings of the killed `leader`, which alone holds the last writes, serve
+/// nothing. The wait outlasts every election timeout.
+async fn assert_nodes_wait_for(cluster: &Cluster, leader: NodeId) {
+    let reason = format!("node {} to become reachable or be declared lost", leader.replica);
+    for delay in [Duration::ZERO, Duration::from_secs(4)] {
+        tokio::time::sleep(delay).await;
+        for node in cluster.list_siblings(leader) {
+            cluster.wait_for_reason(node, &reason).await;
+            assert!(cluster.create_node_client(node).get_balance().await.is_err());
+        }
+    }
 }
 
 /// The cheater is the second aggregator, and sends its bundle after the payer has moved on.
@@ -265,11 +320,7 @@ async fn batch_in_a_second_late_bundle_is_endorsed_but_its_rival_is_not(replica_
         assert_eq!(payers, [MEMBER]);
         let answers = cheater.collect_answers(vec![own.clone()], &HONEST_MEMBERS).await.unwrap();
         cheater.send_certificate(&answers, &HONEST_MEMBERS).await.unwrap();
-        let is_from_cheater = |payer: &str| payer == cluster.get_name(CHEATER);
-        wait_until("the cheater's payment arrives", async || {
-            cluster.list_received(1).await.into_iter().find(|it| is_from_cheater(&it.payer))
-        })
-        .await;
+        wait_for_cheater_payment(&cluster, 1).await;
 
         let rival = cheater.sign_payment(2, 500).await.unwrap();
         let answers = cheater.collect_answers(vec![rival], &HONEST_MEMBERS).await.unwrap();

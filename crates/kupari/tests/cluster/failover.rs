@@ -21,6 +21,8 @@ test_pair_and_trio!(
     leader_without_siblings_is_replaced_or_named_by_the_ledger,
     id_sent_to_all_nodes_during_failover_pays_once,
 );
+#[cfg(target_os = "linux")]
+test_pair_and_trio!(leader_is_replaced_by_a_new_machine);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Disk {
@@ -52,6 +54,7 @@ async fn killed_leader_rejoins_with_an_intact_old_or_empty_disk(replica_count: u
             assert_write_quorum(&cluster, successor).await;
             let events = read_feed(&cluster.create_client(MEMBER), None).await;
             cluster.restart(&[node]).await.unwrap();
+            assert_solo_clears(&cluster).await;
             // Followers forward every call, so only a leader shows what its own disk holds.
             transfer_leadership(&cluster, node).await;
             for node in cluster.list_member_nodes(MEMBER) {
@@ -72,6 +75,88 @@ async fn assert_write_quorum(cluster: &Cluster, leader: NodeId) {
     let status = cluster.create_node_client(leader).get_status().await.unwrap();
     assert_eq!(status.node.unwrap().single_node, is_pair);
     assert_eq!(status.warnings.iter().any(|it| it.contains("one node")), is_pair);
+}
+
+/// Asserts that, once all nodes are in sync, neither the ledger nor the status names a single node.
+async fn assert_solo_clears(cluster: &Cluster) {
+    let leader = cluster.wait_until_in_sync(MEMBER).await;
+    assert_eq!(cluster.get_node_set(MEMBER).await.solo, None);
+    let status = cluster.create_node_client(leader).get_status().await.unwrap();
+    assert!(!status.node.unwrap().single_node);
+    assert!(!status.warnings.iter().any(|it| it.contains("one node")), "{:?}", status.warnings);
+}
+
+/// Only for a pair: a trio's node rejoins in one step, without the ledger. Here the ledger is down,
+/// so writes wait for the returning node again while the node set still excludes it.
+#[tokio::test]
+async fn either_node_of_a_pair_is_wiped_during_a_rejoin() {
+    let cluster = Cluster::start_uniform(2).await;
+    let scenario = async || {
+        for is_leader_wiped in [false, true] {
+            cluster.partition_from_siblings(cluster.wait_until_in_sync(MEMBER).await);
+            let get_solo = async || cluster.get_node_set(MEMBER).await.solo;
+            wait_until("one node writes alone", get_solo).await;
+            let leader = cluster.wait_for_payments(MEMBER).await;
+            assert_write_quorum(&cluster, leader).await;
+            cluster.kill_ledger().unwrap();
+            cluster.heal().unwrap();
+            let has_both_nodes = |status: &Status| {
+                status.node.as_ref().is_some_and(|it| !it.single_node && it.in_sync_count == 2)
+            };
+            cluster.wait_for_status(leader, "waits for its sibling", has_both_nodes).await;
+            cluster.wait_for_payments(MEMBER).await;
+
+            let wiped = if is_leader_wiped { leader } else { cluster.list_siblings(leader)[0] };
+            cluster.wipe(&[wiped]).unwrap();
+            cluster.restart_ledger().await.unwrap();
+            let survivor = cluster.wait_for_payments(MEMBER).await;
+            assert_write_quorum(&cluster, survivor).await;
+            // The second wipe comes as soon as the node answers, usually before it is in sync.
+            cluster.restart(&[wiped]).await.unwrap();
+            cluster.wait_for_status(wiped, "answers", |_| true).await;
+            cluster.wipe(&[wiped]).unwrap();
+            cluster.restart(&[wiped]).await.unwrap();
+            cluster.wait_for_payments(MEMBER).await;
+            assert_solo_clears(&cluster).await;
+        }
+    };
+    cluster.run_under_load(scenario).await;
+    assert_eq!(cluster.count_recoveries(MEMBER).await, 0);
+    cluster.assert_feeds_agree().await;
+}
+
+/// The new machine has an empty disk and another loopback address, which only Linux provides.
+#[cfg(target_os = "linux")]
+async fn leader_is_replaced_by_a_new_machine(replica_count: u8) {
+    use kupari_files::{AddressBook, read_json, write_json};
+    use rustix::process::{Pid, Signal, kill_process};
+
+    let cluster = Cluster::start_uniform(replica_count).await;
+    let scenario = async || {
+        cluster.wait_for_payments(MEMBER).await;
+        let node = cluster.wait_until_in_sync(MEMBER).await;
+        cluster.wipe(&[node]).unwrap();
+        cluster.edit_config(node, |config| {
+            config.peer_listen_address.set_ip([127, 0, 0, 2].into());
+            let mut book: AddressBook = read_json(&config.address_book_file).unwrap();
+            let addresses = book.0.get_mut(&config.member).unwrap();
+            let address = config.peer_listen_address.to_string();
+            addresses[usize::from(node.replica)] = address.parse().unwrap();
+            write_json(&config.address_book_file, &book).unwrap();
+        });
+        let processes = cluster.list_nodes().into_iter().map(|it| cluster.get_process(it));
+        for pid in processes.filter_map(|process| process.get_pid()) {
+            kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::HUP).unwrap();
+        }
+        cluster.wait_for_payments(MEMBER).await;
+        cluster.restart(&[node]).await.unwrap();
+        assert_solo_clears(&cluster).await;
+        transfer_leadership(&cluster, node).await;
+        cluster.wait_for_payments(MEMBER).await;
+    };
+    cluster.run_under_load(scenario).await;
+    assert_eq!(cluster.count_recoveries(MEMBER).await, 0);
+    cluster.assert_feeds_agree().await;
 }
 
 /// Kills and restarts leaders until `node` leads with all nodes in sync.
@@ -181,7 +266,7 @@ async fn leader_without_siblings_is_replaced_or_named_by_the_ledger(replica_coun
         assert!(result.as_ref().is_err_and(|error| error.is_retryable()), "{result:?}");
         assert!(client.get_balance().await.is_err());
         cluster.heal().unwrap();
-        cluster.wait_until_in_sync(MEMBER).await;
+        assert_solo_clears(&cluster).await;
         cluster.wait_for_payments(MEMBER).await;
     };
     cluster.run_under_load(scenario).await;

@@ -13,6 +13,7 @@ mod hosts;
 mod ledger;
 mod payments;
 mod recovery;
+mod retrying_load;
 mod runbook;
 mod scenario;
 mod soak;

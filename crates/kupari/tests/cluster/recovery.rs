@@ -7,8 +7,11 @@ use kupari_client::api::{
 };
 use kupari_devnet::{DevnetOptions, NodeId};
 
-use crate::harness::{Cluster, TIMEOUT, create_options, wait_until};
-use crate::scenario::{MEMBER, create_retry, read_feed, test_pair_and_trio};
+use crate::harness::{Cluster, TIMEOUT, wait_until};
+use crate::retrying_load::RetryingLoad;
+use crate::scenario::{
+    MEMBER, create_retry, create_uniform_options, read_feed, test_pair_and_trio,
+};
 
 test_pair_and_trio!(
     member_restarts_and_crashes_again_during_recovery,
@@ -16,6 +19,7 @@ test_pair_and_trio!(
     restored_queue_is_not_paid_again_when_every_disk_is_rolled_back,
     history_and_ids_come_back_when_every_disk_is_wiped,
     status_lists_the_payments_that_an_offline_payee_has_not_returned,
+    status_names_a_silent_quorum_and_a_stale_ledger,
 );
 
 async fn member_restarts_and_crashes_again_during_recovery(replica_count: u8) {
@@ -78,7 +82,7 @@ async fn member_continues_without_a_node_that_is_declared_lost(replica_count: u8
             cluster.wait_for_reason(node, &reason).await;
         }
         for &node in &survivors {
-            declare_lost(&cluster, node, lost);
+            cluster.edit_config(node, |config| config.lost_replicas.push(lost.replica));
             cluster.restart(&[node]).await.unwrap();
             if survivors.last() != Some(&node) {
                 cluster.wait_for_reason(node, "to be configured with the node list").await;
@@ -90,13 +94,6 @@ async fn member_continues_without_a_node_that_is_declared_lost(replica_count: u8
     cluster.run_under_load(scenario).await;
     assert!(cluster.count_recoveries(MEMBER).await > 0);
     cluster.assert_feeds_agree().await;
-}
-
-fn declare_lost(cluster: &Cluster, node: NodeId, lost: NodeId) {
-    let path = cluster.get_process(node).get_config_file();
-    let mut config: kupari_node::Config = kupari_files::read_toml(&path).unwrap();
-    config.lost_replicas.push(lost.replica);
-    kupari_files::write_toml(&path, &config).unwrap();
 }
 
 async fn restored_queue_is_not_paid_again_when_every_disk_is_rolled_back(replica_count: u8) {
@@ -162,36 +159,43 @@ async fn recover_under_load(cluster: &Cluster, payments: &[Payment]) {
 async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replica_count: u8) {
     let cluster = Cluster::start_uniform(replica_count).await;
     let (client, nodes) = (cluster.create_client(MEMBER), cluster.list_member_nodes(MEMBER));
-    let to_online = cluster.pay("to-online", MEMBER, 1, 100).await;
-    let to_offline = cluster.pay("to-offline", MEMBER, 3, 30).await;
-    wait_until("the payment arrives", async || cluster.list_received(3).await.pop()).await;
-    let balance = client.call(|node| node.get_balance()).await.unwrap().saved_minor;
-    cluster.kill(&cluster.list_member_nodes(3)).unwrap();
-    cluster.wipe(&nodes).unwrap();
-    cluster.restart_and_wait(&nodes).await;
+    let scenario = async |load: &RetryingLoad| {
+        let to_online = cluster.pay("to-online", MEMBER, 1, 100).await;
+        let to_offline = cluster.pay("to-offline", MEMBER, 3, 30).await;
+        cluster.wait_for_payments(MEMBER).await;
+        let pause = load.drain(MEMBER).await;
+        let payments = cluster.list_saved(MEMBER).await.into_iter();
+        let lost_payments = payments.filter(|payment| payment.payee == to_offline.payee);
+        let lost_amount: u64 = lost_payments.map(|payment| payment.amount_minor).sum();
+        cluster.kill(&cluster.list_member_nodes(3)).unwrap();
+        cluster.wipe(&nodes).unwrap();
+        drop(pause);
+        cluster.restart_and_wait(&nodes).await;
 
-    assert_eq!(client.call(|node| node.get_balance()).await.unwrap().saved_minor, balance);
-    let has_one_range = |it: &MemberStatus| it.unrecovered.len() == 1;
-    let status = cluster.wait_for_member_status(MEMBER, "lacks one range", has_one_range).await;
-    let range = &status.unrecovered[0];
-    assert_eq!((&range.payee, range.amount_minor), (&to_offline.payee, 30));
-    assert!((range.first_sequence..=range.last_sequence).contains(&to_offline.sequence.unwrap()));
-    let warnings = client.call(|node| node.get_status()).await.unwrap().warnings;
-    assert!(warnings.iter().any(|it| it.contains("unrecovered")), "{warnings:?}");
-    cluster.assert_retries_are_replayed(&client, &[to_online]).await;
+        let has_one_range = |it: &MemberStatus| it.unrecovered.len() == 1;
+        let status = cluster.wait_for_member_status(MEMBER, "lacks one range", has_one_range).await;
+        let range = &status.unrecovered[0];
+        assert_eq!((&range.payee, range.amount_minor), (&to_offline.payee, lost_amount));
+        let sequence = to_offline.sequence.unwrap();
+        assert!((range.first_sequence..=range.last_sequence).contains(&sequence));
+        let warnings = client.call(|node| node.get_status()).await.unwrap().warnings;
+        assert!(warnings.iter().any(|it| it.contains("unrecovered")), "{warnings:?}");
+        cluster.assert_retries_are_replayed(&client, &[to_online]).await;
 
-    // The retry outlasts a failover in the queue, while payments to other members pass it.
-    let retry = create_retry(&to_offline);
-    client.call(|node| node.submit_payment(&retry, Duration::ZERO)).await.unwrap();
-    let leader = cluster.wait_until_in_sync(MEMBER).await;
-    cluster.restart(&[leader]).await.unwrap();
-    cluster.pay("later", MEMBER, 1, 5).await;
-    let held = client.call(|node| node.get_payment(&retry.id)).await.unwrap();
-    assert_eq!((held.status, held.waiting_on), (PaymentStatus::Queued, Some(WaitingOn::Recovery)));
+        // The retry outlasts a failover in the queue, while payments to other members pass it.
+        let retry = create_retry(&to_offline);
+        client.call(|node| node.submit_payment(&retry, Duration::ZERO)).await.unwrap();
+        let leader = cluster.wait_until_in_sync(MEMBER).await;
+        cluster.restart(&[leader]).await.unwrap();
+        cluster.pay("later", MEMBER, 1, 5).await;
+        let held = client.call(|node| node.get_payment(&retry.id)).await.unwrap();
+        let expected = (PaymentStatus::Queued, Some(WaitingOn::Recovery));
+        assert_eq!((held.status, held.waiting_on), expected);
 
-    cluster.restart_and_wait(&cluster.list_member_nodes(3)).await;
-    assert_eq!(cluster.pay(&retry.id, MEMBER, 3, 30).await.sequence, to_offline.sequence);
-    cluster.assert_feeds_agree().await;
+        cluster.restart_and_wait(&cluster.list_member_nodes(3)).await;
+        assert_eq!(cluster.pay(&retry.id, MEMBER, 3, 30).await.sequence, Some(sequence));
+    };
+    cluster.run_under_retrying_load(scenario).await;
 }
 
 /// No counterparty knows a withdrawal's id, so its retry cannot be told from a new withdrawal.
@@ -218,21 +222,22 @@ async fn late_retry_of_an_unrecovered_payment_is_refused_until_it_is_reconciled(
     assert!(withdraw("first", 30).await.status.is_failed());
 }
 
-#[tokio::test]
-async fn status_names_a_silent_quorum_and_a_stale_ledger() {
+async fn status_names_a_silent_quorum_and_a_stale_ledger(replica_count: u8) {
     let closing_window = Some(Duration::from_secs(8));
-    let cluster = Cluster::start_with(&DevnetOptions { closing_window, ..create_options(4) }).await;
-    let (node, client) = (NodeId::new(MEMBER, 0), cluster.create_client(MEMBER));
+    let options = DevnetOptions { closing_window, ..create_uniform_options(4, replica_count) };
+    let (cluster, node) = (Cluster::start_with(&options).await, NodeId::new(MEMBER, 0));
     let silent_nodes = [2, 3].map(|member| cluster.list_member_nodes(member)).concat();
-    cluster.pause(&silent_nodes).unwrap();
-    let request = cluster.create_payment("delayed", 1, 5);
-    client.call(|node| node.submit_payment(&request, Duration::ZERO)).await.unwrap();
-    cluster.wait_for_reason(node, "a quorum to certify the pending batch").await;
-    cluster.resume(&silent_nodes).unwrap();
-    cluster.pay("delayed", MEMBER, 1, 5).await;
+    let scenario = async || {
+        cluster.wait_for_payments(MEMBER).await;
+        cluster.pause(&silent_nodes).unwrap();
+        cluster.wait_for_reason(node, "a quorum to certify the pending batch").await;
+        cluster.resume(&silent_nodes).unwrap();
+        cluster.wait_for_payments(MEMBER).await;
 
-    cluster.kill_ledger().unwrap();
-    cluster.wait_for_reason(node, "a ledger block younger than half the closing window").await;
-    cluster.restart_ledger().await.unwrap();
-    cluster.pay("later", MEMBER, 1, 5).await;
+        cluster.kill_ledger().unwrap();
+        cluster.wait_for_reason(node, "a ledger block younger than half the closing window").await;
+        cluster.restart_ledger().await.unwrap();
+        cluster.wait_for_payments(MEMBER).await;
+    };
+    cluster.run_under_load(scenario).await;
 }

@@ -11,6 +11,7 @@ use kupari_client::{MemberClient, NodeError};
 use kupari_devnet::history::Origin;
 use kupari_devnet::{BenchOptions, Coalition, DevnetOptions, NodeId, Target, run_scenario};
 use kupari_types::ledger::NodeSet;
+use kupari_types::ledger::api::Account;
 use kupari_types::{Batch, MAX_BATCH_PAYMENTS};
 
 use crate::harness::{Cluster, DEPOSIT, TIMEOUT, create_options, wait_until};
@@ -145,6 +146,35 @@ impl Cluster {
         self.ledger().get_view().await.unwrap().accounts[usize::from(member)].node_set
     }
 
+    /// Returns the members that the test does not play itself.
+    pub fn list_honest_members(&self) -> Vec<u16> {
+        (0..self.member_count() as u16).filter(|&member| !self.is_external(member)).collect()
+    }
+
+    /// Has `settler` alone settle, until the ledger shows `expected` for `member`.
+    pub async fn settle_balance(&self, settler: u16, member: u16, expected: u128) -> Account {
+        let client = self.create_client(settler);
+        wait_until(&format!("member {member} has settled {expected}"), async || {
+            let mut accounts = self.ledger().get_accounts().await.unwrap();
+            let account = accounts.data.swap_remove(member.into());
+            if account.settled_minor == expected {
+                return Some(account);
+            }
+            client.call(|node| node.request_settlement()).await.unwrap();
+            self.ledger().wait_for_view(Some(accounts.height)).await.unwrap();
+            None
+        })
+        .await
+    }
+
+    /// Applies `edit` to the configuration file of `node`, for its next start.
+    pub fn edit_config(&self, node: NodeId, edit: impl FnOnce(&mut kupari_node::Config)) {
+        let path = self.get_process(node).get_config_file();
+        let mut config = kupari_files::read_toml(&path).unwrap();
+        edit(&mut config);
+        kupari_files::write_toml(&path, &config).unwrap();
+    }
+
     /// Returns the other nodes of the member of `node`.
     pub fn list_siblings(&self, node: NodeId) -> Vec<NodeId> {
         self.list_member_nodes(node.member).into_iter().filter(|&it| it != node).collect()
@@ -213,15 +243,25 @@ impl Cluster {
     /// Asserts, from the complete feeds of all members, that each payment that a payer reports as
     /// saved arrived exactly once, that no id has two outcomes, and that the balances follow.
     pub async fn assert_feeds_agree(&self) {
+        self.assert_honest_feeds_agree(None).await;
+    }
+
+    /// Like [`Cluster::assert_feeds_agree`], where a cheater may have paid `(payee, amount)`. That
+    /// must be in the payee's balance, and need not be in its feed.
+    pub async fn assert_honest_feeds_agree(&self, cheater_payment: Option<(u16, u64)>) {
+        let is_cheater =
+            |name: &str| self.is_external(self.committee().find_member(name).unwrap().0);
         let (mut sent, mut received, mut failed) = (Vec::new(), Vec::new(), Vec::new());
         let mut balances = BTreeMap::<String, [i128; 2]>::new();
-        for member in (0..self.member_count() as u16).filter(|&it| !self.is_external(it)) {
+        for member in self.list_honest_members() {
+            let cheater_amount = cheater_payment.filter(|it| it.0 == member).map(|it| it.1);
             let is_complete = |it: &MemberStatus| {
-                it.accepting && it.incomplete_feed_count == 0 && it.unrecovered.is_empty()
+                let has_feeds = it.incomplete_feed_count <= cheater_amount.is_some().into();
+                it.accepting && has_feeds && it.unrecovered.is_empty()
             };
             self.wait_for_member_status(member, "has its whole history", is_complete).await;
             let (client, name) = (self.create_client(member), self.get_name(member).to_owned());
-            let mut expected = i128::from(DEPOSIT);
+            let mut expected = i128::from(DEPOSIT + cheater_amount.unwrap_or(0));
             for event in read_feed(&client, None).await {
                 match event.data {
                     EventData::Saved(it) => {
@@ -229,6 +269,8 @@ impl Cluster {
                         let details = (it.sequence, it.amount_minor, Some(it.reference));
                         sent.push(((it.payer, Some(it.id)), it.payee, details));
                     }
+                    EventData::Received(it) if is_cheater(&it.payer) => {}
+                    EventData::MissingRange(range) if is_cheater(&range.payer) => {}
                     EventData::Received(it) => {
                         expected += i128::from(it.amount_minor);
                         let details = (Some(it.sequence), it.amount_minor, it.reference);

@@ -10,7 +10,6 @@ mod backup;
 mod disk_errors;
 mod file_damage;
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use kupari_client::api::NewPayment;
@@ -68,18 +67,12 @@ impl Scenario {
     /// Runs `faults` while checked load is offered. Then asserts that the member still knows its
     /// early payments, so that repeating them pays nothing.
     async fn run_under_load(&self, faults: impl Future<Output = ()>) {
-        let is_finished = Cell::new(false);
-        let load = async {
-            while !is_finished.get() {
-                self.cluster.run_faults(Duration::from_secs(6), Vec::new()).await;
-            }
-        };
-        let faults = async {
-            tokio::time::sleep(Duration::from_millis(500)).await;
+        let scenario = async || {
+            self.cluster.wait_for_payments(self.member).await;
             faults.await;
-            is_finished.set(true);
+            self.cluster.wait_for_payments(self.member).await;
         };
-        tokio::join!(load, faults);
+        self.cluster.run_under_load(scenario).await;
 
         let received = self.cluster.list_received(PAYEE).await;
         for payments in self.early_payments.chunks(2_000) {

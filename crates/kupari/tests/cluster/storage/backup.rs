@@ -7,8 +7,9 @@ use std::process::Output;
 
 use kupari_devnet::NodeId;
 
-use super::{Scenario, THREE_NODE_MEMBER, TWO_NODE_MEMBER, wait_until_received};
+use super::{Scenario, THREE_NODE_MEMBER, TWO_NODE_MEMBER};
 use crate::harness::{Cluster, expect_failure, expect_success, run_kupari};
+use crate::retrying_load::RetryingLoad;
 
 /// Runs `kupari ARGUMENTS... DIRECTORY --config FILE` for `node`.
 async fn run_for_node(
@@ -50,14 +51,16 @@ async fn member_that_lost_every_disk_continues_from_a_backup() {
         let scenario = Scenario::start(member).await;
         let (cluster, nodes) = (&scenario.cluster, scenario.list_nodes());
         let backup = &cluster.directory().join("backup");
-        expect_success(run_for_node(cluster, nodes[0], BACKUP, backup).await);
-        let late_payment = cluster.pay("after-backup", member, 3, 5).await;
-        wait_until_received(cluster, 3, 1).await;
-        cluster.wipe(&nodes).unwrap();
-        expect_success(run_for_node(cluster, nodes[1], RESTORE, backup).await);
-        cluster.restart_and_wait(&nodes).await;
-        let repeat = cluster.pay("after-backup", member, 3, 5).await;
-        assert_eq!(repeat.sequence, late_payment.sequence);
+        let faults = async |load: &RetryingLoad| {
+            expect_success(run_for_node(cluster, nodes[0], BACKUP, backup).await);
+            cluster.wait_for_payments(member).await;
+            let pause = load.drain(member).await;
+            cluster.wipe(&nodes).unwrap();
+            drop(pause);
+            expect_success(run_for_node(cluster, nodes[1], RESTORE, backup).await);
+            cluster.restart_and_wait(&nodes).await;
+        };
+        cluster.run_under_retrying_load(faults).await;
         scenario.run_under_load(async {}).await;
     }
 }
