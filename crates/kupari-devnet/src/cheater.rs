@@ -283,7 +283,7 @@ async fn run_member(
                         let endorsement = endorse_root(&setup.committee, &setup.keys, &root);
                         (sender, PeerMessage::Endorse { root, endorsement })
                     }
-                    Ok(PeerMessage::BundleNotice(notice)) => {
+                    Ok(PeerMessage::BundleNotice(notice, _)) => {
                         let root = notice.root;
                         let endorsement = endorse_root(&setup.committee, &setup.keys, &root);
                         (sender, PeerMessage::Endorse { root, endorsement })

@@ -61,7 +61,7 @@ use payer::Payer;
 use ranking::Ranking;
 pub use ranking::rank_aggregators;
 use recovery::{LockRecovery, create_lock_report};
-use relay::{Relay, expand_bundle};
+use relay::Relay;
 use sync::{Synchronizer, create_update, handle_announcement, handle_certified};
 
 use crate::api::{Request, RequestError};
@@ -258,18 +258,12 @@ impl Leader {
                 self.payer.handle_aggregator_progress(context, &self.ranking, from);
                 self.endorser.handle_bundle(context, from, bundle, context.now_ms())?;
             }
-            PeerMessage::BundleNotice(notice) => {
+            PeerMessage::BundleNotice(notice, task) => {
                 self.payer.handle_aggregator_progress(context, &self.ranking, from);
-                if let Some(bundle) = self.relay.handle_notice(context, from, notice)? {
-                    self.handle_relayed_bundle(&bundle);
-                }
+                self.relay.handle_notice(context, &self.ranking, from, notice, task)?;
             }
             PeerMessage::RelayedBundle(bundle) => self.handle_relayed_bundle(&bundle),
-            PeerMessage::CompactBundle(batches) => {
-                if let Some(bundle) = expand_bundle(context, &batches) {
-                    self.handle_relayed_bundle(&Arc::new(bundle));
-                }
-            }
+            PeerMessage::Shard(shard) => self.relay.handle_shard(context, from, shard),
             PeerMessage::FetchBundle(digest) => self.relay.handle_fetch(context, from, &digest),
             PeerMessage::Endorse { root, endorsement } => {
                 self.aggregator.handle_endorsement(from, &root, endorsement);
@@ -329,7 +323,7 @@ impl Leader {
 
     /// Treats `bundle` as a message from each aggregator that announced it, whoever sent the copy.
     fn handle_relayed_bundle(&mut self, bundle: &Arc<Bundle>) {
-        for announced in self.relay.handle_copy(&mut self.context, &self.ranking, bundle) {
+        for announced in self.relay.handle_copy(&self.context, &self.ranking, bundle) {
             let (aggregator, notice_ms) = (announced.aggregator, announced.notice_ms);
             let result =
                 self.endorser.handle_bundle(&self.context, aggregator, bundle.clone(), notice_ms);
@@ -387,6 +381,9 @@ impl Leader {
             self.handle_peer_message(self.context.member, message);
         }
         self.run_jobs(committed)?;
+        while let Some(bundle) = self.relay.take_decoded(&self.context) {
+            self.handle_relayed_bundle(&bundle);
+        }
 
         let context = &mut self.context;
         self.lock_recovery.take_if(|recovery| recovery.advance(context));

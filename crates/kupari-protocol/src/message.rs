@@ -3,13 +3,15 @@
 //! The transport authenticates the sender and nothing else. Any message may be lost, repeated or
 //! false, and handlers verify whatever they keep.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::decode_member_list;
 use kupari_types::{
-    Batch, Certificate, CertifiedHeader, CompactBatch, CutEntry, Digest, Domain, Head, MemberId,
+    Batch, Certificate, CertifiedHeader, CutEntry, Digest, Domain, Head, MemberId, MerkleProof,
     MerkleTree, PaymentList, Receipt, RemittanceProof, SignedHeader,
 };
 
@@ -84,13 +86,12 @@ pub enum PeerMessage {
         /// Whether the sender endorses, and is connected to a quorum.
         is_serving: bool,
     },
-    /// Asks for an endorsement of a bundle that comes through relays.
-    BundleNotice(Arc<BundleNotice>),
+    /// Asks for an endorsement of a bundle that comes through relays. A relay also gets its task.
+    BundleNotice(Arc<BundleNotice>, Option<Box<RelayTask>>),
     /// A copy of a bundle. It means nothing without a notice, and its sender vouches for nothing.
     RelayedBundle(Arc<Bundle>),
-    /// A `RelayedBundle` for a member that has applied the previous batch of each payer: each
-    /// batch's index, and the fields that do not follow from that previous batch.
-    CompactBundle(Arc<Vec<(u64, CompactBatch)>>),
+    /// A part of an announced bundle. Its sender vouches for nothing either.
+    Shard(Shard),
     /// Asks for a `RelayedBundle` with this [`Bundle::compute_digest`].
     FetchBundle(Digest),
 }
@@ -102,12 +103,41 @@ pub struct BundleNotice {
     pub root: Digest,
     /// The bundle's [`Bundle::compute_digest`].
     pub digest: Digest,
-    /// The bundle's [`Bundle::estimate_size`].
-    pub byte_count: u32,
-    /// The number of hops from the aggregator to the last member.
-    pub depth: u32,
-    /// The members that forward the bundle, level by level.
-    pub relays: Vec<MemberId>,
+    /// The shards of the compact bundle.
+    pub layout: ShardLayout,
+}
+
+/// Describes the Reed-Solomon shards of one payload.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShardLayout {
+    /// The root of the Merkle tree over the shards.
+    pub root: Digest,
+    /// The size of the payload, without padding.
+    pub payload_bytes: u32,
+    /// The number of shards that restore the payload.
+    pub data_count: u8,
+    /// The number of all shards.
+    pub total_count: u8,
+}
+
+/// One Reed-Solomon shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shard {
+    /// The [`ShardLayout::root`].
+    pub root: Digest,
+    /// The path to `root`. Its leaf index is the index of the shard.
+    pub proof: MerkleProof,
+    /// The contents.
+    pub bytes: Bytes,
+}
+
+/// What an aggregator asks of a relay.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RelayTask {
+    /// The shard to forward.
+    pub shard: Shard,
+    /// The indexes of the members to forward it to.
+    pub recipients: Range<u16>,
 }
 
 /// Batches of different payers that are endorsed together.

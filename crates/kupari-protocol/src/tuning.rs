@@ -23,8 +23,7 @@ pub struct Tuning {
     /// The least time between an aggregator's bundles, per member of the committee, unless two
     /// rounds take less. Each bundle costs every member a signature, a pairing check and two syncs.
     pub bundle_interval_us_per_member: u64,
-    /// The most that one member should send for one bundle: 72 ms at 100 Mbit/s. A larger bundle
-    /// goes through one or two levels of relays.
+    /// The most that an aggregator sends for one bundle without relays: 72 ms at 100 Mbit/s.
     pub max_direct_bytes: usize,
     /// How long each member is first in the aggregator ranking.
     pub rotation_ms: u64,

@@ -65,6 +65,8 @@ pub enum Behavior {
     Flood,
     /// Closes its account and posts misleading locks.
     CloseAccount,
+    /// Endorses promptly, but drops or alters every shard that it relays, and answers no fetch.
+    SabotageRelaying,
     /// Repeats cheap requests for costly answers. Only a process does: the simulator has no costs.
     FloodRequests,
 }
@@ -90,6 +92,7 @@ impl Behavior {
         Self::HideCertificates,
         Self::Flood,
         Self::CloseAccount,
+        Self::SabotageRelaying,
     ];
 }
 

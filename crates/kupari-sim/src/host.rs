@@ -227,8 +227,8 @@ impl Simulation {
         for effect in &effects {
             if let Effect::SendPeer { message, .. } | Effect::Broadcast(message) = effect {
                 self.checker.observe_message(message);
-                // Only compact copies of this bundle may ever be sent.
-                if let PeerMessage::BundleNotice(notice) = message
+                // Only shards of this bundle may ever be sent.
+                if let PeerMessage::BundleNotice(notice, _) = message
                     && let Some(process) = &self.hosts[id.host].process
                     && let Some(bundle) = process.node.find_relayed_bundle(&notice.digest)
                 {

@@ -34,6 +34,7 @@ pub enum Domain {
     Registration = 30,
     Bundle = 40,
     RelayRanking = 41,
+    BundleShard = 42,
 }
 
 /// A SHA-256 output.

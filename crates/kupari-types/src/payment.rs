@@ -9,7 +9,7 @@ use crate::encoding::create_decode_error;
 use crate::{Digest, Domain, MemberId, MerkleProof, MerkleTree};
 
 /// The largest number of payments in one batch.
-pub const MAX_BATCH_PAYMENTS: usize = 16_384;
+pub const MAX_BATCH_PAYMENTS: usize = 32_768;
 /// The number of payments per Merkle leaf. A larger chunk means fewer hashes for every endorser,
 /// and a longer receipt.
 const CHUNK_PAYMENTS: usize = 32;
@@ -221,7 +221,7 @@ impl BorshDeserialize for PaymentList {
                 "payment list is too long or has invalid field widths",
             ));
         }
-        // At most 192 KiB, and decoding stops at the first list that the input does not fill.
+        // At most 384 KiB, and decoding stops at the first list that the input does not fill.
         let mut rows = vec![0; usize::from(count) * layout.get_row_bytes()];
         reader.read_exact(&mut rows)?;
         Ok(Self { layout, count, rows })

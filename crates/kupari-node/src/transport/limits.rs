@@ -20,6 +20,11 @@ pub(super) const PEER_POOL_BYTES: usize = 64 * MIB;
 pub(super) const PEER_FRAMES_PER_SECOND: u64 = 200_000;
 /// Enough for one batch of every member of the largest committee.
 pub(super) const PEER_BURST_FRAMES: u64 = 1_024;
+/// The bytes per second that are read from all peers together, in equal shares. At 300 members a
+/// share is 3.6 MB/s, which is every payment of the network at 700,000 per second.
+pub(super) const PEER_BYTES_PER_SECOND: u64 = 1 << 30;
+/// Enough for two of the largest frames.
+pub(super) const PEER_BURST_BYTES: u64 = 2 * MAX_PEER_FRAME_BYTES as u64;
 /// A link is closed when a frame has waited this long to be written. This bounds the broadcast
 /// frames that slow readers keep in memory.
 pub(super) const SEND_TIMEOUT: Duration = Duration::from_secs(60);

@@ -2,12 +2,12 @@
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use kupari_pool::{Lease, Pool};
-use kupari_types::RateLimit;
+use kupari_types::{MemberId, RateLimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -16,7 +16,8 @@ use tokio_util::sync::CancellationToken;
 use super::NodeId;
 use super::handshake::Connection;
 use super::limits::{
-    Limits, PEER_BURST_FRAMES, PEER_FRAMES_PER_SECOND, PEER_POOL_BYTES, SEND_TIMEOUT,
+    Limits, PEER_BURST_BYTES, PEER_BURST_FRAMES, PEER_BYTES_PER_SECOND, PEER_FRAMES_PER_SECOND,
+    PEER_POOL_BYTES, SEND_TIMEOUT,
 };
 
 /// The largest allocation that a length prefix causes before the frame's bytes arrive.
@@ -42,17 +43,44 @@ pub(super) struct QueuedFrame {
 pub(super) struct PeerBudget {
     pub receive_memory: Pool,
     pub send_memory: Pool,
-    /// Each link counts with its own copy.
-    frame_rate: RateLimit,
+    /// By member, so that a new link starts with the debt of the previous one.
+    read_rates: Arc<Mutex<Vec<ReadRate>>>,
+    /// The origin of the rates' times.
+    origin: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct ReadRate {
+    frames: RateLimit,
+    bytes: RateLimit,
 }
 
 impl PeerBudget {
     pub fn new(member_count: usize) -> Self {
-        let frames_per_second = PEER_FRAMES_PER_SECOND / member_count as u64;
+        let read_rate = ReadRate {
+            frames: RateLimit::new(PEER_FRAMES_PER_SECOND / member_count as u64, PEER_BURST_FRAMES),
+            bytes: RateLimit::new(PEER_BYTES_PER_SECOND / member_count as u64, PEER_BURST_BYTES),
+        };
         Self {
             receive_memory: Pool::new(PEER_POOL_BYTES),
             send_memory: Pool::new(PEER_POOL_BYTES),
-            frame_rate: RateLimit::new(frames_per_second, PEER_BURST_FRAMES),
+            read_rates: Arc::new(Mutex::new(vec![read_rate; member_count])),
+            origin: Instant::now(),
+        }
+    }
+
+    /// Charges `member` for a frame of `byte_count` bytes, and waits until it may be read.
+    async fn admit_frame(&self, member: MemberId, byte_count: usize) {
+        let now_ms = self.origin.elapsed().as_millis() as u64;
+        let ready_ms = {
+            let mut rates = self.read_rates.lock().unwrap_or_else(PoisonError::into_inner);
+            let ReadRate { frames, bytes } = &mut rates[member.index()];
+            frames.charge_units(now_ms, 1);
+            bytes.charge_units(now_ms, byte_count as u64);
+            frames.get_ready_ms().max(bytes.get_ready_ms())
+        };
+        if ready_ms > now_ms {
+            sleep_until(self.origin + Duration::from_millis(ready_ms)).await;
         }
     }
 }
@@ -97,6 +125,7 @@ impl Link {
             let report = |result| drop(reports.send(LinkReport { id, remote, result }));
             let (reader, writer) = tokio::io::split(stream);
             let deliver_frame = |frame| report(Ok(frame));
+            let budget = budget.map(|budget| (budget, remote.member));
             let reading = read_frames(reader, limits, budget, &driver_eviction, deliver_frame);
             tokio::select! {
                 biased;
@@ -134,13 +163,12 @@ impl Link {
 pub(super) async fn read_frames(
     mut reader: impl AsyncRead + Unpin,
     limits: &Limits,
-    mut budget: Option<PeerBudget>,
+    budget: Option<(PeerBudget, MemberId)>,
     eviction: &CancellationToken,
     deliver_frame: impl Fn(QueuedFrame),
 ) -> io::Result<Infallible> {
     let window = Arc::new(Semaphore::new(limits.receive_window_bytes));
     let min_cost = limits.receive_window_bytes / limits.receive_window_frames;
-    let origin = Instant::now();
     loop {
         let length = reader.read_u32().await? as usize;
         if length > limits.max_frame_bytes {
@@ -148,10 +176,13 @@ pub(super) async fn read_frames(
                 format!("frame of {length} bytes exceeds the limit of {}", limits.max_frame_bytes);
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
+        if let Some((budget, member)) = &budget {
+            budget.admit_frame(*member, length).await;
+        }
         let cost = length.clamp(min_cost, limits.receive_window_bytes) as u32;
         let _permit = window.clone().acquire_many_owned(cost).await.map_err(io::Error::other)?;
         let is_large = length > limits.receive_window_bytes;
-        let pool = budget.as_ref().filter(|_| is_large).map(|budget| &budget.receive_memory);
+        let pool = budget.as_ref().filter(|_| is_large).map(|(budget, _)| &budget.receive_memory);
         let lease = pool.map(|pool| pool.acquire_lease(0, eviction));
         let mut bytes = Vec::with_capacity(length.min(INITIAL_FRAME_CAPACITY));
         let mut body = (&mut reader).take(length as u64);
@@ -164,13 +195,6 @@ pub(super) async fn read_frames(
         }
         let queued_at = Instant::now();
         deliver_frame(QueuedFrame { bytes: bytes.into(), queued_at, _permit, _lease: lease });
-        if let Some(PeerBudget { frame_rate, .. }) = &mut budget {
-            let now_ms = (queued_at - origin).as_millis() as u64;
-            frame_rate.charge_units(now_ms, 1);
-            if frame_rate.get_ready_ms() > now_ms {
-                sleep_until(origin + Duration::from_millis(frame_rate.get_ready_ms())).await;
-            }
-        }
     }
 }
 

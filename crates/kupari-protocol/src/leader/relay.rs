@@ -1,53 +1,51 @@
-//! Sends a large bundle through a tree, so that no uplink carries a copy for every member.
+//! Sends a large bundle through relays, so that no uplink carries a copy for every member.
 //!
-//! The aggregator sends everybody a small notice with the bundle's digest and the relays, and sends
-//! the bundle to its own children only. A member whose copy is late fetches it from a backup relay,
-//! and then from the aggregator. Pushed copies are compact. Fetched ones are whole, because a member
-//! that is behind cannot expand a compact one.
+//! The aggregator compacts the bundle and splits it into erasure-coded shards. It sends everybody a
+//! small notice, and each relay one shard to forward to one group of members. A member restores the
+//! bundle from the first shards that arrive, so it never waits for a slow or withholding relay while
+//! enough others forward. If too few do, or the member is too far behind to expand a compact
+//! bundle, it fetches a whole copy from two backups in turn, and then from the aggregator.
 //!
 //! # Why a relay can only delay
 //!
-//! The notice comes over the aggregator's own authenticated link, and its digest covers every byte
-//! of the bundle. A copy is used only if it matches a notice, and then counts as the aggregator's
-//! message. So a relay cannot alter a bundle or get an aggregator banned, and is never blamed for
-//! what it forwards. If all relays fail, the aggregator sends every copy itself.
+//! The notice comes over the aggregator's own authenticated link. It has the Merkle root of the
+//! shards, and a digest of every byte of the bundle. A bundle is used only if it matches a notice,
+//! and then counts as the aggregator's message. So a relay cannot alter a bundle or get an
+//! aggregator banned, and is never blamed for what it forwards.
 
-mod tree;
+mod announced;
+mod plan;
+mod shards;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use kupari_types::{Certificate, CompactBatch, Digest, Domain, MemberId, MemberSet};
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{Certificate, Digest, Domain, MemberId, MemberSet, RateLimit};
 
-use self::tree::{Tree, choose_depth, compute_fan_out, count_relays};
+use self::announced::{Announced, encode_payload};
+use self::plan::{Plan, find_clients};
+use self::shards::{ShardCollector, create_shards};
 use super::context::Context;
 use super::invalid::InvalidData;
 use super::ranking::Ranking;
-use crate::message::{Bundle, BundleNotice, MAX_BUNDLE_BYTES, PeerMessage};
+use crate::message::{
+    Bundle, BundleNotice, MAX_BUNDLE_BYTES, PeerMessage, RelayTask, Shard, ShardLayout,
+};
 
 const MAX_AWAITED_PER_AGGREGATOR: usize = 3;
+/// The memory for shards that overtook their notice. Each sender has an equal share.
+const EARLY_SHARD_BYTES: usize = 16 * MAX_BUNDLE_BYTES;
+const EARLY_SHARD_LIFETIME_MS: u64 = 2_000;
 const MAX_SERVED_COUNT: usize = 4;
 const SERVED_LIFETIME_MS: u64 = 10_000;
-const TURNS_PER_TREE: u64 = 30;
+const RELAY_PERIOD_MS: u64 = 300_000;
 const RECENT_CERTIFICATE_COUNT: usize = 4;
-const MIN_FETCH_DELAY_MS: u64 = 50;
-/// 100 Mbit/s. The aggregator is asked only once a tree of such links would have delivered, because
-/// a fetch by every member occupies its uplink for many times as long.
-const SLOW_LINK_BYTES_PER_MS: usize = 12_500;
-/// The propagation delay of such a tree.
-const SLOW_TREE_DELAY_MS: u64 = 100;
-
-/// A bundle whose notice has arrived.
-pub(super) struct Announced {
-    pub aggregator: MemberId,
-    pub notice_ms: u64,
-    /// A certificate that overtook the bundle, with the aggregator's time.
-    pub certificate: Option<(Arc<Certificate>, u64)>,
-    notice: Arc<BundleNotice>,
-    tree: Tree,
-    /// Whom to ask and when, the next one last.
-    fetches: Vec<(MemberId, u64)>,
-}
+/// The most that a member decodes and forwards for one notice. Each aggregator gets twice that per
+/// second.
+const MAX_WORK_BYTES: u64 = 8 * MAX_BUNDLE_BYTES as u64;
+/// A shard counts as this many bytes more, for the work that does not depend on its size.
+const SHARD_OVERHEAD_BYTES: u64 = 4 << 10;
 
 /// A bundle that this member sends on request, at most once to each of `clients`.
 struct Served {
@@ -62,35 +60,12 @@ pub(super) struct Relay {
     /// Oldest first.
     awaited: Vec<Announced>,
     served: VecDeque<Served>,
-    /// The latest copy that matched no notice. It may have overtaken its own.
-    unmatched: Option<(Digest, Arc<Bundle>)>,
+    /// By sender: the latest shard that matched no notice, and when it arrived.
+    early_shards: BTreeMap<MemberId, (Shard, u64)>,
     /// The signers of the latest certificates, which were running and quick.
     recent_signers: VecDeque<MemberSet>,
-    next_forward_ms: u64,
-}
-
-/// Sends a compact copy of `bundle` to this member's children.
-fn push_copies(context: &mut Context, tree: &Tree, bundle: &Bundle) {
-    let batches = bundle.batches.iter().map(|it| (it.header().index, CompactBatch::new(it)));
-    let copy = PeerMessage::CompactBundle(Arc::new(batches.collect()));
-    tree.get_children(context.member).iter().for_each(|&child| context.send(child, copy.clone()));
-}
-
-/// Restores a copy from the cut, unless the member is behind. A wrong result matches no notice.
-pub(super) fn expand_bundle(context: &Context, batches: &[(u64, CompactBatch)]) -> Option<Bundle> {
-    let (cut, committee) = (context.state().cut(), &context.committee);
-    let expand_batch = |(index, batch): &(u64, CompactBatch)| {
-        let payer = Some(batch.payer()).filter(|&payer| committee.contains(payer))?;
-        if *index == cut.get_index(payer) + 1 {
-            return Some(Arc::new(batch.expand(cut)));
-        }
-        // Another aggregator may have had the batch certified meanwhile. The comparison keeps a
-        // short message from standing for a large bundle, which would then be hashed.
-        let applied = &context.recent.get(payer, *index)?.batch;
-        (CompactBatch::new(applied) == *batch).then(|| applied.clone())
-    };
-    let batches = Some(batches).filter(|it| it.len() <= committee.member_count())?;
-    Some(Bundle { batches: batches.iter().map(expand_batch).collect::<Option<_>>()? })
+    /// By aggregator, in bytes.
+    work_limits: BTreeMap<MemberId, RateLimit>,
 }
 
 impl Relay {
@@ -111,52 +86,59 @@ impl Relay {
     /// Sends out the bundles of this member's aggregator, and the fetches that are due.
     pub fn advance(&mut self, context: &mut Context, ranking: &Ranking) {
         for bundle in std::mem::take(&mut context.outgoing_bundles) {
-            self.send_bundle(context, ranking, bundle);
-        }
-        for awaited in &mut self.awaited {
-            while let Some((source, _)) = awaited.fetches.pop_if(|it| context.is_due(it.1)) {
-                context.send(source, PeerMessage::FetchBundle(awaited.notice.digest));
+            let direct_bytes = (context.committee.member_count() - 1) * bundle.estimate_size();
+            let is_relayed = direct_bytes > context.tuning.max_direct_bytes
+                && ranking.is_expected(context, context.member)
+                && self.send_shards(context, &bundle).is_some();
+            if !is_relayed {
+                context.broadcast(PeerMessage::Bundle(bundle));
             }
         }
+        self.awaited.iter_mut().for_each(|awaited| awaited.send_due_fetches(context));
         self.served.retain(|served| context.now_ms() < served.until_ms);
     }
 
-    fn send_bundle(&mut self, context: &mut Context, ranking: &Ranking, bundle: Arc<Bundle>) {
-        let (member_count, byte_count) = (context.committee.member_count(), bundle.estimate_size());
-        let depth = choose_depth(member_count, byte_count, context.tuning.max_direct_bytes);
-        let fan_out = compute_fan_out(member_count, depth);
-        let is_relayed = depth > 1 && ranking.is_expected(context, context.member);
-        let relay_count = count_relays(member_count, fan_out);
-        let Some(relays) = is_relayed.then(|| self.choose_relays(context, relay_count)).flatten()
-        else {
-            return context.broadcast(PeerMessage::Bundle(bundle));
-        };
+    /// Returns `None`, and sends nothing, if too few members are fit to be relays.
+    fn send_shards(&mut self, context: &mut Context, bundle: &Arc<Bundle>) -> Option<()> {
+        let payload = encode_payload(bundle);
+        let plan = Plan::new(context.committee.member_count(), payload.len());
+        let relays = self.choose_relays(context, plan.count_relays())?;
+        let (layout, shards) = create_shards(&payload, plan.data_count, plan.total_count);
         let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
-        let notice =
-            Arc::new(BundleNotice { root, digest, byte_count: byte_count as u32, depth, relays });
-        let tree =
-            Tree::new(&context.committee, context.member, &notice).expect("relays are distinct");
-        context.broadcast(PeerMessage::BundleNotice(notice));
-        push_copies(context, &tree, &bundle);
-        context.send(context.member, PeerMessage::RelayedBundle(bundle.clone()));
-        self.serve_bundle(context, digest, bundle, context.committee.members().collect());
+        let notice = Arc::new(BundleNotice { root, digest, layout });
+        for (index, &relay) in relays.iter().enumerate() {
+            let (shard_index, recipients) = plan.get_assignment(index);
+            let task = Box::new(RelayTask { shard: shards[shard_index].clone(), recipients });
+            context.send(relay, PeerMessage::BundleNotice(notice.clone(), Some(task)));
+        }
+        let members: Vec<_> = context.committee.members().collect();
+        for &member in &members {
+            if member == context.member {
+                context.send(member, PeerMessage::Bundle(bundle.clone()));
+            } else if !relays.contains(&member) {
+                context.send(member, PeerMessage::BundleNotice(notice.clone(), None));
+            }
+        }
+        self.serve_bundle(context, digest, bundle.clone(), members);
+        Some(())
     }
 
-    /// All aggregators use one tree for several minutes, and replace a relay without moving the
-    /// others: a link that has carried no bundle needs several round trips to open its TCP window.
+    /// All aggregators use the same relays for several minutes, and replace one without moving the
+    /// others: a link that has carried no shard needs several round trips to open its TCP window.
     fn choose_relays(&self, context: &Context, count: usize) -> Option<Vec<MemberId>> {
         let is_fit = |member: MemberId| {
             member != context.member
                 && context.peers.is_reachable(member, context.now_ms())
                 && (self.is_recent_signer(member) || self.recent_signers.is_empty())
         };
-        let epoch = context.now.unix_ms / context.tuning.rotation_ms / TURNS_PER_TREE;
+        let epoch = context.now.unix_ms / RELAY_PERIOD_MS;
         let mut order: Vec<_> = context.committee.members().collect();
         order.sort_by_cached_key(|member| {
             Digest::compute(Domain::RelayRanking, &(context.committee.network_id(), epoch, member))
         });
-        let mut spares = order.split_off(count).into_iter().filter(|&member| is_fit(member));
-        order.into_iter().map(|it| if is_fit(it) { Some(it) } else { spares.next() }).collect()
+        let (preferred, spares) = order.split_at_checked(count)?;
+        let mut spares = spares.iter().copied().filter(|&member| is_fit(member));
+        preferred.iter().map(|&it| if is_fit(it) { Some(it) } else { spares.next() }).collect()
     }
 
     fn serve_bundle(
@@ -182,39 +164,81 @@ impl Relay {
         }
     }
 
-    /// Returns the bundle of `notice` if a copy has arrived already.
     pub fn handle_notice(
         &mut self,
-        context: &Context,
+        context: &mut Context,
+        ranking: &Ranking,
         aggregator: MemberId,
         notice: Arc<BundleNotice>,
-    ) -> Result<Option<Arc<Bundle>>, InvalidData> {
-        let byte_count = notice.byte_count as usize;
-        let tree = Tree::new(&context.committee, aggregator, &notice)
-            .filter(|_| byte_count <= MAX_BUNDLE_BYTES)
+        task: Option<Box<RelayTask>>,
+    ) -> Result<(), InvalidData> {
+        let member_count = context.committee.member_count();
+        let collector = ShardCollector::new(&notice.layout)
+            .filter(|_| task.iter().all(|task| usize::from(task.recipients.end) <= member_count))
             .ok_or(InvalidData("malformed bundle notice"))?;
         let is_earlier = |it: &Announced| it.aggregator == aggregator;
         self.awaited.retain(|it| !is_earlier(it) || it.notice.digest != notice.digest);
         if self.awaited.iter().filter(|it| is_earlier(it)).count() == MAX_AWAITED_PER_AGGREGATOR {
             self.awaited.extract_if(.., |it| is_earlier(it)).next();
         }
-        let tree_bytes = notice.depth as usize * tree.fan_out() * byte_count;
-        let slow_tree_ms = SLOW_TREE_DELAY_MS + (tree_bytes / SLOW_LINK_BYTES_PER_MS) as u64;
-        // The round time alone would not do: relays that withhold copies lengthen it.
-        let delay_ms = context.cadence.get_round_ms().clamp(MIN_FETCH_DELAY_MS, slow_tree_ms);
-        let (notice_ms, backup_ms) = (context.now_ms(), context.now_ms() + delay_ms);
-        let mut fetches = vec![(aggregator, backup_ms + slow_tree_ms)];
-        fetches.extend(tree.find_backup(context.member).map(|backup| (backup, backup_ms)));
-        let copy = self.unmatched.take_if(|(digest, _)| *digest == notice.digest);
-        self.awaited.push(Announced {
-            aggregator,
-            notice_ms,
-            certificate: None,
-            notice,
-            tree,
-            fetches,
+        let is_admitted = ranking.is_expected(context, aggregator)
+            && self.admit_work(context, aggregator, &notice.layout, task.as_deref());
+        let mut announced =
+            Announced::new(context, aggregator, notice, is_admitted.then_some(collector));
+        if let Some(task) = task.filter(|_| is_admitted) {
+            announced.add_shard(&task.shard);
+            for member in task.recipients.clone().map(MemberId) {
+                if member != context.member && member != aggregator {
+                    context.send(member, PeerMessage::Shard(task.shard.clone()));
+                }
+            }
+        }
+        self.early_shards.retain(|_, (shard, received_ms)| {
+            if shard.root == announced.notice.layout.root {
+                announced.add_shard(shard);
+            }
+            context.now_ms() < *received_ms + EARLY_SHARD_LIFETIME_MS
         });
-        Ok(copy.map(|(_, bundle)| bundle))
+        self.awaited.push(announced);
+        Ok(())
+    }
+
+    /// A short notice causes decoding and forwarding, so both are limited, and done only for the
+    /// expected aggregators. Any other bundle is fetched.
+    fn admit_work(
+        &mut self,
+        context: &Context,
+        aggregator: MemberId,
+        layout: &ShardLayout,
+        task: Option<&RelayTask>,
+    ) -> bool {
+        let decoded_bytes =
+            u64::from(layout.payload_bytes) + u64::from(layout.total_count) * SHARD_OVERHEAD_BYTES;
+        let forwarded_bytes = task.map_or(0, |RelayTask { shard, recipients }| {
+            recipients.len() as u64 * (get_encoded_size(shard) as u64 + SHARD_OVERHEAD_BYTES)
+        });
+        let byte_count = decoded_bytes + forwarded_bytes;
+        let limit = self.work_limits.entry(aggregator);
+        let limit = limit.or_insert(RateLimit::new(2 * MAX_WORK_BYTES, MAX_WORK_BYTES));
+        let is_admitted = byte_count <= MAX_WORK_BYTES && limit.get_ready_ms() <= context.now_ms();
+        if is_admitted {
+            limit.charge_units(context.now_ms(), byte_count);
+        }
+        is_admitted
+    }
+
+    pub fn handle_shard(&mut self, context: &Context, from: MemberId, shard: Shard) {
+        // A cheater may have copied the root into a notice of its own.
+        let awaited = self.awaited.iter_mut().filter(|it| it.notice.layout.root == shard.root);
+        awaited.for_each(|announced| announced.add_shard(&shard));
+        if get_encoded_size(&shard) <= EARLY_SHARD_BYTES / context.committee.member_count() {
+            self.early_shards.insert(from, (shard, context.now_ms()));
+        }
+    }
+
+    /// Returns a bundle that has been restored from its shards, for [`Relay::handle_copy`].
+    pub fn take_decoded(&mut self, context: &Context) -> Option<Arc<Bundle>> {
+        self.awaited.iter_mut().find_map(|awaited| awaited.take_decoded(context)).map(Arc::new)
     }
 
     /// Keeps `certificate` if its bundle is still on the way. Returns whether it did.
@@ -231,44 +255,25 @@ impl Relay {
         true
     }
 
-    /// Takes a copy from anybody, forwards it if asked to, and returns the notices that it matches.
+    /// Takes a copy from anybody, and returns the notices that it matches.
     pub fn handle_copy(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         ranking: &Ranking,
         bundle: &Arc<Bundle>,
     ) -> Vec<Announced> {
-        if bundle.estimate_size() > MAX_BUNDLE_BYTES {
+        if self.awaited.is_empty() || bundle.estimate_size() > MAX_BUNDLE_BYTES {
             return Vec::new();
         }
         let digest = bundle.compute_digest();
         let matches: Vec<_> =
             self.awaited.extract_if(.., |it| it.notice.digest == digest).collect();
-        if matches.is_empty() {
-            self.unmatched = Some((digest, bundle.clone()));
-        }
-        for announced in &matches {
-            self.forward_bundle(context, ranking, announced, bundle);
+        if let Some(it) = matches.iter().find(|it| ranking.is_expected(context, it.aggregator)) {
+            tracing::trace!(duration_ms = context.now_ms() - it.notice_ms, "received a bundle");
+            let clients =
+                find_clients(context.committee.member_count(), context.member, &it.notice.root);
+            self.serve_bundle(context, digest, bundle.clone(), clients);
         }
         matches
-    }
-
-    /// Forwarding multiplies traffic, so it is paced, and done only for the expected aggregators.
-    fn forward_bundle(
-        &mut self,
-        context: &mut Context,
-        ranking: &Ranking,
-        Announced { aggregator, notice, tree, .. }: &Announced,
-        bundle: &Arc<Bundle>,
-    ) {
-        if notice.relays.contains(&context.member)
-            && ranking.is_expected(context, *aggregator)
-            && context.now_ms() >= self.next_forward_ms
-        {
-            self.next_forward_ms = context.now_ms() + context.cadence.get_interval_ms() / 2;
-            push_copies(context, tree, bundle);
-            let clients = tree.get_backup_clients(context.member).to_vec();
-            self.serve_bundle(context, notice.digest, bundle.clone(), clients);
-        }
     }
 }

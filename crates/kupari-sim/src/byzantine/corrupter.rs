@@ -78,9 +78,9 @@ impl<R: Rng> Corrupter<'_, R> {
             let is_aggregating = matches!(
                 message,
                 PeerMessage::Bundle(_)
-                    | PeerMessage::BundleNotice(_)
+                    | PeerMessage::BundleNotice(..)
                     | PeerMessage::RelayedBundle(_)
-                    | PeerMessage::CompactBundle(_)
+                    | PeerMessage::Shard(_)
                     | PeerMessage::Certificate { .. }
             );
             let mut is_dropped = false;
@@ -92,6 +92,15 @@ impl<R: Rng> Corrupter<'_, R> {
                     is_dropped = true;
                 }
                 Behavior::Stall if is_aggregating => delay_ms = self.rng.random_range(100..700),
+                Behavior::SabotageRelaying => match &mut message {
+                    PeerMessage::Shard(shard) if self.rng.random() => {
+                        let mut bytes = shard.bytes.to_vec();
+                        mutate_bytes(&mut bytes, self.rng);
+                        shard.bytes = bytes.into();
+                    }
+                    PeerMessage::Shard(_) | PeerMessage::RelayedBundle(_) => is_dropped = true,
+                    _ => continue,
+                },
                 Behavior::WithholdRemittances => match &mut message {
                     PeerMessage::Remittances { .. } => is_dropped = true,
                     PeerMessage::ReceiptPage(page) => {

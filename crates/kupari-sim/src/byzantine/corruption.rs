@@ -63,6 +63,7 @@ fn describe_corruption(behavior: Behavior) -> &'static str {
         Behavior::FalseRefusals => "attack: false refusal",
         Behavior::LieInCatchUp => "attack: false catch-up data",
         Behavior::MutateMessages => "attack: mutated message",
+        Behavior::SabotageRelaying => "attack: withheld or altered shard",
         _ => "attack: withheld or delayed message",
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::{Bundle, BundleNotice};
+use kupari_protocol::message::{Bundle, BundleNotice, ShardLayout};
 use kupari_types::{Batch, MemberId, PaymentList};
 
 use super::{CHEATER, create_config, start_network};
@@ -13,9 +13,9 @@ use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation};
 
 const MEMBER_COUNT: usize = 16;
-/// Of a tree with three levels.
-const FAN_OUT: usize = 3;
-const RELAY_COUNT: usize = 4;
+/// Of a bundle at that member count.
+const DATA_COUNT: usize = 3;
+const TOTAL_COUNT: usize = 6;
 
 /// Starts a network that relays every bundle, and whose aggregator never changes.
 fn start_relaying_network(cheater_count: usize) -> Outcome<Simulation> {
@@ -25,35 +25,62 @@ fn start_relaying_network(cheater_count: usize) -> Outcome<Simulation> {
     start_network(config)
 }
 
+/// Relays forward only the last `forwarded_count` shards. Only the aggregator answers fetches.
 #[test]
-fn aggregator_sends_one_copy_per_child_and_every_copy_if_no_relay_forwards() -> Outcome {
-    for (is_forwarding, expected_counts) in
-        [(true, FAN_OUT..=FAN_OUT), (false, MEMBER_COUNT - 1..=MEMBER_COUNT - 1)]
-    {
+fn members_fetch_only_if_fewer_shards_arrive_than_decoding_needs() -> Outcome {
+    for (forwarded_count, expected_counts) in [
+        (TOTAL_COUNT, 0..=0),
+        (DATA_COUNT, 0..=0),
+        // A relay also has the shard that it drops.
+        (DATA_COUNT - 1, MEMBER_COUNT - 1 - TOTAL_COUNT..=MEMBER_COUNT - 2),
+        (0, MEMBER_COUNT - 1..=MEMBER_COUNT - 1),
+    ] {
         let mut simulation = start_relaying_network(0)?;
         let (copy_count, mut aggregator) = (Rc::new(Cell::new(0)), None);
         let count = copy_count.clone();
         simulation.set_filter(move |from, _, message| match message {
-            PeerMessage::BundleNotice(_) => {
+            PeerMessage::BundleNotice(..) => {
                 aggregator = Some(from);
                 true
             }
-            PeerMessage::RelayedBundle(_) | PeerMessage::CompactBundle(_)
-                if aggregator == Some(from) =>
-            {
+            PeerMessage::RelayedBundle(_) if aggregator == Some(from) => {
                 count.update(|count| count + 1);
                 true
             }
-            PeerMessage::RelayedBundle(_) | PeerMessage::CompactBundle(_) => is_forwarding,
+            PeerMessage::RelayedBundle(_) => false,
+            PeerMessage::Shard(shard) => {
+                usize::from(shard.proof.leaf_index) >= TOTAL_COUNT - forwarded_count
+            }
             PeerMessage::Bundle(_) => panic!("member {from} sent a bundle directly"),
             _ => true,
         });
         simulation.pay_and_wait(MemberId(1), MemberId(2))?;
         let copy_count = copy_count.get();
-        assert!(expected_counts.contains(&copy_count), "{copy_count} copies");
+        assert!(expected_counts.contains(&copy_count), "{copy_count} of {expected_counts:?}");
         simulation.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn member_without_shards_gets_the_bundle_from_a_backup() -> Outcome {
+    let mut simulation = start_relaying_network(0)?;
+    let (payee, sources, mut aggregator) = (MemberId(2), Rc::new(Cell::new((0, 0))), None);
+    let counts = sources.clone();
+    simulation.set_filter(move |from, to, message| {
+        match message {
+            PeerMessage::BundleNotice(..) => aggregator = Some(from),
+            PeerMessage::RelayedBundle(_) if aggregator == Some(from) => counts
+                .update(|(aggregator_count, backup_count)| (aggregator_count + 1, backup_count)),
+            PeerMessage::RelayedBundle(_) => counts
+                .update(|(aggregator_count, backup_count)| (aggregator_count, backup_count + 1)),
+            _ => {}
+        }
+        to != payee || !matches!(message, PeerMessage::Shard(_))
+    });
+    simulation.pay_and_wait(MemberId(1), payee)?;
+    assert_eq!(sources.get(), (0, 1));
+    simulation.finish()
 }
 
 /// The checker fails a run in which an honest member is banned.
@@ -69,14 +96,9 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
     let [valid, altered] = [batch, altered.into()].map(|it| Arc::new(Bundle { batches: vec![it] }));
     let root = valid.build_tree().root();
     let create_notice = |bundle: &Bundle| {
-        let (digest, relays) = (bundle.compute_digest(), honest_members[..RELAY_COUNT].to_vec());
-        PeerMessage::BundleNotice(Arc::new(BundleNotice {
-            root,
-            digest,
-            byte_count: 0,
-            depth: 3,
-            relays,
-        }))
+        let layout = ShardLayout { root, payload_bytes: 1, data_count: 1, total_count: 2 };
+        let notice = BundleNotice { root, digest: bundle.compute_digest(), layout };
+        PeerMessage::BundleNotice(Arc::new(notice), None)
     };
     let send_copy = |simulation: &mut Simulation, bundle: &Arc<Bundle>| {
         let copy = PeerMessage::RelayedBundle(bundle.clone());

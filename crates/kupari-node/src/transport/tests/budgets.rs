@@ -6,7 +6,10 @@ use tokio::io::AsyncWriteExt;
 use tokio_util::sync::CancellationToken;
 
 use super::super::hello::{HandshakeError, Refusal};
-use super::super::limits::{PEER_BURST_FRAMES, PEER_FRAMES_PER_SECOND, PEER_POOL_BYTES};
+use super::super::limits::{
+    PEER_BURST_BYTES, PEER_BURST_FRAMES, PEER_BYTES_PER_SECOND, PEER_FRAMES_PER_SECOND,
+    PEER_POOL_BYTES,
+};
 use super::super::link::read_frames;
 use super::*;
 
@@ -61,13 +64,32 @@ async fn unread_answers_to_many_members_close_the_link_with_the_oldest() {
 
 #[tokio::test(start_paused = true)]
 async fn endless_small_frames_are_read_at_the_members_share_of_the_rate() {
-    let (budget, frame_count) = (Some(PeerBudget::new(100)), Cell::new(0u64));
+    let (budget, frame_count) = (Some((PeerBudget::new(100), MemberId(1))), Cell::new(0u64));
     let (empty_frames, eviction) = (tokio::io::repeat(0), CancellationToken::new());
     let count_frame = |_| frame_count.set(frame_count.get() + 1);
     let reading = read_frames(empty_frames, &PEER_LIMITS, budget, &eviction, count_frame);
     assert!(timeout(Duration::from_secs(3), reading).await.is_err());
     let expected = PEER_BURST_FRAMES + 3 * PEER_FRAMES_PER_SECOND / 100;
     assert!(frame_count.get().abs_diff(expected) <= 2, "{} frames", frame_count.get());
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_frames_are_read_at_the_members_share_of_the_byte_rate_across_its_links() {
+    const FRAME_BYTES: usize = 1 << 20;
+    let frame = [&(FRAME_BYTES as u32).to_be_bytes()[..], &vec![0; FRAME_BYTES]].concat();
+    let (frames, budget) = (frame.repeat(50), PeerBudget::new(1_024));
+    let count_frames = async |member: u16| {
+        let (frame_count, eviction) = (Cell::new(0u64), CancellationToken::new());
+        let count_frame = |_| frame_count.set(frame_count.get() + 1);
+        let budget = Some((budget.clone(), MemberId(member)));
+        let reading = read_frames(&frames[..], &PEER_LIMITS, budget, &eviction, count_frame);
+        assert!(timeout(Duration::from_millis(3_500), reading).await.is_err());
+        frame_count.get()
+    };
+    let expected = (PEER_BURST_BYTES + 3 * PEER_BYTES_PER_SECOND / 1_024) / FRAME_BYTES as u64;
+    assert_eq!(count_frames(1).await, expected);
+    assert_eq!(count_frames(1).await, 3);
+    assert_eq!(count_frames(2).await, expected);
 }
 
 #[tokio::test]

@@ -36,7 +36,7 @@ async fn fuzz_frames() {
             let prefix = (frame.bytes.len() as u32).to_be_bytes();
             delivered.borrow_mut().extend(prefix.iter().chain(&frame.bytes));
         };
-        let budget = Some(PeerBudget::new(2));
+        let budget = Some((PeerBudget::new(2), MemberId(0)));
         let Err(_) = read_frames(&bytes[..], &PEER_LIMITS, budget, &eviction, deliver_frame).await;
         assert!(bytes.starts_with(&delivered.borrow()), "{bytes:?}");
     }

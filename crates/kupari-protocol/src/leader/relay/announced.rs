@@ -1,0 +1,130 @@
+//! One bundle on its way to this member: from its notice, through its shards, to the whole bundle.
+
+use std::sync::Arc;
+
+use kupari_types::encoding::{decode, encode};
+use kupari_types::{Certificate, CompactBatch, MemberId};
+
+use super::plan::find_backups;
+use super::shards::ShardCollector;
+use crate::leader::context::Context;
+use crate::message::{Bundle, BundleNotice, PeerMessage, Shard};
+
+const MIN_FETCH_DELAY_MS: u64 = 50;
+/// 100 Mbit/s. The aggregator is asked only once such links would have delivered, because a fetch
+/// by every member occupies its uplink for many times as long.
+const SLOW_LINK_BYTES_PER_MS: u64 = 12_500;
+/// The propagation delay of two such links.
+const SLOW_PATH_DELAY_MS: u64 = 100;
+/// The aggregator and a relay together send about this many times the payload, at 300 members.
+const PATH_COPY_COUNT: u64 = 18;
+/// After this time only a fetched copy completes the bundle.
+const SHARD_LIFETIME_MS: u64 = 10_000;
+
+/// Each batch's index, and the fields that do not follow from the payer's previous batch.
+type CompactBundle = Vec<(u64, CompactBatch)>;
+
+enum Progress {
+    Collecting(ShardCollector),
+    /// Decoded, but not expandable up to `cut_version`.
+    Compact {
+        batches: CompactBundle,
+        cut_version: Option<u64>,
+    },
+    Fetching,
+}
+
+/// A bundle whose notice has arrived.
+pub(in crate::leader) struct Announced {
+    pub aggregator: MemberId,
+    pub notice_ms: u64,
+    /// A certificate that overtook the bundle, with the aggregator's time.
+    pub certificate: Option<(Arc<Certificate>, u64)>,
+    pub(super) notice: Arc<BundleNotice>,
+    progress: Progress,
+    /// Whom to ask and when, the next one last.
+    fetches: Vec<(MemberId, u64)>,
+}
+
+/// Returns the bytes from which the shards of `bundle` are made.
+pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
+    let batches = bundle.batches.iter().map(|it| (it.header().index, CompactBatch::new(it)));
+    encode(&batches.collect::<CompactBundle>())
+}
+
+/// Restores a bundle from the cut, unless the member is behind. A wrong result matches no notice.
+fn expand_bundle(context: &Context, batches: &CompactBundle) -> Option<Bundle> {
+    let (cut, committee) = (context.state().cut(), &context.committee);
+    let is_reached = |(index, batch): &(u64, CompactBatch)| {
+        committee.contains(batch.payer()) && *index <= cut.get_index(batch.payer()) + 1
+    };
+    if batches.len() > committee.member_count() || !batches.iter().all(is_reached) {
+        return None;
+    }
+    let expand_batch = |(index, batch): &(u64, CompactBatch)| {
+        if *index > cut.get_index(batch.payer()) {
+            return Some(Arc::new(batch.expand(cut)));
+        }
+        // Another aggregator may have had the batch certified meanwhile. The comparison keeps a
+        // short message from standing for a large bundle, which would then be hashed.
+        let applied = &context.recent.get(batch.payer(), *index)?.batch;
+        (CompactBatch::new(applied) == *batch).then(|| applied.clone())
+    };
+    Some(Bundle { batches: batches.iter().map(expand_batch).collect::<Option<_>>()? })
+}
+
+impl Announced {
+    /// Without a `collector`, the bundle is only fetched.
+    pub(super) fn new(
+        context: &Context,
+        aggregator: MemberId,
+        notice: Arc<BundleNotice>,
+        collector: Option<ShardCollector>,
+    ) -> Self {
+        let path_bytes = PATH_COPY_COUNT * u64::from(notice.layout.payload_bytes);
+        let slow_path_ms = SLOW_PATH_DELAY_MS + path_bytes / SLOW_LINK_BYTES_PER_MS;
+        // The round time alone would not do: relays that withhold shards lengthen it.
+        let delay_ms = context.cadence.get_round_ms().clamp(MIN_FETCH_DELAY_MS, slow_path_ms);
+        let (notice_ms, member_count) = (context.now_ms(), context.committee.member_count());
+        let backups = find_backups(member_count, context.member, &notice.root).into_iter();
+        let backup_times = (2..).map(|halves| notice_ms + halves * delay_ms / 2);
+        let mut fetches: Vec<_> = backups.zip(backup_times).collect();
+        fetches.push((aggregator, notice_ms + 3 * delay_ms / 2 + slow_path_ms));
+        fetches.reverse();
+        let progress = collector.map_or(Progress::Fetching, Progress::Collecting);
+        Self { aggregator, notice_ms, certificate: None, notice, progress, fetches }
+    }
+
+    pub(super) fn add_shard(&mut self, shard: &Shard) {
+        if let Progress::Collecting(collector) = &mut self.progress
+            && collector.add_shard(shard)
+        {
+            self.progress = match collector.restore_payload().and_then(|it| decode(&it).ok()) {
+                Some(batches) => Progress::Compact { batches, cut_version: None },
+                None => Progress::Fetching,
+            };
+        }
+    }
+
+    /// Returns the decoded bundle once the cut has reached it. It has not been compared with the
+    /// notice yet.
+    pub(super) fn take_decoded(&mut self, context: &Context) -> Option<Bundle> {
+        let Progress::Compact { batches, cut_version } = &mut self.progress else { return None };
+        if cut_version.replace(context.cut_version()) == Some(context.cut_version()) {
+            return None;
+        }
+        expand_bundle(context, batches).inspect(|_| self.progress = Progress::Fetching)
+    }
+
+    pub(super) fn send_due_fetches(&mut self, context: &mut Context) {
+        while let Some((source, _)) = self.fetches.pop_if(|it| context.is_due(it.1)) {
+            let is_behind = matches!(self.progress, Progress::Compact { .. });
+            let is_last = self.fetches.is_empty();
+            tracing::debug!(is_behind, is_last, "fetching a late bundle");
+            context.send(source, PeerMessage::FetchBundle(self.notice.digest));
+        }
+        if context.now_ms() >= self.notice_ms + SHARD_LIFETIME_MS {
+            self.progress = Progress::Fetching;
+        }
+    }
+}
