@@ -18,7 +18,7 @@ use kupari_types::{
 /// The largest encoded [`PeerMessage`]: a full cut of 1,024 members plus the recent batches.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 16 << 20;
 /// The largest sum of [`Batch::estimate_size`] in a bundle.
-pub const MAX_BUNDLE_BYTES: usize = 2 << 20;
+pub const MAX_BUNDLE_BYTES: usize = 4 << 20;
 
 /// A message between members.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

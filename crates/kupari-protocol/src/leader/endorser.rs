@@ -16,7 +16,7 @@ use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
 use crate::state::Record;
 
 const MAX_BUNDLES_PER_AGGREGATOR: usize = 3;
-const MAX_HELD_BYTES: usize = 16 * MAX_BUNDLE_BYTES;
+const MAX_HELD_BYTES: usize = 8 * MAX_BUNDLE_BYTES;
 const BUNDLE_LIFETIME_MS: u64 = 20_000;
 /// A bundle that is ahead of the cut often follows a certificate that is still in transit.
 const SYNC_GRACE_MS: u64 = 20;

@@ -35,7 +35,7 @@ use crate::message::{
 
 const MAX_AWAITED_PER_AGGREGATOR: usize = 3;
 /// The memory for shards that overtook their notice. Each sender has an equal share.
-const EARLY_SHARD_BYTES: usize = 16 * MAX_BUNDLE_BYTES;
+const EARLY_SHARD_BYTES: usize = 12 * MAX_BUNDLE_BYTES;
 const EARLY_SHARD_LIFETIME_MS: u64 = 2_000;
 const MAX_SERVED_COUNT: usize = 4;
 const SERVED_LIFETIME_MS: u64 = 10_000;
