@@ -12,7 +12,7 @@ use crate::{Digest, Domain, MemberId, MerkleProof, MerkleTree};
 pub const MAX_BATCH_PAYMENTS: usize = 32_768;
 /// The number of payments per Merkle leaf. A larger chunk means fewer hashes for every endorser,
 /// and a longer receipt.
-const CHUNK_PAYMENTS: usize = 32;
+pub(crate) const CHUNK_PAYMENTS: usize = 32;
 
 /// One payment. Its sequence number is the header's `first_sequence` plus `offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -20,6 +20,9 @@ use crate::{
 
 /// Bounds the hashing that reading one receipt of a group costs.
 const MAX_RECEIPT_COUNT: usize = 32;
+/// Keeps a group within the payments of one batch. A feed cursor counts the events of a history
+/// entry in 16 bits, and the storage limits the size of an entry.
+const MAX_CHUNK_COUNT: usize = crate::MAX_BATCH_PAYMENTS / crate::payment::CHUNK_PAYMENTS;
 
 /// One or more verified receipts with the same certificate and payee, in the order of the bundle.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,7 +62,9 @@ impl ReceiptGroup {
     /// Appends `receipt` if it can share this group's encoding, and returns whether it did.
     pub fn try_push(&mut self, receipt: &Receipt) -> bool {
         let last = &self.0[self.0.len() - 1];
+        let chunk_count: usize = self.0.iter().chain([receipt]).map(|it| it.chunks.len()).sum();
         let is_compatible = self.0.len() < MAX_RECEIPT_COUNT
+            && chunk_count <= MAX_CHUNK_COUNT
             && last.payee == receipt.payee
             && last.certified.proof.leaf_index < receipt.certified.proof.leaf_index
             && last.certified.certificate == receipt.certified.certificate;

@@ -6,8 +6,8 @@ use kupari_types::crypto::Signer;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, Certificate, Cut, Head, MemberId, MerkleTree, PaymentList, Receipt, ReceiptGroup,
-    Remittance, RemittanceSet,
+    Batch, Certificate, Cut, Head, MAX_BATCH_PAYMENTS, MemberId, MerkleTree, PaymentList, Receipt,
+    ReceiptGroup, Remittance, RemittanceSet,
 };
 use sha2::{Digest, Sha256};
 
@@ -86,8 +86,10 @@ fn receipt_that_cannot_share_the_encoding_is_not_added() {
     let mut other_certificate = receipts[2].clone();
     Arc::make_mut(&mut other_certificate.certified.certificate).aggregate.0[9] ^= 1;
     let other_payee = Receipt { payee: MemberId(4), ..receipts[2].clone() };
+    let chunks = PaymentList::new([(PAYEE, 1); MAX_BATCH_PAYMENTS]).select_chunks(PAYEE);
+    let full_batch = Receipt { chunks, ..receipts[2].clone() };
     let mut group = ReceiptGroup::new(receipts[1].clone());
-    for receipt in [&receipts[0], &receipts[1], &other_certificate, &other_payee] {
+    for receipt in [&receipts[0], &receipts[1], &other_certificate, &other_payee, &full_batch] {
         assert!(!group.try_push(receipt));
     }
     assert_eq!(group.as_slice(), &receipts[1..2]);
