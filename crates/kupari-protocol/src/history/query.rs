@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 
+use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, Receipt, SignedHeader};
 
 use super::entry::{create_batch_key, create_id_key};
@@ -15,7 +16,8 @@ use crate::api::{
 const PAGE_SCAN_LIMIT: usize = 256;
 /// The number of receipts in one page.
 pub(crate) const PAGE_RECEIPT_LIMIT: usize = 96;
-/// The history bytes after which a receipt page ends.
+/// A receipt page ends once the history that it read and its receipts add up to this. Both count,
+/// because a receipt can be many times larger than its stored form.
 const PAGE_BYTE_LIMIT: u64 = 1 << 20;
 
 /// One of the member's own payments.
@@ -232,11 +234,12 @@ pub(crate) fn read_receipts(
             if is_full && header.next_sequence() > next_sequence {
                 return Ok((receipts, Some(next_sequence)));
             }
-            receipts.extend(match &entry.body {
+            let receipt = match &entry.body {
                 HistoryBody::Sent(batch) => batch.create_receipt(payee),
                 _ => entry.find_receipt(payer).filter(|it| it.payee == payee).cloned(),
-            });
-            byte_count += end.offset - start.offset;
+            };
+            byte_count += end.offset - start.offset + get_encoded_size(&receipt) as u64;
+            receipts.extend(receipt);
             next_sequence = header.next_sequence();
             scan_count += 1;
         }
@@ -244,5 +247,42 @@ pub(crate) fn read_receipts(
             return Ok((receipts, None));
         }
         limit += kupari_types::MAX_MEMBER_COUNT;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{Cut, Head, MAX_BATCH_PAYMENTS, Remittance};
+
+    use super::*;
+    use crate::MAX_PEER_MESSAGE_BYTES;
+    use crate::history::{MemoryHistory, SentBatch};
+
+    #[test]
+    fn page_of_highly_compressed_batches_fits_in_a_message() -> io::Result<()> {
+        let (network, [payer, payee]) = (TestNetwork::new(4, 1 << 30), [0, 1].map(MemberId));
+        let (mut cut, mut history) = (Cut::new(&network.committee), MemoryHistory::default());
+        let create_payment = |index: usize| {
+            let remittance = Remittance::new(format!("{index:0200}"), "r".repeat(140));
+            let options = SparseOptions::default();
+            let request = PaymentRequest { remittance, payee, amount: 1, options };
+            AcceptedPayment { request, accepted_at_ms: 0 }
+        };
+        for _ in 0..4 {
+            network.pay(&mut cut, payer, &[(payee, 1); MAX_BATCH_PAYMENTS]);
+            let Head { certified, signature } = Head::clone(cut.get_head(payer).unwrap());
+            let first_index = certified.header.first_sequence as usize;
+            let payments = (first_index..).take(MAX_BATCH_PAYMENTS).map(create_payment).collect();
+            let batch = SentBatch { certified, signature, salt_seed: [0; 16], payments };
+            history
+                .append(Arc::new(HistoryEntry { time_ms: 0, body: HistoryBody::Sent(batch) }))?;
+        }
+        let (receipts, next_sequence) = read_receipts(&mut history, [payer, payee], 0)?;
+        assert!(get_encoded_size(&receipts) < MAX_PEER_MESSAGE_BYTES);
+        assert_eq!(next_sequence, receipts.last().map(|it| it.certified.header.next_sequence()));
+        Ok(())
     }
 }
