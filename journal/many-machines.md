@@ -81,7 +81,7 @@ These are estimates. The largest run had 400 members.
 | Headers in a bundle, if all pay | 143 KB; 30 serial copies take 340 ms at 100 Mbit/s | 1.4 MB; 66 take 7 s, and a bundle exceeds its 2 MiB limit |
 | Totals hashed per bundle, 8 n² bytes | 8 MB, 5 ms | 800 MB, 0.5 s; needs a Merkle tree or an incremental hash |
 | A cut in memory | 8 MB | 800 MB; needs sparse totals |
-| Least time between bundles, 0.5 ms per member | 500 ms, unless rounds are faster than 250 ms | Endorsements must be aggregated up the tree |
+| Least time between bundles, 0.67 ms per member | 667 ms, unless rounds are faster than 333 ms | Endorsements must be aggregated up the tree |
 | Checkpoint | 11 MB, one per block | Over 1 GB; needs sparse totals too |
 | Connections per leader | 1,000 | 10,000; needs an overlay instead of a full mesh |
 

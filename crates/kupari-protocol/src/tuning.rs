@@ -50,7 +50,7 @@ impl Default for Tuning {
             max_batch_payments: MAX_BATCH_PAYMENTS,
             max_queued_payments: 250_000,
             accept_delay_ms: 250,
-            bundle_interval_us_per_member: 500,
+            bundle_interval_us_per_member: 667,
             max_direct_bytes: 900_000,
             rotation_ms: 10_000,
             min_hedge_ms: 400,
