@@ -50,3 +50,18 @@ The first archiver had no thread of its own: an append started a job if a segmen
 real nodes timed out. A restarted node replayed its log while the first job ran, the job knew only the end of the history from
 before the replay, and no further payment came to start another. Any burst followed by silence would have left the data
 directory above its bound. The archiver now polls the current end twice a second.
+
+## The indexes
+
+With the history archived, the two indexes were what still grew in the data directory. A set of every id ever used cannot have a bounded
+size, so the only choice is where it lives.
+
+| Option | Why not |
+|---|---|
+| Forget old ids | An invoice that is sent again after the retention period would be paid twice |
+| Keep the recent tables local, and the old ones in the archive | A new id must still miss in every old table's filter, so the archive is on the payment path either way |
+| Keep only the filters local | About a byte per id instead of 50, but still unbounded, and a second index format |
+| **Move both indexes, with a setting for their volume** | Chosen. The price is that a node stops while that volume is unusable |
+
+An index outside the data directory survives a wipe or a restore. That needed no new rule: the index could already be ahead of the history,
+and the chained checksum at its end shows whether it belongs to it.

@@ -16,6 +16,10 @@ pub struct Config {
     pub key_file: PathBuf,
     /// Where the ledger keeps its state and recent blocks.
     pub data_directory: PathBuf,
+    /// An existing directory for the record of settlements, which is the only data that grows. The
+    /// default is `settlements` in `data_directory`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settlement_directory: Option<PathBuf>,
     /// Where the ledger serves HTTP.
     pub listen_address: SocketAddr,
     /// Views signed up to this Unix time do not prove a rollback. Set it after a fork, once
@@ -29,7 +33,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = kupari_files::read_toml(path)?;
         let directory = path.parent().unwrap_or(path);
-        for path in [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory] {
+        let paths = [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
+        for path in paths.into_iter().chain(&mut config.settlement_directory) {
             *path = directory.join(&path);
         }
         Ok(config)

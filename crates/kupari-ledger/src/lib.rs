@@ -48,7 +48,11 @@ impl Ledger {
         // A request may also open a file, and the producer must always be able to.
         let spare_count = kupari_files::raise_open_file_limit(required_count) / 5 * 2;
         let max_connections = spare_count.clamp(required_count, MAX_CONNECTIONS) as usize;
-        let storage = Storage::open(&config.data_directory, *committee.network_id())?;
+        let mut storage = Storage::open(&config.data_directory, *committee.network_id())?;
+        config
+            .settlement_directory
+            .iter()
+            .try_for_each(|it| storage.set_settlement_directory(it))?;
         let rollback = RollbackDetector::new(config, storage.blocks.clone());
         let producer = Producer::new(Arc::new(committee), keys, storage, rollback)?;
         let listener = bind_listener(config.listen_address)

@@ -70,6 +70,20 @@ impl Storage {
         })
     }
 
+    /// Keeps the settlements in `path`. It is never created, so that a volume that is not mounted
+    /// is an error.
+    pub(crate) fn set_settlement_directory(&mut self, path: &Path) -> Result<()> {
+        let (name, default_path) = (path.display(), &self.settlements.0);
+        ensure!(path.is_dir(), "settlement_directory {name} does not exist");
+        ensure!(
+            fs::read_dir(default_path)?.next().is_none(),
+            "move the files of {} to settlement_directory {name} first",
+            default_path.display()
+        );
+        self.settlements = SettlementDirectory(path.to_owned());
+        Ok(())
+    }
+
     /// Returns the committed state, or `None` before the first block.
     pub(crate) fn read_state(&self) -> Result<Option<ContractState>> {
         let name = self.state_path.display();

@@ -61,9 +61,9 @@ impl Config {
             &mut config.key_file,
             &mut config.data_directory,
         ];
-        let archive_directory = config.archive.as_mut().map(|archive| &mut archive.directory);
-        for path in required_paths.into_iter().chain(&mut config.deny_file).chain(archive_directory)
-        {
+        let archive_paths = (config.archive.iter_mut())
+            .flat_map(|archive| archive.index_directory.iter_mut().chain([&mut archive.directory]));
+        for path in required_paths.into_iter().chain(&mut config.deny_file).chain(archive_paths) {
             *path = directory.join(&path);
         }
         config.api.set_source_file(path);

@@ -28,13 +28,16 @@ use self::index::{SEGMENT_BYTES, SearchIndex};
 pub use self::row::Row;
 pub use self::search::{Filter, Progress, Search, SearchCursor};
 pub use self::statement::{Period, summarize_settlement};
-use crate::storage::HistoryReader;
+use crate::storage::{HistoryReader, SEARCH_INDEX_FILE};
 
-const INDEX_FILE: &str = "search-index";
 /// A node that has never been queried builds no index until its history has this size. It bounds
-/// the delay of the first query.
-const UNINDEXED_HISTORY_BYTES: u64 = 256 << 20;
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// the delay of the first query: at 10 bytes per payment, to about 3 s.
+const UNINDEXED_HISTORY_BYTES: u64 = 32 << 20;
+/// How much of the history is indexed at a time. A query may wait for one step, or do it.
+const INDEX_STEP_BYTES: u64 = 64 << 10;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
+/// The same while the node has no index.
+const UNINDEXED_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a query waits for the index.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a query waits for this node to apply what the leader has.
@@ -71,9 +74,9 @@ pub struct Reports {
 }
 
 impl Reports {
-    /// Keeps the search index of `history` in `data_directory`.
-    pub fn new(history: HistoryReader, data_directory: &Path, ledger: LedgerClient) -> Self {
-        let index_path = data_directory.join(INDEX_FILE);
+    /// Keeps the search index of `history` in `directory`.
+    pub fn new(history: HistoryReader, directory: &Path, ledger: LedgerClient) -> Self {
+        let index_path = directory.join(SEARCH_INDEX_FILE);
         let maintenance_offset = if index_path.exists() { 0 } else { UNINDEXED_HISTORY_BYTES };
         Self {
             ledger,
@@ -85,10 +88,13 @@ impl Reports {
         }
     }
 
-    /// Keeps the index within one segment of the history's end, once there is an index.
+    /// Keeps the index within one step of the history's end, once there is an index.
     pub async fn maintain_index(self: Arc<Self>) {
         loop {
-            sleep(MAINTENANCE_INTERVAL).await;
+            let due_offset = self.maintenance_offset.load(Ordering::Relaxed);
+            let is_near = due_offset <= self.history.get_length() + INDEX_STEP_BYTES;
+            sleep(if is_near { MAINTENANCE_INTERVAL } else { UNINDEXED_MAINTENANCE_INTERVAL })
+                .await;
             while self.history.get_length() > self.maintenance_offset.load(Ordering::Relaxed) {
                 let reports = self.clone();
                 let extend_index = move || reports.extend_index(reports.history.get_length());
@@ -139,12 +145,13 @@ impl Reports {
         }
     }
 
-    /// Indexes at most one segment of the history below `end_offset`.
+    /// Indexes at most one step of the history below `end_offset`.
     fn extend_index(&self, end_offset: u64) -> io::Result<()> {
         let mut guard = self.lock_index();
         let index = self.open_index(&mut guard)?;
-        let result = index.extend(&self.history, end_offset);
-        let maintenance_offset = index.get_end().offset + self.segment_bytes;
+        let result =
+            index.extend(&self.history, end_offset.min(index.get_end().offset + INDEX_STEP_BYTES));
+        let maintenance_offset = index.get_end().offset + INDEX_STEP_BYTES;
         self.maintenance_offset.store(maintenance_offset, Ordering::Relaxed);
         result.inspect_err(|_| *guard = None)
     }

@@ -166,12 +166,9 @@ async fn open_storage(setup: &Setup) -> Result<Storage, StorageError> {
     let has_siblings = setup.list_replicas().len() > 1;
     let archive = setup.config.archive.clone();
     let opening = spawn_blocking(move || {
-        let mut storage = Storage::open(&data_directory, identity)?;
+        let mut storage = Storage::open_with_archive(&data_directory, identity, archive.as_ref())?;
         if has_siblings {
             storage.history.enable_scrubbing()?;
-        }
-        if let Some(archive) = &archive {
-            storage.history.enable_archiving(archive)?;
         }
         Ok(storage)
     });
@@ -192,7 +189,9 @@ async fn reload_routes(setup: Arc<Setup>, mut hangups: Signal, sender: watch::Se
 
 fn list_volumes(config: &Config) -> Vec<Volume> {
     let archive = config.archive.iter().map(|it| Volume::new("archive", it.directory.clone()));
-    archive.chain([Volume::new("data", config.data_directory.clone())]).collect()
+    let index_directory = config.archive.as_ref().and_then(|it| it.index_directory.clone());
+    let index = index_directory.map(|directory| Volume::new("index", directory));
+    archive.chain(index).chain([Volume::new("data", config.data_directory.clone())]).collect()
 }
 
 fn count_required_descriptors(setup: &Setup) -> u64 {

@@ -15,7 +15,6 @@ mod recovery;
 mod tests;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,6 +28,7 @@ use crate::Setup;
 pub use backup::{
     BackupSummary, ExistingData, RestoreSummary, create_backup, restore_backup, verify_directory,
 };
+pub use directory::SEARCH_INDEX_FILE;
 use directory::{FORMAT_VERSION, LockedDirectory};
 use history::IndexOptions;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
@@ -71,7 +71,7 @@ pub struct Repair {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum StorageError {
-    #[error("data directory {path} is in use by a running node")]
+    #[error("directory {path} is in use by a running node")]
     Locked { path: PathBuf },
     #[error("{path} has format version {found}, but this program reads version {FORMAT_VERSION}")]
     UnknownFormat { path: PathBuf, found: u32 },
@@ -95,8 +95,25 @@ impl Storage {
     /// Locks and recovers `data_directory`, which is created if it is missing. Data of another
     /// format version, network or member is refused and left unchanged.
     pub fn open(data_directory: &Path, identity: Identity) -> Result<Self, StorageError> {
-        let directory = Arc::new(LockedDirectory::lock(data_directory)?);
-        recovery::recover_storage(directory, identity, IndexOptions::default())
+        Self::open_with_archive(data_directory, identity, None)
+    }
+
+    /// Like [`Self::open`]. With `archive`, it keeps the indexes and all but the newest history there.
+    pub fn open_with_archive(
+        data_directory: &Path,
+        identity: Identity,
+        archive: Option<&ArchiveConfig>,
+    ) -> Result<Self, StorageError> {
+        let mut directory = LockedDirectory::lock(data_directory)?;
+        if let Some(archive) = archive {
+            // Nodes may share an archive, but not an index.
+            let name = format!("indexes-{}-{}", identity.member.0, identity.replica);
+            directory = directory.with_index_parent(&archive.get_index_directory().join(name))?;
+        }
+        let mut storage =
+            recovery::recover_storage(directory.into(), identity, IndexOptions::default())?;
+        archive.into_iter().try_for_each(|archive| storage.history.enable_archiving(archive))?;
+        Ok(storage)
     }
 }
 

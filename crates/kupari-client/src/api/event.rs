@@ -22,7 +22,9 @@ pub struct EventPage {
 /// One element of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
-    /// Identifies the event, and resumes the feed after it on any node of the member. Opaque.
+    /// Identifies the event, even after a restore has invalidated `cursor`. Deduplicate by it. Opaque.
+    pub id: String,
+    /// Resumes the feed after the event on any node of the member. Opaque.
     pub cursor: String,
     /// When the member recorded the event.
     #[schema(value_type = String, format = DateTime)]

@@ -102,6 +102,7 @@ impl Creator<'_> {
         let (root, host) =
             (self.options.refer_to_root(self.root, ".."), self.options.get_ledger_host());
         let config = kupari_ledger::Config {
+            settlement_directory: None,
             ignore_views_until_ms: None,
             genesis_file: root.join(GENESIS_FILE),
             key_file: root.join(LEDGER_KEY_FILE),

@@ -21,7 +21,7 @@ use crate::handle::NodeHandle;
 use crate::reports::{Filter, Progress, ReportError, Reports, Row, Search, SearchCursor};
 
 /// The number of searches that read the history at once. Further ones wait.
-pub(super) const MAX_THREADS: usize = 2;
+pub(super) const MAX_THREADS: usize = 16;
 const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 1_000;
 /// The estimated memory of a result, until it is sent.

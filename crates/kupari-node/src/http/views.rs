@@ -143,10 +143,28 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
             create_data(convert_payment(node, view))
         }
     };
+    let cursor = format_cursor(event.cursor);
     json::Event {
-        cursor: format_cursor(event.cursor),
+        id: format_event_id(&data, &cursor),
+        cursor,
         timestamp: convert_time(event.time_ms),
         data,
+    }
+}
+
+/// The id of a payment's event names the payment, so it is the same in a feed that was rebuilt.
+fn format_event_id(data: &EventData, cursor: &str) -> String {
+    let kind = data.get_type();
+    match data {
+        EventData::Received(it) => format!("{kind}:{}:{}", it.payer, it.sequence),
+        EventData::MissingRange(it) => {
+            format!("{kind}:{}:{}-{}", it.payer, it.first_sequence, it.last_sequence)
+        }
+        EventData::Saved(it)
+        | EventData::Refused(it)
+        | EventData::Cancelled(it)
+        | EventData::Expired(it) => format!("{kind}:{}", it.id),
+        EventData::BalanceLow(_) | EventData::BalanceRestored(_) => format!("{kind}:{cursor}"),
     }
 }
 

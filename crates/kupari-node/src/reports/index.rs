@@ -17,14 +17,16 @@ use std::sync::atomic::Ordering;
 use kupari_protocol::history::HistoryPosition;
 
 pub(super) use self::key::{Class, Key};
-pub(super) use self::segment::Segment;
 use self::segment::{OFFSET_BITS, SegmentBuilder, SegmentFile};
+pub(super) use self::segment::{Segment, TimeRange};
 use crate::storage::HistoryReader;
 
 /// How much of the history a segment covers, up to the end of an entry. A larger value means
-/// fewer reads per lookup, and a longer scan where a time range or a settlement starts.
+/// fewer reads per lookup, and a longer scan where a settlement starts.
 pub(super) const SEGMENT_BYTES: u64 = 4 << 20;
 const _: () = assert!(SEGMENT_BYTES <= 1 << OFFSET_BITS);
+/// A segment also ends at this many postings, because each query copies those of the newest one.
+const SEGMENT_POSTINGS: usize = 1 << 18;
 /// The read size of a sequential scan of the history.
 pub(super) const SCAN_BUFFER_BYTES: u64 = 256 << 10;
 
@@ -111,7 +113,9 @@ impl SearchIndex {
         while self.get_end().offset < end_offset {
             let (entry, next) = scanner.read_entry(self.get_end().offset)?;
             self.tail.add_entry(&entry, next);
-            if self.tail.get_history_bytes() >= self.segment_bytes {
+            if self.tail.get_history_bytes() >= self.segment_bytes
+                || self.tail.get_posting_count() >= SEGMENT_POSTINGS
+            {
                 self.tail.write_segment(&self.file.file, self.file_length)?;
                 return self.load_segment();
             }

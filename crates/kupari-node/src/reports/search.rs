@@ -4,9 +4,11 @@
 //! descending search fixes the history's end only after the unfinished payments, and an ascending
 //! one reads the history to its current end before any more of them. So it may be listed twice.
 
+mod budget;
 mod filter;
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::api::Order;
@@ -14,15 +16,13 @@ use kupari_protocol::api::{ListQuery, Listing, MAX_LIST_LIMIT, PaymentStatus, Pa
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
 use kupari_types::MemberId;
 
+pub(super) use self::budget::PageBudget;
+use self::budget::READ_COST;
 pub use self::filter::Filter;
 use super::index::{Key, Segment};
 use super::row::{Row, list_rows};
 use super::{ReportError, Reports};
 
-/// The history bytes after which a page ends, however few payments it has.
-const MAX_SCAN_BYTES: u64 = 256 << 20;
-/// The same for the number of calls to the core.
-const MAX_STEP_COUNT: u32 = 100;
 /// The read size for entries that the index selects. It covers a typical receipt.
 const LOOKUP_BUFFER_BYTES: u64 = 2 << 10;
 
@@ -59,6 +59,15 @@ impl SearchCursor {
             && if self.is_descending { first < self.row } else { last >= self.row }
     }
 
+    /// Moves past the searched part of the history `offsets`.
+    fn skip_segment(&mut self, offsets: Range<u64>) {
+        self.row = if self.is_descending {
+            self.row.min((offsets.start, 0))
+        } else {
+            self.row.max((offsets.end.min(self.history_end.offset), 0))
+        };
+    }
+
     fn arrange<T>(&self, mut ascending: Vec<T>) -> Vec<T> {
         if self.is_descending {
             ascending.reverse();
@@ -84,7 +93,7 @@ pub struct Search {
     filter: Filter,
     limit: usize,
     cursor: SearchCursor,
-    scanned_bytes: u64,
+    pub(super) budget: PageBudget,
     step_count: u32,
 }
 
@@ -92,7 +101,14 @@ impl Search {
     /// Starts a page of up to `limit` payments.
     pub fn new(filter: Filter, mut cursor: SearchCursor, limit: usize) -> Self {
         cursor.ticket = cursor.ticket.filter(|_| filter.admits_unfinished());
-        Self { rows: Vec::new(), filter, limit, cursor, scanned_bytes: 0, step_count: 0 }
+        Self {
+            rows: Vec::new(),
+            filter,
+            limit,
+            cursor,
+            budget: PageBudget::default(),
+            step_count: 0,
+        }
     }
 
     /// Returns what the next step needs from the core.
@@ -143,7 +159,7 @@ impl Search {
         };
         Ok(match flow {
             Continue(()) if !has_more => Progress::Complete(None),
-            Continue(()) if self.step_count < MAX_STEP_COUNT => Progress::Incomplete,
+            Continue(()) if !self.budget.is_exhausted() => Progress::Incomplete,
             _ => Progress::Complete(Some(self.cursor)),
         })
     }
@@ -160,6 +176,7 @@ impl Search {
     }
 
     fn scan_unfinished(&mut self, payments: Vec<(u64, PaymentView)>) -> ControlFlow<()> {
+        self.budget.add_cost(payments.len());
         for (ticket, payment) in payments {
             self.examine_row(payment.into())?;
             self.cursor.ticket = Some(ticket + u64::from(!self.cursor.is_descending));
@@ -185,22 +202,28 @@ impl Search {
             if !self.cursor.is_ahead((summary.start_offset, 0), (summary.end.offset, 0)) {
                 continue;
             }
+            // A lookup reads little of each segment, and its caller expects the answer at once.
+            if !self.filter.is_lookup() && self.budget.is_exhausted() {
+                return Ok(Break(()));
+            }
             for offset in
                 self.cursor.arrange(self.filter.find_entries(segment, settled_next_sequences)?)
             {
                 if !self.cursor.is_ahead((offset, 0), (offset, u32::MAX)) {
                     continue;
-                } else if self.scanned_bytes >= MAX_SCAN_BYTES {
+                } else if self.budget.is_exhausted() {
                     return Ok(Break(()));
                 }
                 let (entry, next) = scanner.read_entry(offset)?;
-                self.scanned_bytes += next.offset - offset;
+                self.budget.add_cost(READ_COST);
                 let superseded = self.list_superseded_payers(&entry, offset, &late_segments)?;
                 if self.scan_entry(&entry, offset, &superseded, settled_next_sequences).is_break() {
                     return Ok(Break(()));
                 }
                 self.cursor.row = (if self.cursor.is_descending { offset } else { next.offset }, 0);
             }
+            self.cursor.skip_segment(summary.start_offset..summary.end.offset);
+            self.budget.add_cost(if self.filter.is_lookup() { 0 } else { READ_COST });
         }
         Ok(Continue(()))
     }
@@ -239,8 +262,9 @@ impl Search {
         superseded_payers: &[MemberId],
         settled_next_sequences: &[u64],
     ) -> ControlFlow<()> {
-        for (index, (header, mut row)) in self.cursor.arrange((0..).zip(list_rows(entry)).collect())
-        {
+        let rows = list_rows(entry);
+        self.budget.add_cost(rows.len());
+        for (index, (header, mut row)) in self.cursor.arrange((0..).zip(rows).collect()) {
             if !self.cursor.is_ahead((offset, index), (offset, index))
                 || header.is_some_and(|it| superseded_payers.contains(&it.payer))
             {

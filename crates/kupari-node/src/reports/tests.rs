@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::fs;
+use std::time::Duration;
 
 use kupari_client::api::{self as json, Direction, EntryKind, Order, Statement};
 use kupari_protocol::api::{
@@ -22,6 +23,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
+use super::search::PageBudget;
 use super::*;
 use crate::storage::{Identity, Storage};
 
@@ -261,7 +263,9 @@ impl Fixture {
     ) -> Result<Vec<Row<'static>>, ReportError> {
         let (mut rows, mut next_cursor) = (Vec::new(), Some(SearchCursor::new(order)));
         while let Some(cursor) = next_cursor {
-            let page = self.read_page(reports, Search::new(filter.clone(), cursor, limit))?;
+            let mut search = Search::new(filter.clone(), cursor, limit);
+            search.budget = PageBudget::new(Duration::MAX, 1);
+            let page = self.read_page(reports, search)?;
             assert!(page.0.len() == limit || page.1.is_none());
             rows.extend(page.0);
             next_cursor = page.1;
@@ -370,6 +374,29 @@ fn pages_equal_a_filtered_list_of_all_payments() {
 }
 
 #[test]
+fn pages_that_run_out_of_time_omit_and_repeat_nothing() {
+    let (mut fixture, mut rng) = (Fixture::new(7), StdRng::seed_from_u64(8));
+    fixture.queue_payments(25);
+    fixture.append_entries(100);
+    let (reports, mut short_page_count) = (fixture.open_reports(), 0);
+    for order in [Order::Newest, Order::Oldest].repeat(100) {
+        fixture.append_entries(1);
+        let filter = create_random_filter(&mut rng, fixture.time_ms + 1);
+        let (mut rows, mut next_cursor) = (Vec::new(), Some(SearchCursor::new(order)));
+        while let Some(cursor) = next_cursor {
+            let mut search = Search::new(filter.clone(), cursor, 10);
+            search.budget = PageBudget::new(Duration::ZERO, rng.random_range(1..100));
+            let page_rows;
+            (page_rows, next_cursor) = fixture.read_page(&reports, search).unwrap();
+            short_page_count += usize::from(page_rows.len() < 10 && next_cursor.is_some());
+            rows.extend(page_rows);
+        }
+        assert_eq!(rows, fixture.list_expected(&filter, order), "{filter:?}");
+    }
+    assert!(short_page_count > 100, "{short_page_count}");
+}
+
+#[test]
 fn segment_of_many_pages_finds_every_id() {
     let mut fixture = Fixture::new(3);
     fixture.append_entries(2_000);
@@ -410,7 +437,7 @@ fn damaged_index_gives_at_most_one_error_and_is_rebuilt() {
     let mut fixture = Fixture::new(5);
     fixture.append_entries(60);
     fixture.assert_complete(&fixture.open_reports());
-    let path = fixture.directory.path().join(INDEX_FILE);
+    let path = fixture.directory.path().join(SEARCH_INDEX_FILE);
     let intact_bytes = fs::read(&path).unwrap();
     let (filter, order) = (Filter::default(), Order::Newest);
     for index in (0..intact_bytes.len()).step_by(97) {

@@ -64,7 +64,7 @@ impl Driver {
         let options = NodeOptions { member, replica, replicas, seed, tuning };
         let (committee, keys, origin) = (&setup.committee, &setup.keys, Instant::now());
         let (reader, ledger) = (history.create_reader(), host.ledger.clone());
-        let reports = Arc::new(Reports::new(reader, &setup.config.data_directory, ledger));
+        let reports = Arc::new(Reports::new(reader, history.get_index_parent(), ledger));
         let now = read_time(origin);
         let metrics = host.backend.metrics.clone();
         let log = log.with_metrics(metrics.clone());

@@ -63,7 +63,7 @@ impl DiskHistory {
         options: IndexOptions,
     ) -> io::Result<Self> {
         let file = Arc::new(HistoryFile::open(&directory.get_path().join(HISTORY_FILE), end)?);
-        let index = Index::open(&directory.get_path().join(INDEX_DIRECTORY), options)?;
+        let index = Index::open(&directory.get_index_parent().join(INDEX_DIRECTORY), options)?;
         let mut history = Self {
             file,
             index,
@@ -107,7 +107,7 @@ impl DiskHistory {
 
     /// From now on, moves all but the newest history to the archive. History that is archived
     /// already is read without this.
-    pub fn enable_archiving(&mut self, config: &ArchiveConfig) -> io::Result<()> {
+    pub(super) fn enable_archiving(&mut self, config: &ArchiveConfig) -> io::Result<()> {
         self.start_archiver(&config.directory, u64::from(config.local_history_mib.get()) << 20)
     }
 
@@ -139,6 +139,11 @@ impl DiskHistory {
     fn start_scrub(&mut self, start: HistoryPosition) -> io::Result<()> {
         self.scrub = Some(Scrub::start(self.file.clone(), start, self.end)?);
         Ok(())
+    }
+
+    /// Returns the directory for the indexes of this history.
+    pub fn get_index_parent(&self) -> &Path {
+        self.directory.get_index_parent()
     }
 
     /// Returns read-only access for other threads.

@@ -38,6 +38,7 @@ pub(super) fn recover_storage(
     }
     // Nothing has been written up to here, so a refusal leaves the directory as it was.
     directory::write_format_version(path)?;
+    directory.remove_unused_indexes()?;
 
     let number = generations.first().map_or(1, |newest| newest.number + 1);
     let has_both_files = generations.len() == LOG_FILES.len();

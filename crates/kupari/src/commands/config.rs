@@ -24,8 +24,12 @@ pub fn run(Args::Check { config, json }: Args) -> Result<()> {
     setup.load_routes()?;
     setup.verify_network()?;
     setup.config.api.tls.as_ref().map(TlsConfig::load_acceptor).transpose()?;
-    if let Some(directory) = setup.config.archive.as_ref().map(|archive| &archive.directory) {
-        ensure!(directory.is_dir(), "archive.directory {} does not exist", directory.display());
+    if let Some(archive) = &setup.config.archive {
+        for (name, path) in
+            [("directory", &*archive.directory), ("index_directory", archive.get_index_directory())]
+        {
+            ensure!(path.is_dir(), "archive.{name} {} does not exist", path.display());
+        }
     }
     let (member, replica) = (&setup.config.member, setup.config.replica);
     let (network_id, replica_count) = (setup.committee.network_id(), setup.replica_count);

@@ -58,6 +58,10 @@ async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_
     .await;
     assert!(accounts[..cheater.into()].iter().all(|account| account.status == Status::Active));
     assert_eq!(accounts[usize::from(cheater)].bond_minor, 0);
+    let client = cluster.create_client(0);
+    let count_conflicts =
+        async || client.nodes()[0].get_status().await.ok()?.node.filter(|it| it.conflict_count > 0);
+    wait_until("the status counts the conflict", count_conflicts).await;
     assert_eq!(cluster.list_received(branches[1].payee).await, []);
 }
 

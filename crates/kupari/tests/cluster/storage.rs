@@ -16,6 +16,9 @@ use kupari_client::api::NewPayment;
 use kupari_devnet::NodeId;
 use kupari_node::storage::read_stored_log;
 use kupari_protocol::MemberState;
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::StdRng;
 
 use crate::harness::{Cluster, wait_until};
 
@@ -49,12 +52,13 @@ impl Scenario {
     }
 
     async fn add_early_payments(&mut self) {
-        let create_payment = |index| NewPayment {
-            reference: "r".repeat(140),
-            ..self.cluster.create_payment(&format!("{index:0200}"), PAYEE, 1)
+        // The history would compress texts that resemble each other.
+        let mut rng = StdRng::seed_from_u64(self.early_payments.len() as u64);
+        let create_payment = |_| NewPayment {
+            reference: Alphanumeric.sample_string(&mut rng, 140),
+            ..self.cluster.create_payment(&Alphanumeric.sample_string(&mut rng, 200), PAYEE, 1)
         };
-        let payments: Vec<_> =
-            (self.early_payments.len()..).take(2_000).map(create_payment).collect();
+        let payments: Vec<_> = (0..2_000).map(create_payment).collect();
         submit_until_saved(&self.cluster, self.member, &payments).await;
         self.early_payments.extend(payments);
         wait_until_received(&self.cluster, PAYEE, self.early_payments.len()).await;

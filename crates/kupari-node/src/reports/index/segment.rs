@@ -16,12 +16,14 @@ use super::{Class, Key};
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;
 const POSTING_BYTES: usize = size_of::<u64>();
 const PAGE_BYTES: usize = 4_096;
+/// The most that a search reads in vain where its time range starts.
+const TIME_BLOCK_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 16 << 10 };
 /// Several times the largest header. It bounds the allocation that a corrupt length can cause.
 const MAX_HEADER_BYTES: u32 = 1 << 20;
 
@@ -37,11 +39,19 @@ pub(super) struct SegmentFile {
 pub(in crate::reports) struct Summary {
     pub start_offset: u64,
     pub end: HistoryPosition,
-    pub earliest_ms: u64,
-    pub latest_ms: u64,
+    pub times: TimeRange,
+    /// The same for the entries that start in each [`TIME_BLOCK_BYTES`] of the segment.
+    block_times: Vec<TimeRange>,
     pub has_late_entry: bool,
     /// In payer order, the sequence numbers among which the payer's saved payments are.
     pub sequences: Vec<(MemberId, Range<u64>)>,
+}
+
+/// Inclusive bounds. Times need not increase along the history, because leaders' clocks differ.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(in crate::reports) struct TimeRange {
+    pub earliest_ms: u64,
+    pub latest_ms: u64,
 }
 
 /// Locates and protects [`PAGE_BYTES`] of postings.
@@ -69,7 +79,26 @@ pub(super) struct SegmentBuilder {
     postings: Vec<u64>,
 }
 
+impl TimeRange {
+    const EMPTY: Self = Self { earliest_ms: u64::MAX, latest_ms: 0 };
+
+    pub fn new(time_ms: u64) -> Self {
+        Self { earliest_ms: time_ms, latest_ms: time_ms }
+    }
+
+    fn include_time(&mut self, time_ms: u64) {
+        self.earliest_ms = self.earliest_ms.min(time_ms);
+        self.latest_ms = self.latest_ms.max(time_ms);
+    }
+}
+
 impl Summary {
+    /// Returns bounds on the time of the entry at `offset` of the history.
+    pub fn get_times_near(&self, offset: u64) -> TimeRange {
+        let block_index = (offset - self.start_offset) / TIME_BLOCK_BYTES;
+        self.block_times.get(block_index as usize).copied().unwrap_or(self.times)
+    }
+
     pub fn find_sequences(&self, payer: MemberId) -> Option<&Range<u64>> {
         let index = self.sequences.binary_search_by_key(&payer, |it| it.0).ok()?;
         Some(&self.sequences[index].1)
@@ -91,8 +120,8 @@ impl SegmentBuilder {
         let summary = Summary {
             start_offset: start.offset,
             end: start,
-            earliest_ms: u64::MAX,
-            latest_ms: 0,
+            times: TimeRange::EMPTY,
+            block_times: Vec::new(),
             has_late_entry: false,
             sequences: Vec::new(),
         };
@@ -102,6 +131,10 @@ impl SegmentBuilder {
     /// Returns how much of the history the segment covers.
     pub fn get_history_bytes(&self) -> u64 {
         self.summary.end.offset - self.summary.start_offset
+    }
+
+    pub fn get_posting_count(&self) -> usize {
+        self.postings.len()
     }
 
     /// Adds `entry`, which starts at the end of the segment and ends at `next`.
@@ -128,8 +161,10 @@ impl SegmentBuilder {
                 add_key(Key::from_late_batch(header));
             }
         }
-        summary.earliest_ms = summary.earliest_ms.min(entry.time_ms);
-        summary.latest_ms = summary.latest_ms.max(entry.time_ms);
+        summary.times.include_time(entry.time_ms);
+        let block_index = (offset / TIME_BLOCK_BYTES) as usize;
+        summary.block_times.resize(block_index + 1, TimeRange::EMPTY);
+        summary.block_times[block_index].include_time(entry.time_ms);
         summary.end = next;
     }
 

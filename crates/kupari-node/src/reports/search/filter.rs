@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use kupari_client::api::{Direction, PaymentStatus};
 use kupari_types::MemberId;
 
-use crate::reports::index::{Class, Key, Segment};
+use crate::reports::index::{Class, Key, Segment, TimeRange};
 use crate::reports::row::Row;
 
 /// A payment must satisfy every condition that is set.
@@ -32,7 +32,7 @@ impl Filter {
         self.counterparty.is_none_or(|it| it == row.counterparty)
             && self.direction.is_none_or(|it| it == row.direction)
             && self.status.is_none_or(|it| it == row.get_public_status())
-            && self.overlaps_times(row.time_ms, row.time_ms)
+            && self.overlaps_times(TimeRange::new(row.time_ms))
             && self.id.as_ref().is_none_or(|it| Some(it) == id)
             && iter_present(&self.texts)
                 .all(|(index, text)| texts.is_some_and(|it| it[index] == text))
@@ -41,9 +41,14 @@ impl Filter {
             })
     }
 
-    fn overlaps_times(&self, earliest_ms: u64, latest_ms: u64) -> bool {
+    fn overlaps_times(&self, TimeRange { earliest_ms, latest_ms }: TimeRange) -> bool {
         self.since_ms.is_none_or(|it| it <= latest_ms)
             && self.until_ms.is_none_or(|it| earliest_ms < it)
+    }
+
+    /// Returns whether the index has a key for one of the texts.
+    pub(super) fn is_lookup(&self) -> bool {
+        self.id.is_some() || iter_present(&self.texts).any(|(_, text)| !text.is_empty())
     }
 
     pub(super) fn admits_unfinished(&self) -> bool {
@@ -73,7 +78,7 @@ impl Filter {
                 _ => sequences.end > settled_end,
             }
         };
-        if !self.overlaps_times(summary.earliest_ms, summary.latest_ms)
+        if !self.overlaps_times(summary.times)
             || self.status.is_some_and(PaymentStatus::is_saved)
                 && !summary.sequences.iter().any(has_status)
         {
@@ -96,7 +101,9 @@ impl Filter {
                 break;
             }
         }
-        Ok(intersection.unwrap_or_default())
+        let mut offsets = intersection.unwrap_or_default();
+        offsets.retain(|&offset| self.overlaps_times(summary.get_times_near(offset)));
+        Ok(offsets)
     }
 }
 

@@ -36,6 +36,16 @@ pub struct ArchiveConfig {
     /// How much of the newest history stays in the data directory. The default is 1,024.
     #[serde(default = "get_default_local_history_mib")]
     pub local_history_mib: NonZeroU32,
+    /// Where the indexes go, which grow with the history. It must exist, like `directory`, which is
+    /// the default. Every payment reads and writes them.
+    pub index_directory: Option<PathBuf>,
+}
+
+impl ArchiveConfig {
+    /// Returns `index_directory` or its default.
+    pub fn get_index_directory(&self) -> &Path {
+        self.index_directory.as_ref().unwrap_or(&self.directory)
+    }
 }
 
 fn get_default_local_history_mib() -> NonZeroU32 {

@@ -123,9 +123,9 @@ impl Index {
     /// Makes the next `open` discard the index. If this fails, the corruption is found again.
     pub fn invalidate(&self) {
         let marker = self.directory.join(INVALID_MARKER_FILE);
-        if let Err(error) =
-            fs::create_dir_all(&self.directory).and_then(|()| fs::write(&marker, []))
-        {
+        // The directory may exist. Its parents are never created, since they may be a mount point.
+        let _ = fs::create_dir(&self.directory);
+        if let Err(error) = fs::write(&marker, []) {
             tracing::warn!(path = %marker.display(), %error, "cannot mark the index as invalid");
         }
     }

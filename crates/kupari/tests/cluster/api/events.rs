@@ -1,12 +1,13 @@
 //! The event feed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kupari_client::api::{Event, EventData, LATEST_CURSOR};
 use reqwest::Response;
 
 use super::{FIRST_NODE, LONG_WAIT, create_request};
-use crate::harness::{Cluster, TIMEOUT};
+use crate::harness::{Cluster, TIMEOUT, wait_until};
 
 fn get_received_sequence(event: &Event) -> u64 {
     match &event.data {
@@ -82,4 +83,23 @@ async fn stream_delivers_new_events_and_resumes_on_another_node() {
     let request = create_request(&cluster, other_node, "GET /v1/events/stream?after=latest");
     let mut response = request.header("Last-Event-ID", &events[0].cursor).send().await.unwrap();
     assert_eq!(read_stream_event(&mut response, &mut String::new()).await, events[1]);
+}
+
+#[tokio::test]
+async fn event_ids_survive_a_loss_of_all_disks() {
+    let cluster = Cluster::start(4).await;
+    for (id, payer, payee) in [("a", 1, 0), ("a", 2, 0), ("a", 0, 1), ("b", 1, 0)] {
+        cluster.pay(id, payer, payee, 5).await;
+    }
+    let client = cluster.create_client(0);
+    let read_ids = async || {
+        let call = client.call(|node| node.get_events(None, 100, Duration::ZERO));
+        let ids: BTreeSet<_> = call.await.unwrap().data.into_iter().map(|it| it.id).collect();
+        (ids.len() == 4).then_some(ids)
+    };
+    let expected = wait_until("the feed has four ids", read_ids).await;
+    let nodes = cluster.list_member_nodes(0);
+    cluster.wipe(&nodes).unwrap();
+    cluster.restart_and_wait(&nodes).await;
+    assert_eq!(wait_until("the rebuilt feed has four ids", read_ids).await, expected);
 }

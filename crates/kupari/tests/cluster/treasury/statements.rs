@@ -10,10 +10,12 @@ use kupari_client::{MemberClient, NodeClient};
 use kupari_devnet::NodeId;
 
 use super::run_as_member;
-use crate::harness::{Cluster, DEPOSIT, TIMEOUT, expect_failure, expect_success, wait_until};
+use crate::harness::{
+    Cluster, DEPOSIT, TIMEOUT, expect_failure, expect_success, run_kupari, wait_until,
+};
 
 /// Settles until the ledger has matured everything that `member` has saved.
-async fn settle_member(cluster: &Cluster, member: u16) {
+pub(super) async fn settle_member(cluster: &Cluster, member: u16) {
     let client = cluster.create_client(member);
     wait_until("the saved balance is settled", async || {
         client.call(NodeClient::request_settlement).await.unwrap();
@@ -242,4 +244,32 @@ async fn daily_roll_ups_are_the_sums_of_their_statements_on_every_node() {
     assert!(table.lines().nth(1).unwrap().ends_with(" 9999971.90"), "{table}");
     let arguments = "statement --daily --last-day 2001-01-01";
     assert_eq!(expect_success(run_as_member(&cluster, 0, arguments).await).lines().count(), 1);
+}
+
+#[tokio::test]
+async fn statements_continue_after_the_ledger_moves_its_settlements_to_another_volume() {
+    let cluster = Cluster::start(4).await;
+    cluster.pay("a", 0, 1, 10).await;
+    settle_member(&cluster, 0).await;
+    let earlier_statements = read_statements(&cluster, 0).await;
+    cluster.kill_ledger().unwrap();
+    let (ledger, volume) = (cluster.get_ledger_process(), cluster.directory().join("volume"));
+    let config_file = ledger.get_config_file();
+    let config = std::fs::read_to_string(&config_file).unwrap();
+    std::fs::write(&config_file, format!("settlement_directory = {volume:?}\n{config}")).unwrap();
+    let arguments = ["ledger", "run", "--config", config_file.to_str().unwrap()];
+    assert!(expect_failure(run_kupari(arguments).await).contains("does not exist"));
+    std::fs::create_dir(&volume).unwrap();
+    assert!(expect_failure(run_kupari(arguments).await).contains("move the files"));
+
+    let default_directory = ledger.get_data_directory().join("settlements");
+    std::fs::rename(&default_directory, &volume).unwrap();
+    cluster.restart_ledger().await.unwrap();
+    cluster.pay("b", 0, 1, 20).await;
+    settle_member(&cluster, 0).await;
+    let statements = read_statements(&cluster, 0).await;
+    assert!(
+        statements.starts_with(&earlier_statements) && statements.len() > earlier_statements.len()
+    );
+    assert_eq!(default_directory.read_dir().unwrap().count(), 0);
 }
