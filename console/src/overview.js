@@ -21,7 +21,10 @@ function renderBalance(balance) {
   const withdrawableNote = `${formatAmount(balance.withdrawable_minor)} withdrawable`;
   setText("available-note", `${balance.alert?.is_low ? "Low balance. " : ""}${withdrawableNote}`);
   const shortfallNote = `${formatAmount(balance.shortfall_minor)} short`;
-  setText("queued-note", balance.shortfall_minor === "0" ? "Accepted, not reserved" : shortfallNote);
+  setText(
+    "queued-note",
+    balance.shortfall_minor === "0" ? "Accepted, not reserved" : shortfallNote,
+  );
   setText("settled-note", `On the ledger at block ${balance.ledger_height}`);
 }
 
