@@ -41,7 +41,7 @@ impl Deployment {
     async fn create() -> Self {
         let _slot = acquire_cluster_slot().await;
         let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let mut free_ports = allocate_ports(directory.path(), 12).unwrap();
+        let mut free_ports = allocate_ports(directory.path(), 13).unwrap();
         let firms = [("acme", 3), ("borealis", 2)].map(|(name, node_count)| {
             let mut take_ports = || free_ports.by_ref().take(node_count).collect();
             Firm { name, peer_ports: take_ports(), api_ports: take_ports() }
@@ -279,21 +279,25 @@ async fn edited_record_or_genesis_file_is_refused() {
 async fn node_moves_to_a_new_address_while_the_others_keep_running() {
     let mut deployment = Deployment::create().await;
     let (_ledger, mut nodes) = deployment.start_network().await;
-    stop_cleanly(&mut nodes[BOREALIS][1]).await;
-
-    let new_port = deployment.free_ports.next().unwrap();
-    let old_port = std::mem::replace(&mut deployment.firms[BOREALIS].peer_ports[1], new_port);
-    deployment.register_firm(&deployment.firms[BOREALIS]).await;
-    deployment.assemble_files().await;
-    deployment.edit_file("borealis/node-1.toml", &format!(":{old_port}"), &format!(":{new_port}"));
-    fs::remove_dir_all(deployment.get_path("borealis/data-1")).unwrap();
-    // Replica 0 dials replica 1, so the moved node is reachable only through the reloaded file.
-    for node in nodes[ACME].iter().chain(&nodes[BOREALIS][..1]) {
-        kill_process(get_pid(node), Signal::HUP).unwrap();
+    // Both nodes move in turn, so one of them leads at the time, and no original address remains.
+    for (replica, expected_balance) in [(1, 100_100), (0, 100_200)] {
+        stop_cleanly(&mut nodes[BOREALIS][replica]).await;
+        let new_port = deployment.free_ports.next().unwrap();
+        let old_port =
+            std::mem::replace(&mut deployment.firms[BOREALIS].peer_ports[replica], new_port);
+        deployment.register_firm(&deployment.firms[BOREALIS]).await;
+        deployment.assemble_files().await;
+        let config_file = format!("borealis/node-{replica}.toml");
+        deployment.edit_file(&config_file, &format!(":{old_port}"), &format!(":{new_port}"));
+        fs::remove_dir_all(deployment.get_path(&format!("borealis/data-{replica}"))).unwrap();
+        // Replica 0 dials replica 1, which is then reachable only through the reloaded file.
+        for node in nodes[ACME].iter().chain([&nodes[BOREALIS][1 - replica]]) {
+            kill_process(get_pid(node), Signal::HUP).unwrap();
+        }
+        nodes[BOREALIS][replica] = deployment.start_node(BOREALIS, replica);
+        deployment.wait_until_ready(BOREALIS, replica).await;
+        deployment.pay_other_firm(BOREALIS, replica, expected_balance).await;
     }
-    nodes[BOREALIS][1] = deployment.start_node(BOREALIS, 1);
-    deployment.wait_until_ready(BOREALIS, 1).await;
-    deployment.pay_other_firm(BOREALIS, 1, 100_100).await;
     assert!(nodes.iter_mut().flatten().all(|node| node.try_wait().unwrap().is_none()));
 }
 
