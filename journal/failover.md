@@ -66,3 +66,34 @@ An hour gives the busiest payee about 2 million receipts, and each had a single 
 payer's signature. Pages now hold 96 receipts instead of 16, their signatures are one batch with one key, a page is cut after 16
 unknown certificates, and `has_room` no longer sums the queue. These were measured only together, and on overloaded machines: 3.5
 million payments took 235 s before (24 members) and 194 s after (40 members).
+
+A profile at 300 members then showed no dominant cost. Shares of the returning leader, with the later encoding of the history:
+
+| Part | Share | Decision |
+|---|---|---|
+| Pairings | 8%; about 27% at 200 members before they were batched | One random linear combination per page |
+| Ed25519 | 16%, half of it decompressing R | Kept. A receipt with a bad signature would not verify offline, and could not prove fraud. |
+| Reading the feed back for the client | 18%, mostly decoding entries that had left the 2 MiB cache | Kept, for memory |
+| Appending to the history | 9% | |
+
+Skipping certificates by following the hash chain does not work for a payee: it gets only the headers that pay it, so the chain has
+gaps. Fetching all payers over the same time range would save nothing, because the verifier remembers an hour's certificates. The
+expected "several times faster" therefore did not come; a second thread for verification could give at most a third.
+
+Two bounds came from reading. 299 pages in the job queue come close to its 32 MiB, and it drops the largest, which is always the busiest
+payer's; so at most 64 queries are active. And once histories were delta-encoded, the page limit, which counted stored bytes, let four
+full batches expand beyond the 16 MiB of a message. A unit test reproduced that.
+
+## Load across the loss of every disk
+
+The benchmark's checker reports a rollback's documented losses as violations, and teaching it exceptions would weaken every other run.
+`retrying_load.rs` is a second, small client that does what `docs/recovery.md` tells clients to do. It drains the failing member's own
+payments first. A payer that is killed or isolated between its batch and its remittances, and then wiped, has a payment whose id nobody
+knows; that is a documented outcome, but a different test.
+
+## Bug: a refusal that a deposit could undo
+
+A rolled-back member adopts its forgotten header without the ids. If its account is closed and released, that batch is unfunded, and
+the member refused its whole queue as `account_closed`, including a retry of a payment in the batch. A later deposit then paid it. A
+scripted scenario reproduced this; 3,000 random seeds do not. Holding the whole queue would leave a closed account's clients without
+answers for good, so only payments whose payee and amount are in the batch are held.
