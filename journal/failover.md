@@ -91,6 +91,9 @@ The benchmark's checker reports a rollback's documented losses as violations, an
 payments first. A payer that is killed or isolated between its batch and its remittances, and then wiped, has a payment whose id nobody
 knows; that is a documented outcome, but a different test.
 
+With the skip's sequence numbers, lock adoption and the short retention removed together, 8 of the 9 tests concerned failed under this load.
+The trio with too few locks passed, probably because the lock holders finished the header before the skip had split the locks.
+
 ## Bug: a refusal that a deposit could undo
 
 A rolled-back member adopts its forgotten header without the ids. If its account is closed and released, that batch is unfunded, and
