@@ -11,12 +11,10 @@ use kupari_protocol::api::{BalanceAlert, Request, Response};
 
 use super::authorization::Caller;
 use super::error::ApiError;
-use super::extract::{NoParameters, Query, read_body};
+use super::extract::{MAX_SMALL_BODY_BYTES, NoParameters, Query, read_body};
 use super::json::parse_object;
 use super::views::{convert_time, format_cursor};
 use super::{Api, ApiState, Scope};
-
-const MAX_ALERT_BODY_BYTES: usize = 1_024;
 
 /// Get the member's funds
 #[utoipa::path(
@@ -46,7 +44,7 @@ pub(super) async fn set_balance_alert(
     body: Body,
 ) -> Result<Json<Balance>, ApiError> {
     caller.require_scope(Scope::Admin)?;
-    let (body, _) = read_body(body, MAX_ALERT_BODY_BYTES, &api.write_budget).await?;
+    let (body, _) = read_body(body, MAX_SMALL_BODY_BYTES, &api.write_budget).await?;
     let NewBalanceAlert { low_below_minor: low_below, restored_at_minor } = parse_object(&body)?;
     let restored_at = match restored_at_minor {
         0 => low_below.saturating_add(low_below / 4),

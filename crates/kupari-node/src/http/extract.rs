@@ -18,6 +18,8 @@ use super::error::ApiError;
 
 /// The limit for a bulk request or a receipt.
 pub(super) const MAX_LARGE_BODY_BYTES: usize = 8 * 1024 * 1024;
+/// The limit on every other body.
+pub(super) const MAX_SMALL_BODY_BYTES: usize = 16 * 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The percent-decoded parameters of the path.

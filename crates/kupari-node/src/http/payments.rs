@@ -22,12 +22,13 @@ use utoipa::IntoParams;
 use super::account::call_for_acknowledgement;
 use super::authorization::Caller;
 use super::error::ApiError;
-use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Path, Query, WaitMs, read_body};
+use super::extract::{
+    MAX_LARGE_BODY_BYTES, MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, WaitMs, read_body,
+};
 use super::json::{parse_object, split_rows};
 use super::views::convert_payment;
 use super::{Api, ApiState, Scope};
 
-const MAX_PAYMENT_BODY_BYTES: usize = 16 * 1024;
 /// The estimated memory of a bulk row beyond its text, from parsing until its result is sent.
 const ROW_BYTES: usize = 512;
 
@@ -69,7 +70,7 @@ pub(super) async fn submit_payment(
     body: Body,
 ) -> Result<HttpResponse, ApiError> {
     caller.require_scope(Scope::Pay)?;
-    let (body, _) = read_body(body, MAX_PAYMENT_BODY_BYTES, &api.write_budget).await?;
+    let (body, _) = read_body(body, MAX_SMALL_BODY_BYTES, &api.write_budget).await?;
     let mut payment = parse_object(&body)?;
     apply_idempotency_key(&mut payment, &headers)?;
     let request = convert_request(&api, &caller, payment)?;
