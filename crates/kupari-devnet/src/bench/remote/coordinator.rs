@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
 use kupari_files::Address;
+use kupari_types::MAX_MEMBER_COUNT;
 use serde::Serialize;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -179,11 +180,8 @@ fn divide_members<T>(
     mut members: Vec<(u16, T)>,
     share_count: usize,
 ) -> Vec<Vec<(u16, T)>> {
-    let mut record_counts = vec![0_u64; kupari_types::MAX_MEMBER_COUNT];
-    for payment in workload.payments() {
-        record_counts[usize::from(payment.payer)] += 2;
-        record_counts[usize::from(payment.payee)] += 1;
-    }
+    let counts = workload.count_payments(MAX_MEMBER_COUNT).into_iter();
+    let record_counts: Vec<usize> = counts.map(|[sent, received]| 2 * sent + received).collect();
     members.sort_by_key(|member| Reverse(record_counts[usize::from(member.0)]));
     let mut shares: Vec<_> = (0..share_count).map(|_| (0, Vec::new())).collect();
     for member in members {
