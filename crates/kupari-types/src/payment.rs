@@ -64,21 +64,45 @@ impl Layout {
         let row = u128::from(payment.amount) << self.payee_bits | u128::from(payment.payee.0);
         (row << self.offset_bits | u128::from(payment.offset)).to_le_bytes()
     }
+}
 
-    /// Decodes the row at the start of `bytes`. The key, at most 32 bits, is in the first word.
+/// The shifts and masks of a [`Layout`], computed once per pass over a list.
+#[derive(Clone, Copy)]
+struct RowDecoder {
+    row_bytes: usize,
+    offset_bits: u32,
+    key_bits: u32,
+    offset_mask: u64,
+    payee_mask: u64,
+    amount_mask: u64,
+}
+
+impl RowDecoder {
     #[inline]
-    fn decode_row(self, bytes: &[u8]) -> Payment {
-        let row = u128::from_le_bytes(bytes.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 16];
-            padded[..bytes.len()].copy_from_slice(bytes);
-            padded
-        }));
+    fn new(layout: Layout) -> Self {
         let get_mask = |bits: u8| u64::MAX.checked_shr(64 - u32::from(bits)).unwrap_or(0);
-        let key_bits = (self.offset_bits + self.payee_bits) % 64;
+        Self {
+            row_bytes: layout.get_row_bytes(),
+            offset_bits: layout.offset_bits.into(),
+            key_bits: (layout.offset_bits + layout.payee_bits).into(),
+            offset_mask: get_mask(layout.offset_bits),
+            payee_mask: get_mask(layout.payee_bits),
+            amount_mask: get_mask(layout.amount_bits),
+        }
+    }
+
+    /// Decodes the row at `index`. The key, at most 32 bits, is in the first word.
+    #[inline(always)]
+    fn decode_row(&self, rows: &[u8], index: usize) -> Payment {
+        let bytes = &rows[index * self.row_bytes..];
+        let row = match bytes.first_chunk() {
+            Some(&chunk) => u128::from_le_bytes(chunk),
+            None => bytes.iter().rfold(0, |row, &byte| row << 8 | u128::from(byte)),
+        };
         Payment {
-            offset: (row as u64 & get_mask(self.offset_bits)) as u16,
-            payee: MemberId((row as u64 >> self.offset_bits & get_mask(self.payee_bits)) as u16),
-            amount: (row >> key_bits) as u64 & get_mask(self.amount_bits),
+            offset: (row as u64 & self.offset_mask) as u16,
+            payee: MemberId((row as u64 >> (self.offset_bits % 64) & self.payee_mask) as u16),
+            amount: (row >> (self.key_bits % 64)) as u64 & self.amount_mask,
         }
     }
 }
@@ -116,13 +140,14 @@ impl PaymentList {
 
     #[inline]
     fn get(&self, index: usize) -> Payment {
-        self.layout.decode_row(&self.rows[index * self.layout.get_row_bytes()..])
+        RowDecoder::new(self.layout).decode_row(&self.rows, index)
     }
 
     /// Iterates by payee, then by offset.
     #[inline]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Payment> + '_ {
-        (0..usize::from(self.count)).map(|index| self.get(index))
+        let decoder = RowDecoder::new(self.layout);
+        (0..usize::from(self.count)).map(move |index| decoder.decode_row(&self.rows, index))
     }
 
     /// Iterates over the payments to `payee` in a list that is known to be sorted.
