@@ -56,12 +56,16 @@ struct Inbox {
 
 pub(super) struct Feed {
     inboxes: BTreeMap<MemberId, Inbox>,
+    /// Set while the inboxes hold only remittances whose batches are not applied. They then need no
+    /// scan before the cut version changes, or before this deadline.
+    idle: Option<(u64, u64)>,
 }
 
 impl Feed {
     pub fn new(context: &Context) -> Self {
         Self {
             inboxes: context.committee.members().map(|payer| (payer, Inbox::default())).collect(),
+            idle: None,
         }
     }
 
@@ -87,10 +91,18 @@ impl Feed {
             let sync_ms = context.now_ms() + certificate_timeout_ms;
             let early = EarlyRemittances { proof, byte_count, sync_ms };
             self.inboxes.entry(payer).or_default().early.insert(index, early);
+            let idle = self.idle.filter(|_| index > head_index);
+            self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(sync_ms)));
         }
     }
 
     pub fn advance(&mut self, context: &mut Context, backfill: &mut Backfill) {
+        if let Some((version, deadline_ms)) = self.idle
+            && version == context.cut_version()
+            && !context.is_due(deadline_ms)
+        {
+            return;
+        }
         for payer in context.merged_payers.drain(..) {
             self.inboxes.entry(payer).or_default();
         }
@@ -113,6 +125,11 @@ impl Feed {
             }
         }
         self.inboxes.retain(|&payer, inbox| inbox.advance(context, backfill, payer));
+        let is_covered = |&payer| context.state().get_uncovered_amount(Incoming, payer) == 0;
+        self.idle = self.inboxes.keys().all(is_covered).then(|| {
+            let early = self.inboxes.values().flat_map(|inbox| inbox.early.values());
+            (context.cut_version(), early.map(|it| it.sync_ms).min().unwrap_or(u64::MAX))
+        });
     }
 }
 
