@@ -108,6 +108,21 @@ impl Head {
         Self { certified, signature: batch.signed().signature }
     }
 
+    /// Returns the heads for `batches`, which are the leaves of `tree`.
+    ///
+    /// # Panics
+    ///
+    /// If `certificate` is not for `tree`.
+    pub fn create_all(
+        batches: &[Arc<Batch>],
+        certificate: &Arc<Certificate>,
+        tree: &MerkleTree,
+    ) -> Vec<Arc<Self>> {
+        assert_eq!(tree.root(), certificate.root, "the batches are the certified bundle");
+        let leaves = batches.iter().enumerate();
+        leaves.map(|(index, batch)| Arc::new(Self::new(batch, certificate, tree, index))).collect()
+    }
+
     /// Returns the header.
     pub fn header(&self) -> &Header {
         &self.certified.header

@@ -32,23 +32,21 @@ pub(super) fn apply_bundle(
     // The usual case: the member endorsed this bundle, so its siblings have the batches already.
     if let Some(locks) = bundle.batches.iter().map(get_funded_lock).collect::<Option<Vec<_>>>() {
         let payers = locks.iter().map(|lock| lock.header().payer).collect();
-        let record = Record::CertifyLocks { certificate: certificate.clone(), payers };
+        let heads = Head::create_all(&locks, certificate, tree);
+        let record =
+            Record::CertifyLocks { certificate: certificate.clone(), payers, heads: heads.clone() };
         // Only a payer's or payee's client waits for this record. The feed hurries it for a payee.
         match bundle.find_batch(context.member) {
             Some(_) => context.record(record),
             None => context.record_lazily(record),
         }
-        let applied = locks.into_iter().map(|batch| {
-            let head = context.state().cut().get_head(batch.header().payer).expect("just applied");
-            AppliedBatch { head: head.clone(), batch }
-        });
-        let applied = applied.collect();
-        publish_applied(context, applied);
+        let applied =
+            locks.into_iter().zip(heads).map(|(batch, head)| AppliedBatch { batch, head });
+        publish_applied(context, applied.collect());
         return Ok(());
     }
-    let batches = bundle.batches.iter().enumerate().map(|(leaf_index, batch)| {
-        (batch.clone(), Arc::new(Head::new(batch, certificate, tree, leaf_index)))
-    });
+    let heads = Head::create_all(&bundle.batches, certificate, tree);
+    let batches = bundle.batches.iter().cloned().zip(heads);
     apply_certified(context, Vec::new(), batches.collect())
 }
 

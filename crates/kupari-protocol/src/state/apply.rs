@@ -71,8 +71,8 @@ impl MemberState {
             Record::Contest(signed) => {
                 self.locks[signed.header.payer.index()].contested_by = Some(signed.clone());
             }
-            Record::CertifyLocks { certificate, payers } => {
-                self.certify_locks(certificate, payers, history);
+            Record::CertifyLocks { certificate, payers, heads } => {
+                self.certify_locks(certificate, payers, heads, history);
             }
             Record::Advance { entries, batches } => {
                 for entry in entries {
@@ -145,15 +145,19 @@ impl MemberState {
         &mut self,
         certificate: &Arc<Certificate>,
         payers: &[MemberId],
+        heads: &[Arc<Head>],
         history: &mut HistorySink<'_>,
     ) {
         let get_lock = |&payer| self.get_lock(payer).expect("the record names locks").clone();
         let batches: Vec<Arc<Batch>> = payers.iter().map(get_lock).collect();
-        let tree = MerkleTree::new(batches.iter().map(|batch| *batch.digest()).collect());
-        assert_eq!(tree.root(), certificate.root, "the locks are the certified bundle");
-        for (leaf_index, batch) in batches.iter().enumerate() {
-            let head = Head::new(batch, certificate, &tree, leaf_index);
-            self.apply_batch(batch, Arc::new(head), history);
+        let heads = if heads.is_empty() {
+            let tree = MerkleTree::new(batches.iter().map(|batch| *batch.digest()).collect());
+            Head::create_all(&batches, certificate, &tree)
+        } else {
+            heads.to_vec()
+        };
+        for (batch, head) in batches.iter().zip(heads) {
+            self.apply_batch(batch, head, history);
         }
     }
 

@@ -30,7 +30,14 @@ pub(crate) enum Record {
     /// Notes that the member may have endorsed this header instead of its lock, and forgotten.
     Contest(SignedHeader),
     /// Applies the locks on `payers`, which are the whole certified bundle.
-    CertifyLocks { certificate: Arc<Certificate>, payers: Vec<MemberId> },
+    CertifyLocks {
+        certificate: Arc<Certificate>,
+        payers: Vec<MemberId>,
+        /// The resulting heads, which the leader's working and committed states share. Empty on a
+        /// node that decoded the record.
+        #[borsh(skip)]
+        heads: Vec<Arc<Head>>,
+    },
     /// Merges `entries`, then applies `batches`. The resulting cut is solvent.
     Advance { entries: Vec<CutEntry>, batches: Vec<(Arc<Batch>, Arc<Head>)> },
     /// Adds the next details of saved payments to the history.
