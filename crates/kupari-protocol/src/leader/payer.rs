@@ -64,7 +64,8 @@ pub(super) struct Payer {
     /// The latest header in the run that began with this leader's own skip.
     fence: Option<Digest>,
     sealer: Sealer,
-    /// Whether a certificate arrived in this step, so that a new batch would share its sync.
+    /// Whether a certificate has arrived since the last wave. Unless it asks for a pause, that was in
+    /// this step, and a new batch shares its sync.
     is_cycle_start: bool,
 }
 
@@ -163,7 +164,8 @@ impl Payer {
         if matches!(self.phase, Phase::Idle) {
             self.start_batch(context, ranking);
         }
-        self.is_cycle_start = false;
+        self.is_cycle_start =
+            self.is_cycle_start && !context.is_due(context.cadence.get_wave_start_ms());
         if self.is_stranded(context) {
             // A closed account seals no payment again, so it needs no fence, and sealing only
             // refuses what is queued.
@@ -229,8 +231,12 @@ impl Payer {
         if context.state().recovery().is_some() {
             context.record(Record::FinishRecovery);
         }
+        let seal_time_ms = match self.is_cycle_start {
+            true => context.cadence.get_wave_start_ms(),
+            false => context.cadence.get_seal_time_ms(),
+        };
         !context.state().outbox().queue().is_empty()
-            && (self.is_cycle_start || context.is_due(context.cadence.get_seal_time_ms()))
+            && context.is_due(seal_time_ms)
             && self.sealer.seal_payments(context)
     }
 

@@ -92,16 +92,22 @@ impl Ranking {
     /// While certificates arrive, the turn changes only with one of them. All payers then move on
     /// together, instead of splitting a wave between two aggregators.
     fn get_turn(&self, context: &Context) -> u64 {
-        let (time_ms, rotation_ms) = (self.get_time_ms(context), context.tuning.rotation_ms);
-        let is_aligned = time_ms.abs_diff(self.aligned_ms) <= rotation_ms / 10;
-        (if is_aligned { self.aligned_ms } else { time_ms }) / rotation_ms
+        let time_ms =
+            if self.is_aligned(context) { self.aligned_ms } else { self.get_time_ms(context) };
+        time_ms / context.tuning.rotation_ms
+    }
+
+    fn is_aligned(&self, context: &Context) -> bool {
+        self.get_time_ms(context).abs_diff(self.aligned_ms) <= context.tuning.rotation_ms / 10
     }
 
     /// Adopts an aggregator's time, as far as the ledger's clock allows. A cheater can lengthen its
     /// turn by 1.5 s, or by one block interval at a member that has seen only one block.
     pub fn align_turn(&mut self, context: &Context, time_ms: u64) {
         self.aligned_ms = time_ms;
-        if self.clock.is_set() {
+        // A slightly earlier time is the certificate's transit, and adopting it would add up.
+        let is_adopted = time_ms > self.get_time_ms(context) || !self.is_aligned(context);
+        if is_adopted && self.clock.is_set() {
             let time_ms = self.clock.clamp_time(context.now_ms(), time_ms);
             self.clock_offset_ms = time_ms.wrapping_sub(context.now.unix_ms) as i64;
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::Bundle;
+use kupari_protocol::message::Schedule;
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::Transaction;
 use kupari_types::{
@@ -207,7 +208,9 @@ impl Simulation {
         let head = Head::new(&bundle.batches[0], &certificate, &bundle.build_tree(), 0);
         match self.rng.random_range(0..4) {
             0 => {
-                let message = PeerMessage::Certificate { certificate, time_ms: self.rng.random() };
+                let time_ms = self.rng.random();
+                let schedule = Schedule { time_ms, pause_ms: time_ms as u16 };
+                let message = PeerMessage::Certificate { certificate, schedule };
                 self.send_as_member(aggregator, &recipients, message);
             }
             1 => {
