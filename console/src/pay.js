@@ -68,6 +68,17 @@ function readPayment(payees) {
   };
 }
 
+/**
+ * The form may be taller than the window.
+ * @param {string} text
+ */
+function showError(text) {
+  setText("pay-error", text);
+  if (text) {
+    getElement("pay-error", HTMLElement).scrollIntoView({ block: "center" });
+  }
+}
+
 /** @param {NewPayment} payment */
 function createSummary({ id, payee, amount_minor, reference, invoice, process_after }) {
   return createFieldList([
@@ -100,7 +111,7 @@ export class PaymentForm {
         this.#showReview(readPayment(payees));
         setText("pay-error", "");
       } catch (error) {
-        setText("pay-error", error instanceof Error ? error.message : String(error));
+        showError(error instanceof Error ? error.message : String(error));
       }
     });
     this.#startNextPayment();
@@ -122,8 +133,8 @@ export class PaymentForm {
     this.#outcome.replaceChildren();
     this.#outcome.hidden = true;
     this.#form.hidden = false;
-    setText("pay-error", errorText);
     getInput("payee").focus();
+    showError(errorText);
   }
 
   /**
