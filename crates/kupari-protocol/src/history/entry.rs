@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signature;
-use kupari_types::encoding::DeltaCodec;
+use kupari_types::encoding::{DeltaCodec, get_encoded_size};
 use kupari_types::{
     CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceSet,
 };
@@ -157,6 +157,16 @@ impl HistoryEntry {
             }
             _ => Vec::new(),
         }
+    }
+
+    /// Estimates the entry's memory, which can be many times its stored size.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let plain_bytes = match &self.body {
+            HistoryBody::Sent(batch) => get_encoded_size(&(&batch.certified, &batch.payments)),
+            HistoryBody::Received(group) => get_encoded_size(group.as_slice()),
+            body => get_encoded_size(body),
+        };
+        size_of::<Self>() + 2 * plain_bytes
     }
 
     /// Returns the keys under which a [`HistoryStore`](super::HistoryStore) indexes this entry.

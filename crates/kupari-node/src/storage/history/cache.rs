@@ -7,20 +7,16 @@ use kupari_protocol::history::{HistoryEntry, HistoryPosition};
 
 /// The bound on the estimated size of the entries. One larger entry is cached alone, because a
 /// client that pages through it reads it many times.
-const CAPACITY_BYTES: u64 = 2 << 20;
+const CAPACITY_BYTES: usize = 2 << 20;
 
 /// A first-in, first-out cache, which suits readers that follow the end of the history.
 #[derive(Default)]
 pub(super) struct EntryCache {
     /// Each entry with its start and end, by the offset of its start.
     entries: HashMap<u64, (HistoryPosition, Arc<HistoryEntry>, HistoryPosition)>,
-    insertion_order: VecDeque<u64>,
-    size_bytes: u64,
-}
-
-/// Estimates the memory of a decoded entry from the length of its frame.
-fn estimate_size(start: HistoryPosition, next: HistoryPosition) -> u64 {
-    2 * (next.offset - start.offset) + size_of::<HistoryEntry>() as u64
+    /// The offset and the estimated size of each entry.
+    insertion_order: VecDeque<(u64, usize)>,
+    size_bytes: usize,
 }
 
 impl EntryCache {
@@ -36,14 +32,15 @@ impl EntryCache {
         entry: Arc<HistoryEntry>,
         next: HistoryPosition,
     ) {
-        self.size_bytes += estimate_size(start, next);
+        let entry_bytes = entry.estimate_memory_bytes();
+        self.size_bytes += entry_bytes;
         while self.size_bytes > CAPACITY_BYTES
-            && let Some(oldest) = self.insertion_order.pop_front()
-            && let Some((oldest_start, _, oldest_next)) = self.entries.remove(&oldest)
+            && let Some((oldest_offset, oldest_bytes)) = self.insertion_order.pop_front()
         {
-            self.size_bytes -= estimate_size(oldest_start, oldest_next);
+            self.entries.remove(&oldest_offset);
+            self.size_bytes -= oldest_bytes;
         }
         self.entries.insert(start.offset, (start, entry, next));
-        self.insertion_order.push_back(start.offset);
+        self.insertion_order.push_back((start.offset, entry_bytes));
     }
 }
