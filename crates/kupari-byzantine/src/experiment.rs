@@ -52,6 +52,9 @@ pub struct Args {
     /// The time between ledger blocks.
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_duration)]
     block_interval: Duration,
+    /// Replaces the honest nodes' `max_direct_bytes`. With 0, every bundle goes through relays.
+    #[arg(long, value_name = "BYTES")]
+    max_direct_bytes: Option<usize>,
     /// Also run this fault schedule, as `kupari bench --faults` does.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
@@ -81,6 +84,7 @@ pub async fn run_experiment(mut args: Args) -> Result<()> {
     let options = DevnetOptions {
         replica_count: args.replicas,
         block_interval: args.block_interval,
+        max_direct_bytes: args.max_direct_bytes,
         ..DevnetOptions::new(args.members)
     };
     let launcher = Launcher { executable: std::env::current_exe()?, is_detached: false };

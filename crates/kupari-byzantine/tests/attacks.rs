@@ -55,3 +55,11 @@ fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_cheater
     assert_positive(&report["attack_counts"], "forge-certificates, censor, withhold, stall, flood");
     assert_positive(&report["ban_counts"], "invalid certificate");
 }
+
+#[test]
+fn payments_continue_when_relays_drop_and_alter_shards() {
+    let report = run_experiment(
+        "--members 13 --duration 8s --attacks sabotage-relaying --max-direct-bytes 0",
+    );
+    assert_positive(&report["attack_counts"], "sabotage-relaying");
+}

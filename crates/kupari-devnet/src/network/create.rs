@@ -160,7 +160,7 @@ impl Creator<'_> {
                 deny_file: Some(DENY_FILE.into()),
                 worker_threads: None,
                 archive: None,
-                max_direct_bytes: None,
+                max_direct_bytes: self.options.max_direct_bytes,
                 retained_batch_bytes: None,
                 api: ApiConfig {
                     listen_address: get_listen_address(host, api_port),

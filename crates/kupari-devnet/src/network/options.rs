@@ -33,6 +33,8 @@ pub struct DevnetOptions {
     pub closing_window: Option<Duration>,
     /// Members whose nodes are configured but not started, so that a test can play them.
     pub external_members: Vec<u16>,
+    /// Replaces the nodes' default, so that a small network can be made to use relays.
+    pub max_direct_bytes: Option<usize>,
     /// The hosts. With `None`, every process listens on this machine's loopback address.
     pub layout: Option<Layout>,
 }
@@ -51,6 +53,7 @@ impl DevnetOptions {
             challenge_window: None,
             closing_window: None,
             external_members: Vec::new(),
+            max_direct_bytes: None,
             layout: None,
         }
     }

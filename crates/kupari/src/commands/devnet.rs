@@ -242,6 +242,7 @@ impl NetworkArgs {
             challenge_window: self.challenge_window.or(base.challenge_window),
             closing_window: self.closing_window.or(base.closing_window),
             external_members: cheaters.map_or(base.external_members, Vec::from_iter),
+            max_direct_bytes: base.max_direct_bytes,
             layout: layout.or(base.layout),
         })
     }
