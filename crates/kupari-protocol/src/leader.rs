@@ -363,7 +363,6 @@ impl Leader {
                 self.ranking.mark_stalling(context, aggregator);
             }
             self.ranking.align_turn(context, schedule.time_ms);
-            self.aggregator.note_large_payers(context, &bundle);
             self.relay.note_signers(&certificate.signers);
         }
         self.payer.handle_certificate(sets_pace);

@@ -27,8 +27,6 @@ const SUBMISSION_LIFETIME_MS: u64 = 20_000;
 const MAX_UNVERIFIED_COUNT: usize = 64;
 /// The submissions per second that are examined from all members together, in equal shares.
 const SUBMISSIONS_PER_SECOND: u64 = 30_000;
-/// A batch is large from this fraction of the largest one.
-const LARGE_BATCH_DIVISOR: usize = 16;
 
 struct Submission {
     batch: Arc<Batch>,
@@ -62,8 +60,6 @@ pub(super) struct Aggregator {
     isolated_until_ms: Vec<u64>,
     /// By sender. The burst lets a member pass on one batch of every payer.
     submission_limits: Vec<RateLimit>,
-    /// The payers of the large batches in the latest certified bundle.
-    large_payers: Vec<MemberId>,
     next_bundle_ms: u64,
     next_isolated_bundle_ms: u64,
     last_arrival_ms: u64,
@@ -81,7 +77,6 @@ impl Aggregator {
             stalled_at_version: None,
             rounds: Vec::new(),
             isolated_until_ms: vec![0; member_count],
-            large_payers: Vec::new(),
             next_bundle_ms: 0,
             next_isolated_bundle_ms: 0,
             last_arrival_ms: 0,
@@ -153,14 +148,6 @@ impl Aggregator {
         self.queue.insert(payer, Submission { batch, received_ms, may_forward });
         self.last_arrival_ms = context.now_ms();
         self.stalled_at_version = None;
-    }
-
-    /// A payer's time to seal grows with its batch, so the busiest payers are the last of a wave.
-    /// One that misses a bundle seals twice as much next time, and so keeps missing every other one.
-    pub fn note_large_payers(&mut self, context: &Context, bundle: &Bundle) {
-        let min_count = context.tuning.max_batch_payments / LARGE_BATCH_DIVISOR;
-        let batches = bundle.batches.iter().filter(|it| it.payments().iter().len() > min_count);
-        self.large_payers = batches.map(|batch| batch.header().payer).collect();
     }
 
     pub fn handle_endorsement(&mut self, from: MemberId, root: &Digest, endorsement: Endorsement) {
@@ -308,10 +295,7 @@ impl Aggregator {
     }
 
     fn start_shared_round(&mut self, context: &mut Context) {
-        // Without a large payer, the wave counts as not yet begun.
-        let has_large_payers = self.large_payers.iter().all(|it| self.queue.contains_key(it));
-        let queued_count = if has_large_payers { self.queue.len() } else { 0 };
-        let launch_ms = context.cadence.get_launch_time_ms(queued_count, self.last_arrival_ms);
+        let launch_ms = context.cadence.get_launch_time_ms(self.queue.len(), self.last_arrival_ms);
         if self.rounds.iter().any(|round| round.blocks_until_ms.is_some())
             || !context.is_due(self.next_bundle_ms.max(launch_ms))
         {
