@@ -212,8 +212,11 @@ impl Relay {
         layout: &ShardLayout,
         task: Option<&RelayTask>,
     ) -> bool {
-        let decoded_bytes =
-            u64::from(layout.payload_bytes) + u64::from(layout.total_count) * SHARD_OVERHEAD_BYTES;
+        // The last term stands for inverting the code's matrix.
+        let shard_count = u64::from(layout.total_count);
+        let decoded_bytes = u64::from(layout.payload_bytes)
+            + shard_count * SHARD_OVERHEAD_BYTES
+            + shard_count.pow(3);
         let forwarded_bytes = task.map_or(0, |RelayTask { shard, recipients }| {
             recipients.len() as u64 * (get_encoded_size(shard) as u64 + SHARD_OVERHEAD_BYTES)
         });
