@@ -212,11 +212,8 @@ impl Relay {
         layout: &ShardLayout,
         task: Option<&RelayTask>,
     ) -> bool {
-        // The last term stands for inverting the code's matrix.
-        let shard_count = u64::from(layout.total_count);
-        let decoded_bytes = u64::from(layout.payload_bytes)
-            + shard_count * SHARD_OVERHEAD_BYTES
-            + shard_count.pow(3);
+        let decoded_bytes =
+            u64::from(layout.payload_bytes) + u64::from(layout.total_count) * SHARD_OVERHEAD_BYTES;
         let forwarded_bytes = task.map_or(0, |RelayTask { shard, recipients }| {
             recipients.len() as u64 * (get_encoded_size(shard) as u64 + SHARD_OVERHEAD_BYTES)
         });

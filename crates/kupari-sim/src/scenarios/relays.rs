@@ -14,8 +14,8 @@ use crate::simulation::{START_UNIX_MS, Simulation};
 
 const MEMBER_COUNT: usize = 16;
 /// Of a bundle at that member count.
-const DATA_COUNT: usize = 5;
-const TOTAL_COUNT: usize = 10;
+const DATA_COUNT: usize = 3;
+const TOTAL_COUNT: usize = 6;
 
 /// Starts a network that relays every bundle, and whose aggregator never changes.
 fn start_relaying_network(cheater_count: usize) -> Outcome<Simulation> {

@@ -8,7 +8,7 @@ use kupari_types::{Digest, MemberId};
 const TARGET_SHARD_BYTES: usize = 12_000;
 const MIN_DATA_COUNT: usize = 8;
 /// Every shard costs each member one message.
-const MAX_DATA_COUNT: usize = 100;
+const MAX_DATA_COUNT: usize = 32;
 const BACKUP_COUNT: usize = 2;
 
 /// The members form groups. Each group gets every shard, each from a relay of its own.
@@ -22,12 +22,12 @@ pub(super) struct Plan {
 
 impl Plan {
     /// The aggregator sends `group_count * total_count` shards, and a relay one for each member of a
-    /// group. The square root minimizes the sum of the two. Counts grow in large steps, so that a
+    /// group. The square root minimizes the sum of the two. Counts are powers of two, so that a
     /// steady load keeps its relays.
     pub fn new(member_count: usize, payload_bytes: usize) -> Self {
         let data_count = payload_bytes.div_ceil(TARGET_SHARD_BYTES).next_power_of_two();
         let data_count = data_count.clamp(MIN_DATA_COUNT, MAX_DATA_COUNT);
-        let data_count = data_count.min(member_count / 3).max(1);
+        let data_count = data_count.min(member_count / 5).max(1);
         let total_count = data_count + data_count.min(data_count / 2 + 4);
         let group_count = (member_count / total_count).isqrt().max(1);
         let (data_count, total_count) = (data_count as u8, total_count as u8);
@@ -72,9 +72,9 @@ mod tests {
 
     #[test]
     fn shard_count_grows_with_the_payload() {
-        let plans = [5_000, 150_000, 300_000, 2_000_000].map(|bytes| Plan::new(300, bytes));
+        let plans = [5_000, 150_000, 2_000_000].map(|bytes| Plan::new(300, bytes));
         let counts = plans.map(|it| (it.data_count, it.total_count, it.count_relays()));
-        assert_eq!(counts, [(8, 16, 64), (16, 28, 84), (32, 52, 104), (100, 154, 154)]);
+        assert_eq!(counts, [(8, 16, 64), (16, 28, 84), (32, 52, 104)]);
     }
 
     #[test]

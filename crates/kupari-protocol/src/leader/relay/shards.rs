@@ -6,7 +6,7 @@ use kupari_types::{Digest, Domain, MerkleTree};
 use crate::message::{MAX_BUNDLE_BYTES, Shard, ShardLayout};
 
 /// Bounds the work of decoding, which grows with the cube of the count.
-const MAX_SHARD_COUNT: u8 = 160;
+const MAX_SHARD_COUNT: u8 = 64;
 
 /// The verified shards of one payload.
 pub(super) struct ShardCollector {
@@ -99,7 +99,7 @@ mod tests {
     #[test]
     fn any_data_count_of_the_shards_restore_the_payload() {
         let mut rng = StdRng::seed_from_u64(0);
-        for (data_count, total_count) in [(1, 2), (3, 6), (8, 16), (100, 154)] {
+        for (data_count, total_count) in [(1, 2), (3, 6), (8, 16), (32, 52)] {
             for payload_bytes in [1, 31, 32, 33, 1_000, 70_001] {
                 let payload: Vec<u8> = (0..payload_bytes).map(|_| rng.random()).collect();
                 let (layout, mut shards) = create_shards(&payload, data_count, total_count);
@@ -130,7 +130,7 @@ mod tests {
     #[test]
     fn layout_with_invalid_counts_or_size_is_refused() {
         for (payload_bytes, data_count, total_count) in
-            [(0, 1, 2), (u32::MAX, 1, 2), (9, 0, 2), (9, 2, 2), (9, 3, 2), (9, 1, 161)]
+            [(0, 1, 2), (u32::MAX, 1, 2), (9, 0, 2), (9, 2, 2), (9, 3, 2), (9, 1, 65)]
         {
             let root = Digest::default();
             let layout = ShardLayout { root, payload_bytes, data_count, total_count };
