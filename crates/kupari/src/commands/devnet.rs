@@ -11,6 +11,9 @@ use kupari_devnet::{
 };
 use serde_json::json;
 
+/// The loopback interface is no thin uplink, and relays would only cost the one machine CPU time.
+const LOOPBACK_MAX_DIRECT_BYTES: usize = 100_000_000;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -128,6 +131,10 @@ struct NetworkArgs {
     /// Leave the last N members unstarted, for double-spend [default: 0].
     #[arg(long, value_name = "N")]
     cheaters: Option<u16>,
+    /// The most that an aggregator sends for one bundle without relays [default: 100000000, or
+    /// with --hosts the nodes' own default].
+    #[arg(long, value_name = "BYTES")]
+    max_direct_bytes: Option<usize>,
 }
 
 #[tokio::main]
@@ -206,7 +213,9 @@ impl NetworkArgs {
     fn create_or_open(&self, directory: &Path) -> anyhow::Result<Devnet> {
         if !Devnet::exists(directory) {
             let member_count = self.members.context("--members is required for a new devnet")?;
-            let options = self.override_options(DevnetOptions::new(member_count))?;
+            let max_direct_bytes = self.hosts.is_none().then_some(LOOPBACK_MAX_DIRECT_BYTES);
+            let defaults = DevnetOptions { max_direct_bytes, ..DevnetOptions::new(member_count) };
+            let options = self.override_options(defaults)?;
             return Devnet::create(directory, &options, create_launcher()?);
         }
         let devnet = Devnet::open(directory, create_launcher()?)?;
@@ -242,7 +251,7 @@ impl NetworkArgs {
             challenge_window: self.challenge_window.or(base.challenge_window),
             closing_window: self.closing_window.or(base.closing_window),
             external_members: cheaters.map_or(base.external_members, Vec::from_iter),
-            max_direct_bytes: base.max_direct_bytes,
+            max_direct_bytes: self.max_direct_bytes.or(base.max_direct_bytes),
             layout: layout.or(base.layout),
         })
     }
