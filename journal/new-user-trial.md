@@ -43,7 +43,7 @@ answered `replayed`, and the command passed that on. Nothing was paid twice, but
 | Store a request id with each payment | Bytes in every history, forever, for one line of a summary |
 | **Report those rows as unknown** | Chosen. Only an attempt with an unknown outcome counts: not a refused connection, and not a 4xx |
 
-The test drops the response to the first request in a relay.
+Pausing the leader during a run of 300,000 rows reproduced it, again with exactly 4,000. The test drops a response in a relay instead.
 
 ## Payment files
 
@@ -58,8 +58,10 @@ was paid under the original's ids, so a misread amount, payee or reference would
 
 ## Finality during large jobs
 
-The figures are in [the manual](../docs/treasury.md#measurements). Under nine concurrent clients on an overloaded machine, the 99th
+Before [pages were bounded](search-and-statements.md#bounding-a-page), and with 49 bytes of history per payment, a run of 100,000 rows
+took 2.6 s, an export reached 926,000 entries/s, and finality stayed below 230 ms. Under nine concurrent clients on an overloaded machine, the 99th
 percentile of a search was 38 to 47 ms, and 60 to 69 ms by time, so the target of 50 ms held for the median but not for the slowest requests.
 
 The history was filled by two concurrent runs of a million rows each, five times over, at a load average of over 300. The member
-changed its leader once meanwhile. Every row was saved once; the cause was not found, and finality was not measured then.
+changed its leader once meanwhile. Every row was saved once. The likely cause is a leader that got no core for the election timeout of 1 s. Two
+later fills at a load average of about 200 had no change of leader; in the one that was timed, finality reached 1.9 s.

@@ -47,10 +47,33 @@ segments of a statement come from per-segment minima and maxima, with no posting
 bound, which scans on average half a segment: 12 ms.
 
 Indexing every node of an hour at 6,000 payments/s would add about 2 GB (21.6 million payments, two parties, 2.5 nodes).
-So a node starts only at its first query, or at 256 MiB of history, which bounds that query's wait to about a second.
+So a node starts only at its first query, or at 32 MiB of history. That was 256 MiB until the history was compressed: 10 million
+payments then fitted in 91 MB, and the benchmark's first search got a 503 with the index 42% complete.
 
 The leader supplies only the history's end, the coverage totals and a page of unfinished payments (`Request::List`).
 Whichever node took the request reads its own file, so a treasurer can point exports at a follower.
+
+## Bounding a page
+
+With a limit of 256 MiB per page, a page of `reference_contains` took 2.2 s, and under nine clients indexed searches took up to 91 ms.
+
+| Cause | Change |
+|---|---|
+| The limit was in bytes, whose cost varies with compression, the cache and the archive | A page ends after 15 ms. It always does a minimum of work, so that it advances on a busy machine and short histories do not depend on timing |
+| Two threads served all searches, so a lookup waited behind scans | 16 threads |
+| The index was extended by a whole segment under its lock, and a query first indexed up to a segment itself | Steps of 64 KiB, every 50 ms |
+| A time bound scanned half a segment | Each 16 KiB of history has its own earliest and latest time |
+| A compressed segment had up to 400,000 payments, whose postings each query copies | A segment also ends at 262,144 postings |
+
+The changes were measured only together, on a saturated machine: at most 18 ms of CPU time per page. A trigram index for
+`reference_contains` was not built: it would take a posting per character instead of one per text, and references that are mostly digits
+share all of their trigrams.
+
+## Daily roll-ups
+
+The ledger's sums are cumulative, so a day is the difference of two settlements, and adds up by construction. The ledger finds each day's
+last settlement by binary search. Summing the day's statements at the node would read up to 2,880 of them per day. Days are UTC days of the
+ledger's clock, so that payer and payee agree.
 
 ## Paging while payments move
 

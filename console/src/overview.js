@@ -98,11 +98,18 @@ function renderNodes({ replica, node }) {
  * @param {Status} status
  * @param {number} nowMs
  */
-function renderSettlement({ node }, nowMs) {
+function renderSettlement({ node, max_safe_outage_seconds }, nowMs) {
   const deadline = node?.next_settlement_at;
   const remainingMs = Date.parse(deadline ?? "") - nowMs;
   setText("countdown", deadline ? (remainingMs > 0 ? formatCountdown(remainingMs) : "due") : "–");
-  setText("settlement-note", deadline ? `The period ends ${formatTime(deadline)}.` : "");
+  const windowSeconds = node?.challenge_window_seconds_left ?? null;
+  const notes = [
+    deadline && `The period ends ${formatTime(deadline)}.`,
+    windowSeconds !== null &&
+      `The challenge window ends in ${formatCountdown(windowSeconds * 1000)}.`,
+    `All your nodes may safely be down for ${formatCountdown(max_safe_outage_seconds * 1000)}.`,
+  ];
+  setText("settlement-note", notes.filter(Boolean).join(" "));
 }
 
 /** @param {ApiClient} client */

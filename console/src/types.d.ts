@@ -83,11 +83,13 @@ export interface Status {
   warnings: string[];
   member_count: number;
   quorum_size: number;
+  max_safe_outage_seconds: number;
   node: {
     leader: number | null;
     siblings: { replica: number; connected: boolean }[];
     ledger_height: number;
     next_settlement_at: string | null;
+    challenge_window_seconds_left: number | null;
     challenge_deadline_height: number | null;
   } | null;
   member_status: { connected_member_count: number } | null;

@@ -192,6 +192,7 @@ testSignedIn("the overview follows thousands of events a second", async (page) =
   await devnet.runCommand("bench --no-settle --trace", traceFile);
   await page.locator("#finality-summary").getByText("p99").waitFor();
   await page.locator("#live-payments").getByText("Shipment").nth(13).waitFor();
+  await page.getByText("may safely be down for").waitFor();
   await saveScreenshot(page, "overview");
   console.log(`tasks over 50 ms at ${LOAD_RATE} events/s: [${await longTasksMs.jsonValue()}]`);
   assert.equal(await page.locator("#live-payments tbody tr").count(), 14);

@@ -41,7 +41,8 @@ const RECEIPT_PAYMENTS: u64 = 2;
 const ROUND_PAYMENTS: u64 = 2 * BATCH_PAYMENTS;
 const AMOUNT: u64 = 125_050;
 const DEPOSIT: u64 = 1 << 50;
-const QUERY_COUNT: usize = 100;
+/// Each query is repeated until it has taken this many pages.
+const PAGE_COUNT: usize = 100;
 
 struct Generator {
     certified: CertifiedHeader,
@@ -245,10 +246,11 @@ async fn measure_queries(client: &NodeClient, payment_count: u64) -> Result<()> 
     }
     /// A name, the expected number of results, and the filters for a random payment's index.
     type Case = (&'static str, usize, fn(&mut PaymentQuery, u64));
-    let cases: [Case; 12] = [
+    let cases: [Case; 13] = [
         ("id", 1, |query, index| query.id = Some(create_remittance(index).id)),
         ("reference", 1, |query, index| query.reference = Some(create_remittance(index).reference)),
         ("unknown reference", 0, |query, index| query.reference = Some(index.to_string())),
+        ("reference_contains", 0, |query, _| query.reference_contains = Some("absent".into())),
         ("newest", 100, |_, _| {}),
         ("oldest", 100, |query, _| query.order = Some(Order::Oldest)),
         ("any counterparty", 100, |query, index| query.counterparty = name_member(1 + index % 299)),
@@ -263,18 +265,27 @@ async fn measure_queries(client: &NodeClient, payment_count: u64) -> Result<()> 
     ];
     let mut rng = StdRng::seed_from_u64(2);
     for (name, expected_count, set_filters) in cases {
-        let mut times = Vec::new();
-        for _ in 0..QUERY_COUNT {
-            let mut query = PaymentQuery::default();
+        let (mut times, mut query_count) = (Vec::new(), 0);
+        while times.len() < PAGE_COUNT {
+            let (mut query, mut count) = (PaymentQuery::default(), 0);
             set_filters(&mut query, rng.random_range(0..payment_count));
-            let start = Instant::now();
-            let count = client.list_payments(&query).await?.data.len();
-            times.push(start.elapsed());
+            loop {
+                let start = Instant::now();
+                let page = client.list_payments(&query).await?;
+                times.push(start.elapsed());
+                (count, query.cursor) = (count + page.data.len(), page.next_cursor);
+                if query.cursor.is_none() || count >= expected_count.max(1) {
+                    break;
+                }
+                query.limit = Some(expected_count.saturating_sub(count).max(1) as u32);
+            }
             ensure!(count == expected_count, "{query:?} has {count} results, not {expected_count}");
+            query_count += 1;
         }
         times.sort_unstable();
         let [p50, p95, max] = [50, 95, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
-        println!("{name}: p50 {p50:.1?}, p95 {p95:.1?}, max {max:.1?}");
+        let page_count = times.len() as f64 / f64::from(query_count);
+        println!("{name}: p50 {p50:.1?}, p95 {p95:.1?}, max {max:.1?}; {page_count:.1} pages each");
     }
     Ok(())
 }
