@@ -136,8 +136,12 @@ impl MemberState {
         }
     }
 
+    /// Every other failure tells the client that the payment was never paid, which is unknown for a
+    /// possible duplicate. One can expire or be cancelled before the sealer has examined it.
     fn fail_payment(&mut self, ticket: u64, failure: Failure, history: &mut HistorySink<'_>) {
         let payment = self.outbox.remove(ticket);
+        let is_possible_duplicate = self.is_possible_duplicate(&payment.request);
+        let failure = if is_possible_duplicate { Failure::PossibleDuplicate } else { failure };
         history.push(self.time_ms, || HistoryBody::Failed(Arc::unwrap_or_clone(payment), failure));
     }
 
@@ -271,4 +275,35 @@ impl MemberState {
 
 fn get_amount(receipt: &Receipt) -> u64 {
     receipt.compute_amount().try_into().expect("a delivered receipt is part of a u64 total")
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Remittance;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::api::PaymentRequest;
+
+    #[test]
+    fn possible_duplicate_is_never_reported_as_expired_or_cancelled() {
+        let (committee, payee) = (TestNetwork::new(4, 100).committee, MemberId(1));
+        let range =
+            MissingRange { counterparty: payee, first_sequence: 1, last_sequence: 1, amount: 30 };
+        for failure in [Failure::Expired, Failure::Cancelled] {
+            for (amount, expected) in [(30, Failure::PossibleDuplicate), (31, failure)] {
+                let remittance = Remittance::new("retry".to_owned(), String::new());
+                let request = PaymentRequest { remittance, payee, amount, options: <_>::default() };
+                let (mut state, mut entries) = (MemberState::new(&committee, MemberId(0)), vec![]);
+                for record in [
+                    Record::ReportMissing(Direction::Outgoing, range),
+                    Record::Accept(vec![request]),
+                    Record::Fail(0, failure),
+                ] {
+                    state.apply(&record, &mut HistorySink::Collect(&mut entries));
+                }
+                assert!(matches!(entries[0].body, HistoryBody::Failed(_, it) if it == expected));
+            }
+        }
+    }
 }
