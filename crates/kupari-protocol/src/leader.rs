@@ -197,7 +197,7 @@ impl Leader {
         self.context.peers.set_connected(peer, is_connected);
         if is_connected {
             self.synchronizer.handle_connected(&mut self.context, peer);
-            self.backfill.handle_connected(peer);
+            self.backfill.handle_connected(&self.context, peer);
             if let Some(recovery) = &mut self.lock_recovery {
                 recovery.schedule_query(peer, 0);
             }

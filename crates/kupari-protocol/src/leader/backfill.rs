@@ -95,9 +95,12 @@ impl Backfill {
         })
     }
 
-    pub fn handle_connected(&mut self, peer: MemberId) {
+    /// Makes the queries to `peer` due, but behind the older ones: peers that keep reconnecting
+    /// could otherwise occupy all of `MAX_ACTIVE_QUERIES`.
+    pub fn handle_connected(&mut self, context: &Context, peer: MemberId) {
         for direction in [Incoming, Outgoing] {
-            self.fetches.entry((direction, peer)).and_modify(|fetch| fetch.query_ms = 0);
+            let fetch = self.fetches.entry((direction, peer));
+            fetch.and_modify(|fetch| fetch.query_ms = fetch.query_ms.min(context.now_ms()));
         }
     }
 
@@ -326,4 +329,29 @@ pub(super) fn create_receipt_page(
     };
     let next_sequence = page_end.unwrap_or(u64::MAX).min(known_end);
     Ok(ReceiptPage { query, receipts, next_sequence })
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn reconnecting_peers_do_not_starve_a_query() {
+        let mut context = Context::from_test_network(&TestNetwork::new(MAX_ACTIVE_QUERIES + 2, 0));
+        let (mut backfill, payers) =
+            (Backfill::default(), Vec::from_iter(context.committee.members()));
+        let [_, reconnecting_payers @ .., last_payer] = &payers[..] else { unreachable!() };
+        for &payer in &payers[1..] {
+            backfill.require_incoming(&mut context, payer);
+        }
+        for is_expected in [false, true] {
+            context.now.monotonic_ms += FIRST_QUERY_DELAY_MS;
+            reconnecting_payers.iter().for_each(|&it| backfill.handle_connected(&context, it));
+            backfill.send_queries(&mut context);
+            let is_queried = backfill.fetches[&(Incoming, *last_payer)].outstanding.is_some();
+            assert_eq!(is_queried, is_expected);
+        }
+    }
 }

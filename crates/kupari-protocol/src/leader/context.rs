@@ -239,3 +239,16 @@ impl Context {
         self.peers.connected_count() >= self.committee.quorum_size()
     }
 }
+
+#[cfg(test)]
+impl Context {
+    /// Returns the context of member 0 of `network` at genesis.
+    pub fn from_test_network(network: &kupari_types::testing::TestNetwork) -> Self {
+        let (committee, member) = (network.committee.clone(), MemberId(0));
+        let (state, rng) =
+            (MemberState::new(&committee, member), rand::SeedableRng::from_seed([0; 32]));
+        let (tuning, now) = Default::default();
+        let seed = super::LeaderSeed { committee, member, tuning, state, rng, now };
+        Self::new(seed, Gate::new(network.keys[0].clone(), 1))
+    }
+}
