@@ -25,7 +25,7 @@ use kupari_types::{Certificate, Digest, Domain, MemberId, MemberSet, RateLimit};
 
 use self::announced::{Announced, encode_payload};
 use self::plan::{Plan, find_clients};
-use self::shards::{ShardCollector, create_shards};
+use self::shards::{ReceivedShard, ShardCollector, create_shards};
 use super::context::Context;
 use super::invalid::InvalidData;
 use super::ranking::Ranking;
@@ -61,7 +61,7 @@ pub(super) struct Relay {
     awaited: Vec<Announced>,
     served: VecDeque<Served>,
     /// By sender: the latest shard that matched no notice, and when it arrived.
-    early_shards: BTreeMap<MemberId, (Shard, u64)>,
+    early_shards: BTreeMap<MemberId, (ReceivedShard, u64)>,
     /// The signers of the latest certificates, which were running and quick.
     recent_signers: VecDeque<MemberSet>,
     /// By aggregator, in bytes.
@@ -186,7 +186,7 @@ impl Relay {
         let mut announced =
             Announced::new(context, aggregator, notice, is_admitted.then_some(collector));
         if let Some(task) = task.filter(|_| is_admitted) {
-            announced.add_shard(&task.shard);
+            announced.add_shard(&task.shard.clone().into());
             for member in task.recipients.clone().map(MemberId) {
                 if member != context.member && member != aggregator {
                     context.send(member, PeerMessage::Shard(task.shard.clone()));
@@ -194,9 +194,7 @@ impl Relay {
             }
         }
         self.early_shards.retain(|_, (shard, received_ms)| {
-            if shard.root == announced.notice.layout.root {
-                announced.add_shard(shard);
-            }
+            announced.add_shard(shard);
             context.now_ms() < *received_ms + EARLY_SHARD_LIFETIME_MS
         });
         self.awaited.push(announced);
@@ -228,10 +226,10 @@ impl Relay {
     }
 
     pub fn handle_shard(&mut self, context: &Context, from: MemberId, shard: Shard) {
+        let (byte_count, shard) = (get_encoded_size(&shard), ReceivedShard::from(shard));
         // A cheater may have copied the root into a notice of its own.
-        let awaited = self.awaited.iter_mut().filter(|it| it.notice.layout.root == shard.root);
-        awaited.for_each(|announced| announced.add_shard(&shard));
-        if get_encoded_size(&shard) <= EARLY_SHARD_BYTES / context.committee.member_count() {
+        self.awaited.iter_mut().for_each(|announced| announced.add_shard(&shard));
+        if byte_count <= EARLY_SHARD_BYTES / context.committee.member_count() {
             self.early_shards.insert(from, (shard, context.now_ms()));
         }
     }

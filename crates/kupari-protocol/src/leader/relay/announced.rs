@@ -6,9 +6,9 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::{Certificate, CompactBatch, MemberId};
 
 use super::plan::find_backups;
-use super::shards::ShardCollector;
+use super::shards::{ReceivedShard, ShardCollector};
 use crate::leader::context::Context;
-use crate::message::{Bundle, BundleNotice, PeerMessage, Schedule, Shard};
+use crate::message::{Bundle, BundleNotice, PeerMessage, Schedule};
 
 const MIN_FETCH_DELAY_MS: u64 = 50;
 /// 100 Mbit/s. The aggregator is asked only once such links would have delivered, because a fetch
@@ -52,15 +52,18 @@ pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
     encode(&batches.collect::<CompactBundle>())
 }
 
-/// Restores a bundle from the cut, unless the member is behind. A wrong result matches no notice.
-fn expand_bundle(context: &Context, batches: &CompactBundle) -> Option<Bundle> {
+/// Returns whether the cut has the predecessor of each of `batches`.
+fn is_expandable(context: &Context, batches: &CompactBundle) -> bool {
     let (cut, committee) = (context.state().cut(), &context.committee);
     let is_reached = |(index, batch): &(u64, CompactBatch)| {
         committee.contains(batch.payer()) && *index <= cut.get_index(batch.payer()) + 1
     };
-    if batches.len() > committee.member_count() || !batches.iter().all(is_reached) {
-        return None;
-    }
+    batches.len() <= committee.member_count() && batches.iter().all(is_reached)
+}
+
+/// Restores `batches`, which must pass [`is_expandable`]. A wrong result matches no notice.
+fn expand_bundle(context: &Context, batches: &CompactBundle) -> Option<Bundle> {
+    let cut = context.state().cut();
     let expand_batch = |(index, batch): &(u64, CompactBatch)| {
         if *index > cut.get_index(batch.payer()) {
             return Some(Arc::new(batch.expand(cut)));
@@ -95,7 +98,7 @@ impl Announced {
         Self { aggregator, notice_ms, certificate: None, notice, progress, fetches }
     }
 
-    pub(super) fn add_shard(&mut self, shard: &Shard) {
+    pub(super) fn add_shard(&mut self, shard: &ReceivedShard) {
         if let Progress::Collecting(collector) = &mut self.progress
             && collector.add_shard(shard)
         {
@@ -110,10 +113,15 @@ impl Announced {
     /// notice yet.
     pub(super) fn take_decoded(&mut self, context: &Context) -> Option<Bundle> {
         let Progress::Compact { batches, cut_version } = &mut self.progress else { return None };
-        if cut_version.replace(context.cut_version()) == Some(context.cut_version()) {
+        if cut_version.replace(context.cut_version()) == Some(context.cut_version())
+            || !is_expandable(context, batches)
+        {
             return None;
         }
-        expand_bundle(context, batches).inspect(|_| self.progress = Progress::Fetching)
+        // Expansion hashes every payment and the notice is charged for it once, so it is not retried.
+        let bundle = expand_bundle(context, batches);
+        self.progress = Progress::Fetching;
+        bundle
     }
 
     pub(super) fn send_due_fetches(&mut self, context: &mut Context) {
@@ -125,6 +133,33 @@ impl Announced {
         }
         if context.now_ms() >= self.notice_ms + SHARD_LIFETIME_MS {
             self.progress = Progress::Fetching;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Digest;
+    use kupari_types::testing::TestNetwork;
+
+    use super::super::shards::create_shards;
+    use super::*;
+
+    #[test]
+    fn expansion_waits_for_the_cut_and_is_attempted_once() {
+        let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
+        let context = Context::from_test_network(&network);
+        let batch = CompactBatch::new(&network.create_batch(context.state().cut(), payer, &[]));
+        // The head has index 0, and no batch with that index is ever retained.
+        for (index, expected) in [(0, (false, false)), (1, (true, false)), (2, (false, true))] {
+            let (layout, shards) = create_shards(&encode(&vec![(index as u64, &batch)]), 1, 2);
+            let (collector, digest) = (ShardCollector::new(&layout), Digest::default());
+            let notice = Arc::new(BundleNotice { root: digest, digest, layout });
+            let mut announced = Announced::new(&context, payer, notice, collector);
+            announced.add_shard(&shards[0].clone().into());
+            let is_decoded = announced.take_decoded(&context).is_some();
+            let is_waiting = matches!(announced.progress, Progress::Compact { .. });
+            assert_eq!((is_decoded, is_waiting), expected, "index {index}");
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Splits a byte string into Reed-Solomon shards under one Merkle root, and restores it.
 
+use std::cell::OnceCell;
+
 use fec_rs::ReedSolomon;
 use kupari_types::{Digest, Domain, MerkleTree};
 
@@ -12,6 +14,19 @@ const MAX_SHARD_COUNT: u8 = 64;
 pub(super) struct ShardCollector {
     layout: ShardLayout,
     shards: Vec<Option<Vec<u8>>>,
+}
+
+/// A shard that is hashed at most once. Cheaters can send any number of short notices with its root,
+/// and only the notices are charged as work.
+pub(super) struct ReceivedShard {
+    shard: Shard,
+    matches_root: OnceCell<bool>,
+}
+
+impl From<Shard> for ReceivedShard {
+    fn from(shard: Shard) -> Self {
+        Self { shard, matches_root: OnceCell::new() }
+    }
 }
 
 fn hash_shard(bytes: &[u8]) -> Digest {
@@ -65,11 +80,13 @@ impl ShardCollector {
     }
 
     /// Keeps `shard` if it is new and verifies. Returns whether the payload can now be restored.
-    pub fn add_shard(&mut self, shard: &Shard) -> bool {
+    pub fn add_shard(&mut self, received: &ReceivedShard) -> bool {
+        let ReceivedShard { shard, matches_root } = received;
         let ShardLayout { root, payload_bytes, data_count, .. } = self.layout;
         if let Some(slot @ None) = self.shards.get_mut(usize::from(shard.proof.leaf_index))
             && shard.bytes.len() == get_shard_bytes(payload_bytes as usize, data_count)
-            && shard.proof.verify(hash_shard(&shard.bytes), &root)
+            && shard.root == root
+            && *matches_root.get_or_init(|| shard.proof.verify(hash_shard(&shard.bytes), &root))
         {
             *slot = Some(shard.bytes.to_vec());
         }
@@ -105,7 +122,7 @@ mod tests {
                 let (layout, mut shards) = create_shards(&payload, data_count, total_count);
                 shards.shuffle(&mut rng);
                 let mut collector = ShardCollector::new(&layout).unwrap();
-                let last_index = shards.iter().position(|shard| collector.add_shard(shard));
+                let last_index = shards.into_iter().position(|it| collector.add_shard(&it.into()));
                 assert_eq!(last_index, Some(usize::from(data_count) - 1));
                 assert_eq!(collector.restore_payload(), Some(payload));
             }
@@ -120,11 +137,23 @@ mod tests {
         let mut moved = shards[0].clone();
         moved.proof.leaf_index = 9;
         for shard in [&altered, &moved, &shards[3], &shards[3]] {
-            assert!(!collector.add_shard(shard));
+            assert!(!collector.add_shard(&shard.clone().into()));
         }
         assert_eq!(collector.restore_payload(), None);
-        assert!(collector.add_shard(&shards[0]));
+        assert!(collector.add_shard(&shards[0].clone().into()));
         assert_eq!(collector.restore_payload().unwrap(), b"twelve bytes");
+    }
+
+    #[test]
+    fn shard_is_verified_once_and_counts_only_under_its_own_root() {
+        let [(layout, shards), (other_layout, other_shards)] =
+            [b"first", b"other"].map(|payload| create_shards(payload, 1, 2));
+        let add_shard = |layout, shard| ShardCollector::new(layout).unwrap().add_shard(shard);
+        let valid = ReceivedShard::from(shards[0].clone());
+        let forged = ReceivedShard::from(Shard { root: layout.root, ..other_shards[0].clone() });
+        assert!(add_shard(&layout, &valid) && !add_shard(&layout, &forged));
+        assert_eq!([&valid, &forged].map(|it| it.matches_root.get()), [Some(&true), Some(&false)]);
+        assert!(!add_shard(&other_layout, &valid));
     }
 
     #[test]
