@@ -139,7 +139,7 @@ impl PublicKey {
 
     /// Returns whether anyone can sign for this key. Under ZIP 215 the signature (R = identity,
     /// s = 0) is valid, for any message, exactly when the key has small order.
-    fn has_small_order(&self) -> bool {
+    pub(crate) fn has_small_order(&self) -> bool {
         let mut signature = [0; 64];
         signature[0] = 1;
         self.verify(&Digest::default(), &Signature(signature))

@@ -79,6 +79,10 @@ pub enum GenesisError {
     Duplicate { member: String },
     #[error("member {member:?} has an invalid key or proof_of_possession")]
     InvalidKey { member: String },
+    #[error(
+        "ledger_key is a member's signing_key, or has small order so that anyone can sign for it"
+    )]
+    InvalidLedgerKey,
 }
 
 impl Genesis {
@@ -92,8 +96,12 @@ impl Genesis {
         Digest::compute(Domain::Genesis, self)
     }
 
-    /// Checks every member's keys, at about 1.5 ms per member.
+    /// Checks the ledger's key and every member's keys, at about 1.5 ms per member.
     pub fn verify_keys(&self) -> Result<(), GenesisError> {
+        let is_member_key = self.members.iter().any(|it| it.signing_key == self.ledger_key);
+        if is_member_key || self.ledger_key.has_small_order() {
+            return Err(GenesisError::InvalidLedgerKey);
+        }
         self.members.iter().try_for_each(verify_member_keys)
     }
 

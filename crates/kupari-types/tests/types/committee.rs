@@ -78,6 +78,12 @@ fn genesis_rejects_each_invalid_field() {
         get_error(|it| it.members[1].signing_key = it.members[0].signing_key),
         duplicate("member-1")
     );
+    // All zeros encode a point of order 4, for which ZIP 215 accepts a constant signature.
+    assert_eq!(get_error(|it| it.ledger_key.0 = [0; 32]), Some(GenesisError::InvalidLedgerKey));
+    assert_eq!(
+        get_error(|it| it.ledger_key = it.members[0].signing_key),
+        Some(GenesisError::InvalidLedgerKey)
+    );
     // A copied key comes with a valid proof of possession, and would count one vote twice.
     let copy_endorsement_key = |it: &mut Genesis| {
         it.members[1].endorsement_key = it.members[0].endorsement_key;
