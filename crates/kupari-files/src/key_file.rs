@@ -14,7 +14,8 @@ pub fn create_key_file(path: &Path) -> Result<SecretKeys> {
     let write_seed = || -> io::Result<()> {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         writeln!(file, "{}", hex::encode(seed))?;
-        file.sync_all()
+        file.sync_all()?;
+        crate::sync_parent(path)
     };
     write_seed().with_context(|| format!("cannot create key file {}", path.display()))?;
     Ok(SecretKeys::from_seed(&seed))

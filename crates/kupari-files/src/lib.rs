@@ -4,6 +4,7 @@
 
 mod address_book;
 mod deny_list;
+mod durability;
 mod format_version;
 mod formats;
 mod key_file;
@@ -13,6 +14,7 @@ pub mod table;
 
 pub use address_book::{Address, AddressBook, MAX_REPLICA_COUNT};
 pub use deny_list::{DenyList, DenyRule};
+pub use durability::sync_parent;
 pub use format_version::{FORMAT_FILE, declare_format_version, read_format_version};
 pub use formats::{read_json, read_toml, write_json, write_toml};
 pub use key_file::{create_key_file, read_key_file};

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use kupari_contract::ContractState;
-use kupari_files::{declare_format_version, read_format_version};
+use kupari_files::{declare_format_version, read_format_version, sync_parent};
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{Block, LedgerSigned};
@@ -151,11 +151,6 @@ fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
         sync_parent(path)
     };
     write_parts().with_context(|| format!("cannot write {}", path.display()))
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
 }
 
 #[cfg(test)]

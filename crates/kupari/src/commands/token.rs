@@ -149,5 +149,5 @@ fn replace_file(path: &Path, text: &str) -> Result<()> {
     file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
-    Ok(fs::File::open(directory)?.sync_all()?)
+    Ok(kupari_files::sync_parent(&path)?)
 }
