@@ -195,9 +195,12 @@ impl Simulation {
     fn check_payer_is_settled(&self, member: MemberId, payer: MemberId) -> Outcome {
         let (group, chains) = (&self.groups[member.index()], &self.checker.chains);
         let cut = self.get_state(member).cut();
+        // With split locks, the cheaters' endorsements can certify one header that nobody applies.
+        let has_hidden_head = self.are_locks_split(payer)
+            && cut.get_index(payer) + 1 == chains.cut().get_index(payer);
         require!(
             !self.checker.is_honest(payer)
-                || self.are_locks_split(payer)
+                || has_hidden_head
                 || cut.get_outflow(payer) == chains.cut().get_outflow(payer),
             Progress,
             "member {member} lacks certified payments of {payer}"
