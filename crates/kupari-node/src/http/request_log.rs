@@ -11,6 +11,8 @@ use kupari_types::RateLimit;
 /// Clients cause these lines, even without a token, so they must not be able to fill the disk.
 const ERROR_LINE_LIMIT: RateLimit = RateLimit::new(100, 1_000);
 const MAX_PATH_BYTES: usize = 256;
+/// hyper accepts any token that fits its read buffer as a method.
+const MAX_METHOD_BYTES: usize = 16;
 
 tokio::task_local! {
     static REQUEST_ID: u64;
@@ -47,6 +49,7 @@ impl RequestLog {
         let id = rand::random();
         let mut response = REQUEST_ID.scope(id, handler).await?;
         let (request_id, path) = (format_request_id(id), uri.path());
+        let method = &method.as_str()[..method.as_str().floor_char_boundary(MAX_METHOD_BYTES)];
         let status = response.status().as_u16();
         match response.extensions().get::<Problem>() {
             Some(Problem { code, field, detail, .. }) => {
