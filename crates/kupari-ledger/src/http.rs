@@ -11,7 +11,7 @@ use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -110,8 +110,10 @@ async fn get_view(
     let query = query?;
     let mut publications = server.shared.publication.subscribe();
     let next = publications.wait_for(|it| query.after.is_none_or(|height| it.height > height));
+    // A restarted node of a pair relies on this being the latest view, which no signature shows.
+    let headers = [(CONTENT_TYPE, BINARY), (CACHE_CONTROL, "no-store")];
     Ok(match timeout_at(query.get_deadline(), next).await {
-        Ok(Ok(latest)) => ([(CONTENT_TYPE, BINARY)], latest.signed_view.clone()).into_response(),
+        Ok(Ok(latest)) => (headers, latest.signed_view.clone()).into_response(),
         _ => StatusCode::NO_CONTENT.into_response(),
     })
 }

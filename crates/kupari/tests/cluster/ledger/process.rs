@@ -94,6 +94,13 @@ async fn bad_request_gets_a_problem_that_names_the_cause() {
 }
 
 #[tokio::test]
+async fn proxy_may_not_cache_the_latest_view() {
+    let (cluster, http) = (start_ledger(50).await, create_http_client(&TrustRoots::None).unwrap());
+    let response = http.get(format!("{}/v1/view", cluster.ledger_url())).send().await.unwrap();
+    assert_eq!(response.headers()["cache-control"], "no-store");
+}
+
+#[tokio::test]
 async fn outsider_slashes_with_only_the_evidence_file() {
     let cluster = start_ledger(50).await;
     let (network, cut) = (load_network(&cluster), Cut::new(cluster.committee()));
