@@ -79,6 +79,7 @@ check_guard inherited-ids kupari-protocol/src/node.rs \
     'leader.note_inherited_history(&inherited_history);' ''
 check_guard inherited-pending-ids $leader.rs '.chain(pending_ids)' ''
 check_guard forgotten-batch kupari-protocol/src/state.rs 'it.amount == request.amount' 'false'
+check_guard launch-deadline $leader/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
 check_guard missing-range kupari-protocol/src/state/coverage.rs \
     'self.complete_sequence.max(1)' 'self.next_sequence.max(1)'
 check_guard cursor-checksum kupari-protocol/src/history/query.rs \

@@ -365,7 +365,7 @@ impl Leader {
             self.ranking.align_turn(context, schedule.time_ms);
             self.relay.note_signers(&certificate.signers);
         }
-        self.payer.handle_certificate(sets_pace);
+        self.payer.handle_certificate(context, sets_pace);
         self.payer.handle_aggregator_progress(context, &self.ranking, aggregator);
         Ok(())
     }

@@ -5,6 +5,7 @@ mod aggregators;
 mod cheaters;
 mod clients;
 mod decoders;
+mod pacing;
 mod relays;
 mod restores;
 

@@ -63,6 +63,9 @@ pub(super) struct Aggregator {
     next_bundle_ms: u64,
     next_isolated_bundle_ms: u64,
     last_arrival_ms: u64,
+    /// Fixed once batches wait for the rest of their wave, so that other aggregators' certificates
+    /// cannot keep postponing the bundle.
+    launch_deadline_ms: Option<u64>,
 }
 
 impl Aggregator {
@@ -80,6 +83,7 @@ impl Aggregator {
             next_bundle_ms: 0,
             next_isolated_bundle_ms: 0,
             last_arrival_ms: 0,
+            launch_deadline_ms: None,
         }
     }
 
@@ -211,6 +215,7 @@ impl Aggregator {
         self.collect_shares(context, ranking, relay);
         self.verify_submissions(context);
         self.expire_rounds(context);
+        self.launch_deadline_ms.take_if(|_| self.queue.is_empty());
         if !self.queue.is_empty()
             && self.stalled_at_version != Some(context.cut_version())
             && context.get_endorsement_blocker().is_none()
@@ -295,12 +300,16 @@ impl Aggregator {
     }
 
     fn start_shared_round(&mut self, context: &mut Context) {
-        let launch_ms = context.cadence.get_launch_time_ms(self.queue.len(), self.last_arrival_ms);
-        if self.rounds.iter().any(|round| round.blocks_until_ms.is_some())
-            || !context.is_due(self.next_bundle_ms.max(launch_ms))
-        {
+        if self.rounds.iter().any(|round| round.blocks_until_ms.is_some()) {
             return;
         }
+        let launch_ms = context.cadence.get_launch_time_ms(self.queue.len(), self.last_arrival_ms);
+        let deadline_ms =
+            *self.launch_deadline_ms.get_or_insert(context.cadence.get_launch_deadline_ms());
+        if !context.is_due(self.next_bundle_ms.max(launch_ms.min(deadline_ms))) {
+            return;
+        }
+        self.launch_deadline_ms = None;
         let batches = self.take_batches(context, false, usize::MAX);
         if !batches.is_empty() {
             self.next_bundle_ms = context.now_ms() + context.cadence.get_interval_ms();

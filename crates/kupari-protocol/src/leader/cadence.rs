@@ -168,11 +168,16 @@ impl Cadence {
         self.next_certificate_by_ms
     }
 
+    /// Returns when an aggregator stops waiting for the wave, however little of it has arrived.
+    pub fn get_launch_deadline_ms(&self) -> u64 {
+        self.wave_start_ms + self.get_round_ms() * 3 / 2
+    }
+
     /// Returns when an aggregator with `queued_count` batches, the last of which arrived at
     /// `last_arrival_ms`, stops waiting for the wave that follows a certificate.
     pub fn get_launch_time_ms(&self, queued_count: usize, last_arrival_ms: u64) -> u64 {
         let batch_count = self.expected_count;
-        let latest_ms = self.wave_start_ms + self.get_round_ms() * 3 / 2;
+        let latest_ms = self.get_launch_deadline_ms();
         if 4 * queued_count < 3 * batch_count {
             return latest_ms;
         }

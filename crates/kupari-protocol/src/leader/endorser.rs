@@ -105,7 +105,8 @@ impl Endorser {
     }
 
     /// Applies the bundle that `certificate` is for, if the member holds it. Returns that bundle and
-    /// the time at which it arrived.
+    /// the time at which it arrived, unless it has no new batch: such a certificate is not verified,
+    /// and so must not influence anything.
     pub fn handle_certificate(
         &mut self,
         context: &mut Context,
@@ -121,14 +122,15 @@ impl Endorser {
         };
         let is_applied =
             |context: &Context| held.bundle.batches.iter().all(|batch| context.is_applied(batch));
-        if !is_applied(context) {
-            // The member's own aggregator has verified the shares that it added up.
-            if aggregator != context.member {
-                let result = context.verifier.verify_certificate(certificate);
-                result.map_err(|_| InvalidData("invalid certificate"))?;
-            }
-            apply_bundle(context, &held.bundle, &held.tree, certificate)?;
+        if is_applied(context) {
+            return Ok(None);
         }
+        // The member's own aggregator has verified the shares that it added up.
+        if aggregator != context.member {
+            let result = context.verifier.verify_certificate(certificate);
+            result.map_err(|_| InvalidData("invalid certificate"))?;
+        }
+        apply_bundle(context, &held.bundle, &held.tree, certificate)?;
         if !is_applied(context) {
             let headers = held.bundle.batches.iter().map(|batch| batch.header());
             let heads = headers.map(|header| (header.payer, header.index)).collect();
@@ -253,5 +255,28 @@ impl HeldBundle {
         }
         context.after_commit(Action::Endorse { aggregator: self.aggregator, root });
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{Cut, MemberSet};
+
+    use super::*;
+
+    #[test]
+    fn unverified_certificate_of_applied_batches_is_ignored() {
+        let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
+        let (mut context, mut endorser) = (Context::from_test_network(&network), Endorser::new(4));
+        let mut cut = Cut::new(&network.committee);
+        let bundle = Arc::new(Bundle { batches: vec![network.pay(&mut cut, payer, &[]).into()] });
+        let valid = cut.get_head(payer).unwrap().certified.certificate.clone();
+        let forged = Arc::new(Certificate { signers: MemberSet::default(), ..*valid });
+        for (certificate, is_expected) in [(valid, true), (forged, false)] {
+            assert!(endorser.handle_bundle(&context, payer, bundle.clone(), 0).is_ok());
+            let result = endorser.handle_certificate(&mut context, payer, &certificate);
+            assert!(result.is_ok_and(|certified| certified.is_some() == is_expected));
+        }
     }
 }

@@ -64,9 +64,10 @@ pub(super) struct Payer {
     /// The latest header in the run that began with this leader's own skip.
     fence: Option<Digest>,
     sealer: Sealer,
-    /// Whether a certificate has arrived since the last wave. Unless it asks for a pause, that was in
-    /// this step, and a new batch shares its sync.
-    is_cycle_start: bool,
+    /// When the wave of the first certificate since the last wave starts. Without a pause, that is in
+    /// this step, and a new batch shares its sync. Later certificates do not postpone it: a cheater
+    /// can send one before the end of each pause.
+    wave_start_ms: Option<u64>,
 }
 
 impl Payer {
@@ -102,8 +103,10 @@ impl Payer {
         }
     }
 
-    pub fn handle_certificate(&mut self, is_cycle_start: bool) {
-        self.is_cycle_start |= is_cycle_start;
+    pub fn handle_certificate(&mut self, context: &Context, is_cycle_start: bool) {
+        if is_cycle_start {
+            self.wave_start_ms.get_or_insert(context.cadence.get_wave_start_ms());
+        }
         if let Phase::Outstanding(outstanding) = &mut self.phase {
             outstanding.has_seen_certificate = true;
         }
@@ -155,7 +158,7 @@ impl Payer {
         match &self.phase {
             Phase::Signing { index } if *index <= head_index => self.phase = Phase::Idle,
             Phase::Outstanding(outstanding) if context.is_applied(&outstanding.batch) => {
-                self.is_cycle_start = true;
+                self.wave_start_ms.get_or_insert(context.cadence.get_wave_start_ms());
                 self.phase = Phase::Idle;
             }
             Phase::Outstanding(_) => self.retry_if_due(context, ranking),
@@ -164,8 +167,7 @@ impl Payer {
         if matches!(self.phase, Phase::Idle) {
             self.start_batch(context, ranking);
         }
-        self.is_cycle_start =
-            self.is_cycle_start && !context.is_due(context.cadence.get_wave_start_ms());
+        self.wave_start_ms.take_if(|start_ms| context.is_due(*start_ms));
         if self.is_stranded(context) {
             // A closed account seals no payment again, so it needs no fence, and sealing only
             // refuses what is queued.
@@ -231,10 +233,7 @@ impl Payer {
         if context.state().recovery().is_some() {
             context.record(Record::FinishRecovery);
         }
-        let seal_time_ms = match self.is_cycle_start {
-            true => context.cadence.get_wave_start_ms(),
-            false => context.cadence.get_seal_time_ms(),
-        };
+        let seal_time_ms = self.wave_start_ms.unwrap_or(context.cadence.get_seal_time_ms());
         !context.state().outbox().queue().is_empty()
             && context.is_due(seal_time_ms)
             && self.sealer.seal_payments(context)
