@@ -53,7 +53,7 @@ impl Default for Tuning {
             max_batch_payments: MAX_BATCH_PAYMENTS,
             max_queued_payments: 250_000,
             accept_delay_ms: 250,
-            bundle_interval_us_per_member: 500,
+            bundle_interval_us_per_member: 667,
             cycle_us_per_batch: 1_100,
             max_direct_bytes: 900_000,
             rotation_ms: 10_000,

@@ -10,7 +10,7 @@ use super::shards::{ReceivedShard, ShardCollector};
 use crate::leader::context::Context;
 use crate::message::{Bundle, BundleNotice, PeerMessage, Schedule};
 
-const MIN_FETCH_DELAY_MS: u64 = 50;
+const MIN_ROUND_MS: u64 = 25;
 /// 100 Mbit/s. The aggregator is asked only once such links would have delivered, because a fetch
 /// by every member occupies its uplink for many times as long.
 const SLOW_LINK_BYTES_PER_MS: u64 = 12_500;
@@ -86,13 +86,14 @@ impl Announced {
     ) -> Self {
         let path_bytes = PATH_COPY_COUNT * u64::from(notice.layout.payload_bytes);
         let slow_path_ms = SLOW_PATH_DELAY_MS + path_bytes / SLOW_LINK_BYTES_PER_MS;
-        // The round time alone would not do: relays that withhold shards lengthen it.
-        let delay_ms = context.cadence.get_round_ms().clamp(MIN_FETCH_DELAY_MS, slow_path_ms);
+        // A fetch comes late, because a whole copy adds to the congestion that may have delayed the
+        // shards. The round time alone would not do: relays that withhold shards lengthen it.
+        let delay_ms = 2 * context.cadence.get_round_ms().clamp(MIN_ROUND_MS, slow_path_ms);
         let (notice_ms, member_count) = (context.now_ms(), context.committee.member_count());
         let backups = find_backups(member_count, context.member, &notice.root).into_iter();
-        let backup_times = (2..).map(|halves| notice_ms + halves * delay_ms / 2);
+        let backup_times = (1..).map(|attempt| notice_ms + attempt * delay_ms);
         let mut fetches: Vec<_> = backups.zip(backup_times).collect();
-        fetches.push((aggregator, notice_ms + 3 * delay_ms / 2 + slow_path_ms));
+        fetches.push((aggregator, notice_ms + 2 * delay_ms + slow_path_ms));
         fetches.reverse();
         let progress = collector.map_or(Progress::Fetching, Progress::Collecting);
         Self { aggregator, notice_ms, certificate: None, notice, progress, fetches }
