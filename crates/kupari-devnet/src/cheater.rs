@@ -218,10 +218,7 @@ impl Coalition {
             self.send_message(member, PeerMessage::Bundle(answers.bundle.clone())).await?;
             self.send_message(
                 member,
-                PeerMessage::Certificate {
-                    certificate: answers.certificate.clone(),
-                    schedule: Default::default(),
-                },
+                PeerMessage::Certificate { certificate: answers.certificate.clone(), time_ms: 0 },
             )
             .await?;
         }

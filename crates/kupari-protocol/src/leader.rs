@@ -66,7 +66,7 @@ use sync::{Synchronizer, create_update, handle_announcement, handle_certified};
 
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryEntry, HistoryStore};
-use crate::message::{Bundle, PeerMessage, Schedule};
+use crate::message::{Bundle, PeerMessage};
 use crate::node::Origin;
 use crate::state::{MemberState, Record, Recovery};
 use crate::{Effect, Tuning};
@@ -271,8 +271,8 @@ impl Leader {
             PeerMessage::Refuse { root, objections } => {
                 self.aggregator.handle_refusal(context, from, &root, objections)?;
             }
-            PeerMessage::Certificate { certificate, schedule } => {
-                self.handle_certificate(from, &certificate, schedule)?;
+            PeerMessage::Certificate { certificate, time_ms } => {
+                self.handle_certificate(from, &certificate, time_ms)?;
             }
             PeerMessage::Certified(certified) => handle_certified(context, from, *certified)?,
             PeerMessage::Announce(heads) => {
@@ -329,10 +329,10 @@ impl Leader {
                 self.endorser.handle_bundle(&self.context, aggregator, bundle.clone(), notice_ms);
             if let Err(InvalidData(reason)) = result {
                 self.context.ban(aggregator, reason);
-            } else if let Some((certificate, schedule)) = announced.certificate {
+            } else if let Some((certificate, time_ms)) = announced.certificate {
                 self.handle_peer_message(
                     aggregator,
-                    PeerMessage::Certificate { certificate, schedule },
+                    PeerMessage::Certificate { certificate, time_ms },
                 );
             }
         }
@@ -342,9 +342,9 @@ impl Leader {
         &mut self,
         aggregator: MemberId,
         certificate: &Arc<Certificate>,
-        schedule: Schedule,
+        time_ms: u64,
     ) -> Result<(), InvalidData> {
-        if self.relay.defer_certificate(aggregator, certificate, schedule) {
+        if self.relay.defer_certificate(aggregator, certificate, time_ms) {
             return Ok(());
         }
         let context = &mut self.context;
@@ -357,15 +357,13 @@ impl Leader {
                 || !context.cadence.is_minor_bundle(context.now_ms(), bundle.batches.len()));
         if sets_pace {
             context.cadence.handle_certificate(context.now_ms(), received_ms, bundle.batches.len());
-            let transit_ms = self.ranking.get_time_ms(context).saturating_sub(schedule.time_ms);
-            context.cadence.start_pause(schedule.pause_ms, transit_ms);
             if context.cadence.detect_stall() {
                 self.ranking.mark_stalling(context, aggregator);
             }
-            self.ranking.align_turn(context, schedule.time_ms);
+            self.ranking.align_turn(context, time_ms);
             self.relay.note_signers(&certificate.signers);
         }
-        self.payer.handle_certificate(context, sets_pace);
+        self.payer.handle_certificate(sets_pace);
         self.payer.handle_aggregator_progress(context, &self.ranking, aggregator);
         Ok(())
     }

@@ -53,8 +53,8 @@ pub enum PeerMessage {
     Certificate {
         /// The certificate.
         certificate: Arc<Certificate>,
-        /// When and where the receivers should send their next batches.
-        schedule: Schedule,
+        /// The sender's estimate of the ledger's time, by which the receivers agree on whose turn is next.
+        time_ms: u64,
     },
     /// Certifies a header on which the receiver may hold a lock. Answered with `Announce`.
     Certified(Box<CertifiedHeader>),
@@ -94,16 +94,6 @@ pub enum PeerMessage {
     Shard(Shard),
     /// Asks for a `RelayedBundle` with this [`Bundle::compute_digest`].
     FetchBundle(Digest),
-}
-
-/// An aggregator's advice, which keeps the next batches of all payers in one wave. Receivers bound
-/// both fields, and use them for nothing else.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Schedule {
-    /// The sender's estimate of the ledger's time, which decides whose turn is next.
-    pub time_ms: u64,
-    /// How long payers should wait before they seal.
-    pub pause_ms: u16,
 }
 
 /// What an aggregator sends to every member instead of a large bundle.

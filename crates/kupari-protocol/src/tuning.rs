@@ -23,9 +23,6 @@ pub struct Tuning {
     /// The least time between an aggregator's bundles, per member of the committee, unless two
     /// rounds take less. Each bundle costs every member a signature, a pairing check and two syncs.
     pub bundle_interval_us_per_member: u64,
-    /// The time between bundles that a busy network aims for, per batch in a bundle. Every member
-    /// verifies every batch, so a shorter cycle buys little latency for much CPU time.
-    pub cycle_us_per_batch: u64,
     /// The most that an aggregator sends for one bundle without relays: 72 ms at 100 Mbit/s.
     pub max_direct_bytes: usize,
     /// How long each member is first in the aggregator ranking.
@@ -53,8 +50,7 @@ impl Default for Tuning {
             max_batch_payments: MAX_BATCH_PAYMENTS,
             max_queued_payments: 250_000,
             accept_delay_ms: 250,
-            bundle_interval_us_per_member: 500,
-            cycle_us_per_batch: 1_100,
+            bundle_interval_us_per_member: 667,
             max_direct_bytes: 900_000,
             rotation_ms: 10_000,
             min_hedge_ms: 400,

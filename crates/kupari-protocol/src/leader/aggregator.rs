@@ -16,7 +16,7 @@ use super::relay::Relay;
 use super::rules::{Verdict, judge_batch};
 use super::shares::{ShareCollector, Step};
 use super::sync_queue::Need;
-use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage, Schedule};
+use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
 
 /// Rounds stay open after a later one starts, because late endorsements can still complete them.
 const MAX_OPEN_ROUNDS: usize = 4;
@@ -267,13 +267,14 @@ impl Aggregator {
                 Step::Certified(certificate) => {
                     index -= 1;
                     let round = self.rounds.remove(index);
-                    let batch_count = round.bundle.batches.len();
-                    let duration_ms = context.now_ms() - round.started_ms;
-                    let pause_ms = context.cadence.compute_pause_ms(batch_count, duration_ms);
-                    tracing::debug!(batch_count, duration_ms, pause_ms, "certified a bundle");
-                    let schedule = Schedule { time_ms: ranking.get_time_ms(context), pause_ms };
-                    let certificate = Arc::new(certificate);
-                    context.broadcast(PeerMessage::Certificate { certificate, schedule });
+                    tracing::debug!(
+                        batch_count = round.bundle.batches.len(),
+                        duration_ms = context.now_ms() - round.started_ms,
+                        "certified a bundle"
+                    );
+                    let (certificate, time_ms) =
+                        (Arc::new(certificate), ranking.get_time_ms(context));
+                    context.broadcast(PeerMessage::Certificate { certificate, time_ms });
                 }
             }
             context.wake_at(0);

@@ -4,10 +4,6 @@
 //! it and seals its next batch in one sync; the batches reach the aggregator in one wave; the next
 //! bundle takes the whole wave. A payment is then saved within two cycles, and a cycle costs each
 //! node two syncs. All timeouts follow the measured round time, so none needs tuning for distance.
-//!
-//! Back-to-back cycles would use all the CPU time that there is. So where a busy network could go
-//! faster than [`Tuning::cycle_us_per_batch`], the certificate asks payers to pause before they
-//! seal. A pause at the aggregator, after sealing, would count twice in a payment's latency.
 
 use crate::Tuning;
 
@@ -17,26 +13,19 @@ const BUSY_BATCH_COUNT: usize = 16;
 const MAX_ROUND_MS: u64 = 800;
 /// An aggregator is stalling if it raises the round time above this multiple of the baseline.
 const STALL_FACTOR: u64 = 3;
-/// A network whose rounds are short has CPU time to spare, and is slowed only this far.
-const MAX_ROUNDS_PER_CYCLE: u64 = 3;
 const BASELINE_RISE_US_PER_MS: u64 = 10;
 
 pub(super) struct Cadence {
     min_timeout_ms: u64,
     max_interval_ms: u64,
-    cycle_us_per_batch: u64,
     /// The time from a bundle to its certificate. It rises faster than it falls, because a timeout
     /// that fires on a loaded network adds to the load.
     round_us: u64,
     /// The lowest recent round time. It follows a rise only slowly.
     baseline_us: u64,
-    /// When the wave after the latest certificate starts.
-    wave_start_ms: u64,
-    /// The time from the start of a wave to its bundle.
-    wave_us: u64,
-    /// The size of the latest certified bundle.
-    batch_count: usize,
-    /// The lesser of the latest two. A bundle after a long cycle is larger than the next wave.
+    /// The time and size of the latest certified bundle.
+    certified: (u64, usize),
+    /// The likely size of the next wave. The bundle after a long cycle overstates it.
     expected_count: usize,
     /// Until then a certificate is expected, and sealing waits for it.
     next_certificate_by_ms: u64,
@@ -49,12 +38,9 @@ impl Cadence {
         Self {
             min_timeout_ms: tuning.min_hedge_ms,
             max_interval_ms: max_interval_us / 1_000,
-            cycle_us_per_batch: tuning.cycle_us_per_batch,
             round_us: max_interval_us,
             baseline_us: MAX_ROUND_MS * 1_000,
-            wave_start_ms: 0,
-            wave_us: 0,
-            batch_count: 0,
+            certified: (0, 0),
             expected_count: 0,
             next_certificate_by_ms: 0,
             has_endorsed_since_certificate: false,
@@ -85,50 +71,13 @@ impl Cadence {
         let sample_us = (now_ms - received_ms).min(MAX_ROUND_MS) * 1_000;
         let weight = if sample_us > self.round_us { 2 } else { 8 };
         self.round_us = (self.round_us * (weight - 1) + sample_us) / weight;
-        let rise_us = now_ms.saturating_sub(self.wave_start_ms) * BASELINE_RISE_US_PER_MS;
+        let rise_us = (now_ms - self.certified.0) * BASELINE_RISE_US_PER_MS;
         self.baseline_us = self.round_us.min(self.baseline_us + rise_us);
-        let wave_us = (received_ms.saturating_sub(self.wave_start_ms) * 1_000).min(self.round_us);
-        self.wave_us = (3 * self.wave_us + wave_us) / 4;
-        self.expected_count = batch_count.min(self.batch_count).max(batch_count * 2 / 3);
-        (self.wave_start_ms, self.batch_count) = (now_ms, batch_count);
+        self.expected_count = self.certified.1.clamp(batch_count * 2 / 3, batch_count);
+        self.certified = (now_ms, batch_count);
         self.has_endorsed_since_certificate = false;
         let is_busy = batch_count >= BUSY_BATCH_COUNT;
         self.next_certificate_by_ms = if is_busy { now_ms + self.get_timeout_ms() / 2 } else { 0 };
-    }
-
-    fn get_cycle_ms(&self, batch_count: usize) -> u64 {
-        let cycle_us = self.cycle_us_per_batch * batch_count as u64;
-        cycle_us.min(MAX_ROUNDS_PER_CYCLE * self.round_us) / 1_000
-    }
-
-    /// Returns the pause that fills the cycle of a bundle whose round took `duration_ms`.
-    pub fn compute_pause_ms(&self, batch_count: usize, duration_ms: u64) -> u16 {
-        let cycle_ms = self.get_cycle_ms(batch_count);
-        let pause_ms = cycle_ms.saturating_sub(duration_ms + self.wave_us / 1_000);
-        // After a pause, sealing needs a sync of its own, which a short pause does not pay for.
-        if batch_count >= BUSY_BATCH_COUNT && 8 * pause_ms >= cycle_ms {
-            pause_ms as u16
-        } else {
-            0
-        }
-    }
-
-    /// Delays the wave after the certificate that was just handled.
-    ///
-    /// Subtracting `transit_ms` lets all payers seal at one instant. If it is longer than a round,
-    /// it comes from a skewed clock.
-    pub fn start_pause(&mut self, pause_ms: u16, transit_ms: u64) {
-        if self.batch_count >= BUSY_BATCH_COUNT {
-            let pause_ms = self.get_cycle_ms(self.batch_count).min(pause_ms.into());
-            let is_plausible = transit_ms <= self.get_round_ms();
-            let pause_ms = pause_ms.saturating_sub(if is_plausible { transit_ms } else { 0 });
-            self.wave_start_ms += pause_ms;
-            self.next_certificate_by_ms += pause_ms;
-        }
-    }
-
-    pub fn get_wave_start_ms(&self) -> u64 {
-        self.wave_start_ms
     }
 
     /// Returns whether the latest certificate's aggregator has stretched the rounds, and if so takes
@@ -148,17 +97,14 @@ impl Cadence {
 
     /// Returns until when the latest certificate shows that an aggregator is serving many payers.
     pub fn get_busy_until_ms(&self) -> u64 {
-        if self.batch_count >= BUSY_BATCH_COUNT {
-            self.wave_start_ms + self.get_timeout_ms()
-        } else {
-            0
-        }
+        let (certified_ms, batch_count) = self.certified;
+        if batch_count >= BUSY_BATCH_COUNT { certified_ms + self.get_timeout_ms() } else { 0 }
     }
 
     /// Returns whether a bundle of `batch_count` holds only stragglers from a busy aggregator's wave.
     /// If its certificate set the pace, the next bundle would leave without most of that wave.
     pub fn is_minor_bundle(&self, now_ms: u64, batch_count: usize) -> bool {
-        now_ms < self.get_busy_until_ms() && 2 * batch_count < self.batch_count
+        now_ms < self.get_busy_until_ms() && 2 * batch_count < self.certified.1
     }
 
     /// Returns when a payer stops waiting for the next certificate and seals anyway. A batch sealed
@@ -170,14 +116,13 @@ impl Cadence {
 
     /// Returns when an aggregator stops waiting for the wave, however little of it has arrived.
     pub fn get_launch_deadline_ms(&self) -> u64 {
-        self.wave_start_ms + self.get_round_ms() * 3 / 2
+        self.certified.0 + self.get_round_ms() * 3 / 2
     }
 
     /// Returns when an aggregator with `queued_count` batches, the last of which arrived at
     /// `last_arrival_ms`, stops waiting for the wave that follows a certificate.
     pub fn get_launch_time_ms(&self, queued_count: usize, last_arrival_ms: u64) -> u64 {
-        let batch_count = self.expected_count;
-        let latest_ms = self.get_launch_deadline_ms();
+        let (latest_ms, batch_count) = (self.get_launch_deadline_ms(), self.expected_count);
         if 4 * queued_count < 3 * batch_count {
             return latest_ms;
         }
@@ -196,41 +141,11 @@ mod tests {
     /// Returns the number of stalls in 50 consecutive rounds of `round_ms`.
     fn count_stalls(cadence: &mut Cadence, round_ms: u64) -> usize {
         let run_round = |_: &u32| {
-            let received_ms = cadence.wave_start_ms;
+            let received_ms = cadence.certified.0;
             cadence.handle_certificate(received_ms + round_ms, received_ms, 1);
             cadence.detect_stall()
         };
         (0..50).filter(run_round).count()
-    }
-
-    /// Returns the pause after 20 cycles, in each of which the wave takes 60 ms.
-    fn find_steady_pause_ms(batch_count: usize, round_ms: u64) -> u16 {
-        let (mut cadence, mut pause_ms) = (Cadence::new(&Tuning::default(), 300), 0);
-        for _ in 0..20 {
-            let received_ms = cadence.wave_start_ms + 60;
-            pause_ms = cadence.compute_pause_ms(batch_count, round_ms);
-            cadence.handle_certificate(received_ms + round_ms, received_ms, batch_count);
-            cadence.start_pause(pause_ms, 0);
-        }
-        pause_ms
-    }
-
-    #[test]
-    fn only_a_busy_network_with_time_to_spare_pauses() {
-        assert_eq!(find_steady_pause_ms(240, 100), 264 - 100 - 59);
-        assert_eq!(find_steady_pause_ms(240, 190), 0);
-        assert_eq!(find_steady_pause_ms(10, 1), 0);
-    }
-
-    #[test]
-    fn requested_pause_is_bounded_and_shortened_by_a_plausible_transit_time() {
-        for (pause_ms, transit_ms, expected_ms) in [(u16::MAX, 0, 220), (90, 30, 60), (90, 900, 90)]
-        {
-            let mut cadence = Cadence::new(&Tuning::default(), 300);
-            cadence.handle_certificate(1_000, 900, 200);
-            cadence.start_pause(pause_ms, transit_ms);
-            assert_eq!(cadence.get_wave_start_ms(), 1_000 + expected_ms);
-        }
     }
 
     #[test]

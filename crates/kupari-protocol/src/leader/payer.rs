@@ -64,10 +64,8 @@ pub(super) struct Payer {
     /// The latest header in the run that began with this leader's own skip.
     fence: Option<Digest>,
     sealer: Sealer,
-    /// When the wave of the first certificate since the last wave starts. Without a pause, that is in
-    /// this step, and a new batch shares its sync. Later certificates do not postpone it: a cheater
-    /// can send one before the end of each pause.
-    wave_start_ms: Option<u64>,
+    /// Whether a certificate arrived in this step, so that a new batch would share its sync.
+    is_cycle_start: bool,
 }
 
 impl Payer {
@@ -103,10 +101,8 @@ impl Payer {
         }
     }
 
-    pub fn handle_certificate(&mut self, context: &Context, is_cycle_start: bool) {
-        if is_cycle_start {
-            self.wave_start_ms.get_or_insert(context.cadence.get_wave_start_ms());
-        }
+    pub fn handle_certificate(&mut self, is_cycle_start: bool) {
+        self.is_cycle_start |= is_cycle_start;
         if let Phase::Outstanding(outstanding) = &mut self.phase {
             outstanding.has_seen_certificate = true;
         }
@@ -158,7 +154,7 @@ impl Payer {
         match &self.phase {
             Phase::Signing { index } if *index <= head_index => self.phase = Phase::Idle,
             Phase::Outstanding(outstanding) if context.is_applied(&outstanding.batch) => {
-                self.wave_start_ms.get_or_insert(context.cadence.get_wave_start_ms());
+                self.is_cycle_start = true;
                 self.phase = Phase::Idle;
             }
             Phase::Outstanding(_) => self.retry_if_due(context, ranking),
@@ -167,7 +163,7 @@ impl Payer {
         if matches!(self.phase, Phase::Idle) {
             self.start_batch(context, ranking);
         }
-        self.wave_start_ms.take_if(|start_ms| context.is_due(*start_ms));
+        self.is_cycle_start = false;
         if self.is_stranded(context) {
             // A closed account seals no payment again, so it needs no fence, and sealing only
             // refuses what is queued.
@@ -233,9 +229,8 @@ impl Payer {
         if context.state().recovery().is_some() {
             context.record(Record::FinishRecovery);
         }
-        let seal_time_ms = self.wave_start_ms.unwrap_or(context.cadence.get_seal_time_ms());
         !context.state().outbox().queue().is_empty()
-            && context.is_due(seal_time_ms)
+            && (self.is_cycle_start || context.is_due(context.cadence.get_seal_time_ms()))
             && self.sealer.seal_payments(context)
     }
 

@@ -30,7 +30,7 @@ use super::context::Context;
 use super::invalid::InvalidData;
 use super::ranking::Ranking;
 use crate::message::{
-    Bundle, BundleNotice, MAX_BUNDLE_BYTES, PeerMessage, RelayTask, Schedule, Shard, ShardLayout,
+    Bundle, BundleNotice, MAX_BUNDLE_BYTES, PeerMessage, RelayTask, Shard, ShardLayout,
 };
 
 const MAX_AWAITED_PER_AGGREGATOR: usize = 3;
@@ -244,12 +244,12 @@ impl Relay {
         &mut self,
         aggregator: MemberId,
         certificate: &Arc<Certificate>,
-        schedule: Schedule,
+        time_ms: u64,
     ) -> bool {
         let is_certified =
             |it: &&mut Announced| it.aggregator == aggregator && it.notice.root == certificate.root;
         let Some(awaited) = self.awaited.iter_mut().find(is_certified) else { return false };
-        awaited.certificate = Some((certificate.clone(), schedule));
+        awaited.certificate = Some((certificate.clone(), time_ms));
         true
     }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::Bundle;
-use kupari_protocol::message::Schedule;
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::Transaction;
 use kupari_types::{
@@ -208,9 +207,7 @@ impl Simulation {
         let head = Head::new(&bundle.batches[0], &certificate, &bundle.build_tree(), 0);
         match self.rng.random_range(0..4) {
             0 => {
-                let time_ms = self.rng.random();
-                let schedule = Schedule { time_ms, pause_ms: time_ms as u16 };
-                let message = PeerMessage::Certificate { certificate, schedule };
+                let message = PeerMessage::Certificate { certificate, time_ms: self.rng.random() };
                 self.send_as_member(aggregator, &recipients, message);
             }
             1 => {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_protocol::message::{Bundle, Schedule};
+use kupari_protocol::message::Bundle;
 use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::crypto::{Endorsement, Signature};
 use kupari_types::{Batch, Certificate, Header, MemberId, MemberSet, PaymentList, SignedHeader};
@@ -13,7 +13,7 @@ use crate::byzantine::Behavior;
 use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation, create_committee};
 
-/// The f of this committee is the least number of batches for which payers pause.
+/// The f of this committee is the least number of batches that makes a bundle busy.
 const MEMBER_COUNT: usize = 49;
 const CHEATER_COUNT: usize = 16;
 const ATTACK_MS: u64 = 2_000;
@@ -28,8 +28,8 @@ struct Attack {
 impl Attack {
     fn start() -> Outcome<Self> {
         let mut config = create_config(MEMBER_COUNT, 0);
-        // The ranking never rotates, and few batches allow as long a pause as those of 300 members.
-        (config.tuning.rotation_ms, config.tuning.cycle_us_per_batch) = (2 * START_UNIX_MS, 20_000);
+        // The ranking never rotates.
+        config.tuning.rotation_ms = 2 * START_UNIX_MS;
         config.members.iter_mut().for_each(|member| member.node_count = 1);
         let cheaters = rank_aggregators(&create_committee(&config))[1..=CHEATER_COUNT].to_vec();
         for cheater in &cheaters {
@@ -49,8 +49,7 @@ impl Attack {
 
     fn send_certificate(&mut self, certificate: Arc<Certificate>) {
         let time_ms = START_UNIX_MS + self.simulation.queue.now_ms();
-        let schedule = Schedule { time_ms, pause_ms: u16::MAX };
-        self.send_message(PeerMessage::Certificate { certificate, schedule });
+        self.send_message(PeerMessage::Certificate { certificate, time_ms });
     }
 
     /// Repeats `run_round` for `ATTACK_MS`, and asserts that a payment is saved meanwhile.

@@ -8,7 +8,7 @@ use kupari_types::{Certificate, CompactBatch, MemberId};
 use super::plan::find_backups;
 use super::shards::{ReceivedShard, ShardCollector};
 use crate::leader::context::Context;
-use crate::message::{Bundle, BundleNotice, PeerMessage, Schedule};
+use crate::message::{Bundle, BundleNotice, PeerMessage};
 
 const MIN_FETCH_DELAY_MS: u64 = 50;
 /// 100 Mbit/s. The aggregator is asked only once such links would have delivered, because a fetch
@@ -38,8 +38,8 @@ enum Progress {
 pub(in crate::leader) struct Announced {
     pub aggregator: MemberId,
     pub notice_ms: u64,
-    /// A certificate that overtook the bundle, with its schedule.
-    pub certificate: Option<(Arc<Certificate>, Schedule)>,
+    /// A certificate that overtook the bundle, with the aggregator's time.
+    pub certificate: Option<(Arc<Certificate>, u64)>,
     pub(super) notice: Arc<BundleNotice>,
     progress: Progress,
     /// Whom to ask and when, the next one last.
