@@ -146,7 +146,10 @@ impl Member {
                 core.node.handle(now, Input::Request { id: 0, request })?;
             }
         }
-        let mut deadline_ms = self.attacker.get_deadline_ms();
+        // A silent member has no core, and its attacker never ticks.
+        let idle_deadline_ms = now.monotonic_ms + LOG_INTERVAL.as_millis() as u64;
+        let mut deadline_ms =
+            if self.cores.is_empty() { idle_deadline_ms } else { self.attacker.get_deadline_ms() };
         for core in &mut self.cores {
             core.node.advance(now)?;
             let earlier_write_count = core.write_count;
