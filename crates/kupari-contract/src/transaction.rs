@@ -53,19 +53,11 @@ impl AuthenticatedTransaction {
             }
         }
         if let Transaction::SubmitCheckpoint { entries, locks } = &signed.transaction
-            && !(are_ordered_members(committee, entries.iter().map(CutEntry::payer))
-                && are_ordered_members(committee, locks.iter().map(|lock| lock.header.payer)))
+            && !(committee.are_ordered_members(entries.iter().map(CutEntry::payer))
+                && committee.are_ordered_members(locks.iter().map(|lock| lock.header.payer)))
         {
             return Err(AdmissionError::UnorderedPayers);
         }
         Ok(Self { id, byte_count, signed })
     }
-}
-
-fn are_ordered_members(
-    committee: &Committee,
-    mut payers: impl Iterator<Item = MemberId> + Clone,
-) -> bool {
-    payers.clone().is_sorted_by(|left, right| left < right)
-        && payers.all(|payer| committee.contains(payer))
 }

@@ -158,6 +158,12 @@ impl Committee {
         member.index() < self.member_count()
     }
 
+    /// Returns whether `ids` are members, in strictly increasing order. That bounds the length of a
+    /// list that a peer sent, and makes each id a valid index.
+    pub fn are_ordered_members(&self, mut ids: impl Iterator<Item = MemberId> + Clone) -> bool {
+        ids.clone().is_sorted_by(|left, right| left < right) && ids.all(|id| self.contains(id))
+    }
+
     /// Returns the payee of a withdrawal: the id after the last member.
     pub fn ledger_payee(&self) -> MemberId {
         MemberId(self.member_count() as u16)

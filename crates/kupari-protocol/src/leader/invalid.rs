@@ -7,14 +7,12 @@ use super::context::Context;
 /// What is wrong with a peer's message.
 pub(super) struct InvalidData(pub &'static str);
 
-/// Checks that `payers` are members, in increasing order. That bounds the length of their list, and
-/// makes each a valid index.
+/// Checks that `payers` are members, in increasing order.
 pub(super) fn check_payer_order(
     context: &Context,
-    mut payers: impl Iterator<Item = MemberId> + Clone,
+    payers: impl Iterator<Item = MemberId> + Clone,
 ) -> Result<(), InvalidData> {
-    let is_valid = payers.clone().is_sorted_by(|left, right| left < right)
-        && payers.all(|payer| context.committee.contains(payer));
+    let is_valid = context.committee.are_ordered_members(payers);
     is_valid.then_some(()).ok_or(InvalidData("payers are not members in increasing order"))
 }
 
