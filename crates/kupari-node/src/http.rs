@@ -100,11 +100,8 @@ impl Api {
     /// Executes `request`, and fails with a retryable error if the core does not answer in time.
     async fn call(&self, request: Request) -> Result<Response, RequestError> {
         let timeout = match request {
-            Request::Submit { wait_ms, .. } | Request::GetEvents { wait_ms, .. } => {
-                CALL_TIMEOUT + Duration::from_millis(wait_ms.into())
-            }
             Request::GetMemberStatus => health::STATUS_TIMEOUT,
-            _ => CALL_TIMEOUT,
+            _ => CALL_TIMEOUT + Duration::from_millis(request.get_wait_ms()),
         };
         // A reader of events resumes on another node, and loses nothing by leaving at once.
         let is_long_poll = matches!(request, Request::GetEvents { .. });
@@ -118,8 +115,7 @@ impl Api {
             biased;
             () = drain => Err(create_stopping_error()),
             result = tokio::time::timeout(timeout, self.node.call(request)) => {
-                let reason = "a response from its leader";
-                result.unwrap_or_else(|_| Err(RequestError::NotReady(reason.to_owned())))
+                result.unwrap_or_else(|_| Err(RequestError::create_leader_timeout()))
             }
         }
     }

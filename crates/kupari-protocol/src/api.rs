@@ -23,6 +23,8 @@ pub const MAX_LIST_LIMIT: u32 = 2_000;
 pub const MAX_WAIT_MS: u32 = 60_000;
 /// How long a payment without `expires_at_ms` stays queued once it is due.
 pub const DEFAULT_EXPIRY_MS: u64 = 24 * 60 * 60 * 1_000;
+/// How long a call waits for the member's other nodes.
+pub(crate) const COMMIT_TIMEOUT_MS: u64 = 5_000;
 
 /// Pairs a [`Response`] with its [`Request`]. Unique within one run of a node.
 pub type RequestId = u64;
@@ -84,6 +86,18 @@ pub enum Request {
     SetBalanceAlert(Option<BalanceAlert>),
 }
 
+impl Request {
+    /// Returns how long the leader may hold the request for a final status or an event.
+    pub fn get_wait_ms(&self) -> u64 {
+        match *self {
+            Self::Submit { wait_ms, .. } | Self::GetEvents { wait_ms, .. } => {
+                wait_ms.min(MAX_WAIT_MS).into()
+            }
+            _ => 0,
+        }
+    }
+}
+
 /// The successful result of a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "each variant is documented at its request")]
@@ -117,6 +131,18 @@ pub enum RequestError {
     UnknownCursor,
     #[error("invalid receipt: {0}")]
     InvalidReceipt(String),
+}
+
+impl RequestError {
+    /// Returns the answer to a request that a change of the member's leader interrupts.
+    pub(crate) fn create_leader_change() -> Self {
+        Self::NotReady("a change of its leader to complete".to_owned())
+    }
+
+    /// Returns the answer to a request that the leader has not answered in time.
+    pub fn create_leader_timeout() -> Self {
+        Self::NotReady("a response from its leader".to_owned())
+    }
 }
 
 /// An accepted payment of a [`Request::Submit`].

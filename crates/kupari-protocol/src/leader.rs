@@ -47,7 +47,6 @@ use aggregator::Aggregator;
 use apply::apply_update;
 use audit::{AUDIT_BYTES_PER_HEADER, Auditor, check_overtaken_locks};
 use backfill::{Backfill, create_receipt_page};
-pub(crate) use clients::COMMIT_TIMEOUT_MS;
 use clients::Clients;
 use context::Context;
 use endorser::Endorser;
@@ -67,7 +66,7 @@ use sync::{Synchronizer, create_update, handle_announcement, handle_certified};
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryEntry, HistoryStore};
 use crate::message::{Bundle, PeerMessage};
-use crate::node::Origin;
+use crate::node_io::Origin;
 use crate::state::{MemberState, Record, Recovery};
 use crate::{Effect, Tuning};
 

@@ -8,12 +8,14 @@ pub mod history;
 mod leader;
 pub mod message;
 mod node;
+mod node_io;
 mod state;
 mod tuning;
 pub mod watcher;
 
 pub use leader::rank_aggregators;
 pub use message::{MAX_PEER_MESSAGE_BYTES, PeerMessage};
-pub use node::{Effect, ForwardToken, Input, Node, NodeOptions, NodeStatus, SiblingMessage};
+pub use node::{Node, NodeOptions, NodeStatus};
+pub use node_io::{Effect, ForwardToken, Input, SiblingMessage};
 pub use state::MemberState;
 pub use tuning::Tuning;

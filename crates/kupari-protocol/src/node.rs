@@ -2,7 +2,6 @@
 
 mod committed;
 mod forwarder;
-mod io;
 mod ledger;
 mod transfer;
 
@@ -17,8 +16,6 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use forwarder::Forwarder;
-pub(crate) use io::Origin;
-pub use io::{Effect, ForwardToken, Input, SiblingMessage};
 use transfer::PageRequest;
 
 use crate::Tuning;
@@ -26,6 +23,7 @@ use crate::api::{Request, RequestError};
 use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::{Committed, Leader, LeaderSeed, LedgerClock};
 use crate::message::Bundle;
+use crate::node_io::{Effect, Input, Origin, SiblingMessage};
 use crate::state::{HistorySink, MemberState};
 use crate::watcher::{SettlementStatus, Watcher};
 
@@ -315,9 +313,9 @@ impl<H: HistoryStore> Node<H> {
             }
             _ => {
                 let reason = self.replica.get_status().waiting_on;
-                let reason =
-                    reason.unwrap_or_else(|| "a change of its leader to complete".to_owned());
-                origin.create_response(Err(RequestError::NotReady(reason)))
+                let error =
+                    reason.map_or_else(RequestError::create_leader_change, RequestError::NotReady);
+                origin.create_response(Err(error))
             }
         };
         self.effects.push_back(effect);

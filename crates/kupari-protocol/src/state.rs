@@ -26,7 +26,6 @@ pub(crate) use record::Record;
 use crate::api::{BalanceAlert, MissingRange, PaymentRequest};
 use crate::history::HistoryPosition;
 use crate::message::Direction;
-use crate::watcher::SettlementState;
 
 /// What the member must still do because all of its disks may be a restored backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -218,19 +217,5 @@ impl MemberState {
         let [payer, payee] = self.get_pair(direction, counterparty);
         let certified_total = self.cut.get_totals(payer).get(payee);
         certified_total.saturating_sub(self.get_coverage(direction, counterparty).total)
-    }
-}
-
-impl SettlementState for MemberState {
-    fn cut(&self) -> &Cut {
-        &self.cut
-    }
-
-    fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
-        self.get_lock(payer)
-    }
-
-    fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof> {
-        self.iter_evidence()
     }
 }

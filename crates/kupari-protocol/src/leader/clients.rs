@@ -16,13 +16,13 @@ use super::Committed;
 use super::context::Context;
 use super::gate::Action;
 use crate::api::{
-    Cursor, EventStart, Failure, MAX_EVENT_LIMIT, MAX_WAIT_MS, MemberStatus, Request, RequestError,
-    Response,
+    COMMIT_TIMEOUT_MS, Cursor, EventStart, Failure, MAX_EVENT_LIMIT, MemberStatus, Request,
+    RequestError, Response,
 };
 use crate::history::HistoryPosition;
 use crate::history::query::{contains_cursor, find_receipt, read_events};
 use crate::message::Direction;
-use crate::node::Origin;
+use crate::node_io::Origin;
 use crate::state::{Record, Recovery, Stage};
 
 /// The number of calls, and of payments in them, beyond which submissions are turned away.
@@ -31,8 +31,6 @@ const MAX_CALL_PAYMENTS: usize = 250_000;
 /// The further calls that other requests may use, so that submissions cannot keep readers out.
 /// It exceeds the long polls that the API of three nodes admits.
 const RESERVED_CALLS: usize = 8_192;
-/// How long a call waits for the member's other nodes.
-pub(crate) const COMMIT_TIMEOUT_MS: u64 = 5_000;
 
 pub(super) type CallId = u64;
 
@@ -62,8 +60,10 @@ pub(super) struct Clients {
     gated: BTreeMap<CallId, Call>,
     /// Calls that wait for the history to grow, or for their time to pass.
     waiting: Vec<Call>,
-    /// The history's end and the earliest deadline when `waiting` was last examined.
-    examined: (HistoryPosition, u64),
+    /// The history's end when `waiting` was last examined.
+    examined_history_end: HistoryPosition,
+    /// The earliest `wait_until_ms` in `waiting`.
+    next_deadline_ms: u64,
     payment_count: usize,
     pub is_settlement_requested: bool,
 }
@@ -119,19 +119,21 @@ impl Clients {
         }
         let id = self.next_id;
         self.next_id += 1;
-        let (work, wait_ms) = match request {
-            Request::Submit { payments, wait_ms } => {
+        let received_ms = context.now_ms();
+        let wait_until_ms = received_ms + request.get_wait_ms();
+        let work = match request {
+            Request::Submit { payments, .. } => {
                 let submit = Submit::accept(context, committed, payments)?;
                 context.gate.push_action(Action::Answer(id), context.get_lazy_deadline_ms());
-                (Work::Submit(submit), wait_ms)
+                Work::Submit(submit)
             }
-            Request::GetEvents { after, limit, wait_ms } => {
-                (Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }, wait_ms)
+            Request::GetEvents { after, limit, .. } => {
+                Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
             }
             Request::Cancel { id: ref payment_id } => {
                 cancel_payment(context, payment_id);
                 context.after_commit(Action::Answer(id));
-                (Work::Other(request), 0)
+                Work::Other(request)
             }
             Request::Reconcile { payee } if payee > context.committee.ledger_payee() => {
                 context.respond(origin, Err(RequestError::NotFound));
@@ -146,20 +148,18 @@ impl Clients {
                 }
                 context.record(Record::Reconcile(payee));
                 context.after_commit(Action::Answer(id));
-                (Work::Other(request), 0)
+                Work::Other(request)
             }
             Request::SetBalanceAlert(alert) => {
                 context.record(Record::SetBalanceAlert(alert));
                 context.after_commit(Action::Answer(id));
-                (Work::Other(request), 0)
+                Work::Other(request)
             }
             request => {
                 context.gate.push_read(Action::Answer(id));
-                (Work::Other(request), 0)
+                Work::Other(request)
             }
         };
-        let received_ms = context.now_ms();
-        let wait_until_ms = received_ms + u64::from(wait_ms.min(MAX_WAIT_MS));
         let call = Call { origin, work, received_ms, wait_until_ms };
         self.payment_count += call.get_payment_count();
         match call.work {
@@ -249,7 +249,7 @@ impl Clients {
             self.payment_count -= call.get_payment_count();
             context.respond(call.origin, Ok(response));
         } else {
-            self.examined.1 = self.examined.1.min(call.wait_until_ms);
+            self.next_deadline_ms = self.next_deadline_ms.min(call.wait_until_ms);
             self.waiting.push(call);
         }
         Ok(())
@@ -269,8 +269,8 @@ impl Clients {
             context.respond(call.origin, Err(RequestError::NotReady(reason.to_owned())));
         }
         let history_end = committed.history.get_end();
-        if self.examined.0 != history_end || context.is_due(self.examined.1) {
-            self.examined = (history_end, u64::MAX);
+        if self.examined_history_end != history_end || context.is_due(self.next_deadline_ms) {
+            (self.examined_history_end, self.next_deadline_ms) = (history_end, u64::MAX);
             for call in std::mem::take(&mut self.waiting) {
                 self.answer_or_wait(context, committed, call)?;
             }
@@ -281,8 +281,7 @@ impl Clients {
     /// Fails every open call, because this node no longer leads.
     pub fn abort(self, context: &mut Context) {
         for call in self.gated.into_values().chain(self.waiting) {
-            let reason = "a change of its leader to complete".to_owned();
-            context.respond(call.origin, Err(RequestError::NotReady(reason)));
+            context.respond(call.origin, Err(RequestError::create_leader_change()));
         }
     }
 }

@@ -15,7 +15,7 @@ use super::recent::RecentBatches;
 use super::sync_queue::SyncQueue;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
-use crate::node::Origin;
+use crate::node_io::Origin;
 use crate::state::{HistorySink, MemberState, Record, Recovery};
 use crate::{Effect, Tuning};
 

@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use kupari_types::ledger::ReplicaId;
 
-use super::io::{Effect, ForwardToken, SiblingMessage};
-use crate::api::{MAX_WAIT_MS, Request, RequestError, RequestId, Response};
-use crate::leader::COMMIT_TIMEOUT_MS;
+use crate::api::{COMMIT_TIMEOUT_MS, Request, RequestError, RequestId, Response};
+use crate::node_io::{Effect, ForwardToken, SiblingMessage};
 
 const MAX_FORWARDED_REQUESTS: usize = 20_000;
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 1_000;
@@ -31,7 +30,7 @@ impl Forwarder {
     /// Fails the open requests if `leader` is not the node that has them.
     pub fn set_leader(&mut self, leader: Option<ReplicaId>, effects: &mut VecDeque<Effect>) {
         if std::mem::replace(&mut self.leader, leader) != leader {
-            self.fail_requests(u64::MAX, "a change of its leader to complete", effects);
+            self.fail_requests(u64::MAX, RequestError::create_leader_change, effects);
         }
     }
 
@@ -45,12 +44,7 @@ impl Forwarder {
         if self.deadlines_ms.len() >= MAX_FORWARDED_REQUESTS {
             return Effect::Respond { id, result: Err(RequestError::Overloaded) };
         }
-        let wait_ms = match request {
-            Request::Submit { wait_ms, .. } | Request::GetEvents { wait_ms, .. } => wait_ms,
-            _ => 0,
-        };
-        self.deadlines_ms
-            .insert(id, now_ms + u64::from(wait_ms.min(MAX_WAIT_MS)) + COMMIT_TIMEOUT_MS);
+        self.deadlines_ms.insert(id, now_ms + request.get_wait_ms() + COMMIT_TIMEOUT_MS);
         let token = ForwardToken { boot_id: self.boot_id, id };
         Effect::SendSibling { to: leader, message: SiblingMessage::Request { token, request } }
     }
@@ -68,15 +62,17 @@ impl Forwarder {
     pub fn advance(&mut self, now_ms: u64, effects: &mut VecDeque<Effect>) {
         if now_ms >= self.next_check_ms {
             self.next_check_ms = now_ms + EXPIRY_CHECK_INTERVAL_MS;
-            self.fail_requests(now_ms, "a response from its leader", effects);
+            self.fail_requests(now_ms, RequestError::create_leader_timeout, effects);
         }
     }
 
-    fn fail_requests(&mut self, due_by_ms: u64, reason: &str, effects: &mut VecDeque<Effect>) {
+    fn fail_requests(
+        &mut self,
+        due_by_ms: u64,
+        create_error: fn() -> RequestError,
+        effects: &mut VecDeque<Effect>,
+    ) {
         let due = self.deadlines_ms.extract_if(.., |_, deadline_ms| *deadline_ms <= due_by_ms);
-        effects.extend(due.map(|(id, _)| Effect::Respond {
-            id,
-            result: Err(RequestError::NotReady(reason.to_owned())),
-        }));
+        effects.extend(due.map(|(id, _)| Effect::Respond { id, result: Err(create_error()) }));
     }
 }

@@ -8,8 +8,8 @@ use kupari_types::ledger::ReplicaId;
 use rand::RngExt;
 
 use super::Node;
-use super::io::{Effect, SiblingMessage};
 use crate::history::{HistoryEntry, HistoryPosition, HistoryStore};
+use crate::node_io::{Effect, SiblingMessage};
 use crate::state::MemberState;
 
 const PAGE_TIMEOUT_MS: u64 = 2_000;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use kupari_types::ledger::{AccountStatus, FraudProof, LedgerView, Transaction};
 use kupari_types::{Batch, Committee, Cut, MemberId, SignedHeader};
 
-/// The part of a member's state that concerns the ledger.
+use crate::MemberState;
+
+/// The part of a member's state that concerns the ledger. The watcher's tests implement it too.
 pub trait SettlementState {
     /// Returns the applied cut, which is solvent and funds every lock.
     fn cut(&self) -> &Cut;
@@ -13,6 +15,20 @@ pub trait SettlementState {
     fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>>;
     /// Iterates over the verified evidence.
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof>;
+}
+
+impl SettlementState for MemberState {
+    fn cut(&self) -> &Cut {
+        self.cut()
+    }
+
+    fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
+        self.get_lock(payer)
+    }
+
+    fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof> {
+        self.iter_evidence()
+    }
 }
 
 /// Returns the part of the cut that is ahead of `view`, with the locks that the ledger still has

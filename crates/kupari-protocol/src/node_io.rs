@@ -1,4 +1,4 @@
-//! What goes into a [`Node`](super::Node) and what comes out.
+//! What goes into a [`Node`](crate::Node) and what comes out.
 
 use std::sync::Arc;
 
@@ -72,8 +72,8 @@ pub enum SiblingMessage {
 /// Identifies a forwarded request, even across restarts of the node that forwarded it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ForwardToken {
-    pub(super) boot_id: u64,
-    pub(super) id: RequestId,
+    pub(crate) boot_id: u64,
+    pub(crate) id: RequestId,
 }
 
 /// Where the answer to a request goes.
