@@ -14,6 +14,7 @@ mod cadence;
 mod clients;
 mod context;
 mod endorser;
+mod evidence;
 mod feed;
 mod finisher;
 mod gate;

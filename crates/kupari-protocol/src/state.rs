@@ -3,6 +3,7 @@
 mod apply;
 mod balance;
 mod coverage;
+mod evidence;
 mod locks;
 mod logged_batch;
 mod outbox;
@@ -53,6 +54,7 @@ pub struct MemberState {
     /// Outgoing payments whose ids nobody could provide, at most one range per payee.
     unrecovered: Vec<MissingRange>,
     ledger: Arc<LedgerView>,
+    /// Verified.
     evidence: Vec<FraudProof>,
     recovery: Option<Recovery>,
     /// The alert, and whether its latest event said that the balance is low.

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::ledger::FraudProof;
 use kupari_types::{Batch, Certificate, CutEntry, Head, MemberId, MerkleTree};
 
 use super::context::Context;
@@ -104,9 +103,10 @@ pub(super) fn apply_certified(
     if !Batch::verify_signatures(&context.committee, unlocked) {
         return Err(InvalidData("invalid payer signature"));
     }
-    entries
-        .retain(|entry| !accuse_rival(context, &entry.head) && !accuse_shrinking(context, entry));
-    batches.retain(|(_, head)| !accuse_rival(context, head));
+    entries.retain(|entry| {
+        !context.check_rival_head(&entry.head) && !context.check_shrunk_totals(entry)
+    });
+    batches.retain(|(_, head)| !context.check_rival_head(head));
 
     for _ in 0..MAX_SOLVENCY_PASSES {
         let mut cut = context.state().cut().clone();
@@ -138,23 +138,6 @@ pub(super) fn apply_certified(
         }
     }
     Ok(())
-}
-
-/// Keeps the evidence if the verified `head` conflicts with the member's own.
-fn accuse_rival(context: &mut Context, head: &Arc<Head>) -> bool {
-    let own_head = context.state().cut().get_head(head.header().payer);
-    let rival = own_head.filter(|own| own.header().conflicts_with(head.header())).cloned();
-    rival
-        .map(|own| context.accuse(FraudProof::ConflictingCertificates([own, head.clone()])))
-        .is_some()
-}
-
-/// Keeps the evidence if the verified, later `entry` has a smaller total than the member's own.
-fn accuse_shrinking(context: &mut Context, entry: &CutEntry) -> bool {
-    let cut = context.state().cut();
-    let own_entry = cut.get_entry(entry.payer()).filter(|_| !cut.is_monotonic(entry));
-    let proof = own_entry.map(|own| FraudProof::ShrunkTotals(Box::new([own, entry.clone()])));
-    proof.map(|proof| context.accuse(proof)).is_some()
 }
 
 /// Hands batches that were just applied, in this order, to the feed and to the recent batches.

@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_types::ledger::FraudProof;
-use kupari_types::{Batch, CertificateVerifier, Committee, MemberId, SignedHeader, Time};
+use kupari_types::{Batch, CertificateVerifier, Committee, MemberId, Time};
 use rand::rngs::StdRng;
 
 use super::cadence::Cadence;
@@ -188,22 +187,6 @@ impl Context {
     pub fn ban(&mut self, peer: MemberId, reason: &str) {
         tracing::warn!(peer = self.committee.get_name(peer), reason, "ignoring a faulty member");
         self.peers.ban(peer, self.now.monotonic_ms + self.tuning.ban_ms);
-    }
-
-    pub fn accuse(&mut self, proof: FraudProof) {
-        if self.state.is_new_evidence(&proof) {
-            self.record(Record::Accuse(proof));
-        }
-    }
-
-    /// Keeps the evidence if `unverified` and `verified` prove a double spend.
-    pub fn check_double_spend(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
-        if verified.header.is_double_spend_with(&unverified.header) {
-            let proof = FraudProof::DoubleSpend(Box::new([verified.clone(), unverified.clone()]));
-            if self.state.is_new_evidence(&proof) && unverified.verify(&self.committee) {
-                self.record(Record::Accuse(proof));
-            }
-        }
     }
 
     /// Returns whether the cut has reached the index of `batch`, whose payer is a member.

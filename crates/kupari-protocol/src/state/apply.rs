@@ -1,9 +1,7 @@
 //! The transitions of the state machine.
 
-use std::mem::discriminant;
 use std::sync::Arc;
 
-use kupari_types::ledger::FraudProof;
 use kupari_types::{Batch, Certificate, Head, MemberId, MerkleTree, Receipt, ReceiptGroup};
 
 use super::{MemberState, Record, Recovery, Stage};
@@ -37,14 +35,6 @@ impl HistorySink<'_> {
             return;
         }
         self.push(time_ms, || HistoryBody::Received(ReceiptGroup::new(receipt.clone())));
-    }
-}
-
-fn get_accused_payer(proof: &FraudProof) -> MemberId {
-    match proof {
-        FraudProof::DoubleSpend(headers) => headers[0].header.payer,
-        FraudProof::ShrunkTotals(entries) => entries[0].payer(),
-        FraudProof::ConflictingCertificates(heads) => heads[0].header().payer,
     }
 }
 
@@ -103,8 +93,7 @@ impl MemberState {
             Record::Accuse(proof) => self.keep_evidence(proof.clone()),
             Record::ObserveLedger(view) => {
                 self.ledger = view.clone();
-                let evidence = std::mem::take(&mut self.evidence);
-                evidence.into_iter().for_each(|proof| self.keep_evidence(proof));
+                self.remove_resolved_evidence();
             }
             Record::FinishLockRecovery => {
                 // The member has forgotten what it endorsed at indexes that are now certified.
@@ -119,25 +108,6 @@ impl MemberState {
         self.update_balance_alert(history);
     }
 
-    /// Returns whether `proof` would add to what the member holds and the ledger has done.
-    pub(crate) fn is_new_evidence(&self, proof: &FraudProof) -> bool {
-        let payer = get_accused_payer(proof);
-        let is_equivalent = |other: &FraudProof| {
-            get_accused_payer(other) == payer && discriminant(other) == discriminant(proof)
-        };
-        let accuses_endorsers = matches!(proof, FraudProof::ConflictingCertificates(_));
-        (accuses_endorsers || !self.ledger.get_account(payer).is_slashed)
-            && !self.evidence.iter().any(is_equivalent)
-    }
-
-    fn keep_evidence(&mut self, proof: FraudProof) {
-        if self.is_new_evidence(&proof) {
-            self.evidence.push(proof);
-        }
-    }
-
-    /// Every other failure tells the client that the payment was never paid, which is unknown for a
-    /// possible duplicate. One can expire or be cancelled before the sealer has examined it.
     fn fail_payment(&mut self, ticket: u64, failure: Failure, history: &mut HistorySink<'_>) {
         let payment = self.outbox.remove(ticket);
         let is_possible_duplicate = self.is_possible_duplicate(&payment.request);
@@ -174,9 +144,8 @@ impl MemberState {
         let header = head.header();
         let lock = self.locks[header.payer.index()]
             .release(header.index, self.cut.get_head_digest(header.payer));
-        if let Some(lock) = lock.filter(|lock| lock.header().is_double_spend_with(header)) {
-            let headers = [lock.signed().clone(), head.to_signed()];
-            self.keep_evidence(FraudProof::DoubleSpend(Box::new(headers)));
+        if let Some(lock) = lock {
+            self.check_released_lock(&lock, head);
         }
         if header.payer != self.member {
             return;

@@ -1,0 +1,54 @@
+//! Turns conflicting signed data into a [`FraudProof`], which the watcher submits.
+//!
+//! Each function verifies whatever its caller has not, so the state holds only valid proofs. One
+//! more source needs no leader: a certificate that replaces a lock, in `state/evidence.rs`.
+
+use std::sync::Arc;
+
+use kupari_types::ledger::FraudProof;
+use kupari_types::{CutEntry, Head, SignedHeader};
+
+use super::context::Context;
+use crate::state::Record;
+
+impl Context {
+    /// Records the evidence if `unverified` and `verified` prove a double spend.
+    pub fn check_double_spend(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
+        if verified.header.is_double_spend_with(&unverified.header) {
+            let proof = FraudProof::DoubleSpend(Box::new([verified.clone(), unverified.clone()]));
+            // In this order, so that repeating a known conflict costs no signature check.
+            if self.state().is_new_evidence(&proof) && unverified.verify(&self.committee) {
+                self.record(Record::Accuse(proof));
+            }
+        }
+    }
+
+    /// Returns whether the verified `head` conflicts with the member's own, and records the evidence.
+    pub fn check_rival_head(&mut self, head: &Arc<Head>) -> bool {
+        let own_head = self.state().cut().get_head(head.header().payer);
+        let Some(own_head) = own_head.filter(|own| own.header().conflicts_with(head.header()))
+        else {
+            return false;
+        };
+        self.record_evidence(FraudProof::ConflictingCertificates([own_head.clone(), head.clone()]));
+        true
+    }
+
+    /// Returns whether the verified, later `entry` has a smaller total than the member's own, and
+    /// records the evidence.
+    pub fn check_shrunk_totals(&mut self, entry: &CutEntry) -> bool {
+        let cut = self.state().cut();
+        let Some(own_entry) = cut.get_entry(entry.payer()).filter(|_| !cut.is_monotonic(entry))
+        else {
+            return false;
+        };
+        self.record_evidence(FraudProof::ShrunkTotals(Box::new([own_entry, entry.clone()])));
+        true
+    }
+
+    fn record_evidence(&mut self, proof: FraudProof) {
+        if self.state().is_new_evidence(&proof) {
+            self.record(Record::Accuse(proof));
+        }
+    }
+}
