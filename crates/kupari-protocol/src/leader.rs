@@ -16,6 +16,7 @@ mod context;
 mod endorser;
 mod evidence;
 mod feed;
+mod finished_ids;
 mod finisher;
 mod gate;
 mod invalid;
@@ -139,7 +140,7 @@ impl Leader {
         let payments = pending.iter().flat_map(|batch| &batch.payments);
         let pending_ids = payments.map(|(_, payment)| payment.request.remittance.id.as_str());
         for id in entries.iter().flat_map(HistoryEntry::get_payment_ids).chain(pending_ids) {
-            self.context.gate.note_finished_id(id);
+            self.context.finished_ids.insert(&self.context.gate, id);
         }
     }
 
@@ -170,7 +171,9 @@ impl Leader {
 
     /// Returns the records of the committed entry at `index`, if this leader created it.
     pub fn take_records(&mut self, index: u64) -> Option<Vec<Record>> {
-        self.context.gate.take_records(index)
+        let records = self.context.gate.take_records(index)?;
+        self.context.finished_ids.remove_applied(&self.context.gate);
+        Some(records)
     }
 
     /// Returns whether a client has asked for a checkpoint since the last call.

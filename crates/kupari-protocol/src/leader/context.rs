@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 
 use super::cadence::Cadence;
 use super::feed::IncomingBatch;
+use super::finished_ids::FinishedIds;
 use super::gate::{Action, Gate};
 use super::peers::Peers;
 use super::recent::RecentBatches;
@@ -30,6 +31,7 @@ pub(super) struct Context {
     /// except through the gate or as data that verifies itself.
     state: MemberState,
     pub gate: Gate,
+    pub finished_ids: FinishedIds,
     pub cadence: Cadence,
     pub peers: Peers,
     pub recent: RecentBatches,
@@ -62,6 +64,7 @@ impl Context {
             sync_queue: SyncQueue::default(),
             // Enough for the certificates of an hour, which a returning member sees once per payer.
             verifier: CertificateVerifier::new(committee.clone(), 56_000),
+            finished_ids: FinishedIds::default(),
             effects: Vec::new(),
             loopback: VecDeque::new(),
             outgoing_bundles: Vec::new(),
@@ -136,12 +139,12 @@ impl Context {
         }
         match &record {
             Record::Fail(ticket, _) => {
-                self.gate
-                    .note_finished_id(&self.state.outbox().queue()[ticket].request.remittance.id);
+                let id = &self.state.outbox().queue()[ticket].request.remittance.id;
+                self.finished_ids.insert(&self.gate, id);
             }
             Record::Deliver(receipt) if receipt.payee != self.member => {
                 let remittances = receipt.iter_transfers().filter_map(|it| it.remittance);
-                remittances.for_each(|remittance| self.gate.note_finished_id(&remittance.id));
+                remittances.for_each(|it| self.finished_ids.insert(&self.gate, &it.id));
             }
             _ => {}
         }

@@ -1,11 +1,12 @@
-//! The one path to the member's keys, and to anything else that must wait for durability.
+//! The one path to a signed header or an endorsement, and to anything else that must wait for
+//! durability.
 //!
 //! The leader changes its working state at once and queues the record here, together with the
 //! actions that the record justifies. An action is released only when every record queued before it
 //! is durable on a write quorum of the member's nodes, and that quorum has confirmed this leader
 //! after the action was queued. A deposed leader gets no such confirmation, so it signs nothing.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_replication::Replica;
@@ -35,7 +36,9 @@ pub(super) enum Released {
 
 struct Waiting {
     action: Action,
+    /// The log entry that must be committed first.
     index: u64,
+    /// The [`Replica::request_round`] that must be confirmed first, or 0.
     round: u64,
 }
 
@@ -50,9 +53,7 @@ pub(super) struct Gate {
     flush_deadline_ms: u64,
     /// The log entries of this term that are not applied to the committed state yet, decoded.
     unapplied: VecDeque<(u64, Vec<Record>)>,
-    /// Payment ids that uncommitted records add to the history, which may be in no outbox, with the
-    /// number of entries that this leader had created before that record.
-    finished_ids: HashMap<String, u64>,
+    /// The number of entries that this leader has created.
     entry_count: u64,
     waiting: Vec<Waiting>,
 }
@@ -67,7 +68,6 @@ impl Gate {
             reads: Vec::new(),
             flush_deadline_ms: u64::MAX,
             unapplied: VecDeque::new(),
-            finished_ids: HashMap::new(),
             entry_count: 0,
             waiting: Vec::new(),
         }
@@ -124,20 +124,12 @@ impl Gate {
 
     /// Returns the records of the committed entry at `index`, if this leader created it.
     pub fn take_records(&mut self, index: u64) -> Option<Vec<Record>> {
-        let (_, records) = self.unapplied.pop_front_if(|(first, _)| *first == index)?;
-        let applied_count = self.entry_count - self.unapplied.len() as u64;
-        self.finished_ids.retain(|_, earlier_count| *earlier_count >= applied_count);
-        Some(records)
+        self.unapplied.pop_front_if(|(first, _)| *first == index).map(|(_, records)| records)
     }
 
-    /// Notes that the next record puts the payment `id` in the history.
-    pub fn note_finished_id(&mut self, id: &str) {
-        self.finished_ids.insert(id.to_owned(), self.entry_count);
-    }
-
-    /// Returns whether an uncommitted record puts the payment `id` in the history.
-    pub fn is_finished_id(&self, id: &str) -> bool {
-        self.finished_ids.contains_key(id)
+    /// Returns the number of entries that this leader has created.
+    pub fn entry_count(&self) -> u64 {
+        self.entry_count
     }
 
     /// Returns the number of entries that are in the log but not committed.

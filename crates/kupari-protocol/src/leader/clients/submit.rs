@@ -26,7 +26,7 @@ impl Submit {
     /// Records the payments whose ids are new.
     ///
     /// An accepted id is in the working outbox until it finishes there. From then until that is
-    /// committed it is in the committed outbox or, if it never got there, in the gate's list. After
+    /// committed it is in the committed outbox or, if it never got there, in `finished_ids`. After
     /// that it is in the history. Only the leader accepts, so no id is accepted twice.
     pub fn accept(
         context: &mut Context,
@@ -47,7 +47,7 @@ impl Submit {
             let is_replay = accepted_ids.contains(id)
                 || outbox.contains(id)
                 || committed.state.outbox().contains(id)
-                || context.gate.is_finished_id(id)
+                || context.finished_ids.contains(id)
                 || contains_payment(committed.history, id)?;
             if !is_replay && (accepted.len() == room || text_bytes >= MAX_QUEUED_TEXT_BYTES) {
                 outcomes.push(Err(PaymentError::QueueFull));
