@@ -14,7 +14,7 @@ use kupari_protocol::api::{RequestError, RequestId, Response};
 use kupari_protocol::{Effect, Input, MAX_PEER_MESSAGE_BYTES, Node, NodeOptions, Tuning};
 use kupari_types::Time;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::{LedgerView, ReplicaId};
+use kupari_types::ledger::ReplicaId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -39,8 +39,8 @@ pub(super) struct Driver {
     /// The origin of [`Time::monotonic_ms`].
     origin: Instant,
     log: LogQueue,
-    /// Holds at most one report per submitted group of writes.
-    write_reports: mpsc::UnboundedReceiver<io::Result<u64>>,
+    /// Holds at most one result per submitted group of writes.
+    write_results: mpsc::UnboundedReceiver<io::Result<u64>>,
     transport: Transport,
     sibling_links: BTreeMap<ReplicaId, bool>,
     ledger: LedgerLink,
@@ -76,8 +76,8 @@ impl Driver {
         });
         let node = Node::new(options, committee.clone(), keys.clone(), stored, history, now)?;
 
-        let (report_sender, write_reports) = mpsc::unbounded_channel();
-        let log = log.start(move |report| drop(report_sender.send(report)))?;
+        let (result_sender, write_results) = mpsc::unbounded_channel();
+        let log = log.start(move |result| drop(result_sender.send(result)))?;
         let (local, routes) = (NodeId { member, replica }, host.routes.borrow_and_update().clone());
         let transport =
             Transport::start(committee.clone(), local, keys, host.listener.clone(), routes)?;
@@ -90,7 +90,7 @@ impl Driver {
             node,
             origin,
             log,
-            write_reports,
+            write_results,
             transport,
             sibling_links,
             ledger,
@@ -108,11 +108,11 @@ impl Driver {
             tokio::select! {
                 biased;
                 event = self.transport.receive_event() => self.handle_event(event)?,
-                report = self.write_reports.recv() => {
-                    self.handle_write_report(report.ok_or(io::Error::other("the log's thread ended"))?)?;
+                result = self.write_results.recv() => {
+                    self.handle_write_result(result.ok_or(io::Error::other("the log's thread ended"))?)?;
                 }
                 Some(call) = host.backend.calls.recv() => self.handle_call(call)?,
-                Some(view) = self.ledger.views.recv() => self.handle_ledger_view(view)?,
+                Some(view) = self.ledger.views.recv() => self.handle_input(Input::LedgerView(view))?,
                 Ok(()) = host.routes.changed() => self.reload_routes(host),
                 () = &mut timer => {}
             }
@@ -139,36 +139,23 @@ impl Driver {
         (self.log, self.node)
     }
 
-    fn handle_ledger_view(&mut self, view: Arc<LedgerView>) -> io::Result<()> {
-        let observed = self.node.get_committed_state().ledger();
-        if view.height > observed.height && view.reverts(observed) {
-            tracing::error!(
-                height = view.height,
-                observed_height = observed.height,
-                "ignoring a ledger block that reverts an earlier one; the ledger has lost data"
-            );
-            return Ok(());
-        }
-        self.handle_input(Input::LedgerView(view))
-    }
-
     /// Takes queued inputs from each source in turn. Returns whether none is left.
     fn drain_inputs(&mut self, host: &mut Host) -> io::Result<bool> {
         if let Ok(view) = self.ledger.views.try_recv() {
-            self.handle_ledger_view(view)?;
+            self.handle_input(Input::LedgerView(view))?;
         }
         if host.routes.has_changed().is_ok_and(|has_changed| has_changed) {
             self.reload_routes(host);
         }
         let start = Instant::now();
         while start.elapsed() < MAX_DRAIN_TIME {
-            let report = self.write_reports.try_recv().ok();
+            let result = self.write_results.try_recv().ok();
             let event = self.transport.try_receive_event();
             let call = host.backend.calls.try_recv().ok();
-            if report.is_none() && event.is_none() && call.is_none() {
+            if result.is_none() && event.is_none() && call.is_none() {
                 return Ok(true);
             }
-            report.map_or(Ok(()), |report| self.handle_write_report(report))?;
+            result.map_or(Ok(()), |result| self.handle_write_result(result))?;
             event.map_or(Ok(()), |event| self.handle_event(event))?;
             call.map_or(Ok(()), |call| self.handle_call(call))?;
         }
@@ -191,8 +178,8 @@ impl Driver {
         self.node.handle(read_time(self.origin), input)
     }
 
-    fn handle_write_report(&mut self, report: io::Result<u64>) -> io::Result<()> {
-        self.handle_input(Input::WritesCompleted { count: report? })
+    fn handle_write_result(&mut self, result: io::Result<u64>) -> io::Result<()> {
+        self.handle_input(Input::WritesCompleted { count: result? })
     }
 
     fn handle_call(&mut self, Call { request, responder }: Call) -> io::Result<()> {

@@ -19,6 +19,15 @@ impl<H: HistoryStore> Node<H> {
     }
 
     pub(super) fn handle_ledger_view(&mut self, view: Arc<LedgerView>) {
+        // A forked ledger counts as an outage, for replication and the watcher too.
+        let observed = self.committed.ledger();
+        if view.height > observed.height && view.reverts(observed) {
+            return tracing::error!(
+                height = view.height,
+                observed_height = observed.height,
+                "ignoring a ledger block that reverts an earlier one; the ledger has lost data"
+            );
+        }
         self.replica.handle_node_set(self.now, view.get_account(self.options.member).node_set);
         self.ledger_clock.handle_block(self.now.monotonic_ms, view.time_ms);
         if let Some(leader) = &mut self.leader {
