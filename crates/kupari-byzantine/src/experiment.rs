@@ -1,7 +1,7 @@
 //! Starts a devnet with Byzantine members, benchmarks the honest ones, and judges the result.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use humantime::parse_duration;
@@ -9,6 +9,7 @@ use kupari_devnet::{
     BenchOptions, Devnet, DevnetOptions, Launcher, Load, WorkloadOptions, read_faults, run_bench,
 };
 use kupari_files::write_json;
+use kupari_node::clock::read_unix_time_ms;
 use kupari_protocol::{Tuning, rank_aggregators};
 use kupari_sim::Behavior;
 use tempfile::TempDir;
@@ -120,7 +121,8 @@ fn create_plan(devnet: &Devnet, args: &Args) -> Result<(Plan, u64)> {
         args.members
     );
     let rotation_ms = Tuning::default().rotation_ms;
-    let turn = (read_unix_ms() + STARTUP_MS_PER_MEMBER * args.members as u64).div_ceil(rotation_ms);
+    let turn =
+        (read_unix_time_ms() + STARTUP_MS_PER_MEMBER * args.members as u64).div_ceil(rotation_ms);
     let mut ranking = rank_aggregators(devnet.committee());
     ranking.rotate_left(turn as usize % args.members);
     let behaviors = assign_behaviors(ranking, count, first_aggregators, attacks, *seed);
@@ -140,10 +142,10 @@ async fn run_attacks(devnet: &Devnet, plan: &Plan, args: &Args, first_turn_ms: u
     devnet.start_external_members("member")?;
     devnet.up().await?;
     if !args.first_aggregators.is_empty() {
-        match first_turn_ms.checked_sub(read_unix_ms()) {
+        match first_turn_ms.checked_sub(read_unix_time_ms()) {
             Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
             None => tracing::warn!(
-                late_ms = read_unix_ms() - first_turn_ms,
+                late_ms = read_unix_time_ms() - first_turn_ms,
                 "the turn of the first aggregator began before the network was ready"
             ),
         }
@@ -162,8 +164,4 @@ async fn run_attacks(devnet: &Devnet, plan: &Plan, args: &Args, first_turn_ms: u
     let unsaved_count = report.submitted_count - report.saved_count;
     ensure!(unsaved_count == 0 || args.faults.is_some(), "{unsaved_count} payments were not saved");
     Ok(())
-}
-
-fn read_unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -8,17 +8,17 @@ mod links;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kupari_client::LedgerClient;
 use kupari_files::{read_json, write_json};
 use kupari_node::Setup;
+use kupari_node::clock::read_time;
 use kupari_node::transport::{Endpoint, Event};
 use kupari_protocol::history::MemoryHistory;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, Tuning};
 use kupari_sim::{Behavior, is_censored};
-use kupari_types::Time;
 use kupari_types::encoding::decode;
 use kupari_types::ledger::LedgerView;
 use tokio::sync::mpsc;
@@ -43,7 +43,7 @@ struct Member {
     cores: Vec<Core>,
     links: Links,
     attacker: Attacker,
-    /// The origin of [`Time::monotonic_ms`].
+    /// The origin of the core's monotonic time.
     origin: Instant,
 }
 
@@ -183,9 +183,4 @@ impl Member {
         let deadline = self.origin + Duration::from_millis(deadline_ms);
         Ok(self.links.send_delayed_frames().map_or(deadline, |due| due.min(deadline)))
     }
-}
-
-fn read_time(origin: Instant) -> Time {
-    let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    Time { monotonic_ms: origin.elapsed().as_millis() as u64, unix_ms }
 }

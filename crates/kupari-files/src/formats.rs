@@ -30,7 +30,8 @@ pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> Result<()> {
     write_text(path, &toml::to_string(value)?)
 }
 
-fn read_text(path: &Path) -> Result<String> {
+/// Reads the UTF-8 file at `path`.
+pub fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 

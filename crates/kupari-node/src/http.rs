@@ -49,7 +49,6 @@ use self::metrics::RequestMetrics;
 use self::quota::Quota;
 use self::request_log::RequestLog;
 pub use self::token::{Scope, TokenRecord, create_token};
-pub(crate) use self::views::convert_time;
 pub use self::volumes::Volume;
 use crate::handle::{NodeHandle, create_stopping_error};
 

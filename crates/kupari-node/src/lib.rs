@@ -1,6 +1,7 @@
 //! The node process: storage, transport and HTTP API.
 
 mod backoff;
+pub mod clock;
 mod config;
 pub mod handle;
 pub mod http;

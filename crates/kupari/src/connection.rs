@@ -1,11 +1,12 @@
 //! How a command finds a member's nodes.
 
+use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use kupari_client::{MemberClient, NodeClient, TrustRoots, create_http_client};
+use kupari_files::read_text;
 use serde::Deserialize;
 
 /// A token is never an argument, because other users can read a process's arguments.
@@ -66,10 +67,6 @@ impl ConnectionArgs {
         ensure!(!text.trim().is_empty(), "no API token: set {TOKEN_VARIABLE} or pass --token-file");
         Ok(text.trim().to_owned())
     }
-}
-
-fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Returns the node URLs and the token of member `index`.

@@ -13,8 +13,9 @@ use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{MAX_SMALL_BODY_BYTES, NoParameters, Query, read_body};
 use super::json::parse_object;
-use super::views::{convert_time, format_cursor};
+use super::views::format_cursor;
 use super::{Api, ApiState, Scope};
+use crate::clock::to_timestamp;
 
 /// Get the member's funds
 #[utoipa::path(
@@ -94,7 +95,7 @@ async fn call_for_balance(api: &Api, request: Request) -> Result<Json<Balance>, 
         unreported_minor: balance.unreported,
         ledger_height: balance.ledger_height,
         cursor: format_cursor(balance.cursor),
-        as_of: convert_time(balance.time_ms),
+        as_of: to_timestamp(balance.time_ms),
         alert: balance.alert.map(|(alert, is_low)| json::BalanceAlert {
             low_below_minor: alert.low_below,
             restored_at_minor: alert.restored_at,

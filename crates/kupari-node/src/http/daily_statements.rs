@@ -16,7 +16,7 @@ use super::error::ApiError;
 use super::extract::Query;
 use super::search::check_limit;
 use super::statements::fetch_settlements;
-use super::views::convert_time;
+use crate::clock::to_timestamp;
 use crate::reports::summarize_settlement;
 
 /// List daily roll-ups of the statements
@@ -52,7 +52,7 @@ fn get_day_end_ms(date: Date) -> u64 {
 }
 
 fn get_date(settlement: &Settlement) -> Date {
-    Offset::UTC.to_datetime(convert_time(settlement.block.time_ms)).date()
+    Offset::UTC.to_datetime(to_timestamp(settlement.block.time_ms)).date()
 }
 
 /// `settlements` has the last one of each day, newest first, and one beyond `limit` if it exists.

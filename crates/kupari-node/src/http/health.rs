@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use kupari_client::api::{Health, MemberStatus, NodeStatus, SiblingStatus, Status, Timestamp};
+use kupari_client::api::{Health, MemberStatus, NodeStatus, SiblingStatus, Status};
 use kupari_protocol::api::{self as core, Request, RequestError, Response};
 use kupari_types::Parameters;
 
@@ -11,8 +11,9 @@ use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{NoParameters, Query};
 use super::readiness::run_checks;
-use super::views::{convert_range, convert_time, get_name};
+use super::views::{convert_range, get_name};
 use super::{Api, ApiState};
+use crate::clock::{read_unix_time_ms, to_timestamp};
 use crate::handle::{LocalStatus, NodeHandle};
 
 /// How long to wait for the leader's status before answering from local status alone.
@@ -121,7 +122,7 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
 
 fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeStatus> {
     let status = local.node.as_ref()?;
-    let now_ms = u64::try_from(Timestamp::now().as_millisecond()).unwrap_or(0);
+    let now_ms = read_unix_time_ms();
     let Parameters { block_interval_ms, challenge_window_blocks, .. } =
         node.committee().genesis().parameters;
     // Windows count blocks, so they do not run while the ledger is down. This assumes that it is
@@ -149,7 +150,7 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
         archived_bytes: local.archived_bytes,
         ledger_height: status.ledger_height,
         ledger_lag_blocks: ledger_age_ms / block_interval_ms,
-        next_settlement_at: status.settlement.next_settlement_ms.map(convert_time),
+        next_settlement_at: status.settlement.next_settlement_ms.map(to_timestamp),
         uncovered_payer_count: status.settlement.uncovered_payer_count,
         last_checkpoint_height,
         challenge_window_seconds_left: window_end_height
@@ -175,8 +176,8 @@ fn convert_member_status(node: &NodeHandle, status: &core::MemberStatus) -> Memb
         next_sequence: status.next_sequence,
         queued_count: status.queued_count,
         pending_count: status.pending_count,
-        oldest_queued_at: status.oldest_queued_ms.map(convert_time),
-        oldest_pending_at: status.oldest_pending_ms.map(convert_time),
+        oldest_queued_at: status.oldest_queued_ms.map(to_timestamp),
+        oldest_pending_at: status.oldest_pending_ms.map(to_timestamp),
         incomplete_feed_count: status.incomplete_feed_count,
         unrecovered: unrecovered
             .map(|range| convert_range(node, node.member(), range.counterparty, range))

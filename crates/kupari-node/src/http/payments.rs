@@ -10,7 +10,6 @@ use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{
     self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode,
     IDEMPOTENCY_KEY_HEADER, NewPayment, Payment, PaymentStatus, REPLAYED_HEADER, Submission,
-    Timestamp,
 };
 use kupari_protocol::api::{
     FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request, RequestError, Response,
@@ -28,6 +27,7 @@ use super::extract::{
 use super::json::{parse_object, split_rows};
 use super::views::convert_payment;
 use super::{Api, ApiState, Scope};
+use crate::clock::to_unix_ms;
 
 /// The estimated memory of a bulk row beyond its text, from parsing until its result is sent.
 const ROW_BYTES: usize = 512;
@@ -159,7 +159,6 @@ fn convert_request(
     }
     let committee = api.node.committee();
     let payee = find_payee(committee, caller, &payment.payee)?;
-    let convert_time = |time: Timestamp| time.as_millisecond().try_into().unwrap_or(0);
     let options = PaymentOptions {
         on_insufficient_funds: match payment.on_insufficient_funds {
             json::FundsPolicy::Queue => FundsPolicy::Queue,
@@ -170,8 +169,8 @@ fn convert_request(
             json::Priority::Normal => Priority::Normal,
             json::Priority::Low => Priority::Low,
         },
-        process_after_ms: payment.process_after.map(convert_time),
-        expires_at_ms: payment.expires_at.map(convert_time),
+        process_after_ms: payment.process_after.map(to_unix_ms),
+        expires_at_ms: payment.expires_at.map(to_unix_ms),
         metadata: payment.metadata,
     };
     let texts = [payment.reference, payment.memo, payment.invoice, payment.shipment, payment.leg];

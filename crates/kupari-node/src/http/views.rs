@@ -1,6 +1,6 @@
 //! Conversions from the core's values to their JSON form.
 
-use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails, Timestamp};
+use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails};
 use kupari_protocol::api::{
     BalanceCrossing, Cursor, Event, EventBody, Failure, MissingRange, PaymentStatus, PaymentView,
     Priority, WaitingOn,
@@ -8,6 +8,7 @@ use kupari_protocol::api::{
 use kupari_types::MemberId;
 use kupari_types::encoding::{decode, encode};
 
+use crate::clock::to_timestamp;
 use crate::handle::NodeHandle;
 
 pub(super) fn get_name(node: &NodeHandle, member: MemberId) -> String {
@@ -20,11 +21,6 @@ pub(super) fn format_cursor(cursor: Cursor) -> String {
 
 pub(super) fn parse_cursor(text: &str) -> Option<Cursor> {
     decode(&hex::decode(text).ok()?).ok()
-}
-
-pub(crate) fn convert_time(unix_ms: u64) -> Timestamp {
-    let timestamp = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    timestamp.unwrap_or(Timestamp::MAX)
 }
 
 fn convert_failure(failure: Failure) -> (json::PaymentStatus, Option<RefusalReason>) {
@@ -46,7 +42,7 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
             Priority::Normal => json::Priority::Normal,
             Priority::Low => json::Priority::Low,
         },
-        process_after: view.options.process_after_ms.map(convert_time),
+        process_after: view.options.process_after_ms.map(to_timestamp),
         expires_at: None,
         shortfall_minor: 0,
         metadata: view.options.metadata.clone(),
@@ -62,12 +58,12 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         sequence: None,
         waiting_on: None,
         refusal_reason: None,
-        accepted_at: convert_time(view.accepted_at_ms),
+        accepted_at: to_timestamp(view.accepted_at_ms),
         private,
     };
     match view.status {
         PaymentStatus::Queued { waiting_on, expires_at_ms, shortfall } => {
-            payment.private.expires_at = Some(convert_time(expires_at_ms));
+            payment.private.expires_at = Some(to_timestamp(expires_at_ms));
             payment.private.shortfall_minor = shortfall;
             payment.waiting_on = Some(match waiting_on {
                 WaitingOn::Funds => json::WaitingOn::Funds,
@@ -147,7 +143,7 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
     json::Event {
         id: format_event_id(&data, &cursor),
         cursor,
-        timestamp: convert_time(event.time_ms),
+        timestamp: to_timestamp(event.time_ms),
         data,
     }
 }

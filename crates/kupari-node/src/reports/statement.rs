@@ -25,7 +25,7 @@ use kupari_types::{Committee, MemberId};
 use super::index::SCAN_BUFFER_BYTES;
 use super::row::{is_late, list_rows};
 use super::{IndexView, ReportError};
-use crate::http::convert_time;
+use crate::clock::to_timestamp;
 
 /// The part of one member's payments that one settlement adds to its predecessor.
 pub struct Period {
@@ -59,8 +59,8 @@ pub fn summarize_settlement(
     StatementSummary {
         number: block.number,
         member: record.name.clone(),
-        opened_at: previous.map(|it| convert_time(it.block.time_ms)),
-        settled_at: convert_time(block.time_ms),
+        opened_at: previous.map(|it| to_timestamp(it.block.time_ms)),
+        settled_at: to_timestamp(block.time_ms),
         ledger_height: block.height,
         block_digest: block.block_digest.to_string(),
         checkpoint_height: block.checkpoint_height,
@@ -158,7 +158,7 @@ impl Period {
                 if is_late(&entry) {
                     continue;
                 }
-                let saved_at = Some(convert_time(entry.time_ms));
+                let saved_at = Some(to_timestamp(entry.time_ms));
                 for (header, row) in list_rows(&entry) {
                     let PaymentStatus::Saved { sequence } = row.status else { continue };
                     if header.is_none_or(|it| !self.get_sequences(it.payer).contains(&sequence)) {

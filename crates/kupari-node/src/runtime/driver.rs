@@ -8,11 +8,10 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use kupari_protocol::api::{RequestError, RequestId, Response};
 use kupari_protocol::{Effect, Input, MAX_PEER_MESSAGE_BYTES, Node, NodeOptions, Tuning};
-use kupari_types::Time;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::ReplicaId;
 use tokio::sync::{mpsc, oneshot};
@@ -21,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error};
 
 use super::Host;
+use crate::clock::read_time;
 use crate::handle::{Call, LocalStatus};
 use crate::ledger_link::LedgerLink;
 use crate::reports::Reports;
@@ -36,7 +36,7 @@ const MAX_SLEEP_MS: u64 = 60_000;
 
 pub(super) struct Driver {
     node: Node<DiskHistory>,
-    /// The origin of [`Time::monotonic_ms`].
+    /// The origin of the core's monotonic time.
     origin: Instant,
     log: LogQueue,
     /// Holds at most one result per submitted group of writes.
@@ -252,13 +252,5 @@ impl Driver {
                 self.transport.set_leading(is_leading);
             }
         }
-    }
-}
-
-fn read_time(origin: Instant) -> Time {
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Time {
-        monotonic_ms: origin.elapsed().as_millis() as u64,
-        unix_ms: unix_time.as_millis() as u64,
     }
 }
