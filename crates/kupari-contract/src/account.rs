@@ -149,7 +149,8 @@ impl Account {
     }
 
     /// Returns the largest solvent outflow with this `inflow`. The reserve is not part of it, so
-    /// an unfunded reservation cannot keep a checkpoint out.
+    /// an unfunded reservation cannot keep a checkpoint out. Members must compute the same, in
+    /// [`AccountView::compute_outflow_limit`], or they could apply a cut that cannot be settled.
     pub(crate) fn compute_outflow_limit(&self, inflow: u128) -> u128 {
         (self.deposited + inflow).saturating_sub(self.released)
     }

@@ -84,7 +84,7 @@ pub struct Watcher {
     /// The height of the latest view. The genesis view is not from the ledger, and is ignored.
     height: u64,
     /// The outflows at the latest views, oldest first.
-    history: VecDeque<Outflows>,
+    recent_outflows: VecDeque<Outflows>,
     /// The latest settlement interval whose start was handled.
     interval_index: Option<u64>,
     checkpoint_height: u64,
@@ -107,7 +107,7 @@ impl Watcher {
             member,
             replica,
             height: 0,
-            history: VecDeque::new(),
+            recent_outflows: VecDeque::new(),
             interval_index: None,
             checkpoint_height: 0,
             had_new_checkpoint: false,
@@ -171,10 +171,10 @@ impl Watcher {
         self.watch_interval(&outflows, view);
         self.watch_checkpoints(&outflows, view);
         self.watch_closings(state, &outflows, view);
-        if self.history.len() == STALENESS_GRACE_VIEWS {
-            self.history.pop_front();
+        if self.recent_outflows.len() == STALENESS_GRACE_VIEWS {
+            self.recent_outflows.pop_front();
         }
-        self.history.push_back(outflows);
+        self.recent_outflows.push_back(outflows);
     }
 
     fn remove_finished_tasks(&mut self, view: &LedgerView) {
@@ -213,8 +213,8 @@ impl Watcher {
         self.checkpoint_height = view.checkpoint_height;
         let was_new = std::mem::replace(&mut self.had_new_checkpoint, is_new);
         let expected = if is_new {
-            self.history.front().unwrap_or(outflows).clone()
-        } else if was_new && self.history.back() == Some(outflows) {
+            self.recent_outflows.front().unwrap_or(outflows).clone()
+        } else if was_new && self.recent_outflows.back() == Some(outflows) {
             // Payments have stopped, so an answer will be complete and needs no grace.
             outflows.clone()
         } else {

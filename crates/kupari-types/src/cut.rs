@@ -238,6 +238,6 @@ impl Cut {
     /// Returns whether every total of `entry` is at least this cut's. For a later certified head
     /// this fails only if more than f members cheated.
     pub fn is_monotonic(&self, entry: &CutEntry) -> bool {
-        self.get_totals(entry.payer()).iter().all(|(payee, total)| total <= entry.totals.get(payee))
+        entry.totals.is_at_least(self.get_totals(entry.payer()))
     }
 }

@@ -74,7 +74,7 @@ pub struct AccountView {
     pub settled_next_sequence: u64,
     /// The block that ends the closing window, unless the account is active.
     pub closing_height: Option<u64>,
-    /// What the ledger holds back from release for headers above the accepted head.
+    /// What the ledger holds back from release for the header after the accepted head: one at most.
     pub reservations: Vec<Reservation>,
     /// The member's node set.
     pub node_set: NodeSet,

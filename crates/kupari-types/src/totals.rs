@@ -46,6 +46,11 @@ impl Totals {
         Some(totals)
     }
 
+    /// Returns whether no total is smaller than in `earlier`.
+    pub fn is_at_least(&self, earlier: &Self) -> bool {
+        earlier.iter().all(|(payee, total)| total <= self.get(payee))
+    }
+
     /// Returns the sum over all payees.
     pub fn compute_outflow(&self) -> u128 {
         self.iter().map(|(_, total)| u128::from(total)).sum()

@@ -4,7 +4,7 @@
 //! index: its lock, or else the header that is already certified there. So at most one header per
 //! index is ever certified (P2). The first certificate of a header includes an honest member whose
 //! solvent cut funded it, so a solvent cut that contains it exists (P3), and that member keeps the
-//! batch and the cut until it has applied them (P1).
+//! batch and the cut until it has applied them (P1). `docs/testing.md` numbers the promises.
 
 use kupari_types::{Batch, SignedHeader};
 

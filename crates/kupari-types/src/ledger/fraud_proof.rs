@@ -59,7 +59,7 @@ impl FraudProof {
         let has_shrunk = |earlier: &CutEntry, later: &CutEntry| {
             earlier.payer() == later.payer()
                 && earlier.head.header().index < later.head.header().index
-                && earlier.totals.iter().any(|(payee, total)| later.totals.get(payee) < total)
+                && !later.totals.is_at_least(&earlier.totals)
         };
         match self {
             Self::DoubleSpend(pair) => pair[0].header.is_double_spend_with(&pair[1].header),
