@@ -138,7 +138,33 @@ impl Period {
             summary.deposited_minor,
         )?;
 
-        // By counterparty, the certified sums that no entry has explained yet.
+        let remainders = self.write_payments(view, &mut writer)?;
+        for (counterparty, amounts) in (0..).map(MemberId).zip(remainders) {
+            for (direction, amount) in
+                [Direction::Incoming, Direction::Outgoing].into_iter().zip(amounts)
+            {
+                writer.write_sum(EntryKind::Undetailed, direction, counterparty, amount.into())?;
+            }
+        }
+        writer.write_sum(
+            EntryKind::Release,
+            Direction::Outgoing,
+            ledger,
+            summary.released_minor,
+        )?;
+        if writer.balance != summary.closing_minor as i128 {
+            return Err(io::Error::other("the entries do not add up to the closing balance"));
+        }
+        Ok(counts)
+    }
+
+    /// Writes the period's payments whose details are in `view`. Returns, by counterparty, the
+    /// certified incoming and outgoing sums that they leave unexplained.
+    fn write_payments(
+        &self,
+        view: &IndexView,
+        writer: &mut EntryWriter<'_, impl FnMut(&StatementEntry<'_>) -> io::Result<()>>,
+    ) -> io::Result<Vec<[u64; 2]>> {
         let mut remainders: Vec<_> = (self.opening_pairs.iter().zip(&self.closing_pairs))
             .map(|(opening, closing)| {
                 [closing.received - opening.received, closing.sent - opening.sent]
@@ -170,7 +196,7 @@ impl Period {
                     *remainder = remainder.checked_sub(row.amount).ok_or_else(|| {
                         io::Error::other("the history's payments exceed a settled total")
                     })?;
-                    let is_withdrawal = row.counterparty == ledger;
+                    let is_withdrawal = row.counterparty == self.committee.ledger_payee();
                     let kind =
                         if is_withdrawal { EntryKind::Withdrawal } else { EntryKind::Payment };
                     let remittance = row.remittance.as_deref();
@@ -191,24 +217,7 @@ impl Period {
                 }
             }
         }
-
-        for (counterparty, amounts) in (0..).map(MemberId).zip(remainders) {
-            for (direction, amount) in
-                [Direction::Incoming, Direction::Outgoing].into_iter().zip(amounts)
-            {
-                writer.write_sum(EntryKind::Undetailed, direction, counterparty, amount.into())?;
-            }
-        }
-        writer.write_sum(
-            EntryKind::Release,
-            Direction::Outgoing,
-            ledger,
-            summary.released_minor,
-        )?;
-        if writer.balance != summary.closing_minor as i128 {
-            return Err(io::Error::other("the entries do not add up to the closing balance"));
-        }
-        Ok(counts)
+        Ok(remainders)
     }
 }
 
