@@ -11,11 +11,13 @@ mod apply;
 mod audit;
 mod backfill;
 mod cadence;
+mod catch_up;
 mod clients;
 mod context;
 mod endorser;
 mod evidence;
 mod feed;
+mod fetch_queue;
 mod finished_ids;
 mod finisher;
 mod gate;
@@ -32,8 +34,6 @@ mod rules;
 mod sealer;
 mod shares;
 mod status;
-mod sync;
-mod sync_queue;
 
 use std::io;
 use std::sync::Arc;
@@ -49,6 +49,7 @@ use aggregator::Aggregator;
 use apply::apply_update;
 use audit::{AUDIT_BYTES_PER_HEADER, Auditor, check_overtaken_locks};
 use backfill::{Backfill, create_receipt_page};
+use catch_up::{CatchUp, create_update, handle_announcement, handle_certified};
 use clients::Clients;
 use context::Context;
 use endorser::Endorser;
@@ -63,7 +64,6 @@ use ranking::Ranking;
 pub use ranking::rank_aggregators;
 use recovery::{LockRecovery, create_lock_report};
 use relay::Relay;
-use sync::{Synchronizer, create_update, handle_announcement, handle_certified};
 
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryEntry, HistoryStore};
@@ -98,7 +98,7 @@ pub(crate) struct Leader {
     relay: Relay,
     endorser: Endorser,
     finisher: Finisher,
-    synchronizer: Synchronizer,
+    catch_up: CatchUp,
     feed: Feed,
     backfill: Backfill,
     auditor: Auditor,
@@ -121,7 +121,7 @@ impl Leader {
             relay: Relay::default(),
             endorser: Endorser::new(member_count),
             finisher: Finisher::new(member_count),
-            synchronizer: Synchronizer::default(),
+            catch_up: CatchUp::default(),
             feed: Feed::new(&context),
             backfill: Backfill::default(),
             auditor: Auditor::default(),
@@ -199,7 +199,7 @@ impl Leader {
     pub fn handle_peer_link(&mut self, peer: MemberId, is_connected: bool) {
         self.context.peers.set_connected(peer, is_connected);
         if is_connected {
-            self.synchronizer.handle_connected(&mut self.context, peer);
+            self.catch_up.handle_connected(&mut self.context, peer);
             self.backfill.handle_connected(&self.context, peer);
             if let Some(recovery) = &mut self.lock_recovery {
                 recovery.schedule_query(peer, 0);
@@ -281,11 +281,11 @@ impl Leader {
             PeerMessage::Announce(heads) => {
                 handle_announcement(context, from, heads)?;
             }
-            PeerMessage::SyncRequest(indexes) => {
+            PeerMessage::CutRequest(indexes) => {
                 check_member_list(context, &indexes)?;
-                self.jobs.push(from, Job::AnswerSync(indexes));
+                self.jobs.push(from, Job::AnswerCutRequest(indexes));
             }
-            PeerMessage::SyncReply(update) if self.synchronizer.take_request(from) => {
+            PeerMessage::CutReply(update) if self.catch_up.take_request(from) => {
                 self.jobs.push(from, Job::ApplyUpdate(update));
             }
             PeerMessage::LockQuery { nonce, summary } => {
@@ -317,9 +317,8 @@ impl Leader {
                 self.ranking.handle_probe_reply(from, is_serving);
             }
             // Answers that nobody waits for.
-            PeerMessage::SyncReply(_)
-            | PeerMessage::LockReport(_)
-            | PeerMessage::ReceiptPage(_) => {}
+            PeerMessage::CutReply(_) | PeerMessage::LockReport(_) | PeerMessage::ReceiptPage(_) => {
+            }
         }
         Ok(())
     }
@@ -400,7 +399,7 @@ impl Leader {
         self.backfill.advance(context);
         self.payer.advance(context, &mut self.ranking);
         self.finisher.advance(context, &self.ranking);
-        self.synchronizer.advance(context);
+        self.catch_up.advance(context);
         self.auditor.advance(context);
         context.gate.flush(context.now.monotonic_ms, replica);
         Ok(())
@@ -443,14 +442,14 @@ impl Leader {
         {
             cost += job.get_cost();
             let result = match job {
-                Job::AnswerSync(indexes) => {
+                Job::AnswerCutRequest(indexes) => {
                     let update = create_update(context, &indexes);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
-                    context.send(peer, PeerMessage::SyncReply(update));
+                    context.send(peer, PeerMessage::CutReply(update));
                     Ok(())
                 }
                 Job::ApplyUpdate(update) => {
-                    self.synchronizer.handle_update_applied();
+                    self.catch_up.handle_update_applied();
                     apply_update(context, update)
                 }
                 Job::AnswerLockQuery { nonce, summary } => {

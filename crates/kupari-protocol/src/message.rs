@@ -61,9 +61,9 @@ pub enum PeerMessage {
     /// Says that the sender's heads have at least these indexes.
     Announce(Vec<(MemberId, u64)>),
     /// Asks for the part of the receiver's cut that is ahead of these head indexes, in member order.
-    SyncRequest(Vec<u64>),
-    /// Answers a `SyncRequest`.
-    SyncReply(CutUpdate),
+    CutRequest(Vec<u64>),
+    /// Answers a `CutRequest`.
+    CutReply(CutUpdate),
     /// Asks for the locks that the recovering sender lacks.
     LockQuery {
         /// Tells this recovery from earlier ones.

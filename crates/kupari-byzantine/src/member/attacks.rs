@@ -194,7 +194,7 @@ impl Attacker {
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let batch = links.observations.batches.choose(&mut links.rng).cloned();
         let request = match links.rng.random_range(0..5) {
-            0 => PeerMessage::SyncRequest(summary.indexes),
+            0 => PeerMessage::CutRequest(summary.indexes),
             1 => PeerMessage::LockQuery { nonce: links.rng.random(), summary },
             2 => PeerMessage::ReceiptQuery(query),
             3 => PeerMessage::Probe,

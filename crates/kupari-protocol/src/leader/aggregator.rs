@@ -10,12 +10,12 @@ use kupari_types::crypto::Endorsement;
 use kupari_types::{Batch, Digest, MemberId, MemberSet, RateLimit};
 
 use super::context::Context;
+use super::fetch_queue::FetchReason;
 use super::invalid::{InvalidData, check_payer_order};
 use super::ranking::Ranking;
 use super::relay::Relay;
 use super::rules::{Verdict, judge_batch};
 use super::shares::{ShareCollector, Step};
-use super::sync_queue::Need;
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
 
 /// Rounds stay open after a later one starts, because late endorsements can still complete them.
@@ -103,7 +103,7 @@ impl Aggregator {
             Verdict::Invalid => return Err(InvalidData("invalid batch")),
             Verdict::Conflict(other) => context.check_double_spend(&other, batch.signed()),
             Verdict::Behind if from != context.member => {
-                context.sync_queue.push(from, Need::Unknown)
+                context.fetch_queue.push(from, FetchReason::Unknown)
             }
             _ => {}
         }
@@ -192,7 +192,9 @@ impl Aggregator {
                 }
                 context.check_double_spend(batch.signed(), conflict);
             } else {
-                context.sync_queue.push(from, Need::Heads(vec![(payer, batch.header().index)]));
+                context
+                    .fetch_queue
+                    .push(from, FetchReason::Heads(vec![(payer, batch.header().index)]));
             }
             // Without evidence, an objection counts once an honest member must have made it.
             if conflict.is_some() || *count > context.committee.fault_tolerance() {

@@ -49,7 +49,7 @@ pub(super) fn apply_bundle(
     apply_certified(context, Vec::new(), batches.collect())
 }
 
-/// Verifies a peer's answer to a sync request, and applies what is new in it.
+/// Verifies a peer's answer to a `CutRequest`, and applies what is new in it.
 pub(super) fn apply_update(context: &mut Context, update: CutUpdate) -> Result<(), InvalidData> {
     let committee = context.committee.clone();
     check_payer_order(context, update.entries.iter().map(CutEntry::payer))?;

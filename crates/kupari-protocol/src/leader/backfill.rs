@@ -11,8 +11,8 @@ use kupari_types::{MemberId, MemberSet, Receipt};
 
 use super::Committed;
 use super::context::Context;
+use super::fetch_queue::FetchReason;
 use super::invalid::InvalidData;
-use super::sync_queue::Need;
 use crate::api::{Failure, MissingRange};
 use crate::history::query::{PAGE_RECEIPT_LIMIT, read_receipts};
 use crate::message::Direction::{self, Incoming, Outgoing};
@@ -274,7 +274,7 @@ fn check_page(
     page.next_sequence = page.next_sequence.min(cut.get_next_sequence(payer));
     let head_index = cut.get_index(payer);
     if let Some(later) = page.receipts.extract_if(.., |it| get_index(it) > head_index).last() {
-        context.sync_queue.push(peer, Need::Heads(vec![(payer, get_index(&later))]));
+        context.fetch_queue.push(peer, FetchReason::Heads(vec![(payer, get_index(&later))]));
     }
     let receipts = page.receipts.iter().enumerate();
     let mut costly =

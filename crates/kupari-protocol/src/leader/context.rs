@@ -8,11 +8,11 @@ use rand::rngs::StdRng;
 
 use super::cadence::Cadence;
 use super::feed::IncomingBatch;
+use super::fetch_queue::FetchQueue;
 use super::finished_ids::FinishedIds;
 use super::gate::{Action, Gate};
 use super::peers::Peers;
 use super::recent::RecentBatches;
-use super::sync_queue::SyncQueue;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
@@ -35,7 +35,7 @@ pub(super) struct Context {
     pub cadence: Cadence,
     pub peers: Peers,
     pub recent: RecentBatches,
-    pub sync_queue: SyncQueue,
+    pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
     pub rng: StdRng,
     pub effects: Vec<Effect>,
@@ -61,7 +61,7 @@ impl Context {
             cadence: Cadence::new(&tuning, committee.member_count()),
             peers: Peers::new(&committee, member),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
-            sync_queue: SyncQueue::default(),
+            fetch_queue: FetchQueue::default(),
             // Enough for the certificates of an hour, which a returning member sees once per payer.
             verifier: CertificateVerifier::new(committee.clone(), 56_000),
             finished_ids: FinishedIds::default(),
@@ -214,8 +214,8 @@ impl Context {
     }
 
     /// Returns the next reachable peer that may still be ahead of the cut.
-    pub fn pop_sync_peer(&mut self) -> Option<MemberId> {
-        let mut peers = std::iter::from_fn(|| self.sync_queue.pop(self.state.cut()));
+    pub fn pop_fetch_peer(&mut self) -> Option<MemberId> {
+        let mut peers = std::iter::from_fn(|| self.fetch_queue.pop(self.state.cut()));
         peers.find(|&peer| {
             peer != self.member && self.peers.is_reachable(peer, self.now.monotonic_ms)
         })

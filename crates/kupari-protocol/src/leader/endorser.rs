@@ -7,11 +7,11 @@ use kupari_types::{Batch, Certificate, MemberId, MerkleTree};
 
 use super::apply::apply_bundle;
 use super::context::Context;
+use super::fetch_queue::FetchReason;
 use super::gate::Action;
 use super::invalid::{InvalidData, check_payer_order};
 use super::ranking::Ranking;
 use super::rules::{Verdict, judge_batch};
-use super::sync_queue::Need;
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
 use crate::state::Record;
 
@@ -19,18 +19,18 @@ const MAX_BUNDLES_PER_AGGREGATOR: usize = 3;
 const MAX_HELD_BYTES: usize = 8 * MAX_BUNDLE_BYTES;
 const BUNDLE_LIFETIME_MS: u64 = 20_000;
 /// A bundle that is ahead of the cut often follows a certificate that is still in transit.
-const SYNC_GRACE_MS: u64 = 20;
-const SYNC_RETRY_MS: u64 = 1_000;
+const FETCH_GRACE_MS: u64 = 20;
+const FETCH_RETRY_MS: u64 = 1_000;
 /// Waiting this long gives a bundle the priority of one more new batch.
 const AGING_MS_PER_BATCH: u64 = 10;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Progress {
     Unexamined,
-    /// Needs a later cut than `cut_version`, which its aggregator is asked for at `sync_ms`.
+    /// Needs a later cut than `cut_version`, which its aggregator is asked for at `fetch_ms`.
     Behind {
         cut_version: u64,
-        sync_ms: u64,
+        fetch_ms: u64,
     },
     Answered,
 }
@@ -117,7 +117,7 @@ impl Endorser {
             held.aggregator == aggregator && held.tree.root() == certificate.root
         };
         let Some(held) = self.bundles.extract_if(.., is_certified).next() else {
-            context.sync_queue.push(aggregator, Need::Unknown);
+            context.fetch_queue.push(aggregator, FetchReason::Unknown);
             return Ok(None);
         };
         let is_applied =
@@ -134,7 +134,7 @@ impl Endorser {
         if !is_applied(context) {
             let headers = held.bundle.batches.iter().map(|batch| batch.header());
             let heads = headers.map(|header| (header.payer, header.index)).collect();
-            context.sync_queue.push_front(aggregator, Need::Heads(heads));
+            context.fetch_queue.push_front(aggregator, FetchReason::Heads(heads));
         }
         Ok(Some((held.bundle, held.received_ms)))
     }
@@ -192,10 +192,10 @@ impl HeldBundle {
         match &mut self.progress {
             Progress::Unexamined => true,
             Progress::Behind { cut_version, .. } if *cut_version != context.cut_version() => true,
-            Progress::Behind { sync_ms, .. } => {
-                if context.is_due(*sync_ms) {
-                    context.sync_queue.push_front(self.aggregator, Need::Unknown);
-                    *sync_ms = context.schedule(SYNC_RETRY_MS);
+            Progress::Behind { fetch_ms, .. } => {
+                if context.is_due(*fetch_ms) {
+                    context.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);
+                    *fetch_ms = context.schedule(FETCH_RETRY_MS);
                 }
                 false
             }
@@ -237,11 +237,11 @@ impl HeldBundle {
             return Ok(false);
         }
         if is_behind {
-            let sync_ms = match previous {
-                Progress::Behind { sync_ms, .. } => sync_ms,
-                _ => context.now_ms() + SYNC_GRACE_MS,
+            let fetch_ms = match previous {
+                Progress::Behind { fetch_ms, .. } => fetch_ms,
+                _ => context.now_ms() + FETCH_GRACE_MS,
             };
-            self.progress = Progress::Behind { cut_version: context.cut_version(), sync_ms };
+            self.progress = Progress::Behind { cut_version: context.cut_version(), fetch_ms };
             return Ok(false);
         }
         // The member's own aggregator has verified each signature on arrival.

@@ -10,8 +10,8 @@ use kupari_types::{MemberId, Receipt, RemittanceProof};
 
 use super::backfill::Backfill;
 use super::context::Context;
+use super::fetch_queue::FetchReason;
 use super::recent::AppliedBatch;
-use super::sync_queue::Need;
 use crate::api::MissingRange;
 use crate::message::Direction::Incoming;
 use crate::state::Record;
@@ -34,7 +34,7 @@ struct EarlyRemittances {
     proof: RemittanceProof,
     byte_count: usize,
     /// When the payer is asked for the certificate, if it has not arrived.
-    sync_ms: u64,
+    fetch_ms: u64,
 }
 
 struct Undelivered {
@@ -88,11 +88,11 @@ impl Feed {
         let byte_count = get_encoded_size(&proof);
         let head_index = context.state().cut().get_index(payer);
         if index <= head_index + EARLY_INDEX_WINDOW && self.has_room(payer, byte_count) {
-            let sync_ms = context.now_ms() + certificate_timeout_ms;
-            let early = EarlyRemittances { proof, byte_count, sync_ms };
+            let fetch_ms = context.now_ms() + certificate_timeout_ms;
+            let early = EarlyRemittances { proof, byte_count, fetch_ms };
             self.inboxes.entry(payer).or_default().early.insert(index, early);
             let idle = self.idle.filter(|_| index > head_index);
-            self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(sync_ms)));
+            self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(fetch_ms)));
         }
     }
 
@@ -128,7 +128,7 @@ impl Feed {
         let is_covered = |&payer| context.state().get_uncovered_amount(Incoming, payer) == 0;
         self.idle = self.inboxes.keys().all(is_covered).then(|| {
             let early = self.inboxes.values().flat_map(|inbox| inbox.early.values());
-            (context.cut_version(), early.map(|it| it.sync_ms).min().unwrap_or(u64::MAX))
+            (context.cut_version(), early.map(|it| it.fetch_ms).min().unwrap_or(u64::MAX))
         });
     }
 }
@@ -167,9 +167,9 @@ impl Inbox {
             }
         }
         for (&index, early) in &mut self.early {
-            if context.is_due(early.sync_ms) {
-                early.sync_ms = u64::MAX;
-                context.sync_queue.push(payer, Need::Heads(vec![(payer, index)]));
+            if context.is_due(early.fetch_ms) {
+                early.fetch_ms = u64::MAX;
+                context.fetch_queue.push(payer, FetchReason::Heads(vec![(payer, index)]));
             }
         }
     }

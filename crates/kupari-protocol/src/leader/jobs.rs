@@ -11,7 +11,7 @@ use crate::message::{
 };
 
 pub(super) enum Job {
-    AnswerSync(Vec<u64>),
+    AnswerCutRequest(Vec<u64>),
     ApplyUpdate(CutUpdate),
     AnswerLockQuery { nonce: u64, summary: Summary },
     ApplyLockReport(LockReport),
@@ -35,7 +35,7 @@ type Slot = (MemberId, u8, Option<Direction>);
 impl Job {
     fn get_slot(&self, peer: MemberId) -> Slot {
         match self {
-            Self::AnswerSync(_) => (peer, 0, None),
+            Self::AnswerCutRequest(_) => (peer, 0, None),
             Self::ApplyUpdate(_) => (peer, 1, None),
             Self::AnswerLockQuery { .. } => (peer, 2, None),
             Self::ApplyLockReport(_) => (peer, 3, None),
@@ -52,7 +52,7 @@ impl Job {
 
     fn get_byte_count(&self) -> usize {
         match self {
-            Self::AnswerSync(indexes) => get_encoded_size(indexes),
+            Self::AnswerCutRequest(indexes) => get_encoded_size(indexes),
             Self::AnswerLockQuery { summary, .. } => get_encoded_size(summary),
             Self::ApplyUpdate(update) => get_encoded_size(update),
             Self::ApplyLockReport(report) => get_encoded_size(report),
@@ -65,7 +65,7 @@ impl Job {
     pub fn get_cost(&self) -> u32 {
         match self {
             Self::AnswerLockQuery { .. } | Self::ApplyLockReport(_) => 1,
-            Self::AnswerSync(_) | Self::AnswerReceiptQuery(_) => 8,
+            Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) => 8,
             Self::ApplyUpdate(_) | Self::ApplyReceiptPage(_) | Self::Audit(_) => STEP_BUDGET,
         }
     }

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use kupari_types::{Batch, Digest, MemberId, MemberSet};
 use rand::RngExt;
 
+use super::catch_up::{handle_announcement, list_head_indexes};
 use super::context::Context;
 use super::invalid::{InvalidData, check_payer_order};
-use super::sync::{handle_announcement, list_head_indexes};
 use crate::message::{LockReport, MAX_PEER_MESSAGE_BYTES, PeerMessage, Summary};
 use crate::state::Record;
 

@@ -179,7 +179,7 @@ impl<R: Rng> Corrupter<'_, R> {
         let rng = &mut *self.rng;
         match message {
             // A part of a solvent cut need not be solvent.
-            PeerMessage::SyncReply(update) => {
+            PeerMessage::CutReply(update) => {
                 update.entries.retain(|_| rng.random());
                 update.batches.retain(|_| rng.random());
             }

@@ -49,7 +49,7 @@ fn unchecked_batch_is_not_passed_to_the_busy_aggregator() -> Outcome {
     let (&laggard, others) = honest_members.split_last().expect("there are honest members");
     // The laggard cannot check the cheater's second batch, because it never gets the first.
     simulation.set_filter(move |_, to, message| {
-        to != laggard || !matches!(message, PeerMessage::SyncReply(_))
+        to != laggard || !matches!(message, PeerMessage::CutReply(_))
     });
     let opening = simulation.propose_next_batch(&[], others)?;
     simulation.reveal_certificate(&opening, others)?;

@@ -7,15 +7,15 @@ use rand::RngExt;
 
 use super::apply::apply_certified;
 use super::context::Context;
+use super::fetch_queue::FetchReason;
 use super::invalid::{InvalidData, check_payer_order};
-use super::sync_queue::Need;
 use crate::message::{CutUpdate, PeerMessage};
 
 /// How long a request may be unanswered before the next peer is asked as well.
 const REQUEST_SPACING_MS: u64 = 250;
 
 #[derive(Default)]
-pub(super) struct Synchronizer {
+pub(super) struct CatchUp {
     /// Peers whose answer is outstanding. No other peer's update is examined.
     asked: Vec<MemberId>,
     next_request_ms: u64,
@@ -24,13 +24,13 @@ pub(super) struct Synchronizer {
     aged_heads: Vec<(MemberId, u64)>,
     next_gossip_ms: u64,
     /// The first few peers to connect are asked at once: the member has just been away.
-    greeted: MemberSet,
+    first_connected: MemberSet,
 }
 
-impl Synchronizer {
+impl CatchUp {
     pub fn handle_connected(&mut self, context: &mut Context, peer: MemberId) {
-        if self.greeted.len() < 2 && self.greeted.insert(peer) {
-            context.sync_queue.push(peer, Need::Unknown);
+        if self.first_connected.len() < 2 && self.first_connected.insert(peer) {
+            context.fetch_queue.push(peer, FetchReason::Unknown);
         }
     }
 
@@ -45,14 +45,14 @@ impl Synchronizer {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
-        if !context.sync_queue.is_empty()
+        if !context.fetch_queue.is_empty()
             && context.is_due(self.next_request_ms)
-            && let Some(peer) = context.pop_sync_peer()
+            && let Some(peer) = context.pop_fetch_peer()
         {
             self.take_request(peer);
             self.asked.push(peer);
             self.next_request_ms = context.schedule(REQUEST_SPACING_MS);
-            context.send(peer, PeerMessage::SyncRequest(list_head_indexes(context)));
+            context.send(peer, PeerMessage::CutRequest(list_head_indexes(context)));
         }
         if context.is_due(self.next_gossip_ms) {
             self.next_gossip_ms = context.schedule(context.tuning.gossip_ms);
@@ -90,7 +90,7 @@ pub(super) fn handle_announcement(
     heads.retain(|&(payer, index)| index > context.state().cut().get_index(payer));
     let is_ahead = !heads.is_empty();
     if is_ahead {
-        context.sync_queue.push(peer, Need::Heads(heads));
+        context.fetch_queue.push(peer, FetchReason::Heads(heads));
     }
     Ok(is_ahead)
 }

@@ -5,15 +5,15 @@ use std::collections::VecDeque;
 use kupari_types::{Cut, MemberId};
 
 /// The reason to ask a peer. The peer is not asked if the reason has lapsed by its turn.
-pub(super) enum Need {
+pub(super) enum FetchReason {
     /// The peer has heads at these indexes. Every payer is a member.
     Heads(Vec<(MemberId, u64)>),
     /// The peer has something that it did not name.
     Unknown,
 }
 
-impl Need {
-    fn is_met(&self, cut: &Cut) -> bool {
+impl FetchReason {
+    fn has_lapsed(&self, cut: &Cut) -> bool {
         match self {
             Self::Heads(heads) => heads.iter().all(|&(payer, index)| index <= cut.get_index(payer)),
             Self::Unknown => false,
@@ -23,20 +23,20 @@ impl Need {
 
 /// At most one entry per peer.
 #[derive(Default)]
-pub(super) struct SyncQueue(VecDeque<(MemberId, Need)>);
+pub(super) struct FetchQueue(VecDeque<(MemberId, FetchReason)>);
 
-impl SyncQueue {
-    pub fn push(&mut self, peer: MemberId, need: Need) {
+impl FetchQueue {
+    pub fn push(&mut self, peer: MemberId, reason: FetchReason) {
         match self.0.iter_mut().find(|(queued, _)| *queued == peer) {
-            Some((_, queued_need)) => *queued_need = need,
-            None => self.0.push_back((peer, need)),
+            Some((_, queued_reason)) => *queued_reason = reason,
+            None => self.0.push_back((peer, reason)),
         }
     }
 
     /// Puts `peer` ahead of all others, because an endorsement waits for its cut.
-    pub fn push_front(&mut self, peer: MemberId, need: Need) {
+    pub fn push_front(&mut self, peer: MemberId, reason: FetchReason) {
         self.0.retain(|(queued, _)| *queued != peer);
-        self.0.push_front((peer, need));
+        self.0.push_front((peer, reason));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -44,6 +44,8 @@ impl SyncQueue {
     }
 
     pub fn pop(&mut self, cut: &Cut) -> Option<MemberId> {
-        std::iter::from_fn(|| self.0.pop_front()).find(|(_, need)| !need.is_met(cut)).map(|it| it.0)
+        std::iter::from_fn(|| self.0.pop_front())
+            .find(|(_, reason)| !reason.has_lapsed(cut))
+            .map(|it| it.0)
     }
 }
