@@ -21,7 +21,7 @@ use transfer::PageRequest;
 use crate::Tuning;
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryPosition, HistoryStore};
-use crate::leader::{Committed, Leader, LeaderSeed, LedgerClock};
+use crate::leader::{Committed, Leader, LeaderOptions, LedgerClock};
 use crate::message::Bundle;
 use crate::node_io::{Effect, Input, Origin, SiblingMessage};
 use crate::state::{HistorySink, MemberState};
@@ -344,7 +344,7 @@ impl<H: HistoryStore> Node<H> {
         let state = self.replay_unapplied_entries(HistorySink::Collect(&mut inherited_history))?;
         let last_index = self.replica.get_last_index();
         tracing::info!(is_recovering = state.recovery().is_some(), "started leading");
-        let seed = LeaderSeed {
+        let options = LeaderOptions {
             committee: self.committee.clone(),
             member: self.options.member,
             tuning: self.options.tuning.clone(),
@@ -352,7 +352,8 @@ impl<H: HistoryStore> Node<H> {
             rng: StdRng::from_rng(&mut self.rng),
             now: self.now,
         };
-        let leader = self.leader.insert(Leader::new(seed, self.signer.clone(), term, last_index));
+        let leader =
+            self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
         leader.note_inherited_history(&inherited_history);
         if let Some(view) = &self.ledger_view {
             leader.handle_ledger_view(view, &self.ledger_clock);

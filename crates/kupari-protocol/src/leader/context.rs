@@ -55,8 +55,8 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(seed: super::LeaderSeed, gate: Gate) -> Self {
-        let super::LeaderSeed { committee, member, tuning, state, rng, now } = seed;
+    pub fn new(options: super::LeaderOptions, gate: Gate) -> Self {
+        let super::LeaderOptions { committee, member, tuning, state, rng, now } = options;
         Self {
             cadence: Cadence::new(&tuning, committee.member_count()),
             peers: Peers::new(&committee, member),
@@ -234,7 +234,7 @@ impl Context {
         let (state, rng) =
             (MemberState::new(&committee, member), rand::SeedableRng::from_seed([0; 32]));
         let (tuning, now) = Default::default();
-        let seed = super::LeaderSeed { committee, member, tuning, state, rng, now };
+        let seed = super::LeaderOptions { committee, member, tuning, state, rng, now };
         Self::new(seed, Gate::new(network.keys[0].clone(), 1))
     }
 }

@@ -1,5 +1,7 @@
 //! Peer messages that are expensive but not urgent.
 
+mod runner;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -21,7 +23,7 @@ pub(super) enum Job {
 }
 
 /// The share of one step of the leader that each kind of job takes, out of this total.
-pub(super) const STEP_BUDGET: u32 = 32;
+const STEP_BUDGET: u32 = 32;
 /// The encoded size of all queued jobs. Beyond it the largest is dropped, as if it had been lost.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_PEER_MESSAGE_BYTES;
 /// The rate of answers that all peers share equally, and again that any of them may use up.
@@ -62,7 +64,7 @@ impl Job {
         }
     }
 
-    pub fn get_cost(&self) -> u32 {
+    fn get_cost(&self) -> u32 {
         match self {
             Self::AnswerLockQuery { .. } | Self::ApplyLockReport(_) => 1,
             Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) => 8,
@@ -116,18 +118,18 @@ impl JobQueue {
     }
 
     /// Returns when the next job may run.
-    pub fn get_deadline_ms(&self) -> u64 {
+    fn get_deadline_ms(&self) -> u64 {
         self.jobs.iter().map(|queued| self.get_ready_ms(queued)).min().unwrap_or(u64::MAX)
     }
 
     /// Removes the first job that may run.
-    pub fn pop_job(&mut self, now_ms: u64) -> Option<(MemberId, Job)> {
+    fn pop_job(&mut self, now_ms: u64) -> Option<(MemberId, Job)> {
         let index = self.jobs.iter().position(|queued| self.get_ready_ms(queued) <= now_ms)?;
         self.jobs.remove(index).map(|queued| (queued.slot.0, queued.job))
     }
 
     /// Charges `peer` for an answer of `byte_count` to the request that was just removed.
-    pub fn charge_answer(&mut self, now_ms: u64, peer: MemberId, byte_count: usize) {
+    fn charge_answer(&mut self, now_ms: u64, peer: MemberId, byte_count: usize) {
         let own = &mut self.allowances[peer.index()];
         let allowance = if own.get_ready_ms() <= now_ms { own } else { &mut self.spare_allowance };
         allowance.charge_units(now_ms, (byte_count + ANSWER_OVERHEAD_BYTES) as u64);

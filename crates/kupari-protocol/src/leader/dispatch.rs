@@ -1,0 +1,161 @@
+//! Passes each message of another member to the roles that it concerns.
+//!
+//! A cheap or urgent message is handled at once, and the others become `jobs`. Here and in the
+//! roles, [`InvalidData`] means that no honest member sends the message, and bans its sender.
+
+use std::sync::Arc;
+
+use kupari_types::{Certificate, MemberId};
+
+use super::Leader;
+use super::catch_up::{handle_announcement, handle_certified};
+use super::invalid::{InvalidData, check_member_list, check_payer_order};
+use super::jobs::Job;
+use crate::message::{Bundle, PeerMessage};
+
+impl Leader {
+    pub fn handle_peer_link(&mut self, peer: MemberId, is_connected: bool) {
+        self.context.peers.set_connected(peer, is_connected);
+        if is_connected {
+            self.catch_up.handle_connected(&mut self.context, peer);
+            self.backfill.handle_connected(&self.context, peer);
+            if let Some(recovery) = &mut self.lock_recovery {
+                recovery.schedule_query(peer, 0);
+            }
+        }
+    }
+
+    pub fn handle_peer_message(&mut self, from: MemberId, message: PeerMessage) {
+        if !self.context.peers.is_banned(from, self.context.now_ms())
+            && let Err(InvalidData(reason)) = self.dispatch_message(from, message)
+        {
+            self.context.ban(from, reason);
+        }
+    }
+
+    fn dispatch_message(
+        &mut self,
+        from: MemberId,
+        message: PeerMessage,
+    ) -> Result<(), InvalidData> {
+        let context = &mut self.context;
+        match message {
+            PeerMessage::Submit(batch) => self.aggregator.handle_submit(context, from, batch)?,
+            PeerMessage::Remittances { index, proof } => {
+                let timeout_ms = 3 * context.cadence.get_timeout_ms();
+                self.feed.handle_remittances(context, from, index, proof, timeout_ms);
+            }
+            PeerMessage::Bundle(bundle) => {
+                self.payer.handle_aggregator_progress(context, &self.ranking, from);
+                self.endorser.handle_bundle(context, from, bundle, context.now_ms())?;
+            }
+            PeerMessage::BundleNotice(notice, task) => {
+                self.payer.handle_aggregator_progress(context, &self.ranking, from);
+                self.relay.handle_notice(context, &self.ranking, from, notice, task)?;
+            }
+            PeerMessage::RelayedBundle(bundle) => self.handle_relayed_bundle(&bundle),
+            PeerMessage::Shard(shard) => self.relay.handle_shard(context, from, shard),
+            PeerMessage::FetchBundle(digest) => self.relay.handle_fetch(context, from, &digest),
+            PeerMessage::Endorse { root, endorsement } => {
+                self.aggregator.handle_endorsement(from, &root, endorsement);
+            }
+            PeerMessage::Refuse { root, objections } => {
+                self.aggregator.handle_refusal(context, from, &root, objections)?;
+            }
+            PeerMessage::Certificate { certificate, time_ms } => {
+                self.handle_certificate(from, &certificate, time_ms)?;
+            }
+            PeerMessage::Certified(certified) => handle_certified(context, from, *certified)?,
+            PeerMessage::Announce(heads) => {
+                handle_announcement(context, from, heads)?;
+            }
+            PeerMessage::CutRequest(indexes) => {
+                check_member_list(context, &indexes)?;
+                self.jobs.push(from, Job::AnswerCutRequest(indexes));
+            }
+            PeerMessage::CutReply(update) if self.catch_up.take_request(from) => {
+                self.jobs.push(from, Job::ApplyUpdate(update));
+            }
+            PeerMessage::LockQuery { nonce, summary } => {
+                check_member_list(context, &summary.indexes)?;
+                check_member_list(context, &summary.locks)?;
+                self.jobs.push(from, Job::AnswerLockQuery { nonce, summary });
+            }
+            PeerMessage::LockReport(report) if self.lock_recovery.is_some() => {
+                self.jobs.push(from, Job::ApplyLockReport(report));
+            }
+            PeerMessage::ReceiptQuery(query) => {
+                self.jobs.push(from, Job::AnswerReceiptQuery(query))
+            }
+            PeerMessage::ReceiptPage(page)
+                if self.backfill.admit_page(context, from, page.query) =>
+            {
+                self.jobs.push(from, Job::ApplyReceiptPage(page));
+            }
+            PeerMessage::Audit(headers) => {
+                check_payer_order(context, headers.iter().map(|signed| signed.header.payer))?;
+                self.jobs.push(from, Job::Audit(headers));
+            }
+            PeerMessage::Probe => {
+                let is_serving =
+                    context.get_endorsement_blocker().is_none() && context.has_quorum_connected();
+                context.send(from, PeerMessage::ProbeReply { is_serving });
+            }
+            PeerMessage::ProbeReply { is_serving } => {
+                self.ranking.handle_probe_reply(from, is_serving);
+            }
+            // Answers that nobody waits for.
+            PeerMessage::CutReply(_) | PeerMessage::LockReport(_) | PeerMessage::ReceiptPage(_) => {
+            }
+        }
+        Ok(())
+    }
+
+    /// Treats `bundle` as a message from each aggregator that announced it, whoever sent the copy.
+    pub(super) fn handle_relayed_bundle(&mut self, bundle: &Arc<Bundle>) {
+        for announced in self.relay.handle_copy(&self.context, &self.ranking, bundle) {
+            let (aggregator, notice_ms) = (announced.aggregator, announced.notice_ms);
+            let result =
+                self.endorser.handle_bundle(&self.context, aggregator, bundle.clone(), notice_ms);
+            if let Err(InvalidData(reason)) = result {
+                self.context.ban(aggregator, reason);
+            } else if let Some((certificate, time_ms)) = announced.certificate {
+                self.handle_peer_message(
+                    aggregator,
+                    PeerMessage::Certificate { certificate, time_ms },
+                );
+            }
+        }
+    }
+
+    fn handle_certificate(
+        &mut self,
+        aggregator: MemberId,
+        certificate: &Arc<Certificate>,
+        time_ms: u64,
+    ) -> Result<(), InvalidData> {
+        if self.relay.defer_certificate(aggregator, certificate, time_ms) {
+            return Ok(());
+        }
+        let context = &mut self.context;
+        let certified = self.endorser.handle_certificate(context, aggregator, certificate)?;
+        let Some((bundle, received_ms)) = certified else { return Ok(()) };
+        self.ranking.handle_certificate(context, aggregator, &bundle);
+        // Only the aggregator that most payers use may move this member's timers.
+        let sets_pace = self.ranking.is_expected(context, aggregator)
+            && !self.ranking.is_stalling(context, aggregator)
+            && (aggregator == self.ranking.select_aggregator(context)
+                || !context.cadence.is_minor_bundle(context.now_ms(), bundle.batches.len()));
+        if sets_pace {
+            context.cadence.handle_certificate(context.now_ms(), received_ms, bundle.batches.len());
+            if context.cadence.detect_stall() {
+                self.ranking.mark_stalling(context, aggregator);
+            }
+            self.ranking.align_turn(context, time_ms);
+            self.relay.note_signers(&certificate.signers);
+        }
+        self.payer.handle_certificate(sets_pace);
+        self.payer.handle_aggregator_progress(context, &self.ranking, aggregator);
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! Executes the queued jobs, and charges each peer for its answers.
+
+use std::io;
+
+use kupari_types::encoding::get_encoded_size;
+
+use super::{Job, STEP_BUDGET};
+use crate::leader::apply::apply_update;
+use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, check_overtaken_locks};
+use crate::leader::backfill::create_receipt_page;
+use crate::leader::catch_up::create_update;
+use crate::leader::gate::Action;
+use crate::leader::invalid::InvalidData;
+use crate::leader::recovery::create_lock_report;
+use crate::leader::{Committed, Leader};
+use crate::message::PeerMessage;
+
+impl Leader {
+    pub(in crate::leader) fn run_jobs(&mut self, committed: &mut Committed<'_>) -> io::Result<()> {
+        let context = &mut self.context;
+        if context.is_backlogged() {
+            return Ok(());
+        }
+        let (now_ms, mut cost) = (context.now_ms(), 0);
+        while cost < STEP_BUDGET
+            && let Some((peer, job)) = self.jobs.pop_job(now_ms)
+        {
+            cost += job.get_cost();
+            let result = match job {
+                Job::AnswerCutRequest(indexes) => {
+                    let update = create_update(context, &indexes);
+                    self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
+                    context.send(peer, PeerMessage::CutReply(update));
+                    Ok(())
+                }
+                Job::ApplyUpdate(update) => {
+                    self.catch_up.handle_update_applied();
+                    apply_update(context, update)
+                }
+                Job::AnswerLockQuery { nonce, summary } => {
+                    let report = create_lock_report(context, nonce, &summary);
+                    self.jobs.charge_answer(now_ms, peer, get_encoded_size(&report));
+                    // Through the gate, because a deposed leader's report could omit a lock. Lazily,
+                    // so that a peer cannot force a sync per query.
+                    let action = Action::Send(peer, PeerMessage::LockReport(report));
+                    context.gate.push_action(action, context.get_lazy_deadline_ms());
+                    Ok(())
+                }
+                Job::ApplyLockReport(report) => match &mut self.lock_recovery {
+                    Some(recovery) => recovery.handle_report(context, peer, report),
+                    None => Ok(()),
+                },
+                Job::AnswerReceiptQuery(query) => {
+                    let page = create_receipt_page(committed, peer, query)?;
+                    self.jobs.charge_answer(now_ms, peer, get_encoded_size(&page));
+                    context.send(peer, PeerMessage::ReceiptPage(page));
+                    Ok(())
+                }
+                Job::Audit(headers) => {
+                    self.jobs.charge_answer(now_ms, peer, headers.len() * AUDIT_BYTES_PER_HEADER);
+                    check_overtaken_locks(context, committed, &headers)?;
+                    Ok(())
+                }
+                Job::ApplyReceiptPage(page) => self.backfill.handle_page(context, peer, page),
+            };
+            if let Err(InvalidData(reason)) = result {
+                context.ban(peer, reason);
+            }
+        }
+        context.wake_at(self.jobs.get_deadline_ms());
+        Ok(())
+    }
+}
