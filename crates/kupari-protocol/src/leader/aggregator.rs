@@ -3,25 +3,26 @@
 //! Nobody trusts an aggregator: endorsers check everything again. Every member runs this role all
 //! the time, and a payer that collects its own quorum simply submits to itself.
 
+mod round;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{Batch, Digest, MemberId, MemberSet, RateLimit};
+use kupari_types::{Batch, Digest, MemberId, RateLimit};
 
+use self::round::Round;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
-use super::invalid::{InvalidData, check_payer_order};
+use super::invalid::InvalidData;
 use super::ranking::Ranking;
 use super::relay::Relay;
 use super::rules::{Verdict, judge_batch};
-use super::shares::{ShareCollector, Step};
+use super::shares::Step;
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
 
 /// Rounds stay open after a later one starts, because late endorsements can still complete them.
 const MAX_OPEN_ROUNDS: usize = 4;
-/// How long a payer whose batch spoiled a bundle is bundled apart.
-const ISOLATION_MS: u64 = 60_000;
 const SUBMISSION_LIFETIME_MS: u64 = 20_000;
 /// The most submissions whose signatures are verified together.
 const MAX_UNVERIFIED_COUNT: usize = 64;
@@ -33,20 +34,6 @@ struct Submission {
     received_ms: u64,
     /// Whether the batch came from its payer, and has not been passed to another aggregator.
     may_forward: bool,
-}
-
-/// One bundle in flight.
-struct Round {
-    bundle: Arc<Bundle>,
-    root: Digest,
-    started_ms: u64,
-    /// When the next shared bundle stops waiting for this one. `None` once it has.
-    blocks_until_ms: Option<u64>,
-    shares: ShareCollector,
-    refusers: MemberSet,
-    objection_counts: BTreeMap<MemberId, usize>,
-    /// Whether a payer in the bundle has been isolated since it was sent.
-    is_spoiled: bool,
 }
 
 pub(super) struct Aggregator {
@@ -170,47 +157,7 @@ impl Aggregator {
         let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) else {
             return Ok(());
         };
-        check_payer_order(context, objections.iter().map(|objection| objection.payer))?;
-        if !round.refusers.insert(from) {
-            return Ok(());
-        }
-        for Objection { payer, conflict } in objections {
-            let batch =
-                round.bundle.find_batch(payer).ok_or(InvalidData("objection to no batch"))?;
-            let count = round.objection_counts.entry(payer).or_default();
-            *count += 1;
-            let isolated_until_ms = &mut self.isolated_until_ms[payer.index()];
-            if context.is_applied(batch) || context.now_ms() < *isolated_until_ms {
-                round.is_spoiled = true;
-                continue;
-            }
-            if let Some(conflict) = &conflict {
-                if !conflict.header.conflicts_with(batch.header())
-                    || !conflict.verify(&context.committee)
-                {
-                    return Err(InvalidData("false conflict"));
-                }
-                context.check_double_spend(batch.signed(), conflict);
-            } else {
-                context
-                    .fetch_queue
-                    .push(from, FetchReason::Heads(vec![(payer, batch.header().index)]));
-            }
-            // Without evidence, an objection counts once an honest member must have made it.
-            if conflict.is_some() || *count > context.committee.fault_tolerance() {
-                *isolated_until_ms = context.now_ms() + ISOLATION_MS;
-                round.is_spoiled = true;
-            }
-        }
-        // While a quorum is still possible, the round gets its usual time: otherwise one cheater
-        // could double the number of bundles with evidence against an accomplice.
-        let committee = &context.committee;
-        let is_hopeless = round.refusers.len() > committee.member_count() - committee.quorum_size();
-        if let Some(blocks_until_ms) = round.blocks_until_ms.as_mut().filter(|_| round.is_spoiled) {
-            let grace_ms = if is_hopeless { 0 } else { 2 * context.cadence.get_round_ms() };
-            *blocks_until_ms = (*blocks_until_ms).min(round.started_ms + grace_ms);
-        }
-        Ok(())
+        round.handle_refusal(context, from, objections, &mut self.isolated_until_ms)
     }
 
     pub fn advance(&mut self, context: &mut Context, ranking: &Ranking, relay: &Relay) {
@@ -383,15 +330,7 @@ impl Aggregator {
             self.rounds.extract_if(.., |round| round.blocks_until_ms.is_none()).next();
         }
         context.outgoing_bundles.push(bundle.clone());
-        self.rounds.push(Round {
-            bundle,
-            root,
-            started_ms: context.now_ms(),
-            blocks_until_ms,
-            shares: earlier.map(|round| round.shares).unwrap_or_default(),
-            refusers: MemberSet::default(),
-            objection_counts: BTreeMap::new(),
-            is_spoiled: false,
-        });
+        let shares = earlier.map(|round| round.shares).unwrap_or_default();
+        self.rounds.push(Round::new(context, bundle, root, blocks_until_ms, shares));
     }
 }

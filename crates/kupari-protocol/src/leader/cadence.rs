@@ -24,7 +24,8 @@ pub(super) struct Cadence {
     /// The lowest recent round time. It follows a rise only slowly.
     baseline_us: u64,
     /// The time and size of the latest certified bundle.
-    certified: (u64, usize),
+    certified_ms: u64,
+    certified_batch_count: usize,
     /// The likely size of the next wave. The bundle after a long cycle overstates it.
     expected_count: usize,
     /// Until then a certificate is expected, and sealing waits for it.
@@ -40,7 +41,8 @@ impl Cadence {
             max_interval_ms: max_interval_us / 1_000,
             round_us: max_interval_us,
             baseline_us: MAX_ROUND_MS * 1_000,
-            certified: (0, 0),
+            certified_ms: 0,
+            certified_batch_count: 0,
             expected_count: 0,
             next_certificate_by_ms: 0,
             has_endorsed_since_certificate: false,
@@ -71,10 +73,10 @@ impl Cadence {
         let sample_us = (now_ms - received_ms).min(MAX_ROUND_MS) * 1_000;
         let weight = if sample_us > self.round_us { 2 } else { 8 };
         self.round_us = (self.round_us * (weight - 1) + sample_us) / weight;
-        let rise_us = (now_ms - self.certified.0) * BASELINE_RISE_US_PER_MS;
+        let rise_us = (now_ms - self.certified_ms) * BASELINE_RISE_US_PER_MS;
         self.baseline_us = self.round_us.min(self.baseline_us + rise_us);
-        self.expected_count = self.certified.1.clamp(batch_count * 2 / 3, batch_count);
-        self.certified = (now_ms, batch_count);
+        self.expected_count = self.certified_batch_count.clamp(batch_count * 2 / 3, batch_count);
+        (self.certified_ms, self.certified_batch_count) = (now_ms, batch_count);
         self.has_endorsed_since_certificate = false;
         let is_busy = batch_count >= BUSY_BATCH_COUNT;
         self.next_certificate_by_ms = if is_busy { now_ms + self.get_timeout_ms() / 2 } else { 0 };
@@ -97,14 +99,14 @@ impl Cadence {
 
     /// Returns until when the latest certificate shows that an aggregator is serving many payers.
     pub fn get_busy_until_ms(&self) -> u64 {
-        let (certified_ms, batch_count) = self.certified;
-        if batch_count >= BUSY_BATCH_COUNT { certified_ms + self.get_timeout_ms() } else { 0 }
+        let is_busy = self.certified_batch_count >= BUSY_BATCH_COUNT;
+        if is_busy { self.certified_ms + self.get_timeout_ms() } else { 0 }
     }
 
     /// Returns whether a bundle of `batch_count` holds only stragglers from a busy aggregator's wave.
     /// If its certificate set the pace, the next bundle would leave without most of that wave.
     pub fn is_minor_bundle(&self, now_ms: u64, batch_count: usize) -> bool {
-        now_ms < self.get_busy_until_ms() && 2 * batch_count < self.certified.1
+        now_ms < self.get_busy_until_ms() && 2 * batch_count < self.certified_batch_count
     }
 
     /// Returns when a payer stops waiting for the next certificate and seals anyway. A batch sealed
@@ -116,7 +118,7 @@ impl Cadence {
 
     /// Returns when an aggregator stops waiting for the wave, however little of it has arrived.
     pub fn get_launch_deadline_ms(&self) -> u64 {
-        self.certified.0 + self.get_round_ms() * 3 / 2
+        self.certified_ms + self.get_round_ms() * 3 / 2
     }
 
     /// Returns when an aggregator with `queued_count` batches, the last of which arrived at
@@ -141,7 +143,7 @@ mod tests {
     /// Returns the number of stalls in 50 consecutive rounds of `round_ms`.
     fn count_stalls(cadence: &mut Cadence, round_ms: u64) -> usize {
         let run_round = |_: &u32| {
-            let received_ms = cadence.certified.0;
+            let received_ms = cadence.certified_ms;
             cadence.handle_certificate(received_ms + round_ms, received_ms, 1);
             cadence.detect_stall()
         };

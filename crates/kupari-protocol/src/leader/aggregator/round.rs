@@ -1,0 +1,101 @@
+//! One bundle in flight, and what its refusals mean for the payers in it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kupari_types::{Digest, MemberId, MemberSet};
+
+use crate::leader::context::Context;
+use crate::leader::fetch_queue::FetchReason;
+use crate::leader::invalid::{InvalidData, check_payer_order};
+use crate::leader::shares::ShareCollector;
+use crate::message::{Bundle, Objection};
+
+/// How long a payer whose batch spoiled a bundle is bundled apart.
+const ISOLATION_MS: u64 = 60_000;
+
+pub(super) struct Round {
+    pub bundle: Arc<Bundle>,
+    pub root: Digest,
+    pub started_ms: u64,
+    /// When the next shared bundle stops waiting for this one. `None` once it has.
+    pub blocks_until_ms: Option<u64>,
+    pub shares: ShareCollector,
+    refusers: MemberSet,
+    objection_counts: BTreeMap<MemberId, usize>,
+    /// Whether a payer in the bundle has been isolated since it was sent.
+    pub is_spoiled: bool,
+}
+
+impl Round {
+    pub fn new(
+        context: &Context,
+        bundle: Arc<Bundle>,
+        root: Digest,
+        blocks_until_ms: Option<u64>,
+        shares: ShareCollector,
+    ) -> Self {
+        Self {
+            bundle,
+            root,
+            started_ms: context.now_ms(),
+            blocks_until_ms,
+            shares,
+            refusers: MemberSet::default(),
+            objection_counts: BTreeMap::new(),
+            is_spoiled: false,
+        }
+    }
+
+    /// Counts the `objections` of one member, and isolates the payers at fault in
+    /// `isolated_until_ms`, which is indexed by payer.
+    pub fn handle_refusal(
+        &mut self,
+        context: &mut Context,
+        from: MemberId,
+        objections: Vec<Objection>,
+        isolated_until_ms: &mut [u64],
+    ) -> Result<(), InvalidData> {
+        check_payer_order(context, objections.iter().map(|objection| objection.payer))?;
+        if !self.refusers.insert(from) {
+            return Ok(());
+        }
+        for Objection { payer, conflict } in objections {
+            let batch =
+                self.bundle.find_batch(payer).ok_or(InvalidData("objection to no batch"))?;
+            let count = self.objection_counts.entry(payer).or_default();
+            *count += 1;
+            let until_ms = &mut isolated_until_ms[payer.index()];
+            if context.is_applied(batch) || context.now_ms() < *until_ms {
+                self.is_spoiled = true;
+                continue;
+            }
+            if let Some(conflict) = &conflict {
+                if !conflict.header.conflicts_with(batch.header())
+                    || !conflict.verify(&context.committee)
+                {
+                    return Err(InvalidData("false conflict"));
+                }
+                context.check_double_spend(batch.signed(), conflict);
+            } else {
+                context
+                    .fetch_queue
+                    .push(from, FetchReason::Heads(vec![(payer, batch.header().index)]));
+            }
+            // Without evidence, an objection counts once an honest member must have made it.
+            if conflict.is_some() || *count > context.committee.fault_tolerance() {
+                *until_ms = context.now_ms() + ISOLATION_MS;
+                self.is_spoiled = true;
+            }
+        }
+        // While a quorum is still possible, the round gets its usual time: otherwise one cheater
+        // could double the number of bundles with evidence against an accomplice.
+        let committee = &context.committee;
+        let is_hopeless = self.refusers.len() > committee.member_count() - committee.quorum_size();
+        if let Some(blocks_until_ms) = self.blocks_until_ms.as_mut().filter(|_| self.is_spoiled) {
+            let grace_ms = if is_hopeless { 0 } else { 2 * context.cadence.get_round_ms() };
+            *blocks_until_ms = (*blocks_until_ms).min(self.started_ms + grace_ms);
+        }
+        Ok(())
+    }
+}
