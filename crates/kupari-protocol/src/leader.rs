@@ -258,7 +258,7 @@ impl Leader {
         if self.lock_recovery.is_none() {
             self.ranking.advance(context);
         }
-        // Each role precedes those that take its output, so that none waits for another step.
+        // The relay takes the aggregator's new bundles, and the backfill the feed's gaps, in this step.
         self.aggregator.advance(context, &self.ranking, &self.relay);
         self.relay.advance(context, &self.ranking);
         self.endorser.advance(context, &self.ranking);

@@ -141,7 +141,7 @@ impl Leader {
         let certified = self.endorser.handle_certificate(context, aggregator, certificate)?;
         let Some((bundle, received_ms)) = certified else { return Ok(()) };
         self.ranking.handle_certificate(context, aggregator, &bundle);
-        // Only the aggregator that most payers use may move this member's timers.
+        // A cheater's certificates, or those for a few late payers, must not move the timers.
         let sets_pace = self.ranking.is_expected(context, aggregator)
             && !self.ranking.is_stalling(context, aggregator)
             && (aggregator == self.ranking.select_aggregator(context)
