@@ -23,6 +23,6 @@ pub(crate) fn to_timestamp(unix_ms: u64) -> Timestamp {
 }
 
 /// Saturates at the Unix epoch.
-pub(crate) fn to_unix_ms(timestamp: Timestamp) -> u64 {
+pub fn to_unix_ms(timestamp: Timestamp) -> u64 {
     timestamp.as_millisecond().try_into().unwrap_or(0)
 }

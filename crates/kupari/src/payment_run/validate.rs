@@ -6,6 +6,7 @@ use std::fmt;
 use anyhow::{Context, Result, bail, ensure};
 use kupari_client::api::{Member, NewPayment, Timestamp};
 use kupari_client::spreadsheet::FORMULA_PREFIXES;
+use kupari_node::clock::to_unix_ms;
 use kupari_protocol::api::PaymentOptions;
 use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS};
 
@@ -170,10 +171,9 @@ fn read_optional_fields(cells: &Cells, mut payment: NewPayment) -> Result<NewPay
     let entries = cells.metadata.iter().filter(|(_, value)| !value.is_empty());
     payment.metadata.extend(entries.map(|&(key, value)| (key.to_owned(), value.to_owned())));
 
-    let convert_time = |time: Timestamp| time.as_millisecond().try_into().unwrap_or(0);
     let options = PaymentOptions {
-        process_after_ms: payment.process_after.map(convert_time),
-        expires_at_ms: payment.expires_at.map(convert_time),
+        process_after_ms: payment.process_after.map(to_unix_ms),
+        expires_at_ms: payment.expires_at.map(to_unix_ms),
         metadata: payment.metadata.clone(),
         ..PaymentOptions::default()
     };

@@ -1,7 +1,5 @@
 //! A small devnet that lasts for one test.
 
-#![allow(dead_code, reason = "each topic uses a part of the harness")]
-
 use std::ffi::OsStr;
 use std::ops::Deref;
 use std::process::Output;
