@@ -1,7 +1,7 @@
 # The independent check
 
 The benchmark's checker and the simulator were written with the system, and share its blind spots. This check was written from
-the requirements, the interface and `docs/` by someone who wrote none of the code. It is a Python client that uses only the command
+the promises and `docs/` by a model that wrote none of the code. It is a Python client that uses only the command
 line, `devnet.json` and HTTP, and is kept outside the repository so that it stays independent.
 
 ## What it checks

@@ -2,7 +2,7 @@
 
 ## Method
 
-Someone who had written none of the product did three jobs from the README and `docs/`, with a release binary.
+A model that had written none of the product did three jobs from the README and `docs/`, with a release binary.
 
 - **Integration engineer:** both examples of the API page, invalid requests, expiry, TLS, and revoking a token.
 - **Treasurer:** payment runs from CSV and pain.001, search, a withdrawal, statements, and checking a receipt offline.
