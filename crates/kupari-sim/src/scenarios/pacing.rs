@@ -1,5 +1,6 @@
 //! Cheaters that use certificates to keep postponing the next wave of batches.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_protocol::message::Bundle;
@@ -13,10 +14,10 @@ use crate::byzantine::Behavior;
 use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation, create_committee};
 
-/// The f of this committee is the least number of batches that makes a bundle busy.
 const MEMBER_COUNT: usize = 49;
 const CHEATER_COUNT: usize = 16;
-const ATTACK_MS: u64 = 2_000;
+const STEP_MS: u64 = 15;
+const STEP_COUNT: u64 = 120;
 
 /// A network whose first aggregator is honest, and is followed in the ranking by the cheaters.
 struct Attack {
@@ -47,22 +48,42 @@ impl Attack {
         self.simulation.send_as_member(self.cheaters[0], &self.honest_members, message);
     }
 
-    fn send_certificate(&mut self, certificate: Arc<Certificate>) {
-        let time_ms = START_UNIX_MS + self.simulation.queue.now_ms();
-        self.send_message(PeerMessage::Certificate { certificate, time_ms });
-    }
-
-    /// Repeats `run_round` for `ATTACK_MS`, and asserts that a payment is saved meanwhile.
-    fn assert_payment_is_saved(mut self, run_round: impl Fn(&mut Self) -> Outcome) -> Outcome {
-        (0..3).try_for_each(|_| run_round(&mut self))?;
+    /// Keeps two bundles in flight, so that certificates follow each other within half a round, and
+    /// asserts that a payment is saved meanwhile. `create_bundle` gets the payers that it may use.
+    fn assert_payment_is_saved(
+        mut self,
+        create_bundle: impl Fn(&mut Simulation, &[MemberId]) -> Bundle,
+        create_certificate: impl Fn(&Simulation, &Bundle) -> Option<Arc<Certificate>>,
+    ) -> Outcome {
         let (payer, payee) = (self.honest_members[0].index(), self.honest_members[1]);
-        let index = self.simulation.groups[payer].client.add_payment(payee, 1);
-        self.simulation.submit_payments(payer, &[index]);
-        let end_ms = self.simulation.queue.now_ms() + ATTACK_MS;
-        while self.simulation.queue.now_ms() < end_ms {
-            run_round(&mut self)?;
+        let mut cheaters = self.cheaters.clone();
+        cheaters.sort_unstable();
+        let mut payer_groups = cheaters.chunks(CHEATER_COUNT / 2).cycle();
+        let (mut bundles, mut certificate_count) = (VecDeque::new(), 0);
+        for step in 0..STEP_COUNT {
+            if bundles.len() == 2
+                && let Some(certificate) =
+                    create_certificate(&self.simulation, Arc::as_ref(&bundles[0]))
+            {
+                let time_ms = START_UNIX_MS + self.simulation.queue.now_ms();
+                self.send_message(PeerMessage::Certificate { certificate, time_ms });
+                bundles.pop_front();
+                certificate_count += 1;
+            }
+            if bundles.len() < 2 {
+                let bundle =
+                    Arc::new(create_bundle(&mut self.simulation, payer_groups.next().unwrap()));
+                self.send_message(PeerMessage::Bundle(bundle.clone()));
+                bundles.push_back(bundle);
+            }
+            if step == STEP_COUNT / 4 {
+                let index = self.simulation.groups[payer].client.add_payment(payee, 1);
+                self.simulation.submit_payments(payer, &[index]);
+            }
+            self.simulation.run_for(STEP_MS)?;
         }
-        let payment = &self.simulation.groups[payer].client.payments[index];
+        assert!(certificate_count > STEP_COUNT / 2, "only {certificate_count} certificates");
+        let payment = &self.simulation.groups[payer].client.payments[0];
         assert!(payment.get_saved_sequence().is_some(), "{payment:?}");
         Ok(())
     }
@@ -70,41 +91,29 @@ impl Attack {
 
 #[test]
 fn forged_certificates_of_applied_batches_do_not_stop_payments() -> Outcome {
-    Attack::start()?.assert_payment_is_saved(|attack| {
-        // A header at index 0 counts as applied. Its random nonce makes each bundle new.
-        let cut = attack.simulation.checker.chains.cut().clone();
-        let batches = attack.simulation.committee.members().map(|payer| {
-            let skip = cut.create_skip_header(payer, 0, attack.simulation.rng.random());
+    // A header at index 0 counts as applied. Its random nonce makes each bundle new.
+    let create_bundle = |simulation: &mut Simulation, _: &[MemberId]| {
+        let batches = simulation.committee.members().map(|payer| {
+            let nonce = simulation.rng.random();
+            let skip = simulation.checker.chains.cut().create_skip_header(payer, 0, nonce);
             let (header, signature) = (Header { index: 0, ..skip }, Signature([0; 64]));
             Arc::new(Batch::new(SignedHeader { header, signature }, PaymentList::default()))
         });
-        let bundle = Arc::new(Bundle { batches: batches.collect() });
+        Bundle { batches: batches.collect() }
+    };
+    Attack::start()?.assert_payment_is_saved(create_bundle, |_, bundle| {
         let (root, aggregate) = (bundle.build_tree().root(), Endorsement([0; 48]));
-        attack.send_message(PeerMessage::Bundle(bundle));
-        attack.simulation.run_for(10)?;
-        attack.send_certificate(
-            Certificate { root, signers: MemberSet::default(), aggregate }.into(),
-        );
-        Ok(())
+        Some(Arc::new(Certificate { root, signers: MemberSet::default(), aggregate }))
     })
 }
 
 #[test]
 fn back_to_back_certificates_of_the_cheaters_own_batches_do_not_stop_payments() -> Outcome {
-    Attack::start()?.assert_payment_is_saved(|attack| {
-        let (cut, mut payers) =
-            (attack.simulation.checker.chains.cut().clone(), attack.cheaters.clone());
-        payers.sort_unstable();
-        let skips = payers.into_iter().map(|it| attack.simulation.create_batch(&cut, it, &[]));
-        let bundle = Arc::new(Bundle { batches: skips.collect() });
-        attack.send_message(PeerMessage::Bundle(bundle.clone()));
-        for _ in 0..ATTACK_MS {
-            attack.simulation.run_for(1)?;
-            if let Some(certificate) = attack.simulation.create_certificate(&bundle) {
-                attack.send_certificate(certificate);
-                return Ok(());
-            }
+    let create_bundle = |simulation: &mut Simulation, payers: &[MemberId]| {
+        let cut = simulation.checker.chains.cut().clone();
+        Bundle {
+            batches: payers.iter().map(|&it| simulation.create_batch(&cut, it, &[])).collect(),
         }
-        panic!("the cheaters' bundle was not endorsed");
-    })
+    };
+    Attack::start()?.assert_payment_is_saved(create_bundle, Simulation::create_certificate)
 }
