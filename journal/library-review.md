@@ -7,6 +7,7 @@ changes after 9ffcc2e. This is a reading with targeted tests, not a proof.
 
 | Fault | Consequence | Regression test |
 |---|---|---|
+| Each certificate restarted every aggregator's wait for the next wave. One whose batches all counted as applied was not even verified. | One cheater among the expected aggregators stopped a payment for as long as it sent forged certificates. Accomplices did the same with valid ones. Both were reproduced at 49 members. | `scenarios::pacing`, `unverified_certificate_of_applied_batches_is_ignored` |
 | After a loss of all disks, the retry of a paid id could expire or be cancelled before the sealer examined it. | The client was told "never paid" instead of `possible_duplicate`, and could pay again under a new id. | `possible_duplicate_is_never_reported_as_expired_or_cancelled` |
 | `ledger_key` had no small-order check, and could be a member's key. | ZIP 215 accepts a constant signature for a key such as 32 zero bytes, so anybody could sign ledger views. | `genesis_rejects_each_invalid_field` |
 | A new link moved its peer's receipt query ahead of all others. | 64 payers that keep reconnecting held every active slot, so honest payers' details timed out. | `reconnecting_peers_do_not_starve_a_query` |
@@ -16,7 +17,11 @@ changes after 9ffcc2e. This is a reading with targeted tests, not a proof.
 | The request log had the whole HTTP method, which hyper bounds only by its buffer. | A client without a token could write 100 lines of 64 KiB per second. | `request_id_of_an_error_is_in_its_body_its_header_and_the_log` |
 | A new key file was synced, but its directory was not. | A power loss could remove the key. | None: only a power loss shows it. |
 
-The costs are calculated from the limits, not measured.
+The costs are calculated from the limits, not measured. The tests of the wave, the possible duplicate, the queries and the expansion
+failed with their fixes removed.
+
+The first pacing tests sent one bundle at a time. They failed only while payers also paused after each certificate, and passed without
+the fix once that pause was removed: the gaps between rounds let a bundle out. They now keep two bundles in flight.
 
 ## What was checked
 
@@ -52,7 +57,8 @@ group has valid paths, which the encoding needs.
 |---|---|
 | The benchmark's checker counts a closed account's released funds as settled. | Accepted. The sum must still be exact, slashing is checked apart, and its test fails at one missing unit. |
 | One split-lock predicate in the simulator | Accepted after a fix. The old predicate excused a member only for a split directly after its own head; the new one excused any lag behind that payer. It now excuses one index. |
-| Counterexamples, the offline payee, the stale ledger and the restored backup run under load. | Accepted. Each fixed balance became a comparison of all feeds, balances and settled balances, with a replay of every id. `failover.md` has the removal of guards. |
+| Counterexamples, the offline payee, the stale ledger and the restored backup run under load. | Accepted. Each fixed balance became a comparison of all feeds, balances and settled balances, with a replay of every id. `failover.md` has the removal of guards, which the trio with too few locks did not notice; this review did not repeat it. |
 | Catch-up overflows a short retention instead of restarting leaders. | Accepted. One test asserts that a cut was merged. |
 | Storage faults use the common load, and incompressible texts. | Accepted. The load now provably runs before and after the faults. |
 | The simulator's relay, decoder, option and alert checks; the failover and address tests | Accepted. They were ported to new formats with equal bounds, or only add assertions. |
+| A devnet that the command line creates on one machine sends every bundle directly. | Accepted for speed measurements. Its fault runs cover shards only with `--max-direct-bytes`. |
