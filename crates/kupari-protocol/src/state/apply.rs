@@ -108,6 +108,8 @@ impl MemberState {
         self.update_balance_alert(history);
     }
 
+    /// Every other failure tells the client that the payment was never paid, which is unknown for a
+    /// possible duplicate. One can expire or be cancelled before the sealer has examined it.
     fn fail_payment(&mut self, ticket: u64, failure: Failure, history: &mut HistorySink<'_>) {
         let payment = self.outbox.remove(ticket);
         let is_possible_duplicate = self.is_possible_duplicate(&payment.request);

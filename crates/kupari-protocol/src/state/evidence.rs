@@ -27,8 +27,6 @@ impl MemberState {
         }
     }
 
-    /// Every other failure tells the client that the payment was never paid, which is unknown for a
-    /// possible duplicate. One can expire or be cancelled before the sealer has examined it.
     /// Keeps the evidence if the certified `head` conflicts with the `lock` that it released.
     pub(super) fn check_released_lock(&mut self, lock: &Batch, head: &Head) {
         if lock.header().is_double_spend_with(head.header()) {
