@@ -33,3 +33,8 @@ export function formatAmount(amountMinor) {
   const fraction = String(amount % MINOR_PER_MAJOR).padStart(2, "0");
   return `${GROUPING.format(amount / MINOR_PER_MAJOR)}.${fraction}`;
 }
+
+/** @param {{amount_minor: string, currency: string}} payment */
+export function formatPaymentAmount({ amount_minor, currency }) {
+  return `${formatAmount(amount_minor)} ${currency}`;
+}

@@ -37,13 +37,17 @@ function showCurrentPage(loaders) {
 
 /**
  * @param {ApiClient} client
- * @param {string} member
+ * @param {Status} status
  * @param {string[]} memberNames
  */
-function startConsole(client, member, memberNames) {
+function startConsole(client, status, memberNames) {
+  const { member } = status;
   const payees = memberNames.filter((name) => name !== member);
   document.title = `${member} · Kupari`;
   setText("member-name", member);
+  for (const element of document.querySelectorAll(".currency")) {
+    element.textContent = status.currency;
+  }
   getElement("members", HTMLElement).append(...payees.map((name) => new Option(name)));
   getElement("sign-out", HTMLElement).addEventListener("click", signOut);
   signInForm.remove();
@@ -52,7 +56,7 @@ function startConsole(client, member, memberNames) {
   client.onUnauthenticated = signOut;
   void pollOverview(client);
   startLiveView(client, member);
-  new PaymentForm(client, member, payees);
+  new PaymentForm(client, status, payees);
   /** @type {Map<string, () => unknown>} */
   const loaders = new Map()
     .set("overview", () => {})
@@ -83,7 +87,7 @@ async function signIn(token) {
     sessionStorage.setItem(TOKEN_KEY, token);
     startConsole(
       client,
-      status.member,
+      status,
       members.data.map((member) => member.name),
     );
   }

@@ -8,8 +8,8 @@
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Content } from "./dom.js" */
-/** @import { NewPayment, Payment } from "./types.js" */
-import { formatAmount, parseAmount } from "./amount.js";
+/** @import { NewPayment, Payment, Status } from "./types.js" */
+import { formatPaymentAmount, parseAmount } from "./amount.js";
 import { ApiError, describeError } from "./api.js";
 import {
   closeDialog,
@@ -21,10 +21,11 @@ import {
   setText,
   showDialog,
 } from "./dom.js";
-import { createPaymentDetails } from "./payments.js";
+import { createPaymentDetails, listRemittanceFields } from "./payments.js";
 import { formatTime, sleep } from "./time.js";
 
-const MAX_REFERENCE_CHARS = 140;
+const MAX_TEXT_CHARS = 140;
+const MAX_IDENTIFIER_CHARS = 35;
 const POLL_DELAY_MS = 1000;
 
 function createPaymentId() {
@@ -38,30 +39,41 @@ function getInput(name) {
 }
 
 /**
+ * Throws if the field is too long. The `maxlength` attribute would silently truncate pasted text.
+ * @param {string} name
+ * @param {number} maxChars
+ */
+function readText(name, maxChars) {
+  const text = getInput(name).value.trim();
+  const charCount = [...text].length;
+  if (charCount > maxChars) {
+    throw new Error(`The ${name} has ${charCount} characters, but the limit is ${maxChars}.`);
+  }
+  return text;
+}
+
+/**
  * Throws if a field is invalid.
  * @param {string[]} payees
+ * @param {string} currency
  * @returns {NewPayment}
  */
-function readPayment(payees) {
+function readPayment(payees, currency) {
   const payee = getInput("payee").value.trim();
   if (!payees.includes(payee)) {
     throw new Error(`No other member is named "${payee}". Choose a payee from the list.`);
-  }
-  const reference = getInput("reference").value;
-  const charCount = [...reference].length;
-  if (charCount > MAX_REFERENCE_CHARS) {
-    throw new Error(
-      `The reference has ${charCount} characters, but the limit is ${MAX_REFERENCE_CHARS}.`,
-    );
   }
   const localTime = getInput("process-after").value;
   return {
     id: getInput("id").value.trim(),
     payee,
     amount_minor: String(parseAmount(getInput("amount").value)),
-    reference,
-    invoice: getInput("invoice").value.trim(),
-    shipment: getInput("shipment").value.trim(),
+    currency,
+    reference: readText("reference", MAX_TEXT_CHARS),
+    memo: readText("memo", MAX_TEXT_CHARS),
+    invoice: readText("invoice", MAX_IDENTIFIER_CHARS),
+    shipment: readText("shipment", MAX_IDENTIFIER_CHARS),
+    leg: readText("leg", MAX_IDENTIFIER_CHARS),
     on_insufficient_funds: getElement("pay-policy", HTMLSelectElement).value,
     priority: getElement("pay-priority", HTMLSelectElement).value,
     process_after: localTime ? new Date(localTime).toISOString() : null,
@@ -80,12 +92,12 @@ function showError(text) {
 }
 
 /** @param {NewPayment} payment */
-function createSummary({ id, payee, amount_minor, reference, invoice, process_after }) {
+function createSummary(payment) {
+  const { id, payee, process_after } = payment;
   return createFieldList([
-    ["Amount", createElement("strong", "", formatAmount(amount_minor))],
+    ["Amount", createElement("strong", "", formatPaymentAmount(payment))],
     ["Payee", createIsolatedText(payee)],
-    ["Reference", reference && createIsolatedText(reference)],
-    ["Invoice", invoice && createIsolatedText(invoice)],
+    ...listRemittanceFields(payment),
     ["Not before", process_after && formatTime(process_after)],
     ["Payment id", createIsolatedText(id)],
   ]);
@@ -99,16 +111,16 @@ export class PaymentForm {
 
   /**
    * @param {ApiClient} client
-   * @param {string} member
+   * @param {Status} status
    * @param {string[]} payees
    */
-  constructor(client, member, payees) {
+  constructor(client, { member, currency }, payees) {
     this.#client = client;
     this.#keyPrefix = `kupari.unanswered/${member}/`;
     this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
       try {
-        this.#showReview(readPayment(payees));
+        this.#showReview(readPayment(payees, currency));
         setText("pay-error", "");
       } catch (error) {
         showError(error instanceof Error ? error.message : String(error));
@@ -152,7 +164,7 @@ export class PaymentForm {
 
   /** @param {NewPayment} payment */
   #showReview(payment) {
-    const button = createButton(`Pay ${formatAmount(payment.amount_minor)}`, "primary", () => {
+    const button = createButton(`Pay ${formatPaymentAmount(payment)}`, "primary", () => {
       closeDialog();
       localStorage.setItem(this.#keyPrefix + payment.id, JSON.stringify(payment));
       void this.#submitPayment(payment, { isRetry: false });

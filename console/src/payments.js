@@ -1,8 +1,8 @@
 /** @file The table of payments, and one payment's details with its receipt. */
 
 /** @import { ApiClient } from "./api.js" */
-/** @import { ListedPayment, Payment, PaymentStatus } from "./types.js" */
-import { formatAmount } from "./amount.js";
+/** @import { ListedPayment, NewPayment, Payment, PaymentStatus } from "./types.js" */
+import { formatAmount, formatPaymentAmount } from "./amount.js";
 import { describeError } from "./api.js";
 import {
   createButton,
@@ -67,7 +67,11 @@ export function createPaymentTable(client, payments) {
         createCell: (it) => createIsolatedText(it.reference ?? ""),
       },
       { title: "Status", className: "status", createCell: (it) => createStatusBadge(it.status) },
-      { title: "Amount", className: "amount", createCell: createSignedAmount },
+      {
+        title: `Amount (${payments[0]?.currency})`,
+        className: "amount",
+        createCell: createSignedAmount,
+      },
       {
         title: "",
         className: "action",
@@ -78,9 +82,24 @@ export function createPaymentTable(client, payments) {
   );
 }
 
+/**
+ * @param {NewPayment | Payment | ListedPayment} payment
+ * @returns {Parameters<typeof createFieldList>[0]}
+ */
+export function listRemittanceFields({ reference, memo, invoice, shipment, leg }) {
+  const texts = {
+    Reference: reference,
+    Memo: memo,
+    Invoice: invoice,
+    Shipment: shipment,
+    Leg: leg,
+  };
+  return Object.entries(texts).map(([label, text]) => [label, text && createIsolatedText(text)]);
+}
+
 /** @param {Payment | ListedPayment} payment */
 export function createPaymentDetails(payment) {
-  const { status, id, reference, sequence } = payment;
+  const { status, id, sequence } = payment;
   return createFieldList([
     [
       "Status",
@@ -89,14 +108,10 @@ export function createPaymentDetails(payment) {
     ["Waiting on", payment.waiting_on?.replaceAll("_", " ")],
     ["Shortfall", payment.shortfall_minor && formatAmount(payment.shortfall_minor)],
     ["Reason", payment.refusal_reason?.replaceAll("_", " ")],
-    ["Amount", createElement("strong", "", formatAmount(payment.amount_minor))],
+    ["Amount", createElement("strong", "", formatPaymentAmount(payment))],
     ["Payer", createIsolatedText(payment.payer)],
     ["Payee", createIsolatedText(payment.payee)],
-    ["Reference", reference && createIsolatedText(reference)],
-    ["Memo", payment.memo && createIsolatedText(payment.memo)],
-    ["Invoice", payment.invoice && createIsolatedText(payment.invoice)],
-    ["Shipment", payment.shipment && createIsolatedText(payment.shipment)],
-    ["Leg", payment.leg && createIsolatedText(payment.leg)],
+    ...listRemittanceFields(payment),
     ["Priority", payment.priority],
     ["Not before", payment.process_after && formatTime(payment.process_after)],
     ["Payment id", id && createIsolatedText(id)],

@@ -7,9 +7,12 @@ export interface NewPayment {
   id: string;
   payee: string;
   amount_minor: string;
+  currency: string;
   reference: string;
+  memo: string;
   invoice: string;
   shipment: string;
+  leg: string;
   on_insufficient_funds: string;
   priority: string;
   process_after: string | null;
@@ -19,6 +22,7 @@ interface PaymentFields {
   payer: string;
   payee: string;
   amount_minor: string;
+  currency: string;
   id: string | null;
   reference: string | null;
   status: PaymentStatus;
@@ -51,6 +55,7 @@ export type FeedEvent = { timestamp: string } & (
         payer: string;
         payee: string;
         amount_minor: string;
+        currency: string;
         first_sequence: number;
         last_sequence: number;
       };
@@ -64,6 +69,7 @@ export interface Page<T> {
 }
 
 export interface Balance {
+  currency: string;
   available_minor: string;
   pending_out_minor: string;
   queued_minor: string;
@@ -77,6 +83,7 @@ export interface Balance {
 
 export interface Status {
   member: string;
+  currency: string;
   replica: number;
   ready: boolean;
   waiting_on: string | null;
@@ -97,6 +104,7 @@ export interface Status {
 
 export interface StatementSummary {
   number: number;
+  currency: string;
   settled_at: string;
   ledger_height: number;
   opening_minor: string;

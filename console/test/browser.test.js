@@ -87,7 +87,7 @@ testSignedIn("a payment is made with the keyboard alone", async (page) => {
     await keyboard.press("Tab");
   }
   await keyboard.press("Enter");
-  await page.getByRole("button", { name: "Pay 1,250.50" }).waitFor();
+  await page.getByRole("button", { name: "Pay 1,250.50 EUR" }).waitFor();
   await saveScreenshot(page, "review");
   await keyboard.press("Tab");
   await keyboard.press("Enter");
@@ -119,6 +119,8 @@ testSignedIn("an invalid payment is explained, and a repeated id pays nothing", 
 testSignedIn("a scheduled payment is found by its invoice and cancelled", async (page) => {
   await page.getByRole("link", { name: "New payment" }).click();
   await page.getByLabel("Invoice number").fill("88/2");
+  await page.getByLabel("Memo").fill("Toll at Tornio");
+  await page.getByLabel("Leg", { exact: true }).fill("Oulu-Luleå");
   await page.getByLabel("Not before").fill("2999-01-02T03:04");
   await enterPayment(page, { amount: "3", id: "scheduled" });
   await page.getByRole("button", { name: "Pay 3.00" }).click();
@@ -126,6 +128,9 @@ testSignedIn("a scheduled payment is found by its invoice and cancelled", async 
   await page.locator("#pay-outcome").getByText("2999-01-02 03:04:00").waitFor();
   const results = await searchPayments(page, { Invoice: "88/2" });
   await results.locator("tbody tr:only-child").getByRole("button", { name: "Details" }).click();
+  for (const text of ["3.00 EUR", "Toll at Tornio", "Oulu-Luleå"]) {
+    await page.locator("#dialog").getByText(text).waitFor();
+  }
   await page.getByRole("button", { name: "Cancel payment" }).click();
   await page.locator("#dialog").getByText("cancelled").waitFor();
 });

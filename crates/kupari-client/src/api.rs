@@ -16,6 +16,7 @@ pub use event::{
 };
 pub use jiff::Timestamp;
 pub use jiff::civil::Date;
+pub use kupari_types::Currency;
 pub use payment::{
     BulkRequest, BulkResponse, BulkResult, FundsPolicy, IDEMPOTENCY_KEY_HEADER, NewPayment,
     Payment, PaymentStatus, Priority, PrivateFields, REPLAYED_HEADER, RefusalReason, Submission,

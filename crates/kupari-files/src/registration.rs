@@ -1,9 +1,9 @@
 //! Founding a network with no shared secret: each member publishes a signed [`Registration`], and
 //! anyone assembles the same genesis file and address book from them.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kupari_types::crypto::{PublicKey, SecretKeys, Signature, Signer};
-use kupari_types::{Committee, Digest, Domain, Genesis, MemberRecord, Parameters};
+use kupari_types::{Committee, Currency, Digest, Domain, Genesis, MemberRecord, Parameters};
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, AddressBook};
@@ -30,6 +30,8 @@ pub struct Registration {
 pub struct NetworkTerms {
     /// The name of the network.
     pub name: String,
+    /// The unit of every amount.
+    pub currency: Currency,
     /// The key that signs ledger blocks.
     pub ledger_key: PublicKey,
     /// Ledger timing.
@@ -52,6 +54,18 @@ impl Registration {
     fn compute_digest(&self) -> Digest {
         Digest::compute(Domain::Registration, &(&self.network, &self.member, &self.addresses))
     }
+}
+
+/// Parses the currency of a new network: an ISO 4217 code, in any letter case, with two decimal places.
+pub fn parse_currency(text: &str) -> Result<Currency> {
+    let code = text.to_ascii_uppercase();
+    let entry = iso_currency::Currency::from_code(&code)
+        .with_context(|| format!("{text:?} is not an ISO 4217 currency code, such as EUR"))?;
+    ensure!(
+        entry.exponent() == Some(2),
+        "{code} does not have two decimal places, as every amount does"
+    );
+    Ok(code.parse()?)
 }
 
 /// Verifies `registrations` and orders them by name, so their input order does not matter. A
@@ -81,10 +95,16 @@ pub fn assemble_network(
         address_book.0.insert(name.clone(), registration.addresses);
         members.push(registration.member);
     }
-    let NetworkTerms { name, ledger_key, parameters } = terms;
+    let NetworkTerms { name, currency, ledger_key, parameters } = terms;
     let format_version = Genesis::FORMAT_VERSION;
-    let committee =
-        Committee::new(Genesis { format_version, name, ledger_key, parameters, members })?;
+    let committee = Committee::new(Genesis {
+        format_version,
+        name,
+        currency,
+        ledger_key,
+        parameters,
+        members,
+    })?;
     address_book.clone().into_member_order(&committee)?;
     Ok((committee, address_book))
 }
@@ -97,14 +117,29 @@ mod tests {
 
     fn create_inputs() -> (NetworkTerms, Vec<Registration>) {
         let network = TestNetwork::new(12, 100);
-        let Genesis { name, ledger_key, parameters, members, .. } =
+        let Genesis { name, currency, ledger_key, parameters, members, .. } =
             network.committee.genesis().clone();
         let registrations = std::iter::zip(&network.keys, members).map(|(keys, member)| {
             let address = format!("{}.example.com:7100", member.name).parse().unwrap();
             Registration::sign(keys, name.clone(), member, vec![address])
         });
         let registrations = registrations.collect();
-        (NetworkTerms { name, ledger_key, parameters }, registrations)
+        (NetworkTerms { name, currency, ledger_key, parameters }, registrations)
+    }
+
+    #[test]
+    fn new_network_requires_an_iso_currency_with_two_decimal_places() {
+        assert_eq!(parse_currency("sek").unwrap().as_str(), "SEK");
+        for (text, expected) in [
+            ("EUE", "not an ISO 4217"),
+            ("€", "not an ISO 4217"),
+            ("JPY", "two decimal"),
+            ("KWD", "two decimal"),
+            ("XXX", "two decimal"),
+        ] {
+            let error = parse_currency(text).unwrap_err().to_string();
+            assert!(error.contains(expected), "{text}: {error}");
+        }
     }
 
     fn get_error(terms: NetworkTerms, registrations: Vec<Registration>) -> String {

@@ -11,11 +11,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use kupari_client::api::{Direction, Order, PaymentQuery, PaymentStatus, Timestamp};
+use kupari_client::api::{
+    Direction, Order, PaymentQuery, PaymentStatus, StatementFormat, Timestamp,
+};
 use kupari_client::{LedgerClient, NodeClient};
 use kupari_node::handle::NodeHandle;
 use kupari_node::http::{ApiConfig, Scope, create_token, serve_listener};
-use kupari_node::reports::{ExportFormat, Period, ReportError, Reports, export_statement};
+use kupari_node::reports::{Period, ReportError, Reports, export_statement};
 use kupari_node::storage::{DiskHistory, Identity, Storage};
 use kupari_protocol::api::{Listing, PaymentRequest, Response};
 use kupari_protocol::history::{
@@ -225,12 +227,11 @@ async fn main() -> Result<()> {
     measure_queries(&client, payment_count).await?;
 
     let period = Period::new(committee, MEMBER, &settlement, None);
-    let currency = "EUR".to_owned();
-    for format in [ExportFormat::Csv, ExportFormat::Json, ExportFormat::Camt053 { currency }] {
+    for format in [StatementFormat::Csv, StatementFormat::Json, StatementFormat::Camt053] {
         // Resets the peak resident size.
         std::fs::write("/proc/self/clear_refs", "5")?;
         let (stopwatch, start_kb) = (Stopwatch::start(), read_memory_kb("VmRSS:")?);
-        export_statement(&period, &view, &format, &mut BufWriter::new(io::sink()))?;
+        export_statement(&period, &view, format, &mut BufWriter::new(io::sink()))?;
         let added_kb = read_memory_kb("VmHWM:")?.saturating_sub(start_kb);
         println!("{format:?}: {}, {added_kb} KB of memory", stopwatch.describe_rate(settled_count));
     }

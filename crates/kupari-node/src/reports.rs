@@ -22,7 +22,7 @@ use kupari_protocol::history::HistoryPosition;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-pub use self::export::{ExportFormat, export_statement};
+pub use self::export::{can_export, export_statement};
 pub use self::index::IndexView;
 use self::index::{SEGMENT_BYTES, SearchIndex};
 pub use self::row::Row;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kupari_protocol::Input;
 use kupari_types::crypto::PublicKey;
 use kupari_types::ledger::SignedTransaction;
-use kupari_types::{Committee, Genesis, MemberId};
+use kupari_types::{Committee, Currency, Genesis, MemberId};
 use rand::{RngExt, SeedableRng};
 
 use crate::byzantine::{Adversary, Behavior};
@@ -88,6 +88,7 @@ pub(crate) fn create_committee(config: &Config) -> Arc<Committee> {
     let genesis = Genesis {
         format_version: Genesis::FORMAT_VERSION,
         name: format!("simulation-{}", config.seed),
+        currency: Currency::DEFAULT,
         ledger_key: PublicKey([0; 32]),
         parameters: config.parameters,
         members: members.map(|(id, it)| create_member_record(id, it.deposit, BOND)).collect(),

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{PublicKeys, Verifier};
 use crate::encoding::create_decode_error;
-use crate::{Digest, Genesis, GenesisError, MAX_MEMBER_COUNT};
+use crate::{Currency, Digest, Genesis, GenesisError, MAX_MEMBER_COUNT};
 
 /// A member's index in the genesis file. A decoded value may be out of range.
 #[derive(
@@ -118,6 +118,11 @@ impl Committee {
     /// Returns the genesis file.
     pub fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    /// Returns the unit of every amount.
+    pub fn currency(&self) -> Currency {
+        self.genesis.currency
     }
 
     /// Returns the hash of the genesis file.

@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::{Endorsement, EndorsementKey, PublicKey, verify_member_keys};
-use crate::{Digest, Domain};
+use crate::{Currency, Digest, Domain};
 
 /// The largest supported committee.
 pub const MAX_MEMBER_COUNT: usize = 1024;
@@ -20,6 +20,8 @@ pub struct Genesis {
     pub format_version: u32,
     /// The name of the network.
     pub name: String,
+    /// The unit of every amount. A minor unit is a hundredth of it.
+    pub currency: Currency,
     /// The key that signs ledger blocks.
     pub ledger_key: PublicKey,
     /// Ledger timing.

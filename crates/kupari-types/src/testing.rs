@@ -9,8 +9,8 @@ use rand::{Rng, RngExt, SeedableRng};
 use crate::crypto::{SecretKeys, Signer};
 use crate::encoding::{decode, encode};
 use crate::{
-    Batch, Certificate, Committee, Cut, Digest, Domain, Genesis, Head, MemberId, MerkleTree,
-    Parameters, PaymentList,
+    Batch, Certificate, Committee, Currency, Cut, Digest, Domain, Genesis, Head, MemberId,
+    MerkleTree, Parameters, PaymentList,
 };
 
 /// A committee together with every secret key. The keys are predictable.
@@ -40,6 +40,7 @@ impl TestNetwork {
         let genesis = Genesis {
             format_version: Genesis::FORMAT_VERSION,
             name: "test".to_owned(),
+            currency: Currency::DEFAULT,
             ledger_key: ledger_keys.get_public_key(),
             parameters: Parameters {
                 block_interval_ms: 1_000,

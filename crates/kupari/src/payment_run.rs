@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_client::api::{NewPayment, Timestamp};
+use kupari_client::api::{NewPayment, Status, Timestamp};
 use kupari_client::{MemberClient, NodeClient};
 use serde_json::json;
 
@@ -66,9 +66,14 @@ pub async fn execute_run(
     let path = args.file.as_deref().context("--file is required")?;
     let text = kupari_files::table::read_text(path)
         .with_context(|| format!("cannot read {}", path.display()))?;
-    let payer = client.call(NodeClient::get_status).await?.member;
+    let Status { member: payer, currency, .. } = client.call(NodeClient::get_status).await?;
+    if let Some(expected) = template.currency.filter(|&it| it != currency) {
+        bail!(
+            "--currency is {expected}, but the network's currency is {currency}; nothing was submitted"
+        );
+    }
     let mut validator =
-        Validator::new(&payer, client.call(NodeClient::list_members).await?, template);
+        Validator::new(&payer, currency, client.call(NodeClient::list_members).await?, template);
     let read_rows =
         if pain_file::is_xml(&text) { pain_file::read_rows } else { csv_file::read_rows };
     read_rows(&text, &mut validator).with_context(|| path.display().to_string())?;
@@ -84,7 +89,7 @@ pub async fn execute_run(
 
     let total: u128 = rows.iter().map(|row| u128::from(row.payment.amount_minor)).sum();
     let mut preview =
-        format!("{} payments from {payer}, total {}", rows.len(), format_decimal(total));
+        format!("{} payments from {payer}, total {} {currency}", rows.len(), format_decimal(total));
     let now = Some(Timestamp::now());
     let scheduled_count = rows.iter().filter(|row| row.payment.process_after > now).count();
     if scheduled_count > 0 {
@@ -104,7 +109,7 @@ pub async fn execute_run(
         );
     }
     if args.dry_run {
-        let json = json!({"payment_count": rows.len(), "total_minor": total.to_string()});
+        let json = json!({"payment_count": rows.len(), "total_minor": total.to_string(), "currency": currency});
         println!("{}", if is_json { json.to_string() } else { preview });
         return Ok(());
     }

@@ -1,6 +1,7 @@
 //! A member's funds and counterparties.
 
 use jiff::Timestamp;
+use kupari_types::Currency;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -10,6 +11,9 @@ use crate::amount::minor_units;
 /// The member's funds, in minor units, all as of one instant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Balance {
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
     /// What the member can pay now: `saved_minor` - `pending_out_minor`.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]

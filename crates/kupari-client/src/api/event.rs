@@ -1,6 +1,7 @@
 //! The member's event feed.
 
 use jiff::Timestamp;
+use kupari_types::Currency;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -91,6 +92,9 @@ pub struct ReceivedPayment {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub amount_minor: u64,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
     /// The payer's id of the payment. Null if the payer withheld it.
     pub id: Option<String>,
     /// The payer's text. Null if the payer withheld it.
@@ -115,6 +119,9 @@ pub struct MissingRange {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub amount_minor: u64,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
 }
 
 /// The available balance when it crossed a level of the low-balance alert.
@@ -128,4 +135,7 @@ pub struct BalanceCrossing {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub level_minor: u64,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
 }

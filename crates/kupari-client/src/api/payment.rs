@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use jiff::Timestamp;
+use kupari_types::Currency;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
@@ -32,6 +33,10 @@ pub struct NewPayment {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^[1-9][0-9]{0,19}$", example = "125050")]
     pub amount_minor: u64,
+    /// An ISO 4217 code. The request is rejected unless it is absent or the network's currency.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[A-Z]{3}$")]
+    pub currency: Option<Currency>,
     /// Text that only the payee receives.
     #[serde(default, deserialize_with = "read_null_as_empty")]
     #[serde(skip_serializing_if = "String::is_empty")]
@@ -137,6 +142,9 @@ pub struct Payment {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub amount_minor: u64,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
     /// The text for the payee.
     pub reference: String,
     /// The other texts for the payee.

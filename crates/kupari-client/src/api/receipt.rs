@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use kupari_types::encoding::{decode, encode};
-use kupari_types::{Committee, Receipt};
+use kupari_types::{Committee, Currency, Receipt};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,6 +25,9 @@ pub struct ReceiptDocument {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub amount_minor: u64,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
     /// The payer's id of the payment. Null if the payer withheld it.
     pub id: Option<String>,
     /// The payer's text. Null if the payer withheld it.
@@ -69,6 +72,7 @@ impl ReceiptDocument {
             payee: committee.get_name(receipt.payee).to_owned(),
             sequence,
             amount_minor: transfer.amount,
+            currency: committee.currency(),
             id: transfer.remittance.map(|remittance| remittance.id.clone()),
             reference: transfer.remittance.map(|remittance| remittance.reference.clone()),
             details: Some(RemittanceDetails::new(transfer.remittance))
@@ -90,6 +94,7 @@ impl ReceiptDocument {
             (self.payer == expected.payer, Mismatch("payer")),
             (self.payee == expected.payee, Mismatch("payee")),
             (self.amount_minor == expected.amount_minor, Mismatch("amount_minor")),
+            (self.currency == expected.currency, Mismatch("currency")),
             (self.id == expected.id, Mismatch("id")),
             (self.reference == expected.reference, Mismatch("reference")),
             (self.details == expected.details, Mismatch("details")),

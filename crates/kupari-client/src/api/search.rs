@@ -1,6 +1,7 @@
 //! Listing and search of the payments that a member sent or received.
 
 use jiff::Timestamp;
+use kupari_types::Currency;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -105,6 +106,9 @@ pub struct ListedPayment {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub amount_minor: u64,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
     /// The payer's id of the payment. Null if the other party withheld it.
     pub id: Option<String>,
     /// The payer's text. Null if the other party withheld it.

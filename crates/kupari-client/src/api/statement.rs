@@ -4,6 +4,7 @@ use std::borrow::Cow;
 
 use jiff::Timestamp;
 use jiff::civil::Date;
+use kupari_types::Currency;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -69,9 +70,6 @@ pub struct ExportQuery {
     /// The default is `json`.
     #[param(inline)]
     pub format: Option<StatementFormat>,
-    /// The ISO 4217 code that `camt053` puts on amounts. The default is `XXX`, no currency.
-    #[param(pattern = "^[A-Z]{3}$", example = "EUR")]
-    pub currency: Option<String>,
 }
 
 /// `camt053` is ISO 20022 camt.053.001.08.
@@ -83,6 +81,17 @@ pub enum StatementFormat {
     Json,
     Csv,
     Camt053,
+}
+
+impl StatementFormat {
+    /// Returns the media type and the file name extension.
+    pub fn get_file_type(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Json => ("application/json", "json"),
+            Self::Csv => ("text/csv; charset=utf-8", "csv"),
+            Self::Camt053 => ("application/xml", "xml"),
+        }
+    }
 }
 
 serde_plain::derive_fromstr_from_deserialize!(StatementFormat);
@@ -104,6 +113,9 @@ pub struct StatementSummary {
     pub number: u64,
     /// This member's name.
     pub member: String,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
     /// The `settled_at` of the previous statement. Null in the first.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub opened_at: Option<Timestamp>,

@@ -1,6 +1,7 @@
 //! The health of a node and its member.
 
 use jiff::Timestamp;
+use kupari_types::Currency;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -59,6 +60,9 @@ serde_plain::derive_display_from_serialize!(CheckName);
 pub struct Status {
     /// The member's name.
     pub member: String,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
     /// This node's index among the member's nodes.
     pub replica: u8,
     /// Whether this node is in sync and the member can pay.

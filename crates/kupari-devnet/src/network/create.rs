@@ -43,7 +43,12 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
     let (ledger, ledger_key) = creator.create_ledger(ports.start)?;
     let (members, registrations) = creator.create_members(member_ports, &ledger.url)?;
     let parameters = options.compute_parameters()?;
-    let terms = NetworkTerms { name: NETWORK_NAME.to_owned(), ledger_key, parameters };
+    let terms = NetworkTerms {
+        name: NETWORK_NAME.to_owned(),
+        currency: options.currency,
+        ledger_key,
+        parameters,
+    };
     let (committee, address_book) = assemble_network(terms, registrations)?;
     members.iter().try_for_each(|member| creator.write_stamps(member, &committee))?;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kupari_files::MAX_REPLICA_COUNT;
-use kupari_types::{MAX_MEMBER_COUNT, Parameters};
+use kupari_types::{Currency, MAX_MEMBER_COUNT, Parameters};
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
@@ -18,6 +18,8 @@ pub struct DevnetOptions {
     pub member_count: usize,
     /// The number of nodes per member. With `None`, even members have 3 and odd members 2.
     pub replica_count: Option<u8>,
+    /// The unit of every amount.
+    pub currency: Currency,
     /// The opening deposit of a member that is not in `deposits`.
     pub deposit: u64,
     /// Opening deposits, as `(member, deposit)`.
@@ -45,6 +47,7 @@ impl DevnetOptions {
         Self {
             member_count,
             replica_count: None,
+            currency: Currency::DEFAULT,
             // Enough for hours of any generated workload at 100,000 payments/s.
             deposit: 10_000_000_000_000,
             deposits: Vec::new(),

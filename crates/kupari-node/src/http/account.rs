@@ -83,6 +83,7 @@ async fn call_for_balance(api: &Api, request: Request) -> Result<Json<Balance>, 
         return Err(ApiError::unexpected_response());
     };
     Ok(Json(Balance {
+        currency: api.node.committee().currency(),
         available_minor: balance.available,
         pending_out_minor: balance.pending_out,
         queued_minor: balance.queued,

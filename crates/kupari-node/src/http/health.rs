@@ -83,6 +83,7 @@ async fn collect_status(api: &Api) -> Status {
     warnings.extend(local.repair.map(|damage| format!("repaired at start-up: {damage}")));
     Status {
         member: get_name(&api.node, api.node.member()),
+        currency: committee.currency(),
         replica: api.node.replica(),
         ready: waiting_on.is_none(),
         waiting_on,

@@ -158,6 +158,11 @@ fn convert_request(
         return Err(ApiError::new(ErrorCode::InvalidField, "id", detail));
     }
     let committee = api.node.committee();
+    let expected = committee.currency();
+    if let Some(currency) = payment.currency.filter(|&it| it != expected) {
+        let detail = format!("currency is {currency}, but the network's currency is {expected}");
+        return Err(ApiError::new(ErrorCode::InvalidField, "currency", detail));
+    }
     let payee = find_payee(committee, caller, &payment.payee)?;
     let options = PaymentOptions {
         on_insufficient_funds: match payment.on_insufficient_funds {

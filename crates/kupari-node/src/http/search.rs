@@ -144,6 +144,7 @@ fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
         payer,
         payee,
         amount_minor: payment.amount_minor,
+        currency: payment.currency,
         id: has_remittance.then_some(payment.id),
         reference: has_remittance.then_some(payment.reference),
         details: payment.details,

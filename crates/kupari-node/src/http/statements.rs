@@ -9,7 +9,7 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIO
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use kupari_client::api::{
-    ErrorCode, ExportQuery, Problem, Statement, StatementFormat, StatementPage, StatementQuery,
+    ErrorCode, ExportQuery, Problem, Statement, StatementPage, StatementQuery,
 };
 use kupari_protocol::api::{ListQuery, RequestError};
 use kupari_types::ledger::api::SettlementQuery;
@@ -22,7 +22,7 @@ use super::error::ApiError;
 use super::extract::{Path, Query};
 use super::search::{check_limit, fetch_listing, get_reports};
 use super::{Api, ApiState};
-use crate::reports::{ExportFormat, Period, ReportError, export_statement, summarize_settlement};
+use crate::reports::{Period, ReportError, can_export, export_statement, summarize_settlement};
 
 /// The number of exports at once. Each has a thread.
 pub(super) const MAX_EXPORTS: usize = 4;
@@ -30,8 +30,6 @@ const CHUNK_BYTES: usize = 64 << 10;
 /// The number of chunks by which an export may be ahead of its client.
 const CHUNK_QUEUE_CAPACITY: usize = 8;
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
-/// The ISO 4217 code for no currency.
-const DEFAULT_CURRENCY: &str = "XXX";
 
 /// List statements
 ///
@@ -80,7 +78,7 @@ pub(super) async fn get_statement(
     Query(query): Query<ExportQuery>,
     Path(number): Path<u64>,
 ) -> Result<Response, ApiError> {
-    let format = select_format(query)?;
+    let format = query.format.unwrap_or_default();
     let permit = api.exports.clone().try_acquire_owned().map_err(|_| RequestError::Overloaded)?;
     let query = SettlementQuery { last: number, limit: 2, with_pairs: true, ..Default::default() };
     let settlements = fetch_settlements(&api, query).await?;
@@ -91,7 +89,7 @@ pub(super) async fn get_statement(
         })?;
     let (committee, member) = (api.node.committee(), api.node.member());
     let period = Period::new(committee.clone(), member, settlement, settlements.get(1));
-    if !format.can_represent(&period) {
+    if !can_export(&period, format) {
         let detail = "an amount of this statement exceeds the 18 digits of camt053";
         return Err(ApiError::new(ErrorCode::InvalidParameter, "format", detail));
     }
@@ -108,7 +106,7 @@ pub(super) async fn get_statement(
     spawn_blocking(move || {
         let _permit = permit;
         let mut output = BufWriter::with_capacity(CHUNK_BYTES, ChunkSender(sender.clone()));
-        if let Err(error) = export_statement(&period, &view, &format, &mut output)
+        if let Err(error) = export_statement(&period, &view, format, &mut output)
             && !sender.is_closed()
         {
             tracing::error!(number, %error, "aborted the export of a statement");
@@ -123,19 +121,6 @@ pub(super) async fn get_statement(
     ];
     let stream = futures_util::stream::poll_fn(move |context| chunks.poll_recv(context));
     Ok((headers, Body::from_stream(stream)).into_response())
-}
-
-fn select_format(query: ExportQuery) -> Result<ExportFormat, ApiError> {
-    let currency = query.currency.unwrap_or_else(|| DEFAULT_CURRENCY.to_owned());
-    if currency.len() != 3 || !currency.bytes().all(|byte| byte.is_ascii_uppercase()) {
-        let detail = "currency must be three capital letters, such as EUR";
-        return Err(ApiError::new(ErrorCode::InvalidParameter, "currency", detail));
-    }
-    Ok(match query.format.unwrap_or_default() {
-        StatementFormat::Json => ExportFormat::Json,
-        StatementFormat::Csv => ExportFormat::Csv,
-        StatementFormat::Camt053 => ExportFormat::Camt053 { currency },
-    })
 }
 
 /// Asks the ledger `query` about this node's member.

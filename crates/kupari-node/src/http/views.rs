@@ -53,6 +53,7 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         payer: get_name(node, node.member()),
         payee: get_name(node, view.payee),
         amount_minor: view.amount,
+        currency: node.committee().currency(),
         reference: view.remittance.reference,
         status: json::PaymentStatus::Queued,
         sequence: None,
@@ -101,6 +102,7 @@ pub(super) fn convert_range(
         first_sequence: range.first_sequence,
         last_sequence: range.last_sequence,
         amount_minor: range.amount,
+        currency: node.committee().currency(),
     }
 }
 
@@ -114,6 +116,7 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
                 payer,
                 sequence,
                 amount_minor: amount,
+                currency: node.committee().currency(),
                 id,
                 reference,
                 details,
@@ -127,7 +130,11 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
             let level_minor = if is_low { alert.low_below } else { alert.restored_at };
             let create_data =
                 if is_low { EventData::BalanceLow } else { EventData::BalanceRestored };
-            create_data(json::BalanceCrossing { available_minor: available, level_minor })
+            create_data(json::BalanceCrossing {
+                available_minor: available,
+                level_minor,
+                currency: node.committee().currency(),
+            })
         }
         EventBody::Finished(view) => {
             let create_data = match view.status {

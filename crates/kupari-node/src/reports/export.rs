@@ -6,13 +6,13 @@ mod camt;
 use std::io::{self, Write};
 
 use kupari_client::amount::{format_decimal, format_signed_decimal};
-use kupari_client::api::StatementSummary;
+use kupari_client::api::{StatementFormat, StatementSummary};
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 
 use super::statement::EntryCounts;
 use super::{IndexView, Period};
 
-const CSV_COLUMNS: [&str; 15] = [
+const CSV_COLUMNS: [&str; 16] = [
     "statement",
     "type",
     "direction",
@@ -28,36 +28,12 @@ const CSV_COLUMNS: [&str; 15] = [
     "invoice",
     "shipment",
     "leg",
+    "currency",
 ];
 
-/// A file format, with its options.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum ExportFormat {
-    /// A [`Statement`](kupari_client::api::Statement).
-    Json,
-    /// RFC 4180, with decimal amounts.
-    Csv,
-    /// ISO 20022 camt.053.001.08.
-    Camt053 {
-        /// Three capital letters.
-        currency: String,
-    },
-}
-
-impl ExportFormat {
-    /// Returns the media type and the file name extension.
-    pub fn get_file_type(&self) -> (&'static str, &'static str) {
-        match self {
-            Self::Json => ("application/json", "json"),
-            Self::Csv => ("text/csv; charset=utf-8", "csv"),
-            Self::Camt053 { .. } => ("application/xml", "xml"),
-        }
-    }
-
-    /// Returns whether the format has enough digits for every amount of `period`.
-    pub fn can_represent(&self, period: &Period) -> bool {
-        !matches!(self, Self::Camt053 { .. }) || camt::can_represent(&period.summary)
-    }
+/// Returns whether `format` has enough digits for every amount of `period`.
+pub fn can_export(period: &Period, format: StatementFormat) -> bool {
+    format != StatementFormat::Camt053 || camt::can_represent(&period.summary)
 }
 
 /// Writes the statement of `period` to `output`. `view` must cover a history for which
@@ -65,13 +41,13 @@ impl ExportFormat {
 pub fn export_statement(
     period: &Period,
     view: &IndexView,
-    format: &ExportFormat,
+    format: StatementFormat,
     output: &mut impl Write,
 ) -> io::Result<()> {
     match format {
-        ExportFormat::Json => write_json(period, view, output),
-        ExportFormat::Csv => write_csv(period, view, output),
-        ExportFormat::Camt053 { currency } => camt::write_document(period, view, currency, output),
+        StatementFormat::Json => write_json(period, view, output),
+        StatementFormat::Csv => write_csv(period, view, output),
+        StatementFormat::Camt053 => camt::write_document(period, view, output),
     }?;
     output.flush()
 }
@@ -103,8 +79,20 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
         csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
     let summary = &period.summary;
     let (number, settled_at) = (summary.number, summary.settled_at.to_string());
+    let currency = summary.currency;
     let create_balance_row = |kind, reference: String, balance: u128, time| {
-        (number, kind, ["", "", "", ""], reference, "", format_decimal(balance), "", time, [""; 4])
+        (
+            number,
+            kind,
+            ["", "", "", ""],
+            reference,
+            "",
+            format_decimal(balance),
+            "",
+            time,
+            [""; 4],
+            currency,
+        )
     };
     writer.write_record(CSV_COLUMNS)?;
     let opening =
@@ -120,6 +108,7 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
             format_signed_decimal(entry.balance_minor),
             (entry.saved_at, &settled_at),
             entry.details.list_fields().map(|(_, text)| escape_formulas(text)),
+            currency,
         ))?)
     })?;
     let (reference, time) = (describe_closing(summary, counts), Some(summary.settled_at));

@@ -59,6 +59,7 @@ pub fn summarize_settlement(
     StatementSummary {
         number: block.number,
         member: record.name.clone(),
+        currency: committee.currency(),
         opened_at: previous.map(|it| to_timestamp(it.block.time_ms)),
         settled_at: to_timestamp(block.time_ms),
         ledger_height: block.height,

@@ -159,7 +159,7 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
     let export_json = |fixture: &Fixture, period: &Period| {
         period.check_complete(&fixture.create_listing()).unwrap();
         let (view, mut bytes) = (reports.open_view(fixture.storage.history.get_end()), Vec::new());
-        export_statement(period, &view.unwrap(), &ExportFormat::Json, &mut bytes).unwrap();
+        export_statement(period, &view.unwrap(), json::StatementFormat::Json, &mut bytes).unwrap();
         serde_json::from_slice::<Statement>(&bytes).unwrap()
     };
     for number in 1..=5 {

@@ -51,7 +51,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ("settled", format_decimal(balance.settled_minor)),
         ("bond", format_decimal(balance.bond_minor)),
     ] {
-        println!("{name:<12}{amount:>20}");
+        println!("{name:<12}{amount:>20} {}", balance.currency);
     }
     println!("as of {}, ledger block {}", balance.as_of, balance.ledger_height);
     if let Some(alert) = balance.alert {

@@ -9,6 +9,8 @@ use kupari_devnet::{
     Coalition, Devnet, DevnetOptions, Launcher, Layout, NodeState, Target, read_deposits,
     read_sites,
 };
+use kupari_files::parse_currency;
+use kupari_types::Currency;
 use serde_json::json;
 
 /// The loopback interface is no thin uplink, and relays would only cost the one machine CPU time.
@@ -100,6 +102,9 @@ struct NetworkArgs {
     /// Nodes per member [default: 3 for even members, 2 for odd ones].
     #[arg(long, value_name = "K")]
     replicas: Option<u8>,
+    /// The ISO 4217 code of every amount [default: EUR].
+    #[arg(long, value_name = "CODE", value_parser = parse_currency)]
+    currency: Option<Currency>,
     /// Each member's opening deposit [default: 10000000000000].
     #[arg(long, value_name = "AMOUNT_MINOR")]
     deposit: Option<u64>,
@@ -244,6 +249,7 @@ impl NetworkArgs {
         Ok(DevnetOptions {
             member_count,
             replica_count: self.replicas.or(base.replica_count),
+            currency: self.currency.unwrap_or(base.currency),
             deposit: self.deposit.unwrap_or(base.deposit),
             deposits: deposits.transpose()?.unwrap_or(base.deposits),
             block_interval: self.block_interval.unwrap_or(base.block_interval),

@@ -8,11 +8,11 @@ use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use humantime::parse_duration;
 use kupari_files::{
-    Address, MAX_REPLICA_COUNT, NetworkTerms, Registration, assemble_network, read_json,
-    read_key_file, write_json,
+    Address, MAX_REPLICA_COUNT, NetworkTerms, Registration, assemble_network, parse_currency,
+    read_json, read_key_file, write_json,
 };
 use kupari_types::crypto::PublicKey;
-use kupari_types::{Genesis, Parameters};
+use kupari_types::{Currency, Genesis, Parameters};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -52,6 +52,9 @@ pub struct AssembleArgs {
     /// The name of the network.
     #[arg(long)]
     network: String,
+    /// The ISO 4217 code of every amount. It needs two decimal places, and cannot change later.
+    #[arg(long, value_name = "CODE", default_value_t = Currency::DEFAULT, value_parser = parse_currency)]
+    currency: Currency,
     /// The ledger's public key, as `kupari keys generate` prints it.
     #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
     ledger_key: PublicKey,
@@ -118,7 +121,9 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
             .div_ceil(block_interval_ms),
         closing_window_blocks: to_milliseconds(args.closing_window)?.div_ceil(block_interval_ms),
     };
-    let terms = NetworkTerms { name: args.network, ledger_key: args.ledger_key, parameters };
+    let currency = args.currency;
+    let terms =
+        NetworkTerms { name: args.network, currency, ledger_key: args.ledger_key, parameters };
     let registrations = args.records.iter().map(|path| read_json(path)).collect::<Result<_>>()?;
     let (committee, address_book) = assemble_network(terms, registrations)?;
 
@@ -136,10 +141,10 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
 
     let (network_id, member_count) = (committee.network_id(), committee.member_count());
     if args.json {
-        let result = serde_json::json!({ "network_id": network_id, "member_count": member_count });
+        let result = serde_json::json!({ "network_id": network_id, "member_count": member_count, "currency": currency });
         println!("{result}");
     } else {
-        println!("network {network_id} has {member_count} members");
+        println!("network {network_id} has {member_count} members and the currency {currency}");
     }
     Ok(())
 }

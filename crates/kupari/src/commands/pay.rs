@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use kupari_client::EarlierAttempts;
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_client::api::{FundsPolicy, NewPayment, Payment, Priority, Submission, Timestamp};
+use kupari_client::api::{
+    Currency, FundsPolicy, NewPayment, Payment, Priority, Submission, Timestamp,
+};
 
 use crate::connection::ConnectionArgs;
 use crate::payment_run::{Accepted, RunArgs, execute_run};
@@ -56,6 +58,9 @@ pub struct PaymentDetails {
 /// The options of every command that submits payments.
 #[derive(clap::Args)]
 pub struct SubmitOptions {
+    /// Refuse to pay unless this ISO 4217 code, such as EUR, is the network's currency.
+    #[arg(long, value_name = "CODE")]
+    currency: Option<Currency>,
     /// Whether a payment that is not funded waits for funds or fails permanently.
     #[arg(long, value_name = "POLICY", default_value = "queue", value_parser = ["queue", "refuse"])]
     on_insufficient_funds: String,
@@ -91,6 +96,7 @@ impl SubmitOptions {
             _ => FundsPolicy::Queue,
         };
         NewPayment {
+            currency: self.currency,
             on_insufficient_funds,
             priority: self.priority,
             process_after: self.process_after,
@@ -187,9 +193,10 @@ pub(super) fn print_submission(submission: &Accepted, is_json: bool) -> Result<(
     }
     let Accepted { payment, replayed } = submission;
     println!(
-        "{}: {} from {} to {}, id {:?}{}{}",
+        "{}: {} {} from {} to {}, id {:?}{}{}",
         describe_status(payment),
         format_decimal(payment.amount_minor),
+        payment.currency,
         payment.payer,
         payment.payee,
         payment.id,

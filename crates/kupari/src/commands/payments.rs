@@ -113,5 +113,8 @@ fn describe_payment(payment: &ListedPayment) -> String {
         details += &format!(", {name} {text:?}");
     }
     let (status, amount) = (payment.status.to_string(), format_decimal(payment.amount_minor));
-    format!("{:.3} {status:<9} {amount:>15} {party:<20} {details}", payment.timestamp)
+    format!(
+        "{:.3} {status:<9} {amount:>15} {} {party:<20} {details}",
+        payment.timestamp, payment.currency
+    )
 }

@@ -61,8 +61,17 @@ pub async fn run(args: Args) -> Result<()> {
             ("imported", document)
         }
     };
-    let ReceiptDocument { payer, payee, sequence, amount_minor, id, reference, details, .. } =
-        document;
+    let ReceiptDocument {
+        payer,
+        payee,
+        sequence,
+        amount_minor,
+        currency,
+        id,
+        reference,
+        details,
+        ..
+    } = document;
     if args.json {
         let result = json!({
             "status": status,
@@ -70,6 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
             "payee": payee,
             "sequence": sequence,
             "amount_minor": amount_minor.to_string(),
+            "currency": currency,
             "id": id,
             "reference": reference,
             "details": details,
@@ -80,7 +90,7 @@ pub async fn run(args: Args) -> Result<()> {
         let reference = reference.map_or("withheld".to_owned(), |text| format!("{text:?}"));
         let amount = format_decimal(amount_minor);
         println!(
-            "{status}: {payer} paid {payee} {amount}, sequence {sequence}, reference {reference}"
+            "{status}: {payer} paid {payee} {amount} {currency}, sequence {sequence}, reference {reference}"
         );
     }
     Ok(())

@@ -20,10 +20,10 @@ pub struct Args {
     /// The number of the statement to export. The default is the latest.
     number: Option<u64>,
     /// List the figures of the latest statements, or of those up to NUMBER, instead.
-    #[arg(long, conflicts_with_all = ["format", "currency", "output_file"])]
+    #[arg(long, conflicts_with_all = ["format", "output_file"])]
     list: bool,
     /// List the figures of the latest 31 UTC days that have a statement, instead.
-    #[arg(long, conflicts_with_all = ["number", "list", "format", "currency", "output_file"])]
+    #[arg(long, conflicts_with_all = ["number", "list", "format", "output_file"])]
     daily: bool,
     /// With --daily, the latest day to list, such as 2027-01-31.
     #[arg(long, value_name = "DATE", requires = "daily")]
@@ -33,9 +33,6 @@ pub struct Args {
     #[arg(value_parser = PossibleValuesParser::new(["csv", "json", "camt053"])
         .try_map(|name| name.parse::<StatementFormat>()))]
     format: StatementFormat,
-    /// The ISO 4217 code that camt053 puts on amounts. The default is XXX, no currency.
-    #[arg(long, value_name = "CODE")]
-    currency: Option<String>,
     /// Write to this file, which appears only once it is complete, instead of standard output.
     #[arg(long, value_name = "FILE")]
     output_file: Option<PathBuf>,
@@ -72,7 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
         None => find_latest_number(&client).await?,
     };
     let format = Some(if args.json { StatementFormat::Json } else { args.format });
-    let query = ExportQuery { format, currency: args.currency };
+    let query = ExportQuery { format };
     let download = client.call(|node| node.export_statement(number, &query)).await?;
     match &args.output_file {
         Some(path) => save_download(download, path)
@@ -129,7 +126,7 @@ fn print_table<'a>(
     let align = |cells: &[String]| cells.iter().map(|it| format!(" {it:>15}")).collect::<String>();
     let names = ["opening", "received", "sent", "deposited", "withdrawn", "released", "closing"];
     let mut output = io::stdout().lock();
-    writeln!(output, "{label_title} {:>8}{}", "block", align(&names.map(str::to_owned)))?;
+    writeln!(output, "{label_title} {:>8} currency{}", "block", align(&names.map(str::to_owned)))?;
     for (label, summary) in rows {
         let amounts = [
             summary.opening_minor,
@@ -141,7 +138,7 @@ fn print_table<'a>(
             summary.closing_minor,
         ];
         let amounts = align(&amounts.map(format_decimal));
-        writeln!(output, "{label} {:>8}{amounts}", summary.ledger_height)?;
+        writeln!(output, "{label} {:>8} {:>8}{amounts}", summary.ledger_height, summary.currency)?;
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ const COLUMNS: [&[&str]; 12] = [
     &["id", "key", "paymentid"],
     &["payee"],
     &["amount"],
-    &["currency"],
+    &["currency", "currencycode", "ccy"],
     &["priority"],
     &["processafter"],
     &["expiresat"],
@@ -159,7 +159,7 @@ fn check_structure(record: &Record, header: &Record, indexes: &ColumnIndexes) ->
 
 #[cfg(test)]
 mod tests {
-    use kupari_client::api::{Member, NewPayment, Priority};
+    use kupari_client::api::{Currency, Member, NewPayment, Priority};
 
     use super::*;
 
@@ -167,7 +167,8 @@ mod tests {
 
     fn validate_text(text: &str) -> Result<Validator> {
         let members = ["payer", "Acme", "beta"].map(|name| Member { name: name.to_owned() });
-        let mut validator = Validator::new("payer", members.into(), NewPayment::default());
+        let mut validator =
+            Validator::new("payer", Currency::DEFAULT, members.into(), NewPayment::default());
         read_rows(text, &mut validator).map(|()| validator)
     }
 
@@ -218,11 +219,13 @@ mod tests {
     }
 
     #[test]
-    fn truncated_file_and_mixed_currencies_are_rejected() {
+    fn truncated_file_and_other_currency_are_rejected() {
         let errors = validate_text(&format!("{HEADER}a,Acme,12")).unwrap().errors;
         assert!(errors[0].contains("may be truncated"), "{errors:?}");
-        let text = "id,payee,amount,currency\na,Acme,1,EUR\nb,Acme,2,eur\nc,Acme,3,SEK\n";
-        assert_eq!(validate_text(text).unwrap().errors.len(), 1);
+        let text =
+            "id,payee,amount,currency\na,Acme,1,EUR\nb,Acme,2,eur\nc,Acme,3,SEK\nd,Acme,4,\n";
+        let expected = "line 4: currency is \"SEK\", but the network's currency is EUR";
+        assert_eq!(validate_text(text).unwrap().errors, [expected]);
     }
 
     #[test]

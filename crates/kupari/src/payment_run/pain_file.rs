@@ -231,7 +231,7 @@ fn require_text(element: Node, path: &str) -> Result<String> {
 
 #[cfg(test)]
 mod tests {
-    use kupari_client::api::{Member, NewPayment};
+    use kupari_client::api::{Currency, Member, NewPayment};
 
     use super::*;
 
@@ -239,7 +239,8 @@ mod tests {
 
     fn validate_text(text: &str) -> Result<Validator> {
         let members = (0..3).map(|index| Member { name: format!("member-{index}") });
-        let mut validator = Validator::new("member-0", members.collect(), NewPayment::default());
+        let mut validator =
+            Validator::new("member-0", Currency::DEFAULT, members.collect(), NewPayment::default());
         read_rows(text, &mut validator).map(|()| validator)
     }
 
@@ -278,6 +279,7 @@ mod tests {
             ("1250.50", "-1250.50", "line 15: InstdAmt \"-1250.50\": must be greater than 0"),
             ("</Amt>", "</Amt><Amt/>", "line 15: Amt occurs more than once"),
             ("<Id>member-1", "<Id>member-9", "line 15: payee \"member-9\" is not a member"),
+            ("EUR\">1250", "USD\">1250", "line 15: currency is \"USD\", but the network's"),
             ("EUR\">99", "SEK\">99", "line 22: currency is \"SEK\""),
             ("NOTPROVIDED<", "INV-88<", "line 22: id \"INV-88\" is also on line 15"),
             ("<Id>member-0", "<Id>member-2", "line 8: the debtor is \"member-2\""),

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
-use kupari_client::api::{Member, NewPayment, Timestamp};
+use kupari_client::api::{Currency, Member, NewPayment, Timestamp};
 use kupari_client::spreadsheet::FORMULA_PREFIXES;
 use kupari_node::clock::to_unix_ms;
 use kupari_protocol::api::PaymentOptions;
@@ -34,17 +34,22 @@ pub struct Validator {
     pub errors: Vec<String>,
     pub warnings: Vec<String>,
     payer: String,
+    currency: Currency,
     /// Names are unique in lower case, so a file may spell them in any case.
     names_by_lowercase: HashMap<String, String>,
     template: NewPayment,
     lines_by_id: HashMap<String, u64>,
     lines_by_purpose: HashMap<(&'static str, [String; 4]), u64>,
-    first_currency: Option<String>,
 }
 
 impl Validator {
     /// `template` supplies the fields that a file does not have.
-    pub fn new(payer: &str, members: Vec<Member>, template: NewPayment) -> Self {
+    pub fn new(
+        payer: &str,
+        currency: Currency,
+        members: Vec<Member>,
+        template: NewPayment,
+    ) -> Self {
         let names =
             members.into_iter().map(|member| (member.name.to_ascii_lowercase(), member.name));
         Self {
@@ -52,11 +57,11 @@ impl Validator {
             errors: Vec::new(),
             warnings: Vec::new(),
             payer: payer.to_owned(),
+            currency,
             names_by_lowercase: names.collect(),
             template,
             lines_by_id: HashMap::new(),
             lines_by_purpose: HashMap::new(),
-            first_currency: None,
         }
     }
 
@@ -136,13 +141,12 @@ impl Validator {
         }
     }
 
-    fn check_currency(&mut self, currency: &str) -> Result<()> {
-        let first = self.first_currency.get_or_insert_with(|| currency.to_owned());
+    fn check_currency(&self, text: &str) -> Result<()> {
         ensure!(
-            first.eq_ignore_ascii_case(currency),
-            "currency is {}, but {} on the first row; a network has one currency",
-            quote(currency),
-            quote(first)
+            text.is_empty() || text.eq_ignore_ascii_case(self.currency.as_str()),
+            "currency is {}, but the network's currency is {}",
+            quote(text),
+            self.currency
         );
         Ok(())
     }

@@ -41,11 +41,10 @@ fn escape_text(text: &str) -> Cow<'_, str> {
 pub(super) fn write_document(
     period: &Period,
     view: &IndexView,
-    currency: &str,
     output: &mut impl Write,
 ) -> io::Result<()> {
     let summary = &period.summary;
-    let StatementSummary { number, member, settled_at, .. } = summary;
+    let StatementSummary { number, member, currency, settled_at, .. } = summary;
     let network_prefix = hex::encode(&period.committee.network_id().0[..4]);
     let id = format!("{network_prefix}-{}-{number}", period.member.0);
     write!(
@@ -87,8 +86,7 @@ pub(super) fn write_document(
     let dates = format!(
         "<BookgDt><DtTm>{settled_at}</DtTm></BookgDt><ValDt><DtTm>{settled_at}</DtTm></ValDt>"
     );
-    let counts =
-        period.write_entries(view, |entry| write_entry(period, entry, currency, &dates, output))?;
+    let counts = period.write_entries(view, |entry| write_entry(period, entry, &dates, output))?;
     writeln!(
         output,
         "<AddtlStmtInf>{}</AddtlStmtInf></Stmt>\n</BkToCstmrStmt></Document>",
@@ -99,11 +97,11 @@ pub(super) fn write_document(
 fn write_entry(
     period: &Period,
     entry: &StatementEntry<'_>,
-    currency: &str,
     dates: &str,
     output: &mut impl Write,
 ) -> io::Result<()> {
     let StatementEntry { kind, counterparty, .. } = entry;
+    let currency = period.summary.currency;
     let (indicator, family, role, payer) = match entry.direction {
         Direction::Incoming => ("CRDT", "RCDT", "Dbtr", period.committee.find_member(counterparty)),
         Direction::Outgoing => ("DBIT", "ICDT", "Cdtr", Some(period.member)),

@@ -21,6 +21,7 @@ fn list_invalid_payments() -> Vec<(Value, ErrorCode, &'static str)> {
         ("payee", json!(["member-0", 1, null, ["member-1"]])),
         ("amount_minor", json!(["0", "-5", "+5", "05", "5.0", "1e3", " 5", "", 5, 5.5, -5, true])),
         ("amount_minor", json!(["18446744073709551616", "9".repeat(1_000)])),
+        ("currency", json!(["USD", "eur", "EURO", "", 978])),
         ("reference", json!(["ä".repeat(141), 7, {}])),
         ("invoice", json!(["x".repeat(36), 7])),
         ("metadata", json!([{"": "a"}, {"a": 7}, {"a": {}}, "a"])),

@@ -32,7 +32,7 @@ async fn file_is_validated_whole_and_paid_once_however_it_is_saved() {
     assert!(error.contains("line 9002: payee") && error.contains("line 9002: amount"), "{error}");
     fs::write(&path, &text).unwrap();
     let preview = expect_success(run("--dry-run").await);
-    assert_eq!(preview, "9000 payments from member-0, total 11250.00\n");
+    assert_eq!(preview, "9000 payments from member-0, total 11250.00 EUR\n");
     assert!(
         expect_failure(run("--yes --control-total 11250.01").await).contains("--control-total")
     );

@@ -86,7 +86,9 @@ async fn receipt_verifies_offline_and_an_altered_one_does_not() {
         cluster.genesis_file().to_str().unwrap(),
     ];
     kupari_files::write_json(&path, &receipt).unwrap();
-    assert!(expect_success(run_kupari(arguments).await).contains("member-0 paid member-1 12.50"));
+    assert!(
+        expect_success(run_kupari(arguments).await).contains("member-0 paid member-1 12.50 EUR")
+    );
     receipt.amount_minor += 1;
     kupari_files::write_json(&path, &receipt).unwrap();
     assert!(expect_failure(run_kupari(arguments).await).contains("amount_minor does not match"));

@@ -79,7 +79,7 @@ async fn export_text(
     number: u64,
     format: StatementFormat,
 ) -> String {
-    let query = ExportQuery { format: Some(format), currency: Some("EUR".to_owned()) };
+    let query = ExportQuery { format: Some(format) };
     let export = client.call(|_| client.nodes()[replica].export_statement(number, &query));
     let (mut download, mut bytes) = (export.await.unwrap(), Vec::new());
     while let Some(chunk) = download.read_chunk().await.unwrap() {
@@ -127,7 +127,8 @@ async fn statements_tie_to_the_ledger_and_are_the_same_on_every_node_and_later()
         texts.push(export_text(&payee, 0, number, format).await);
     }
     assert!(texts[0].contains(",'@a,'=1+1 <b>&\u{1},1250.50,10001250.50,"), "{}", texts[0]);
-    assert!(texts[0].contains("Z,,'=7,,2\r\n"), "{}", texts[0]);
+    assert!(texts[0].contains("Z,,'=7,,2,EUR\r\n"), "{}", texts[0]);
+    assert!(texts[1].contains(r#"<Amt Ccy="EUR">1250.50<"#), "{}", texts[1]);
     assert!(texts[1].contains("<Nb>=7</Nb></RfrdDocInf><AddtlRmtInf>leg 2</AddtlRmtInf></Strd>"));
     assert!(texts[2].contains(r#""invoice":"=7","leg":"2""#), "{}", texts[2]);
     let document = roxmltree::Document::parse(&texts[1]).unwrap();
