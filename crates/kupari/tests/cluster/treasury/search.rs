@@ -91,7 +91,7 @@ async fn every_filter_gives_the_same_pages_on_every_node() {
         assert_eq!(list_ids(&cluster, query.clone()).await, expected, "{query:?}");
     }
     let output = run_as_member(&cluster, 0, "payments --direction incoming").await;
-    assert!(expect_success(output).contains("0.20 from member-2"));
+    assert!(expect_success(output).contains("0.20 EUR from member-2"));
 
     for query in [
         PaymentQuery { counterparty: Some("member-9".to_owned()), ..all() },
