@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{
     self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode,
     IDEMPOTENCY_KEY_HEADER, NewPayment, Payment, PaymentStatus, REPLAYED_HEADER, Submission,
+    WaitingOn,
 };
 use kupari_protocol::api::{
     FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request, RequestError, Response,
@@ -241,7 +242,7 @@ pub(super) async fn get_payment_named_bulk(
 /// Cancel a queued payment
 ///
 /// Fails with `not_cancellable` if the payment has any status but `queued` or `cancelled`.
-/// Requires the `pay` scope.
+/// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/cancel", tag = "payments",
     params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
@@ -255,12 +256,22 @@ pub(super) async fn cancel_payment(
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_scope(Scope::Pay)?;
     let payment = call_for_payment(&api, Request::Cancel { id }).await?;
-    if payment.status != PaymentStatus::Cancelled {
-        let detail =
-            format!("the payment is {}; only a queued one can be cancelled", payment.status);
-        return Err(ApiError::new(ErrorCode::NotCancellable, "id", detail));
+    match payment.status {
+        PaymentStatus::Cancelled => Ok(Json(payment)),
+        // The payment was held for recovery, or was accepted between the cancellation and its
+        // response. A permanent error would tell the client that it has left the queue.
+        PaymentStatus::Queued => {
+            let reason = match payment.waiting_on {
+                Some(WaitingOn::Recovery) => "its recovery to show whether it has paid this id",
+                _ => "a retry, because the payment was accepted during this request",
+            };
+            Err(RequestError::NotReady(reason.to_owned()).into())
+        }
+        status => {
+            let detail = format!("the payment is {status}; only a queued one can be cancelled");
+            Err(ApiError::new(ErrorCode::NotCancellable, "id", detail))
+        }
     }
-    Ok(Json(payment))
 }
 
 async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiError> {

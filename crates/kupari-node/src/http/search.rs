@@ -71,7 +71,7 @@ pub(super) fn check_limit(limit: Option<u32>, max_limit: u32) -> Result<u32, Api
 }
 
 pub(super) fn get_reports(api: &Api) -> Result<Arc<Reports>, ApiError> {
-    let reason = || RequestError::NotReady("this node's storage is not open".to_owned());
+    let reason = || RequestError::NotReady("this node to open its storage".to_owned());
     Ok(api.node.get_reports().ok_or_else(reason)?)
 }
 

@@ -191,6 +191,10 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
         let held = client.call(|node| node.get_payment(&retry.id)).await.unwrap();
         let expected = (PaymentStatus::Queued, Some(WaitingOn::Recovery));
         assert_eq!((held.status, held.waiting_on), expected);
+        // It is still queued, so the failure of a cancellation is not permanent.
+        let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
+        let error = leader.cancel_payment(&retry.id).await.unwrap_err();
+        assert!(error.is_retryable(), "{error}");
 
         cluster.restart_and_wait(&cluster.list_member_nodes(3)).await;
         assert_eq!(cluster.pay(&retry.id, MEMBER, 3, 30).await.sequence, Some(sequence));
