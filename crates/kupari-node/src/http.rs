@@ -49,7 +49,6 @@ use self::metrics::RequestMetrics;
 use self::quota::Quota;
 use self::request_log::RequestLog;
 pub use self::token::{Scope, TokenRecord, create_token};
-pub(crate) use self::views::convert_time;
 pub use self::volumes::Volume;
 use crate::handle::{NodeHandle, create_stopping_error};
 
@@ -100,11 +99,8 @@ impl Api {
     /// Executes `request`, and fails with a retryable error if the core does not answer in time.
     async fn call(&self, request: Request) -> Result<Response, RequestError> {
         let timeout = match request {
-            Request::Submit { wait_ms, .. } | Request::GetEvents { wait_ms, .. } => {
-                CALL_TIMEOUT + Duration::from_millis(wait_ms.into())
-            }
             Request::GetMemberStatus => health::STATUS_TIMEOUT,
-            _ => CALL_TIMEOUT,
+            _ => CALL_TIMEOUT + Duration::from_millis(request.get_wait_ms()),
         };
         // A reader of events resumes on another node, and loses nothing by leaving at once.
         let is_long_poll = matches!(request, Request::GetEvents { .. });
@@ -118,8 +114,7 @@ impl Api {
             biased;
             () = drain => Err(create_stopping_error()),
             result = tokio::time::timeout(timeout, self.node.call(request)) => {
-                let reason = "a response from its leader";
-                result.unwrap_or_else(|_| Err(RequestError::NotReady(reason.to_owned())))
+                result.unwrap_or_else(|_| Err(RequestError::create_leader_timeout()))
             }
         }
     }

@@ -2,7 +2,6 @@
 
 mod committed;
 mod forwarder;
-mod io;
 mod ledger;
 mod transfer;
 
@@ -17,15 +16,14 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use forwarder::Forwarder;
-pub(crate) use io::Origin;
-pub use io::{Effect, ForwardToken, Input, SiblingMessage};
 use transfer::PageRequest;
 
 use crate::Tuning;
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryPosition, HistoryStore};
-use crate::leader::{Committed, Leader, LeaderSeed, LedgerClock};
+use crate::leader::{Committed, Leader, LeaderOptions, LedgerClock};
 use crate::message::Bundle;
+use crate::node_io::{Effect, Input, Origin, SiblingMessage};
 use crate::state::{HistorySink, MemberState};
 use crate::watcher::{SettlementStatus, Watcher};
 
@@ -315,9 +313,9 @@ impl<H: HistoryStore> Node<H> {
             }
             _ => {
                 let reason = self.replica.get_status().waiting_on;
-                let reason =
-                    reason.unwrap_or_else(|| "a change of its leader to complete".to_owned());
-                origin.create_response(Err(RequestError::NotReady(reason)))
+                let error =
+                    reason.map_or_else(RequestError::create_leader_change, RequestError::NotReady);
+                origin.create_response(Err(error))
             }
         };
         self.effects.push_back(effect);
@@ -346,7 +344,7 @@ impl<H: HistoryStore> Node<H> {
         let state = self.replay_unapplied_entries(HistorySink::Collect(&mut inherited_history))?;
         let last_index = self.replica.get_last_index();
         tracing::info!(is_recovering = state.recovery().is_some(), "started leading");
-        let seed = LeaderSeed {
+        let options = LeaderOptions {
             committee: self.committee.clone(),
             member: self.options.member,
             tuning: self.options.tuning.clone(),
@@ -354,7 +352,8 @@ impl<H: HistoryStore> Node<H> {
             rng: StdRng::from_rng(&mut self.rng),
             now: self.now,
         };
-        let leader = self.leader.insert(Leader::new(seed, self.signer.clone(), term, last_index));
+        let leader =
+            self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
         leader.note_inherited_history(&inherited_history);
         if let Some(view) = &self.ledger_view {
             leader.handle_ledger_view(view, &self.ledger_clock);

@@ -3,6 +3,7 @@
 mod apply;
 mod balance;
 mod coverage;
+mod evidence;
 mod locks;
 mod logged_batch;
 mod outbox;
@@ -26,7 +27,6 @@ pub(crate) use record::Record;
 use crate::api::{BalanceAlert, MissingRange, PaymentRequest};
 use crate::history::HistoryPosition;
 use crate::message::Direction;
-use crate::watcher::SettlementState;
 
 /// What the member must still do because all of its disks may be a restored backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,6 +54,7 @@ pub struct MemberState {
     /// Outgoing payments whose ids nobody could provide, at most one range per payee.
     unrecovered: Vec<MissingRange>,
     ledger: Arc<LedgerView>,
+    /// Verified.
     evidence: Vec<FraudProof>,
     recovery: Option<Recovery>,
     /// The alert, and whether its latest event said that the balance is low.
@@ -218,19 +219,5 @@ impl MemberState {
         let [payer, payee] = self.get_pair(direction, counterparty);
         let certified_total = self.cut.get_totals(payer).get(payee);
         certified_total.saturating_sub(self.get_coverage(direction, counterparty).total)
-    }
-}
-
-impl SettlementState for MemberState {
-    fn cut(&self) -> &Cut {
-        &self.cut
-    }
-
-    fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
-        self.get_lock(payer)
-    }
-
-    fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof> {
-        self.iter_evidence()
     }
 }

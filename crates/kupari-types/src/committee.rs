@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{PublicKeys, Verifier};
 use crate::encoding::create_decode_error;
-use crate::{Digest, Genesis, GenesisError, MAX_MEMBER_COUNT};
+use crate::{Currency, Digest, Genesis, GenesisError, MAX_MEMBER_COUNT};
 
 /// A member's index in the genesis file. A decoded value may be out of range.
 #[derive(
@@ -120,6 +120,11 @@ impl Committee {
         &self.genesis
     }
 
+    /// Returns the unit of every amount.
+    pub fn currency(&self) -> Currency {
+        self.genesis.currency
+    }
+
     /// Returns the hash of the genesis file.
     pub fn network_id(&self) -> &Digest {
         &self.network_id
@@ -156,6 +161,12 @@ impl Committee {
     /// Returns whether `member` is in range.
     pub fn contains(&self, member: MemberId) -> bool {
         member.index() < self.member_count()
+    }
+
+    /// Returns whether `ids` are members, in strictly increasing order. That bounds the length of a
+    /// list that a peer sent, and makes each id a valid index.
+    pub fn are_ordered_members(&self, mut ids: impl Iterator<Item = MemberId> + Clone) -> bool {
+        ids.clone().is_sorted_by(|left, right| left < right) && ids.all(|id| self.contains(id))
     }
 
     /// Returns the payee of a withdrawal: the id after the last member.

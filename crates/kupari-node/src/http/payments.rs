@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{
     self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode,
     IDEMPOTENCY_KEY_HEADER, NewPayment, Payment, PaymentStatus, REPLAYED_HEADER, Submission,
-    Timestamp,
+    WaitingOn,
 };
 use kupari_protocol::api::{
     FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request, RequestError, Response,
@@ -28,6 +28,7 @@ use super::extract::{
 use super::json::{parse_object, split_rows};
 use super::views::convert_payment;
 use super::{Api, ApiState, Scope};
+use crate::clock::to_unix_ms;
 
 /// The estimated memory of a bulk row beyond its text, from parsing until its result is sent.
 const ROW_BYTES: usize = 512;
@@ -158,8 +159,12 @@ fn convert_request(
         return Err(ApiError::new(ErrorCode::InvalidField, "id", detail));
     }
     let committee = api.node.committee();
+    let expected = committee.currency();
+    if let Some(currency) = payment.currency.filter(|&it| it != expected) {
+        let detail = format!("currency is {currency}, but the network's currency is {expected}");
+        return Err(ApiError::new(ErrorCode::InvalidField, "currency", detail));
+    }
     let payee = find_payee(committee, caller, &payment.payee)?;
-    let convert_time = |time: Timestamp| time.as_millisecond().try_into().unwrap_or(0);
     let options = PaymentOptions {
         on_insufficient_funds: match payment.on_insufficient_funds {
             json::FundsPolicy::Queue => FundsPolicy::Queue,
@@ -170,8 +175,8 @@ fn convert_request(
             json::Priority::Normal => Priority::Normal,
             json::Priority::Low => Priority::Low,
         },
-        process_after_ms: payment.process_after.map(convert_time),
-        expires_at_ms: payment.expires_at.map(convert_time),
+        process_after_ms: payment.process_after.map(to_unix_ms),
+        expires_at_ms: payment.expires_at.map(to_unix_ms),
         metadata: payment.metadata,
     };
     let texts = [payment.reference, payment.memo, payment.invoice, payment.shipment, payment.leg];
@@ -237,7 +242,7 @@ pub(super) async fn get_payment_named_bulk(
 /// Cancel a queued payment
 ///
 /// Fails with `not_cancellable` if the payment has any status but `queued` or `cancelled`.
-/// Requires the `pay` scope.
+/// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/cancel", tag = "payments",
     params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
@@ -251,12 +256,22 @@ pub(super) async fn cancel_payment(
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_scope(Scope::Pay)?;
     let payment = call_for_payment(&api, Request::Cancel { id }).await?;
-    if payment.status != PaymentStatus::Cancelled {
-        let detail =
-            format!("the payment is {}; only a queued one can be cancelled", payment.status);
-        return Err(ApiError::new(ErrorCode::NotCancellable, "id", detail));
+    match payment.status {
+        PaymentStatus::Cancelled => Ok(Json(payment)),
+        // The payment was held for recovery, or was accepted between the cancellation and its
+        // response. A permanent error would tell the client that it has left the queue.
+        PaymentStatus::Queued => {
+            let reason = match payment.waiting_on {
+                Some(WaitingOn::Recovery) => "its recovery to show whether it has paid this id",
+                _ => "a retry, because the payment was accepted during this request",
+            };
+            Err(RequestError::NotReady(reason.to_owned()).into())
+        }
+        status => {
+            let detail = format!("the payment is {status}; only a queued one can be cancelled");
+            Err(ApiError::new(ErrorCode::NotCancellable, "id", detail))
+        }
     }
-    Ok(Json(payment))
 }
 
 async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiError> {

@@ -25,7 +25,7 @@ use kupari_types::{Committee, MemberId};
 use super::index::SCAN_BUFFER_BYTES;
 use super::row::{is_late, list_rows};
 use super::{IndexView, ReportError};
-use crate::http::convert_time;
+use crate::clock::to_timestamp;
 
 /// The part of one member's payments that one settlement adds to its predecessor.
 pub struct Period {
@@ -59,8 +59,9 @@ pub fn summarize_settlement(
     StatementSummary {
         number: block.number,
         member: record.name.clone(),
-        opened_at: previous.map(|it| convert_time(it.block.time_ms)),
-        settled_at: convert_time(block.time_ms),
+        currency: committee.currency(),
+        opened_at: previous.map(|it| to_timestamp(it.block.time_ms)),
+        settled_at: to_timestamp(block.time_ms),
         ledger_height: block.height,
         block_digest: block.block_digest.to_string(),
         checkpoint_height: block.checkpoint_height,
@@ -138,7 +139,33 @@ impl Period {
             summary.deposited_minor,
         )?;
 
-        // By counterparty, the certified sums that no entry has explained yet.
+        let remainders = self.write_payments(view, &mut writer)?;
+        for (counterparty, amounts) in (0..).map(MemberId).zip(remainders) {
+            for (direction, amount) in
+                [Direction::Incoming, Direction::Outgoing].into_iter().zip(amounts)
+            {
+                writer.write_sum(EntryKind::Undetailed, direction, counterparty, amount.into())?;
+            }
+        }
+        writer.write_sum(
+            EntryKind::Release,
+            Direction::Outgoing,
+            ledger,
+            summary.released_minor,
+        )?;
+        if writer.balance != summary.closing_minor as i128 {
+            return Err(io::Error::other("the entries do not add up to the closing balance"));
+        }
+        Ok(counts)
+    }
+
+    /// Writes the period's payments whose details are in `view`. Returns, by counterparty, the
+    /// certified incoming and outgoing sums that they leave unexplained.
+    fn write_payments(
+        &self,
+        view: &IndexView,
+        writer: &mut EntryWriter<'_, impl FnMut(&StatementEntry<'_>) -> io::Result<()>>,
+    ) -> io::Result<Vec<[u64; 2]>> {
         let mut remainders: Vec<_> = (self.opening_pairs.iter().zip(&self.closing_pairs))
             .map(|(opening, closing)| {
                 [closing.received - opening.received, closing.sent - opening.sent]
@@ -158,7 +185,7 @@ impl Period {
                 if is_late(&entry) {
                     continue;
                 }
-                let saved_at = Some(convert_time(entry.time_ms));
+                let saved_at = Some(to_timestamp(entry.time_ms));
                 for (header, row) in list_rows(&entry) {
                     let PaymentStatus::Saved { sequence } = row.status else { continue };
                     if header.is_none_or(|it| !self.get_sequences(it.payer).contains(&sequence)) {
@@ -170,7 +197,7 @@ impl Period {
                     *remainder = remainder.checked_sub(row.amount).ok_or_else(|| {
                         io::Error::other("the history's payments exceed a settled total")
                     })?;
-                    let is_withdrawal = row.counterparty == ledger;
+                    let is_withdrawal = row.counterparty == self.committee.ledger_payee();
                     let kind =
                         if is_withdrawal { EntryKind::Withdrawal } else { EntryKind::Payment };
                     let remittance = row.remittance.as_deref();
@@ -191,24 +218,7 @@ impl Period {
                 }
             }
         }
-
-        for (counterparty, amounts) in (0..).map(MemberId).zip(remainders) {
-            for (direction, amount) in
-                [Direction::Incoming, Direction::Outgoing].into_iter().zip(amounts)
-            {
-                writer.write_sum(EntryKind::Undetailed, direction, counterparty, amount.into())?;
-            }
-        }
-        writer.write_sum(
-            EntryKind::Release,
-            Direction::Outgoing,
-            ledger,
-            summary.released_minor,
-        )?;
-        if writer.balance != summary.closing_minor as i128 {
-            return Err(io::Error::other("the entries do not add up to the closing balance"));
-        }
-        Ok(counts)
+        Ok(remainders)
     }
 }
 

@@ -3,19 +3,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_types::ledger::FraudProof;
-use kupari_types::{Batch, CertificateVerifier, Committee, MemberId, SignedHeader, Time};
+use kupari_types::{Batch, CertificateVerifier, Committee, MemberId, Time};
 use rand::rngs::StdRng;
 
 use super::cadence::Cadence;
 use super::feed::IncomingBatch;
+use super::fetch_queue::FetchQueue;
+use super::finished_ids::FinishedIds;
 use super::gate::{Action, Gate};
 use super::peers::Peers;
 use super::recent::RecentBatches;
-use super::sync_queue::SyncQueue;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
-use crate::node::Origin;
+use crate::node_io::Origin;
 use crate::state::{HistorySink, MemberState, Record, Recovery};
 use crate::{Effect, Tuning};
 
@@ -31,10 +31,11 @@ pub(super) struct Context {
     /// except through the gate or as data that verifies itself.
     state: MemberState,
     pub gate: Gate,
+    pub finished_ids: FinishedIds,
     pub cadence: Cadence,
     pub peers: Peers,
     pub recent: RecentBatches,
-    pub sync_queue: SyncQueue,
+    pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
     pub rng: StdRng,
     pub effects: Vec<Effect>,
@@ -54,15 +55,16 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(seed: super::LeaderSeed, gate: Gate) -> Self {
-        let super::LeaderSeed { committee, member, tuning, state, rng, now } = seed;
+    pub fn new(options: super::LeaderOptions, gate: Gate) -> Self {
+        let super::LeaderOptions { committee, member, tuning, state, rng, now } = options;
         Self {
             cadence: Cadence::new(&tuning, committee.member_count()),
             peers: Peers::new(&committee, member),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
-            sync_queue: SyncQueue::default(),
+            fetch_queue: FetchQueue::default(),
             // Enough for the certificates of an hour, which a returning member sees once per payer.
             verifier: CertificateVerifier::new(committee.clone(), 56_000),
+            finished_ids: FinishedIds::default(),
             effects: Vec::new(),
             loopback: VecDeque::new(),
             outgoing_bundles: Vec::new(),
@@ -137,12 +139,12 @@ impl Context {
         }
         match &record {
             Record::Fail(ticket, _) => {
-                self.gate
-                    .note_finished_id(&self.state.outbox().queue()[ticket].request.remittance.id);
+                let id = &self.state.outbox().queue()[ticket].request.remittance.id;
+                self.finished_ids.insert(&self.gate, id);
             }
             Record::Deliver(receipt) if receipt.payee != self.member => {
                 let remittances = receipt.iter_transfers().filter_map(|it| it.remittance);
-                remittances.for_each(|remittance| self.gate.note_finished_id(&remittance.id));
+                remittances.for_each(|it| self.finished_ids.insert(&self.gate, &it.id));
             }
             _ => {}
         }
@@ -190,22 +192,6 @@ impl Context {
         self.peers.ban(peer, self.now.monotonic_ms + self.tuning.ban_ms);
     }
 
-    pub fn accuse(&mut self, proof: FraudProof) {
-        if self.state.is_new_evidence(&proof) {
-            self.record(Record::Accuse(proof));
-        }
-    }
-
-    /// Keeps the evidence if `unverified` and `verified` prove a double spend.
-    pub fn check_double_spend(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
-        if verified.header.is_double_spend_with(&unverified.header) {
-            let proof = FraudProof::DoubleSpend(Box::new([verified.clone(), unverified.clone()]));
-            if self.state.is_new_evidence(&proof) && unverified.verify(&self.committee) {
-                self.record(Record::Accuse(proof));
-            }
-        }
-    }
-
     /// Returns whether the cut has reached the index of `batch`, whose payer is a member.
     pub fn is_applied(&self, batch: &Batch) -> bool {
         batch.header().index <= self.state.cut().get_index(batch.header().payer)
@@ -228,8 +214,8 @@ impl Context {
     }
 
     /// Returns the next reachable peer that may still be ahead of the cut.
-    pub fn pop_sync_peer(&mut self) -> Option<MemberId> {
-        let mut peers = std::iter::from_fn(|| self.sync_queue.pop(self.state.cut()));
+    pub fn pop_fetch_peer(&mut self) -> Option<MemberId> {
+        let mut peers = std::iter::from_fn(|| self.fetch_queue.pop(self.state.cut()));
         peers.find(|&peer| {
             peer != self.member && self.peers.is_reachable(peer, self.now.monotonic_ms)
         })
@@ -248,7 +234,7 @@ impl Context {
         let (state, rng) =
             (MemberState::new(&committee, member), rand::SeedableRng::from_seed([0; 32]));
         let (tuning, now) = Default::default();
-        let seed = super::LeaderSeed { committee, member, tuning, state, rng, now };
+        let seed = super::LeaderOptions { committee, member, tuning, state, rng, now };
         Self::new(seed, Gate::new(network.keys[0].clone(), 1))
     }
 }
