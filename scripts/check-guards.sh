@@ -63,7 +63,7 @@ check_guard cut-solvency $leader/apply.rs \
 check_guard quorum kupari-types/src/committee.rs '.div_ceil(2)' '.div_ceil(2) - 1'
 check_guard vouching kupari-replication/src/replica.rs 'is_vouched: false' 'is_vouched: true'
 check_guard skip $leader/payer.rs \
-    'self.fence != Some(*state.cut().get_head_digest(member))' 'state.cut().get_index(member) == 0'
+    'self.fence == Some(*state.cut().get_head_digest(member))' 'state.cut().get_index(member) > 0'
 check_guard skip-length $leader/payer.rs 'MAX_BATCH_PAYMENTS as u16' '0'
 check_guard lock-floor $leader/rules.rs \
     'header.index > context.state().get_lock_slot(header.payer).floor' 'true'

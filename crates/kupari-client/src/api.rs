@@ -13,6 +13,7 @@ mod status;
 pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, NewBalanceAlert};
 pub use event::{
     BalanceCrossing, Event, EventData, EventPage, LATEST_CURSOR, MissingRange, ReceivedPayment,
+    Rollback,
 };
 pub use jiff::Timestamp;
 pub use jiff::civil::Date;

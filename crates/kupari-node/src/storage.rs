@@ -11,6 +11,7 @@ mod history;
 mod log;
 mod quarantine;
 mod recovery;
+mod restore_marker;
 #[cfg(test)]
 mod tests;
 
@@ -56,6 +57,8 @@ pub struct Storage {
     pub log: LogWriter,
     /// Set if the directory was damaged, in which case `stored` may be older than it was.
     pub repair: Option<Repair>,
+    /// Whether `stored` is still as a restore or a repair left it.
+    pub is_restored: bool,
 }
 
 /// What [`Storage::open`] found damaged.

@@ -198,6 +198,8 @@ pub enum WaitingOn {
     Recovery,
     /// The payment's `process_after_ms` is in the future.
     ProcessAfter,
+    /// The payment predates a [`Rollback`], and no client has submitted it again.
+    Confirmation,
 }
 
 /// Why a payment will never be paid.
@@ -262,6 +264,16 @@ pub enum EventBody {
     Finished(PaymentView),
     /// The available balance crossed a level of the [`BalanceAlert`].
     Balance(BalanceCrossing),
+    /// The member lost committed writes.
+    RolledBack(Rollback),
+}
+
+/// The member continues from an older state. It has forgotten which payments it accepted, cancelled
+/// and refused since then, except for the saved ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rollback {
+    /// The number of payments in the older state's queue.
+    pub queued_count: u32,
 }
 
 /// The two levels of the low-balance alert. Between them, the alert keeps its state.

@@ -154,6 +154,13 @@ impl Leader {
         }
     }
 
+    /// Reports a rollback if this leader recovers the member from a restored log.
+    pub fn note_restored_log(&mut self) {
+        if self.context.state().recovery().is_some() {
+            self.context.record(Record::ReportRollback);
+        }
+    }
+
     pub fn term(&self) -> Term {
         self.term
     }

@@ -57,6 +57,8 @@ pub struct MemberState {
     /// Verified.
     evidence: Vec<FraudProof>,
     recovery: Option<Recovery>,
+    /// Whether a rollback has been reported since the latest recovery began.
+    is_rollback_reported: bool,
     /// The alert, and whether its latest event said that the balance is low.
     balance_alert: Option<(BalanceAlert, bool)>,
 }
@@ -76,6 +78,7 @@ impl MemberState {
             ledger: Arc::new(LedgerView::from_genesis(committee)),
             evidence: Vec::new(),
             recovery: None,
+            is_rollback_reported: false,
             balance_alert: None,
         }
     }
@@ -120,7 +123,9 @@ impl MemberState {
         history: &mut HistorySink<'_>,
     ) -> io::Result<()> {
         match payload {
-            Payload::BeginTerm { is_recovery: true } => self.recovery = Some(Recovery::Locks),
+            Payload::BeginTerm { is_recovery: true } => {
+                (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
+            }
             Payload::BeginTerm { is_recovery: false } => {}
             Payload::Data(bytes) => {
                 decode::<Vec<Record>>(bytes)?.iter().for_each(|record| self.apply(record, history));
@@ -143,6 +148,12 @@ impl MemberState {
     /// endorses neither.
     pub fn is_lock_contested(&self, payer: MemberId) -> bool {
         self.locks[payer.index()].contested_by.is_some()
+    }
+
+    /// Returns whether a certified header follows the last change to the queue, so that the chain
+    /// would reveal a rollback of that change.
+    pub fn is_chain_current(&self) -> bool {
+        self.outbox.pending().is_none() && !self.outbox.has_unsealed_change()
     }
 
     /// Iterates over the fraud proofs on which the ledger has not acted yet.

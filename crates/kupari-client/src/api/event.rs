@@ -63,6 +63,9 @@ pub enum EventData {
     /// The available balance was low, and has reached the alert's `restored_at_minor`.
     #[serde(rename = "balance.restored")]
     BalanceRestored(BalanceCrossing),
+    /// The member continues from an older state. Submit every unfinished payment again.
+    #[serde(rename = "member.rolled_back")]
+    RolledBack(Rollback),
 }
 
 impl EventData {
@@ -77,6 +80,7 @@ impl EventData {
             Self::Expired(_) => "payment.expired",
             Self::BalanceLow(_) => "balance.low",
             Self::BalanceRestored(_) => "balance.restored",
+            Self::RolledBack(_) => "member.rolled_back",
         }
     }
 }
@@ -138,4 +142,12 @@ pub struct BalanceCrossing {
     /// The ISO 4217 code of the network's currency.
     #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
     pub currency: Currency,
+}
+
+/// The member has forgotten the payments that it accepted, cancelled or refused since an older
+/// state, except for the saved ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Rollback {
+    /// The number of payments in the older state's queue. None is paid until it is submitted again.
+    pub queued_count: u32,
 }

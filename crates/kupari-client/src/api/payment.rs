@@ -251,7 +251,8 @@ impl PaymentStatus {
 
 /// `funds`: the amount exceeds the available balance. `earlier_payment`: the previous batch is not
 /// certified yet. `recovery`: the member is recovering its history. `process_after`: that time
-/// has not come. `quorum`: endorsements.
+/// has not come. `confirmation`: it predates a rollback, and must be submitted again. `quorum`:
+/// endorsements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
@@ -260,6 +261,7 @@ pub enum WaitingOn {
     EarlierPayment,
     Recovery,
     ProcessAfter,
+    Confirmation,
     Quorum,
 }
 

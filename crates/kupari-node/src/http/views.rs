@@ -71,6 +71,7 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
                 WaitingOn::EarlierPayment => json::WaitingOn::EarlierPayment,
                 WaitingOn::Recovery => json::WaitingOn::Recovery,
                 WaitingOn::ProcessAfter => json::WaitingOn::ProcessAfter,
+                WaitingOn::Confirmation => json::WaitingOn::Confirmation,
             });
         }
         PaymentStatus::Pending { sequence } => {
@@ -136,6 +137,9 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
                 currency: node.committee().currency(),
             })
         }
+        EventBody::RolledBack(rollback) => {
+            EventData::RolledBack(json::Rollback { queued_count: rollback.queued_count })
+        }
         EventBody::Finished(view) => {
             let create_data = match view.status {
                 PaymentStatus::Failed(Failure::Cancelled) => EventData::Cancelled,
@@ -167,7 +171,9 @@ fn format_event_id(data: &EventData, cursor: &str) -> String {
         | EventData::Refused(it)
         | EventData::Cancelled(it)
         | EventData::Expired(it) => format!("{kind}:{}", it.id),
-        EventData::BalanceLow(_) | EventData::BalanceRestored(_) => format!("{kind}:{cursor}"),
+        EventData::BalanceLow(_) | EventData::BalanceRestored(_) | EventData::RolledBack(_) => {
+            format!("{kind}:{cursor}")
+        }
     }
 }
 

@@ -52,7 +52,7 @@ pub(super) struct Driver {
 impl Driver {
     /// Starts a core with a fresh seed.
     pub fn start(host: &mut Host, storage: Storage) -> io::Result<Self> {
-        let Storage { stored, mut history, log, repair, .. } = storage;
+        let Storage { stored, mut history, log, repair, is_restored } = storage;
         let setup = &host.setup;
         let (member, replica) = (setup.member, setup.config.replica);
         let (replicas, seed, mut tuning) =
@@ -74,7 +74,10 @@ impl Driver {
                 metrics.record_finality(entry);
             }
         });
-        let node = Node::new(options, committee.clone(), keys.clone(), stored, history, now)?;
+        let mut node = Node::new(options, committee.clone(), keys.clone(), stored, history, now)?;
+        if is_restored {
+            node.note_restored_log();
+        }
 
         let (result_sender, write_results) = mpsc::unbounded_channel();
         let log = log.start(move |result| drop(result_sender.send(result)))?;

@@ -12,10 +12,12 @@ use serde::Serialize;
 
 use super::directory::{
     self, CATALOG_FILE, FORMAT_FILE, HISTORY_FILE, INDEX_DIRECTORY, LOG_FILES, LockedDirectory,
+    RESTORE_MARKER_FILE,
 };
 use super::file::{create_directory, describe_error, get_parent, rename_path};
 use super::history::HistoryFile;
 use super::log::{LogFiles, LogScan};
+use super::restore_marker::write_restore_marker;
 use super::{Identity, StorageError, get_history_position};
 
 /// What a backup holds.
@@ -72,8 +74,15 @@ pub fn restore_backup(
 ) -> Result<RestoreSummary, StorageError> {
     let _lock = LockedDirectory::lock(data_directory)?;
     // The log files come last, so an interrupted restore never has a log without its history.
-    let names =
-        [FORMAT_FILE, INDEX_DIRECTORY, HISTORY_FILE, CATALOG_FILE, LOG_FILES[0], LOG_FILES[1]];
+    let names = [
+        FORMAT_FILE,
+        RESTORE_MARKER_FILE,
+        INDEX_DIRECTORY,
+        HISTORY_FILE,
+        CATALOG_FILE,
+        LOG_FILES[0],
+        LOG_FILES[1],
+    ];
     let has_data = names.iter().any(|name| data_directory.join(name).exists());
     if has_data && existing_data == ExistingData::Refuse {
         return Err(StorageError::NotEmpty { path: data_directory.to_owned() });
@@ -124,6 +133,7 @@ fn copy_verified(
     output.sync()?;
 
     directory::write_format_version(destination)?;
+    write_restore_marker(destination, &stored)?;
     for file_index in 0..LOG_FILES.len() {
         LogFiles::create(destination, file_index, file_index as u64 + 1, identity, &stored)?;
     }

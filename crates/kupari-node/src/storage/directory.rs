@@ -16,6 +16,7 @@ pub(super) const FORMAT_VERSION: u32 = 1;
 pub(super) const LOG_FILES: [&str; 2] = ["log-0", "log-1"];
 pub(super) const HISTORY_FILE: &str = "history";
 pub(super) const CATALOG_FILE: &str = "archive.json";
+pub(super) const RESTORE_MARKER_FILE: &str = "restored";
 pub(super) const INDEX_DIRECTORY: &str = "index";
 /// The name of the search index, which is beside the history's index.
 pub const SEARCH_INDEX_FILE: &str = "search-index";

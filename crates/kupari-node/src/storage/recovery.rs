@@ -15,6 +15,7 @@ use super::file::{DataFile, is_corruption};
 use super::history::{DiskHistory, IndexOptions};
 use super::log::{Generation, LogFiles, LogScan, LogWriter};
 use super::quarantine::Quarantine;
+use super::restore_marker::{is_restored_log, write_restore_marker};
 use super::{Identity, Repair, Storage, StorageError, get_history_position};
 
 /// A log together with the history that its snapshot refers to.
@@ -58,6 +59,7 @@ pub(super) fn recover_storage(
     let end = history.get_end();
     if is_damaged {
         drop(history);
+        write_restore_marker(path, &stored)?;
         quarantine.save_history(end.offset)?;
         history = DiskHistory::open(directory.clone(), end, options)?;
     }
@@ -87,7 +89,8 @@ pub(super) fn recover_storage(
         repair = Some(report);
     }
     let log = LogWriter::new(files, history.get_file().clone(), directory.clone());
-    Ok(Storage { stored, history, log, repair })
+    let is_restored = is_restored_log(path, &stored)?;
+    Ok(Storage { stored, history, log, repair, is_restored })
 }
 
 /// Returns the newest usable generation, and adds to `causes` what is wrong with it and with the

@@ -9,7 +9,9 @@ use kupari_types::{
     CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceSet,
 };
 
-use crate::api::{BalanceCrossing, DEFAULT_EXPIRY_MS, Failure, MissingRange, PaymentRequest};
+use crate::api::{
+    BalanceCrossing, DEFAULT_EXPIRY_MS, Failure, MissingRange, PaymentRequest, Rollback,
+};
 
 /// One element of the history.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,8 @@ pub enum HistoryBody {
     ReceivedLate(Receipt),
     /// The available balance became low, or stopped being low.
     Balance(BalanceCrossing),
+    /// The member found that it had lost committed writes.
+    RolledBack(Rollback),
 }
 
 /// A payment that the member has made durable.

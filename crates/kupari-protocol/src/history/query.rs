@@ -93,6 +93,9 @@ fn iter_events(
         HistoryBody::Missing(range) => {
             Box::new([EventBody::Missing(*range)].into_iter().skip(skip_count))
         }
+        HistoryBody::RolledBack(rollback) => {
+            Box::new([EventBody::RolledBack(*rollback)].into_iter().skip(skip_count))
+        }
         HistoryBody::Balance(crossing) => {
             Box::new([EventBody::Balance(*crossing)].into_iter().skip(skip_count))
         }

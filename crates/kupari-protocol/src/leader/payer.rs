@@ -12,6 +12,11 @@
 //! sequence numbers, so no later header overlaps the forgotten one. After a failover without
 //! recovery nothing signed is forgotten, and the skip uses none. A backup may still hold a batch
 //! that was sealed at that skip's index and never signed; lock recovery finds the skip first.
+//!
+//! # Why the chain reveals a rollback
+//!
+//! Every change to the queue is followed by a header: a skip, if no payment can be sealed. A disk
+//! that lacks the change also lacks that header, so recovery finds the chain ahead of it.
 
 use std::sync::Arc;
 
@@ -63,6 +68,8 @@ pub(super) struct Payer {
     phase: Phase,
     /// The latest header in the run that began with this leader's own skip.
     fence: Option<Digest>,
+    /// Whether that skip has been certified.
+    is_skip_certified: bool,
     sealer: Sealer,
     /// Whether a certificate arrived in this step, so that a new batch would share its sync.
     is_cycle_start: bool,
@@ -72,10 +79,9 @@ impl Payer {
     /// Returns whether this leader has proved that the chain is where it believes it is.
     pub fn is_fenced(&self, context: &Context) -> bool {
         let state = context.state();
-        let pending = state.outbox().pending().map(|pending| &pending.header);
         self.fence.is_some_and(|fence| {
             fence == *state.cut().get_head_digest(context.member)
-                || pending.is_some_and(|header| !header.is_skip())
+                || (self.is_skip_certified && state.outbox().pending().is_some())
         })
     }
 
@@ -200,9 +206,11 @@ impl Payer {
             return self.submit(context, ranking, lock);
         }
         if pending_header.is_none() {
-            if self.fence != Some(*state.cut().get_head_digest(member)) {
-                self.seal_skip(context);
-            } else if !self.seal_payments(context) {
+            self.is_skip_certified = self.fence == Some(*state.cut().get_head_digest(member));
+            if !self.is_skip_certified {
+                seal_skip(context);
+                self.sealer.reset();
+            } else if !self.seal_queue(context) {
                 return;
             }
             let pending = context.state().outbox().pending();
@@ -214,24 +222,19 @@ impl Payer {
         }
     }
 
-    fn seal_skip(&mut self, context: &mut Context) {
-        let nonce = context.rng.random();
-        let state = context.state();
-        let may_have_forgotten =
-            state.recovery().is_some() && state.cut().get_index(context.member) > 0;
-        let sequence_count = if may_have_forgotten { MAX_BATCH_PAYMENTS as u16 } else { 0 };
-        let header = state.cut().create_skip_header(context.member, sequence_count, nonce);
-        context.record(Record::Seal { header, salt_seed: [0; 16], tickets: Vec::new() });
-        self.sealer.reset();
-    }
-
-    fn seal_payments(&mut self, context: &mut Context) -> bool {
+    /// Seals payments, or else a skip if the queue has changed. Returns whether it sealed a header.
+    fn seal_queue(&mut self, context: &mut Context) -> bool {
         if context.state().recovery().is_some() {
             context.record(Record::FinishRecovery);
         }
-        !context.state().outbox().queue().is_empty()
-            && (self.is_cycle_start || context.is_due(context.cadence.get_seal_time_ms()))
-            && self.sealer.seal_payments(context)
+        let is_idle = context.state().outbox().queue().is_empty() && !is_skip_required(context);
+        if is_idle || !(self.is_cycle_start || context.is_due(context.cadence.get_seal_time_ms())) {
+            return false;
+        }
+        if !self.sealer.seal_payments(context) && is_skip_required(context) {
+            seal_skip(context);
+        }
+        context.state().outbox().pending().is_some()
     }
 
     /// Resends the same bytes to the next aggregator, if the present one is late or gone.
@@ -266,6 +269,24 @@ impl Payer {
         context.send(outstanding.aggregator, PeerMessage::Submit(outstanding.batch.clone()));
         lock_if_closing(context, &outstanding.batch);
     }
+}
+
+/// Returns whether the chain must still reflect a change to the queue. A closing account pays
+/// nothing from a restored queue, so it needs no skip.
+fn is_skip_required(context: &Context) -> bool {
+    let state = context.state();
+    state.outbox().has_unsealed_change()
+        && state.ledger().get_account(context.member).status == AccountStatus::Active
+}
+
+fn seal_skip(context: &mut Context) {
+    let nonce = context.rng.random();
+    let state = context.state();
+    let may_have_forgotten =
+        state.recovery().is_some() && state.cut().get_index(context.member) > 0;
+    let sequence_count = if may_have_forgotten { MAX_BATCH_PAYMENTS as u16 } else { 0 };
+    let header = state.cut().create_skip_header(context.member, sequence_count, nonce);
+    context.record(Record::Seal { header, salt_seed: [0; 16], tickets: Vec::new() });
 }
 
 /// A batch that was signed just before the account began closing is endorsed only once the ledger

@@ -20,7 +20,8 @@ const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
 /// until it is reached, or until such entries outnumber the others.
 ///
 /// After a restore, the chain may contain a queued payment. Until its payee has answered, it is
-/// neither sealed nor failed: it drops out of the index, and [`Sealer::reset`] brings it back.
+/// neither sealed nor failed: it drops out of the index, and [`Sealer::reset`] brings it back. An
+/// unconfirmed payment drops out in the same way, but it can fail.
 #[derive(Default)]
 pub(super) struct Sealer {
     /// The payments from this ticket on are in none of the next three collections yet.
@@ -167,6 +168,8 @@ impl Sealer {
                 failures.push((ticket, Failure::AccountClosed));
             } else if payment.get_expiry_ms() <= now_ms {
                 failures.push((ticket, Failure::Expired));
+            } else if state.outbox().is_unconfirmed(ticket) {
+                continue;
             } else if u128::from(amount) > available {
                 match request.options.on_insufficient_funds {
                     FundsPolicy::Refuse => failures.push((ticket, Failure::InsufficientFunds)),

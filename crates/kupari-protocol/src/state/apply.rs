@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kupari_types::{Batch, Certificate, Head, MemberId, MerkleTree, Receipt, ReceiptGroup};
 
 use super::{MemberState, Record, Recovery, Stage};
-use crate::api::{Failure, MissingRange};
+use crate::api::{Failure, MissingRange, Rollback};
 use crate::history::{AcceptedPayment, HistoryBody, HistoryEntry, SentBatch};
 use crate::message::Direction;
 
@@ -104,8 +104,20 @@ impl MemberState {
             }
             Record::FinishRecovery => self.recovery = None,
             Record::SetBalanceAlert(alert) => self.set_balance_alert(*alert),
+            Record::ReportRollback => self.report_rollback(history),
+            Record::Confirm(tickets) => tickets.iter().for_each(|&it| self.outbox.confirm(it)),
         }
         self.update_balance_alert(history);
+    }
+
+    /// Holds the restored payments, and tells the clients that later ones are lost. It runs only
+    /// during a recovery, before a client can submit or cancel, so once per recovery is enough.
+    fn report_rollback(&mut self, history: &mut HistorySink<'_>) {
+        if !std::mem::replace(&mut self.is_rollback_reported, true) {
+            self.outbox.require_confirmation();
+            let rollback = Rollback { queued_count: self.outbox.queue().len() as u32 };
+            history.push(self.time_ms, || HistoryBody::RolledBack(rollback));
+        }
     }
 
     /// Every other failure tells the client that the payment was never paid, which is unknown for a
@@ -155,7 +167,8 @@ impl MemberState {
         let Some(batch) = self.outbox.take_certified(header) else {
             // The chain is ahead of the disks. If it contains the pending payments, `outgoing` now
             // lags the cut, which holds them in the queue until their payees return their ids.
-            return self.outbox.unseal();
+            self.outbox.unseal();
+            return self.report_rollback(history);
         };
         for (_, payment) in &batch.payments {
             let (payee, amount) = (payment.request.payee, payment.request.amount);

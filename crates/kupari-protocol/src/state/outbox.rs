@@ -1,11 +1,12 @@
 //! The member's own payments between acceptance and their final status.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Header;
 
+use crate::api::PaymentRequest;
 use crate::history::AcceptedPayment;
 
 /// The position of a payment in the order of acceptance.
@@ -36,6 +37,12 @@ pub(crate) struct Outbox {
     /// Covers both the queue and the pending batch.
     tickets_by_id: HashMap<String, Ticket>,
     next_ticket: Ticket,
+    /// The payments from before a rollback that no client has submitted again. A lost write may
+    /// have cancelled or refused any of them.
+    unconfirmed: BTreeSet<Ticket>,
+    /// Whether a payment was accepted or failed after the last header was sealed. Until the next
+    /// header, the chain would not reveal a rollback of that change.
+    has_unsealed_change: bool,
 }
 
 impl Outbox {
@@ -53,6 +60,21 @@ impl Outbox {
 
     pub fn pending(&self) -> Option<&PendingBatch> {
         self.pending.as_ref()
+    }
+
+    pub fn is_unconfirmed(&self, ticket: Ticket) -> bool {
+        self.unconfirmed.contains(&ticket)
+    }
+
+    pub fn has_unsealed_change(&self) -> bool {
+        self.has_unsealed_change
+    }
+
+    /// Returns the ticket of the unconfirmed payment that equals `request`.
+    pub fn find_unconfirmed(&self, request: &PaymentRequest) -> Option<Ticket> {
+        let ticket = *self.tickets_by_id.get(&request.remittance.id)?;
+        (self.is_unconfirmed(ticket) && self.queue.get(&ticket)?.request == *request)
+            .then_some(ticket)
     }
 
     pub fn contains(&self, id: &str) -> bool {
@@ -97,6 +119,16 @@ impl Outbox {
         self.tickets_by_id.insert(payment.request.remittance.id.clone(), self.next_ticket);
         self.enqueue(self.next_ticket, Arc::new(payment));
         self.next_ticket += 1;
+        self.has_unsealed_change = true;
+    }
+
+    /// Makes every unfinished payment unconfirmed. A pending one is held only if it is requeued.
+    pub(super) fn require_confirmation(&mut self) {
+        self.unconfirmed = self.tickets_by_id.values().copied().collect();
+    }
+
+    pub(super) fn confirm(&mut self, ticket: Ticket) {
+        self.unconfirmed.remove(&ticket);
     }
 
     fn enqueue(&mut self, ticket: Ticket, payment: Arc<AcceptedPayment>) {
@@ -115,6 +147,8 @@ impl Outbox {
     pub(super) fn remove(&mut self, ticket: Ticket) -> Arc<AcceptedPayment> {
         let payment = self.dequeue(ticket);
         self.tickets_by_id.remove(&payment.request.remittance.id);
+        self.unconfirmed.remove(&ticket);
+        self.has_unsealed_change = true;
         payment
     }
 
@@ -122,6 +156,7 @@ impl Outbox {
         assert!(self.pending.is_none(), "a member has at most one uncertified batch");
         let payments = tickets.iter().map(|&ticket| (ticket, self.dequeue(ticket))).collect();
         self.pending = Some(PendingBatch { header, salt_seed, payments });
+        self.has_unsealed_change = false;
     }
 
     pub(super) fn unseal(&mut self) {
@@ -133,7 +168,8 @@ impl Outbox {
     /// Removes the pending batch if it is `certified`.
     pub(super) fn take_certified(&mut self, certified: &Header) -> Option<PendingBatch> {
         let batch = self.pending.take_if(|batch| batch.header == *certified)?;
-        for (_, payment) in &batch.payments {
+        for (ticket, payment) in &batch.payments {
+            self.unconfirmed.remove(ticket);
             self.tickets_by_id.remove(&payment.request.remittance.id);
         }
         Some(batch)

@@ -60,6 +60,10 @@ pub(crate) enum Record {
     Reconcile(MemberId),
     /// Replaces or removes the low-balance alert.
     SetBalanceAlert(Option<BalanceAlert>),
+    /// Notes that the log came from a backup or a repair, and so may lack committed writes.
+    ReportRollback,
+    /// Releases unconfirmed payments, which a client has submitted again.
+    Confirm(Vec<Ticket>),
 }
 
 impl Record {

@@ -156,6 +156,10 @@ impl Simulation {
                     "member {member} reported {range:?} for {omitted:?}"
                 );
             }
+            EventBody::RolledBack(_) => {
+                let is_intact = self.checker.is_intact(member);
+                require!(!is_intact, Feed, "member {member} lost no write, but has {event:?}");
+            }
             EventBody::Balance(BalanceCrossing { is_low, available, alert }) => {
                 self.report.increment("balance crossed a level");
                 let feed = &mut self.groups[group].client.feed;

@@ -14,6 +14,7 @@ mod ledger;
 mod payments;
 mod recovery;
 mod retrying_load;
+mod rollback;
 mod runbook;
 mod scenario;
 mod soak;

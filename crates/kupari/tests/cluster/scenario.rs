@@ -280,7 +280,9 @@ impl Cluster {
                         failed.push((it.payer, Some(it.id)));
                     }
                     EventData::MissingRange(range) => panic!("{range:?} has no details"),
-                    EventData::BalanceLow(_) | EventData::BalanceRestored(_) => {}
+                    EventData::BalanceLow(_)
+                    | EventData::BalanceRestored(_)
+                    | EventData::RolledBack(_) => {}
                 }
             }
             let balance = client.call(|node| node.get_balance()).await.unwrap().saved_minor;

@@ -23,7 +23,7 @@ pub(super) struct Submit {
 }
 
 impl Submit {
-    /// Records the payments whose ids are new.
+    /// Records the payments whose ids are new, and confirms the repeated ones that a rollback holds.
     ///
     /// An accepted id is in the working outbox until it finishes there. From then until that is
     /// committed it is in the committed outbox or, if it never got there, in `finished_ids`. After
@@ -37,6 +37,7 @@ impl Submit {
         let room = context.tuning.max_queued_payments.saturating_sub(outbox.queue().len());
         let mut text_bytes = outbox.queued_text_bytes();
         let (mut accepted, mut accepted_ids) = (Vec::new(), HashSet::new());
+        let mut confirmed_tickets = Vec::new();
         let mut outcomes = Vec::with_capacity(payments.len());
         for payment in &payments {
             if let Err(error) = payment.validate(&context.committee, context.member) {
@@ -53,12 +54,18 @@ impl Submit {
                 outcomes.push(Err(PaymentError::QueueFull));
                 continue;
             }
-            if !is_replay {
+            if is_replay {
+                confirmed_tickets.extend(outbox.find_unconfirmed(payment));
+            } else {
                 text_bytes += payment.count_text_bytes();
                 accepted_ids.insert(id);
                 accepted.push(payment.clone());
             }
             outcomes.push(Ok(is_replay));
+        }
+        if !confirmed_tickets.is_empty() {
+            context.record_lazily(Record::Confirm(confirmed_tickets));
+            context.is_queue_unblocked = true;
         }
         if !accepted.is_empty() {
             context.record_lazily(Record::Accept(accepted));

@@ -15,7 +15,7 @@ use crate::history::query::{OwnPayment, find_payments};
 use crate::leader::Committed;
 use crate::leader::context::Context;
 use crate::message::Direction;
-use crate::state::{MemberState, Stage};
+use crate::state::{MemberState, Stage, Ticket};
 
 pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balance {
     let (state, ledger) = (committed.state, committed.state.ledger());
@@ -105,17 +105,19 @@ impl<'a> PaymentLookup<'a> {
         };
         let status = match stage {
             Stage::Pending { sequence } => PaymentStatus::Pending { sequence },
-            Stage::Queued(_) => self.create_queued_status(payment),
+            Stage::Queued(ticket) => self.create_queued_status(ticket, payment),
         };
         Some(OwnPayment::new(payment, status))
     }
 
-    fn create_queued_status(&self, payment: &AcceptedPayment) -> PaymentStatus {
+    fn create_queued_status(&self, ticket: Ticket, payment: &AcceptedPayment) -> PaymentStatus {
         let request = &payment.request;
         let available = self.state.get_available_balance().try_into().unwrap_or(u64::MAX);
         let shortfall = request.amount.saturating_sub(available);
         let waiting_on = if self.state.is_held_for_recovery(request) {
             WaitingOn::Recovery
+        } else if self.state.outbox().is_unconfirmed(ticket) {
+            WaitingOn::Confirmation
         } else if request.options.process_after_ms.is_some_and(|due_ms| due_ms > self.unix_ms) {
             WaitingOn::ProcessAfter
         } else if shortfall > 0 {
