@@ -1,4 +1,7 @@
 //! The client of the ledger's HTTP API.
+//!
+//! The link may be plain HTTP, so each result is checked against the ledger's signature and against
+//! the request. An error response is not signed, and never means that a transaction had no effect.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,8 +13,8 @@ use kupari_types::ledger::api::{
     AccountList, Outcome, Problem, SettlementQuery, TransactionStatus,
 };
 use kupari_types::ledger::{
-    Block, LedgerSigned, LedgerStatement, LedgerView, Settlement, SettlementList,
-    SignedTransaction, Transaction,
+    Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerView, Settlement, SettlementList,
+    SignedTransaction, StatusAnswer, Transaction,
 };
 use kupari_types::{Committee, Digest, MemberId};
 use reqwest::{RequestBuilder, Response, StatusCode};
@@ -31,7 +34,7 @@ pub enum LedgerError {
     Transport(#[from] reqwest::Error),
     #[error("the ledger refused the request: {0}")]
     Refused(Problem),
-    #[error("the ledger's response (HTTP {0}) is malformed or too large")]
+    #[error("the ledger's response (HTTP {0}) is malformed, too large, or answers another request")]
     Malformed(StatusCode),
     #[error("the ledger's signature is not valid for this genesis file")]
     InvalidSignature,
@@ -79,7 +82,15 @@ impl LedgerClient {
         Ok(Self { http, base_url, committee, height: Arc::default() })
     }
 
-    /// Returns the verified view of the latest block.
+    /// Returns a verified view that was the latest at some time during this call. `nonce` must be
+    /// random.
+    pub async fn get_current_view(&self, nonce: u64) -> Result<LedgerView, LedgerError> {
+        let request = self.create_get_request("height").query(&[("nonce", nonce)]);
+        let answer = self.fetch_statement(request, |it: &HeightAnswer| it.nonce == nonce).await?;
+        self.wait_for_view(answer.height.checked_sub(1)).await
+    }
+
+    /// Returns the verified view of the latest block, unless the network replays an older one.
     pub async fn get_view(&self) -> Result<LedgerView, LedgerError> {
         self.wait_for_view(None).await
     }
@@ -129,8 +140,7 @@ impl LedgerClient {
     /// Returns the verified block at `height`. The ledger retains only recent blocks.
     pub async fn get_block(&self, height: u64) -> Result<Block, LedgerError> {
         let request = self.create_get_request(&format!("blocks/{height}"));
-        let (status, body) = send_request(request).await?;
-        self.verify_statement(status, &body)
+        self.fetch_statement(request, |block: &Block| block.height == height).await
     }
 
     /// Returns the verified settlements that `query` selects, newest first.
@@ -166,7 +176,8 @@ impl LedgerClient {
 
     /// Returns `GET /v1/accounts`, which is not signed.
     pub async fn get_accounts(&self) -> Result<AccountList, LedgerError> {
-        fetch_json(self.create_get_request("accounts")).await
+        let (status, body) = send_request(self.create_get_request("accounts")).await?;
+        serde_json::from_slice(&body).map_err(|_| LedgerError::Malformed(status))
     }
 
     /// Signs `transaction` and queues it for a block. The queue is not durable.
@@ -188,7 +199,7 @@ impl LedgerClient {
     pub async fn wait_for_outcome(&self, id: &Digest) -> Result<Outcome, LedgerError> {
         let request = self.create_get_request(&format!("transactions/{id}"));
         let request = request.query(&[("wait_ms", POLL_WAIT.as_millis() as u64)]);
-        Ok(fetch_json::<TransactionStatus>(request).await?.outcome)
+        Ok(self.fetch_status(request, id).await?.outcome)
     }
 
     /// Submits `transaction` until a block shows its effect, and returns that block's height.
@@ -249,7 +260,27 @@ impl LedgerClient {
             }
         };
         let url = format!("{}/v1/transactions", self.base_url);
-        fetch_json(self.http.post(url).body(encode(&signed))).await
+        let request = self.http.post(url).body(encode(&signed));
+        self.fetch_status(request, &signed.compute_id(&self.committee)).await
+    }
+
+    async fn fetch_status(
+        &self,
+        request: RequestBuilder,
+        id: &Digest,
+    ) -> Result<TransactionStatus, LedgerError> {
+        Ok(self.fetch_statement(request, |it: &StatusAnswer| it.requested_id == *id).await?.status)
+    }
+
+    /// Returns the signed answer to `request`. `is_requested` rejects the answer to another request.
+    async fn fetch_statement<T: LedgerStatement + borsh::BorshDeserialize>(
+        &self,
+        request: RequestBuilder,
+        is_requested: impl FnOnce(&T) -> bool,
+    ) -> Result<T, LedgerError> {
+        let (status, body) = send_request(request).await?;
+        let statement = self.verify_statement(status, &body)?;
+        Some(statement).filter(is_requested).ok_or(LedgerError::Malformed(status))
     }
 
     fn create_get_request(&self, path: &str) -> RequestBuilder {
@@ -264,13 +295,6 @@ impl LedgerClient {
         let signed: LedgerSigned<T> = decode(body).map_err(|_| LedgerError::Malformed(status))?;
         signed.verify(&self.committee).ok_or(LedgerError::InvalidSignature)
     }
-}
-
-async fn fetch_json<T: serde::de::DeserializeOwned>(
-    request: RequestBuilder,
-) -> Result<T, LedgerError> {
-    let (status, body) = send_request(request).await?;
-    serde_json::from_slice(&body).map_err(|_| LedgerError::Malformed(status))
 }
 
 /// Returns the status and body of a successful response.

@@ -35,6 +35,11 @@ pub struct AuthenticatedTransaction {
 }
 
 impl AuthenticatedTransaction {
+    /// Returns [`SignedTransaction::compute_id`].
+    pub fn get_id(&self) -> Digest {
+        self.id
+    }
+
     /// Checks the size, the shape and the signature of `signed`.
     pub fn new(committee: &Committee, signed: SignedTransaction) -> Result<Self, AdmissionError> {
         let byte_count = get_encoded_size(&signed);

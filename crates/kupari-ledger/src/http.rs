@@ -7,6 +7,7 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
@@ -14,13 +15,12 @@ use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
 use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_pool::Pool;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::api::{MAX_WAIT_MS, Outcome, SettlementQuery, TransactionStatus};
-use kupari_types::ledger::{LedgerSigned, LedgerView};
+use kupari_types::ledger::api::{MAX_WAIT_MS, Outcome, SettlementQuery};
+use kupari_types::ledger::{HeightAnswer, LedgerSigned, LedgerStatement, LedgerView, StatusAnswer};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -74,6 +74,7 @@ pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
     Router::new()
         .route("/livez", get(StatusCode::OK))
         .route("/v1/accounts", get(get_accounts))
+        .route("/v1/height", get(get_height))
         .route("/v1/view", get(get_view))
         .route("/v1/view/confirm", post(confirm_view))
         .route("/v1/blocks/{height}", get(get_block))
@@ -96,6 +97,25 @@ impl PollQuery {
     fn get_deadline(&self) -> Instant {
         Instant::now() + Duration::from_millis(self.wait_ms.min(MAX_WAIT_MS))
     }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HeightQuery {
+    nonce: u64,
+}
+
+fn create_signed_response(shared: &Shared, statement: impl LedgerStatement) -> Response {
+    let body = encode(&LedgerSigned::sign(&shared.committee, &shared.keys, statement));
+    ([(CONTENT_TYPE, BINARY)], body).into_response()
+}
+
+async fn get_height(
+    State(server): ServerState,
+    query: Result<Query<HeightQuery>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let (nonce, height) = (query?.nonce, server.shared.publication.borrow().height);
+    Ok(create_signed_response(&server.shared, HeightAnswer { nonce, height }))
 }
 
 async fn get_accounts(State(server): ServerState) -> impl IntoResponse {
@@ -165,37 +185,35 @@ async fn list_settlements(
                 tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
                 ApiError::UnreadableSettlement
             })?;
-        Ok(encode(&LedgerSigned::sign(&shared.committee, &shared.keys, list)))
+        Ok(create_signed_response(shared, list))
     };
-    let body = server.run_blocking(&server.file_threads, read_signed_list).await?;
-    Ok(([(CONTENT_TYPE, BINARY)], body))
+    server.run_blocking(&server.file_threads, read_signed_list).await
 }
 
-async fn submit_transaction(
-    State(server): ServerState,
-    body: Body,
-) -> Result<Json<TransactionStatus>, ApiError> {
+async fn submit_transaction(State(server): ServerState, body: Body) -> Result<Response, ApiError> {
     let max_bytes = Limits::from_committee(&server.shared.committee).max_transaction_bytes;
     let upload = Upload::new(&server.upload_memory);
     let bytes = upload.read_body(body, max_bytes).await?;
     let admission = server
         .run_blocking(&server.mempool_threads, move |shared| admit_transaction(shared, &bytes));
-    upload.run_until_evicted(admission).await?.map(Json)
+    upload.run_until_evicted(admission).await?
 }
 
-fn admit_transaction(shared: &Shared, bytes: &[u8]) -> Result<TransactionStatus, ApiError> {
+fn admit_transaction(shared: &Shared, bytes: &[u8]) -> Result<Response, ApiError> {
     let signed = decode(bytes).map_err(|error| {
         ApiError::InvalidRequest(format!("body is not an encoded transaction: {error}"))
     })?;
     let transaction = AuthenticatedTransaction::new(&shared.committee, signed)?;
-    Ok(shared.lock_mempool().admit_transaction(transaction)?)
+    let requested_id = transaction.get_id();
+    let status = shared.lock_mempool().admit_transaction(transaction)?;
+    Ok(create_signed_response(shared, StatusAnswer { requested_id, status }))
 }
 
 async fn get_transaction(
     State(server): ServerState,
     id: Result<Path<Digest>, PathRejection>,
     query: Result<Query<PollQuery>, QueryRejection>,
-) -> Result<Json<TransactionStatus>, ApiError> {
+) -> Result<Response, ApiError> {
     let (Path(id), deadline) = (id?, query?.get_deadline());
     // Subscribed before the lookup, so that no block in between is missed.
     let mut publications = server.shared.publication.subscribe();
@@ -207,7 +225,8 @@ async fn get_transaction(
         if status.outcome != Outcome::Queued
             || timeout_at(deadline, publications.changed()).await.is_err()
         {
-            return Ok(Json(status));
+            let answer = StatusAnswer { requested_id: id, status };
+            return Ok(create_signed_response(&server.shared, answer));
         }
     }
 }

@@ -31,6 +31,8 @@ pub enum Domain {
     History = 17,
     DepositId = 18,
     LedgerSettlements = 19,
+    LedgerStatus = 20,
+    LedgerHeight = 21,
     Registration = 30,
     Bundle = 40,
     RelayRanking = 41,

@@ -12,7 +12,9 @@ pub use self::settlement::{
     DAY_MS, MAX_DAILY_LIMIT, MAX_SETTLEMENT_LIMIT, SettledAccount, SettledPair, Settlement,
     SettlementBlock, SettlementList,
 };
-pub use self::signed::{Block, LedgerSigned, LedgerStatement, SignedTransaction};
+pub use self::signed::{
+    Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer,
+};
 use crate::{Committee, CutEntry, Digest, Header, MemberId, SignedHeader};
 
 /// The index of a node among its member's nodes: 0, 1 or 2.

@@ -76,7 +76,8 @@ impl<'a> LedgerSession<'a> {
     }
 
     pub async fn get_view(&self) -> Result<LedgerView> {
-        self.client.get_view().await.with_context(|| format!("ledger {}", self.url))
+        let result = self.client.get_current_view(rand::random()).await;
+        result.with_context(|| format!("ledger {}", self.url))
     }
 
     /// Returns the height of the block that shows the effect of `transaction`.

@@ -1,5 +1,6 @@
 //! The JSON bodies of the ledger's HTTP API. Amounts are minor units in decimal strings.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{AccountStatus, AccountView, LedgerView};
@@ -123,19 +124,17 @@ pub struct SettlementQuery {
     pub before_ms: Option<u64>,
 }
 
-/// The body of the answers to `POST /v1/transactions` and `GET /v1/transactions/{id}`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A transaction and its outcome.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransactionStatus {
     /// See [`SignedTransaction::compute_id`](super::SignedTransaction::compute_id).
     pub id: Digest,
     /// What became of the transaction.
-    #[serde(flatten)]
     pub outcome: Outcome,
 }
 
 /// What became of a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(tag = "status", rename_all = "snake_case")]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum Outcome {
     /// It waits for a block. The queue is not durable.

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::api::TransactionStatus;
 use super::{LedgerView, Transaction};
 use crate::crypto::{Signature, Signer};
 use crate::{Committee, Digest, Domain, MemberId};
@@ -68,6 +69,24 @@ pub struct Block {
     pub transactions: Vec<SignedTransaction>,
 }
 
+/// The answer to `POST /v1/transactions` and `GET /v1/transactions/{id}`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StatusAnswer {
+    /// The transaction in the request.
+    pub requested_id: Digest,
+    /// Its status, or that of a queued fraud proof with the same effect.
+    pub status: TransactionStatus,
+}
+
+/// The answer to `GET /v1/height`. Unlike a view, it cannot be replayed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeightAnswer {
+    /// The random value in the request.
+    pub nonce: u64,
+    /// The latest block.
+    pub height: u64,
+}
+
 /// A value that the ledger signs.
 pub trait LedgerStatement: BorshSerialize {
     /// Separates the signatures of different types.
@@ -85,6 +104,14 @@ impl LedgerStatement for Block {
 
 impl LedgerStatement for LedgerView {
     const DOMAIN: Domain = Domain::LedgerView;
+}
+
+impl LedgerStatement for StatusAnswer {
+    const DOMAIN: Domain = Domain::LedgerStatus;
+}
+
+impl LedgerStatement for HeightAnswer {
+    const DOMAIN: Domain = Domain::LedgerHeight;
 }
 
 /// A value with the ledger's signature, which has not been verified.

@@ -3,6 +3,7 @@
 mod accounts;
 mod closing;
 mod evidence;
+mod link;
 mod process;
 mod rollback;
 mod survivor;
