@@ -1,5 +1,6 @@
 //! The HTTP connection pool.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -25,6 +26,16 @@ impl TrustRoots {
     }
 }
 
+/// Returns whether requests to `url` would leave this machine without TLS.
+pub fn is_remote_plaintext_url(url: &str) -> bool {
+    let is_loopback = |host: &str| {
+        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        host == "localhost" || address.is_ok_and(|it| it.to_canonical().is_loopback())
+    };
+    reqwest::Url::parse(url)
+        .is_ok_and(|url| url.scheme() == "http" && !url.host_str().is_some_and(is_loopback))
+}
+
 /// Creates a connection pool that uses no proxy and follows no redirect.
 ///
 /// Use this instead of `reqwest::Client::new`, which panics without a rustls crypto provider.
@@ -44,4 +55,19 @@ pub fn create_http_client(roots: &TrustRoots) -> reqwest::Result<reqwest::Client
         TrustRoots::Pem(pem) => builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?),
     }
     .build()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_http_to_another_host_is_remote_plaintext() {
+        for url in ["http://node-0:7001", "HTTP://192.0.2.1", "http://localhost@node.example"] {
+            assert!(is_remote_plaintext_url(url), "{url}");
+        }
+        for url in ["https://node-0", "http://127.0.0.2:1", "http://[::1]:1", "http://localhost"] {
+            assert!(!is_remote_plaintext_url(url), "{url}");
+        }
+    }
 }

@@ -8,7 +8,7 @@ mod member;
 mod node;
 pub mod spreadsheet;
 
-pub use http::{TrustRoots, create_http_client};
+pub use http::{TrustRoots, create_http_client, is_remote_plaintext_url};
 pub use ledger::{LedgerClient, LedgerError, Sender};
 pub use member::{EarlierAttempts, MemberClient};
 pub use node::{NodeClient, NodeError, StatementDownload};

@@ -143,11 +143,7 @@ pub async fn serve_listener(
     node: NodeHandle,
     environment: Environment,
 ) -> anyhow::Result<()> {
-    let tls_acceptor = config.tls.as_ref().map(TlsConfig::load_acceptor).transpose()?;
-    let address = listener.local_addr()?;
-    if tls_acceptor.is_none() && !address.ip().is_loopback() {
-        tracing::warn!(%address, "api.tls is not set, so tokens cross the network in clear text");
-    }
+    let tls_acceptor = config.load_tls_acceptor()?;
     let api = Arc::new(Api {
         node,
         tokens: TokenSet::new(config.tokens, config.source_file),

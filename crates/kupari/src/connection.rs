@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kupari_client::{MemberClient, NodeClient, TrustRoots, create_http_client};
+use kupari_client::{
+    MemberClient, NodeClient, TrustRoots, create_http_client, is_remote_plaintext_url,
+};
 use kupari_files::read_text;
 use serde::Deserialize;
 
@@ -26,6 +28,9 @@ pub struct ConnectionArgs {
     /// The PEM certificates to trust for https, instead of the system's.
     #[arg(long, value_name = "FILE", env = "KUPARI_CA_FILE")]
     ca_file: Option<PathBuf>,
+    /// Send the token to an http:// URL that is not a loopback address.
+    #[arg(long, env = "KUPARI_ALLOW_PLAINTEXT")]
+    allow_plaintext: bool,
     /// A devnet's directory, instead of --url and a token.
     #[arg(long, value_name = "DIR", requires = "member")]
     directory: Option<PathBuf>,
@@ -41,6 +46,13 @@ pub struct ConnectionArgs {
 impl ConnectionArgs {
     /// Creates a client of the member's nodes. Sends nothing.
     pub fn create_client(&self) -> Result<MemberClient> {
+        if let Some(url) = self.urls.iter().find(|url| is_remote_plaintext_url(url)) {
+            ensure!(
+                self.allow_plaintext,
+                "--url {url} would send the token in clear text: use https://, or pass \
+                 --allow-plaintext"
+            );
+        }
         let (urls, token) = match self.directory.as_deref().zip(self.member) {
             Some((directory, member)) => read_devnet_member(directory, member)?,
             None => (self.urls.clone(), self.read_token()?),
@@ -91,4 +103,32 @@ fn read_devnet_member(directory: &Path, index: usize) -> Result<(Vec<String>, St
         format!("--member is {index}, but must be below the member count, {member_count}")
     })?;
     Ok((member.nodes.into_iter().map(|node| node.url).collect(), member.token))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct CommandLine {
+        #[command(flatten)]
+        connection: ConnectionArgs,
+    }
+
+    #[test]
+    fn remote_http_url_requires_allow_plaintext() {
+        let token_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&token_file, "token").unwrap();
+        let create_client = |options: &str| {
+            let arguments = ["kupari", "--token-file", token_file.path().to_str().unwrap()];
+            let command_line =
+                CommandLine::parse_from(arguments.into_iter().chain(options.split(' ')));
+            command_line.connection.create_client().map(drop)
+        };
+        let error = create_client("--url http://127.0.0.1:1,http://node.example").unwrap_err();
+        assert!(error.to_string().contains("--url http://node.example would send"), "{error}");
+        create_client("--url http://node.example --allow-plaintext").unwrap();
+    }
 }

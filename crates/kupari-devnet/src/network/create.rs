@@ -169,6 +169,7 @@ impl Creator<'_> {
                 retained_batch_bytes: None,
                 api: ApiConfig {
                     listen_address: get_listen_address(host, api_port),
+                    allow_plaintext: host.is_some(),
                     tokens: vec![token_record.clone()],
                     ..ApiConfig::default()
                 },

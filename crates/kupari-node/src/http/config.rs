@@ -5,7 +5,7 @@ use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub struct ApiConfig {
     pub monitoring_listen_address: Option<SocketAddr>,
     /// Serves HTTPS instead of HTTP.
     pub tls: Option<TlsConfig>,
+    /// Permits HTTP on a `listen_address` that is not a loopback address, as behind a TLS proxy.
+    pub allow_plaintext: bool,
     /// The accepted tokens. With none, only the health checks, metrics and OpenAPI are reachable.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<TokenRecord>,
@@ -56,6 +58,7 @@ impl Default for ApiConfig {
             max_bulk_rows_per_second: const { NonZeroU32::new(1_000_000).unwrap() },
             monitoring_listen_address: None,
             tls: None,
+            allow_plaintext: false,
             tokens: Vec::new(),
             source_file: None,
         }
@@ -63,6 +66,17 @@ impl Default for ApiConfig {
 }
 
 impl ApiConfig {
+    /// Loads `tls`. Without it, fails if tokens would cross a network in clear text.
+    pub fn load_tls_acceptor(&self) -> anyhow::Result<Option<TlsAcceptor>> {
+        let address = self.listen_address;
+        ensure!(
+            self.tls.is_some() || self.allow_plaintext || address.ip().to_canonical().is_loopback(),
+            "api.listen_address {address} is not a loopback address, so tokens would cross the \
+             network in clear text: set api.tls, or api.allow_plaintext = true"
+        );
+        self.tls.as_ref().map(TlsConfig::load_acceptor).transpose()
+    }
+
     /// Sets `source_file` to `path`, and resolves relative paths against its directory.
     pub(crate) fn set_source_file(&mut self, path: &Path) {
         let directory = path.parent().unwrap_or(path);
@@ -77,7 +91,7 @@ impl ApiConfig {
 impl TlsConfig {
     /// Reads both files and checks that the key belongs to the certificate.
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
-    pub fn load_acceptor(&self) -> anyhow::Result<TlsAcceptor> {
+    fn load_acceptor(&self) -> anyhow::Result<TlsAcceptor> {
         let Self { certificate_file, key_file } = self;
         let chain = CertificateDer::pem_file_iter(certificate_file)
             .and_then(Iterator::collect)

@@ -73,3 +73,16 @@ async fn tls_server_answers_only_clients_that_trust_its_certificate() {
     assert!(create_client(TrustRoots::None).list_members().await.is_err());
     assert!(server.create_client().list_members().await.is_err());
 }
+
+#[tokio::test]
+async fn api_without_tls_refuses_a_non_loopback_address_unless_allowed() {
+    // The fixture's listener is on loopback whatever the configuration says.
+    let config = ApiConfig { listen_address: ([0, 0, 0, 0], 7001).into(), ..ApiConfig::default() };
+    let server = Server::start_with(config.clone()).await;
+    assert!(server.create_request("/livez").send().await.is_err());
+    let error = server.task.await.unwrap().unwrap_err();
+    assert!(error.to_string().contains("set api.tls"), "{error}");
+
+    let server = Server::start_with(ApiConfig { allow_plaintext: true, ..config }).await;
+    assert_eq!(server.create_request("/livez").send().await.unwrap().status(), 200);
+}

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use kupari_node::Setup;
-use kupari_node::http::TlsConfig;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -23,7 +22,7 @@ pub fn run(Args::Check { config, json }: Args) -> Result<()> {
     let setup = Setup::load(&config)?;
     setup.load_routes()?;
     setup.verify_network()?;
-    setup.config.api.tls.as_ref().map(TlsConfig::load_acceptor).transpose()?;
+    setup.config.api.load_tls_acceptor()?;
     if let Some(archive) = &setup.config.archive {
         for (name, path) in
             [("directory", &*archive.directory), ("index_directory", archive.get_index_directory())]
