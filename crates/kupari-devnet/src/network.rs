@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kupari_client::{LedgerClient, MemberClient, NodeClient, TrustRoots, create_http_client};
-use kupari_files::{read_json, read_key_file, write_json};
+use kupari_files::{read_json, read_key_file, write_private_json};
 use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
 
@@ -328,7 +328,7 @@ impl Devnet {
                 node.pid = self.get_process(NodeId::new(member.index, replica)).get_pid();
             }
         }
-        result.and(write_json(&self.directory().join(MANIFEST_FILE), &manifest))
+        result.and(write_private_json(&self.directory().join(MANIFEST_FILE), &manifest))
     }
 }
 

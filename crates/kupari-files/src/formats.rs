@@ -9,6 +9,9 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+const PUBLIC_MODE: u32 = 0o644;
+const PRIVATE_MODE: u32 = 0o600;
+
 /// Parses the JSON file at `path`.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&read_text(path)?)
@@ -22,12 +25,21 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// Replaces the file at `path` with `value` as JSON. A reader never sees a partial file.
 pub fn write_json<T: Serialize + ?Sized>(path: &Path, value: &T) -> Result<()> {
-    write_text(path, &(serde_json::to_string_pretty(value)? + "\n"))
+    write_text(path, &format_json(value)?, PUBLIC_MODE)
+}
+
+/// Like [`write_json`], for a file that only its owner may read.
+pub fn write_private_json<T: Serialize + ?Sized>(path: &Path, value: &T) -> Result<()> {
+    write_text(path, &format_json(value)?, PRIVATE_MODE)
 }
 
 /// Replaces the file at `path` with `value` as TOML. A reader never sees a partial file.
 pub fn write_toml<T: Serialize>(path: &Path, value: &T) -> Result<()> {
-    write_text(path, &toml::to_string(value)?)
+    write_text(path, &toml::to_string(value)?, PUBLIC_MODE)
+}
+
+fn format_json<T: Serialize + ?Sized>(value: &T) -> Result<String> {
+    Ok(serde_json::to_string_pretty(value)? + "\n")
 }
 
 /// Reads the UTF-8 file at `path`.
@@ -35,12 +47,12 @@ pub fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-fn write_text(path: &Path, text: &str) -> Result<()> {
+fn write_text(path: &Path, text: &str, mode: u32) -> Result<()> {
     let replace_file = || {
         let path = path::absolute(path)?;
         let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o644))
+            .permissions(Permissions::from_mode(mode))
             .tempfile_in(directory)?;
         file.write_all(text.as_bytes())?;
         // Otherwise a power loss can keep the rename and drop the contents.

@@ -16,7 +16,7 @@ pub use address_book::{Address, AddressBook, MAX_REPLICA_COUNT};
 pub use deny_list::{DenyList, DenyRule};
 pub use durability::sync_parent;
 pub use format_version::{FORMAT_FILE, declare_format_version, read_format_version};
-pub use formats::{read_json, read_text, read_toml, write_json, write_toml};
+pub use formats::{read_json, read_text, read_toml, write_json, write_private_json, write_toml};
 pub use key_file::{create_key_file, read_key_file};
 pub use open_file_limit::raise_open_file_limit;
 pub use registration::{NetworkTerms, Registration, assemble_network, parse_currency};

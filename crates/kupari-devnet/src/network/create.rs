@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kupari_files::{
-    NetworkTerms, Registration, assemble_network, create_key_file, write_json, write_toml,
+    NetworkTerms, Registration, assemble_network, create_key_file, write_json, write_private_json,
+    write_toml,
 };
 use kupari_node::NetworkStamp;
 use kupari_node::http::{ApiConfig, Scope, create_token};
@@ -67,7 +68,7 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
         create_private_directory(&directory)?;
         write_json(&directory.join(ADDRESS_BOOK_FILE), &address_book)?;
         write_json(&directory.join(GENESIS_FILE), committee.genesis())?;
-        write_json(&directory.join(MANIFEST_FILE), manifest)
+        write_private_json(&directory.join(MANIFEST_FILE), manifest)
     };
     for host in options.layout.iter().flat_map(Layout::list_hosts) {
         write_public_files(Some(host), &manifest.restrict_to_host(host))?;

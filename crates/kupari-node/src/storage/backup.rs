@@ -3,6 +3,7 @@
 //!
 //! Restoring is safe at any age, because replication treats every restarted node as possibly old.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
@@ -14,7 +15,9 @@ use super::directory::{
     self, CATALOG_FILE, FORMAT_FILE, HISTORY_FILE, INDEX_DIRECTORY, LOG_FILES, LockedDirectory,
     RESTORE_MARKER_FILE,
 };
-use super::file::{create_directory, describe_error, get_parent, rename_path};
+use super::file::{
+    PRIVATE_DIRECTORY_MODE, create_directory, describe_error, get_parent, rename_path,
+};
 use super::history::HistoryFile;
 use super::log::{LogFiles, LogScan};
 use super::restore_marker::write_restore_marker;
@@ -105,7 +108,10 @@ pub fn restore_backup(
 }
 
 fn create_staging_directory(parent: &Path) -> Result<tempfile::TempDir, StorageError> {
-    let staging = tempfile::Builder::new().prefix(".kupari-partial-").tempdir_in(parent);
+    let staging = tempfile::Builder::new()
+        .prefix(".kupari-partial-")
+        .permissions(fs::Permissions::from_mode(PRIVATE_DIRECTORY_MODE))
+        .tempdir_in(parent);
     Ok(staging.map_err(describe_error("create a directory in", parent))?)
 }
 

@@ -1,12 +1,15 @@
 //! The file operations that change the data directory. Tests inject their faults here.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 #[cfg(test)]
 use super::tests::disk as test_disk;
+
+/// A directory's files may contain the ids and texts of payments, which other users must not read.
+pub(super) const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
 
 /// The alignment of direct I/O that suits every device.
 pub(super) const BLOCK_BYTES: usize = 4096;
@@ -131,8 +134,18 @@ pub(super) fn create_directory(directory: &Path) -> io::Result<()> {
         return Ok(());
     }
     create_directory(get_parent(directory))?;
-    fs::create_dir_all(directory).map_err(describe_error("create", directory))?;
+    let result = DirBuilder::new().recursive(true).mode(PRIVATE_DIRECTORY_MODE).create(directory);
+    result.map_err(describe_error("create", directory))?;
     sync_directory(get_parent(directory))
+}
+
+/// Creates `directory` if it is missing. Its parents are never created, since they may be a mount
+/// point.
+pub(super) fn create_private_leaf_directory(directory: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(PRIVATE_DIRECTORY_MODE).create(directory) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        result => result.map_err(describe_error("create", directory)),
+    }
 }
 
 /// Durably renames `source` to `destination`.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -28,8 +28,8 @@ impl ResultFile {
             get_identity(path) != get_identity(input_path),
             "--result-file is the same as --file"
         );
-        let mut file =
-            File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
+        let mut file = file.with_context(|| format!("cannot create {}", path.display()))?;
         file.write_all(BYTE_ORDER_MARK.as_bytes())?;
         Ok(Self(file))
     }

@@ -13,7 +13,9 @@ use kupari_protocol::history::HistoryPosition;
 use lsm_tree::Slice;
 
 use super::tables::Tables;
-use crate::storage::file::{is_corruption, remove_directory, rename_path};
+use crate::storage::file::{
+    create_private_leaf_directory, is_corruption, remove_directory, rename_path,
+};
 
 /// The presence of this file in the index's directory makes `open` discard the index.
 const INVALID_MARKER_FILE: &str = "invalid";
@@ -123,9 +125,8 @@ impl Index {
     /// Makes the next `open` discard the index. If this fails, the corruption is found again.
     pub fn invalidate(&self) {
         let marker = self.directory.join(INVALID_MARKER_FILE);
-        // The directory may exist. Its parents are never created, since they may be a mount point.
-        let _ = fs::create_dir(&self.directory);
-        if let Err(error) = fs::write(&marker, []) {
+        let created = create_private_leaf_directory(&self.directory);
+        if let Err(error) = created.and_then(|()| fs::write(&marker, [])) {
             tracing::warn!(path = %marker.display(), %error, "cannot mark the index as invalid");
         }
     }

@@ -23,6 +23,7 @@ use rustix::io::Errno;
 
 use super::index::Memtable;
 use super::job::Job;
+use crate::storage::file::create_private_leaf_directory;
 use crate::storage::file::{create_corruption_error, describe_error};
 
 /// The tree's garbage collection watermark. Items are numbered above it, so compaction keeps every
@@ -153,6 +154,8 @@ impl Shared {
         if let Some(tree) = &*tree {
             return Ok(tree.clone());
         }
+        // The library's files are readable by all users, and their keys are payment ids.
+        create_private_leaf_directory(&self.directory)?;
         // Only level 0, which is small, keeps its filters and block indexes in memory. The other
         // levels read theirs in partitions, so memory does not grow with the number of keys.
         let counter = SequenceNumberCounter::default;

@@ -1,6 +1,7 @@
 //! Backup and restore.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -103,5 +104,20 @@ fn failed_backup_leaves_nothing_behind() {
         backups.fail_after(failing_operation);
         create_backup(disk.get_path(), IDENTITY, &backups.get_path().join("backup")).unwrap_err();
         assert_eq!(fs::read_dir(backups.get_path()).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn data_directory_index_and_backup_are_private() {
+    let disk = TestDisk::new();
+    let [data_directory, backup] = ["data", "backup"].map(|name| disk.get_path().join(name));
+    let (mut node, mut model) = (TestNode::open(&data_directory).unwrap(), Model::new());
+    let index_directory = data_directory.join("index");
+    for seed in (0..100).take_while(|_| !index_directory.exists()) {
+        model.run_workload(&mut node, &mut create_random(seed), 1).unwrap();
+    }
+    create_backup(&data_directory, IDENTITY, &backup).unwrap();
+    for path in [data_directory, index_directory, backup] {
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700, "{}", path.display());
     }
 }

@@ -1,6 +1,7 @@
 //! `kupari pay --file`.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use kupari_client::NodeClient;
 use serde_json::Value;
@@ -59,7 +60,9 @@ async fn result_file_gives_each_row_its_status() {
     let arguments = "pay --yes --on-insufficient-funds refuse --file";
     let error = expect_failure(run_as_member(&cluster, arguments, &[&path]).await);
     assert!(error.contains("2 payments failed"), "{error}");
-    let results = fs::read_to_string(path.with_extension("result.csv")).unwrap();
+    let result_path = path.with_extension("result.csv");
+    assert_eq!(result_path.metadata().unwrap().mode() & 0o777, 0o600);
+    let results = fs::read_to_string(result_path).unwrap();
     let expected = [
         "2,used,member-1,2.00,,rejected,,,id belongs to a payment with a different amount_minor \
          (409 id_conflict)",

@@ -1,5 +1,6 @@
 //! Scopes, and the creation and revocation of tokens on a running node.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use kupari_client::NodeClient;
@@ -68,4 +69,11 @@ async fn stream_of_a_revoked_token_ends_without_further_events() {
     cluster.pay("a", 1, 0, 5).await;
     let text = stream.text().await.unwrap();
     assert!(text.contains("event: error") && !text.contains("payment.received"), "{text}");
+}
+
+#[tokio::test]
+async fn devnet_manifest_with_the_tokens_is_private() {
+    let cluster = Cluster::start(4).await;
+    let metadata = cluster.directory().join("devnet.json").metadata().unwrap();
+    assert_eq!(metadata.mode() & 0o777, 0o600);
 }
