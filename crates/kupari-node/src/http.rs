@@ -43,7 +43,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use self::authorization::TokenSet;
-use self::budget::MemoryBudget;
+use self::budget::{MemoryBudget, READ_BUDGET_BYTES, WRITE_BUDGET_BYTES};
 pub use self::config::{ApiConfig, TlsConfig};
 use self::metrics::RequestMetrics;
 use self::quota::Quota;
@@ -156,8 +156,8 @@ pub async fn serve_listener(
             config.max_bulk_rows_per_second.get(),
         ),
         request_log: RequestLog::new(),
-        write_budget: MemoryBudget::new(),
-        read_budget: MemoryBudget::new(),
+        write_budget: MemoryBudget::new(WRITE_BUDGET_BYTES),
+        read_budget: MemoryBudget::new(READ_BUDGET_BYTES),
         event_calls: Arc::new(Semaphore::new(events::MAX_CALLS)),
         search_threads: Arc::new(Semaphore::new(search::MAX_THREADS)),
         exports: Arc::new(Semaphore::new(statements::MAX_EXPORTS)),

@@ -17,6 +17,9 @@ use crate::history::HistoryPosition;
 pub const MAX_SUBMIT_PAYMENTS: usize = 10_000;
 /// The largest `limit` of a [`Request::GetEvents`].
 pub const MAX_EVENT_LIMIT: u32 = 10_000;
+/// The memory that a page of events may use for each unit of its `limit`, as a value or as JSON.
+/// A page of long texts ends early, but has at least one event.
+pub const EVENT_BYTES: usize = 1_024;
 /// The largest `limit` of a [`ListQuery`].
 pub const MAX_LIST_LIMIT: u32 = 2_000;
 /// The largest `wait_ms`.
@@ -250,6 +253,39 @@ pub struct Event {
     pub time_ms: u64,
     /// What happened.
     pub body: EventBody,
+}
+
+impl Event {
+    /// Returns an upper bound on the event's size, as a value and as JSON.
+    pub fn estimate_bytes(&self) -> usize {
+        /// Field names, numbers, times, the cursor and the members' names.
+        const FIXED_BYTES: usize = 768;
+        const METADATA_ENTRY_BYTES: usize = 64;
+        let count_json_bytes = |text: &str| {
+            let count_escaped_bytes = |byte| match byte {
+                0..0x20 => 6,
+                b'"' | b'\\' => 2,
+                _ => 1,
+            };
+            text.bytes().map(count_escaped_bytes).sum::<usize>()
+        };
+        let count_remittance_bytes = |remittance: &Remittance| {
+            let text_bytes: usize = remittance.list_texts().into_iter().map(count_json_bytes).sum();
+            // The event's own id may repeat the payment's.
+            text_bytes + 2 * count_json_bytes(&remittance.id)
+        };
+        let text_bytes = match &self.body {
+            EventBody::Received { remittance: Some(it), .. } => count_remittance_bytes(it),
+            EventBody::Finished(view) => {
+                let entry_sizes = view.options.metadata.iter().map(|(key, value)| {
+                    METADATA_ENTRY_BYTES + count_json_bytes(key) + count_json_bytes(value)
+                });
+                count_remittance_bytes(&view.remittance) + entry_sizes.sum::<usize>()
+            }
+            _ => 0,
+        };
+        FIXED_BYTES + text_bytes
+    }
 }
 
 /// What an [`Event`] reports.

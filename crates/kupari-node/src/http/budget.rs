@@ -11,10 +11,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::ApiError;
 
-const BUDGET_BYTES: usize = 64 * 1024 * 1024;
+pub(super) const WRITE_BUDGET_BYTES: usize = 64 * 1024 * 1024;
+pub(super) const READ_BUDGET_BYTES: usize = 256 * 1024 * 1024;
 /// Up to this size, the connection limit is the only bound. So single payments still succeed
 /// while large requests have exhausted the budget.
-const UNMETERED_BYTES: usize = 64 * 1024;
+const UNMETERED_BYTES: usize = 100 * 1024;
 
 /// A number of bytes that requests reserve before they allocate.
 pub(super) struct MemoryBudget(Arc<Semaphore>);
@@ -26,8 +27,8 @@ pub(super) struct Reservation {
 }
 
 impl MemoryBudget {
-    pub(super) fn new() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+    pub(super) fn new(byte_count: usize) -> Self {
+        Self(Arc::new(Semaphore::new(byte_count)))
     }
 
     /// Reserves `byte_count` bytes, or fails at once with a retryable error.
@@ -39,12 +40,27 @@ impl MemoryBudget {
             self.0.clone().try_acquire_many_owned(byte_count.try_into().unwrap_or(u32::MAX));
         Ok(Reservation { _permit: Some(Arc::new(permit.map_err(|_| RequestError::Overloaded)?)) })
     }
+
+    /// Creates a JSON response that reserves its actual size, for a `body` that has no estimate.
+    pub(super) fn create_json_response(&self, body: &impl Serialize) -> Result<Response, ApiError> {
+        let json = encode_json(body);
+        Ok(self.reserve(json.len())?.into_response(json))
+    }
+}
+
+fn encode_json(body: &impl Serialize) -> Vec<u8> {
+    let mut json = serde_json::to_vec(body).expect("API types serialize without error");
+    json.shrink_to_fit();
+    json
 }
 
 impl Reservation {
     /// Creates a JSON response that holds the reservation until the client has read all of it.
     pub(super) fn into_json_response(self, body: &impl Serialize) -> Response {
-        let json = serde_json::to_vec(body).expect("API types serialize without error");
+        self.into_response(encode_json(body))
+    }
+
+    fn into_response(self, json: Vec<u8>) -> Response {
         let body = Bytes::from_owner(ReservedBuffer { json, _reservation: self });
         ([(CONTENT_TYPE, "application/json")], body).into_response()
     }

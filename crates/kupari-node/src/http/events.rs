@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response as HttpResponse};
 use futures_util::{StreamExt, stream};
 use kupari_client::api::{ErrorCode, EventPage, LATEST_CURSOR};
 use kupari_protocol::api::{
-    Cursor, Event, EventStart, MAX_EVENT_LIMIT, Request, RequestError, Response,
+    Cursor, EVENT_BYTES, Event, EventStart, MAX_EVENT_LIMIT, Request, RequestError, Response,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -26,8 +26,6 @@ use crate::handle::create_stopping_error;
 /// limit on calls, so readers leave room for payments.
 pub(super) const MAX_CALLS: usize = 2_048;
 const DEFAULT_LIMIT: u32 = 100;
-/// The estimated memory of an event until it is sent.
-const EVENT_BYTES: usize = 256;
 const STREAM_PAGE_LIMIT: u32 = 1_000;
 /// The longest silence on a stream.
 const STREAM_WAIT_MS: u32 = 15_000;
@@ -40,7 +38,7 @@ pub(super) struct PageParameters {
     /// A cursor from an earlier response, or `latest`. The default is the beginning of the feed.
     #[serde(default)]
     after: String,
-    /// The largest number of events to return.
+    /// The largest number of events to return. A page of long texts has fewer.
     #[param(minimum = 1, maximum = 10_000, default = 100, nullable = false)]
     limit: Option<u32>,
     /// How long to wait for the first event, from `0s` (the default) to `60s`.

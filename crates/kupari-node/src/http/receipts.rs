@@ -44,7 +44,7 @@ pub(super) async fn get_receipt(
         let detail = format!("this member has no saved payment {sequence} of {payer_name}");
         ApiError::new(ErrorCode::NotFound, "sequence", detail)
     })?;
-    Ok(api.read_budget.reserve(document.proof.len())?.into_json_response(&document))
+    api.read_budget.create_json_response(&document)
 }
 
 /// Import a receipt

@@ -24,8 +24,8 @@ use crate::reports::{Filter, Progress, ReportError, Reports, Row, Search, Search
 pub(super) const MAX_THREADS: usize = 16;
 const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 1_000;
-/// The estimated memory of a result, until it is sent.
-const ROW_BYTES: usize = 640;
+/// The memory of a result with the longest texts and metadata, before it is JSON.
+const ROW_BYTES: usize = 4_096;
 
 /// List and search payments
 ///
@@ -43,7 +43,7 @@ pub(super) async fn list_payments(
     let limit = check_limit(query.limit, MAX_LIMIT)? as usize;
     let cursor = parse_cursor(&query)?;
     let mut search = Search::new(create_filter(&api.node, query)?, cursor, limit);
-    let reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
+    let _reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
     let next_cursor = loop {
         let (reports, listing) = fetch_listing(&api, search.get_list_query()).await?;
         // The permit moves to the thread, which outlives a cancelled request.
@@ -55,10 +55,10 @@ pub(super) async fn list_payments(
             break next_cursor;
         }
     };
-    Ok(reservation.into_json_response(&PaymentPage {
+    api.read_budget.create_json_response(&PaymentPage {
         data: search.rows.into_iter().map(|row| convert_row(&api.node, row)).collect(),
         next_cursor: next_cursor.map(|cursor| hex::encode(encode(&cursor))),
-    }))
+    })
 }
 
 pub(super) fn check_limit(limit: Option<u32>, max_limit: u32) -> Result<u32, ApiError> {

@@ -9,7 +9,8 @@ use kupari_types::{MemberId, Receipt, SignedHeader};
 use super::entry::{create_batch_key, create_id_key};
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore};
 use crate::api::{
-    Cursor, Event, EventBody, PaymentRequest, PaymentStatus, PaymentView, SparseOptions,
+    Cursor, EVENT_BYTES, Event, EventBody, PaymentRequest, PaymentStatus, PaymentView,
+    SparseOptions,
 };
 
 /// The number of index entries that one receipt page examines.
@@ -141,21 +142,25 @@ pub(crate) fn contains_cursor(history: &mut dyn HistoryStore, cursor: Cursor) ->
 }
 
 /// Returns up to `limit` events after the valid `cursor`, and the cursor to continue from.
+/// Their size is within [`EVENT_BYTES`] times `limit`, unless the first alone exceeds that.
 pub(crate) fn read_events(
     history: &mut dyn HistoryStore,
     mut cursor: Cursor,
     limit: usize,
 ) -> io::Result<(Vec<Event>, Cursor)> {
-    let mut events = Vec::new();
+    let (mut events, mut byte_count) = (Vec::new(), 0);
     while cursor.position != history.get_end() {
         let (entry, next_position) = history.read(cursor.position)?;
         for body in iter_events(&entry, cursor.event_count.into()) {
-            if events.len() == limit {
+            let (event_count, entry_checksum) = (cursor.event_count + 1, next_position.checksum);
+            let next_cursor = Cursor { event_count, entry_checksum, ..cursor };
+            let event = Event { cursor: next_cursor, time_ms: entry.time_ms, body };
+            byte_count += event.estimate_bytes();
+            if events.len() == limit || (byte_count > limit * EVENT_BYTES && !events.is_empty()) {
                 return Ok((events, cursor));
             }
-            cursor.event_count += 1;
-            cursor.entry_checksum = next_position.checksum;
-            events.push(Event { cursor, time_ms: entry.time_ms, body });
+            cursor = next_cursor;
+            events.push(event);
         }
         cursor = Cursor { position: next_position, ..Cursor::default() };
     }

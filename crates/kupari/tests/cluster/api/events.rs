@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kupari_client::api::{Event, EventData, LATEST_CURSOR};
+use kupari_protocol::api::EVENT_BYTES;
 use reqwest::Response;
 
 use super::{FIRST_NODE, LONG_WAIT, create_request};
@@ -102,4 +103,37 @@ async fn event_ids_survive_a_loss_of_all_disks() {
     cluster.wipe(&nodes).unwrap();
     cluster.restart_and_wait(&nodes).await;
     assert_eq!(wait_until("the rebuilt feed has four ids", read_ids).await, expected);
+}
+
+#[tokio::test]
+async fn page_of_the_longest_texts_stays_within_its_memory_reservation() {
+    const LIMIT: u32 = 40;
+    let cluster = Cluster::start(4).await;
+    // Each of these characters takes 6 bytes in JSON.
+    let create_text = |length: usize| "\u{1}".repeat(length);
+    let create_payment = |index| {
+        let mut payment = cluster.create_payment(&format!("{index:02}{}", create_text(198)), 1, 1);
+        payment.reference = create_text(140);
+        payment.metadata.insert("k".to_owned(), create_text(1_023));
+        payment
+    };
+    let (client, payments) = (cluster.create_client(0), (0..LIMIT).map(create_payment));
+    let payments: Vec<_> = payments.collect();
+    client.call(|node| node.submit_payments(&payments, TIMEOUT)).await.unwrap();
+
+    let (mut cursor, mut ids) = (None, Vec::new());
+    for limit in [1, LIMIT].into_iter().cycle() {
+        let call = client.call(|node| node.get_events(cursor.as_deref(), limit, Duration::ZERO));
+        let page = call.await.unwrap();
+        if page.data.is_empty() {
+            break;
+        }
+        let byte_count = serde_json::to_vec(&page).unwrap().len();
+        assert!(limit == 1 || byte_count <= LIMIT as usize * EVENT_BYTES, "{byte_count} bytes");
+        ids.extend(page.data.into_iter().map(|event| event.id));
+        cursor = Some(page.next_cursor);
+    }
+    let expected_ids: Vec<_> =
+        payments.iter().map(|it| format!("payment.saved:{}", it.id)).collect();
+    assert_eq!(ids, expected_ids);
 }
