@@ -206,9 +206,11 @@ async fn header_with_too_few_locks_for_a_quorum_is_finished_after_recovery(repli
         cluster.wipe(&nodes).unwrap();
         cluster.restart(&nodes).await.unwrap();
         cluster.wait_for_reason(nodes[0], "a quorum").await;
-        cluster.heal().unwrap();
+        // Each holder of a lock reaches 4 members, so only the payer can finish the header.
+        cluster.partition_members(&[&[1], &[2], &[3]]);
 
         let payment = cluster.pay(CAPTURED_ID, MEMBER, 1, CAPTURED_AMOUNT).await;
+        cluster.heal().unwrap();
         assert_eq!(payment.sequence, Some(batch.header().first_sequence));
     };
     cluster.run_under_retrying_load(scenario).await;
