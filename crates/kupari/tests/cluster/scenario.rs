@@ -322,11 +322,10 @@ pub async fn read_feed(client: &MemberClient, mut cursor: Option<String>) -> Vec
     loop {
         let call = client.call(|it| it.get_events(cursor.as_deref(), PAGE_LIMIT, Duration::ZERO));
         let page = call.await.unwrap();
-        let is_last = page.data.len() < PAGE_LIMIT as usize;
-        events.extend(page.data);
-        if is_last {
+        if page.data.is_empty() {
             return events;
         }
+        events.extend(page.data);
         cursor = Some(page.next_cursor);
     }
 }

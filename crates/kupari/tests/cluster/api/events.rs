@@ -95,7 +95,9 @@ async fn event_ids_survive_a_loss_of_all_disks() {
     let client = cluster.create_client(0);
     let read_ids = async || {
         let call = client.call(|node| node.get_events(None, 100, Duration::ZERO));
-        let ids: BTreeSet<_> = call.await.unwrap().data.into_iter().map(|it| it.id).collect();
+        let mut events = call.await.unwrap().data;
+        events.retain(|it| !matches!(it.data, EventData::RolledBack(_)));
+        let ids: BTreeSet<_> = events.into_iter().map(|it| it.id).collect();
         (ids.len() == 4).then_some(ids)
     };
     let expected = wait_until("the feed has four ids", read_ids).await;
