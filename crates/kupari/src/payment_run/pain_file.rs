@@ -15,6 +15,9 @@ const NAMESPACES: [&str; 2] = [
 ];
 /// The `EndToEndId` of a transaction that has none.
 const PLACEHOLDER_ID: &str = "NOTPROVIDED";
+/// The document types of commercial, metered-service, hire and self-billed invoices.
+const INVOICE_CODES: [&str; 4] = ["CINV", "MSIN", "HIRI", "SBIN"];
+const BILL_OF_LADING_CODE: &str = "BOLD";
 /// Bounds memory. The largest file has about half as many nodes if it is indented.
 const MAX_NODE_COUNT: u32 = 30_000_000;
 const MAX_ATTRIBUTE_COUNT: u32 = 64;
@@ -160,12 +163,13 @@ impl Reader<'_> {
             .unwrap_or_else(|| format!("{}/{position}", self.message_id));
         let payee = find_party(transaction, "Cdtr")?
             .context("the payee is missing; put its name in CdtrAcct/Id/Othr/Id")?;
+        let texts = read_remittance(transaction)?;
         let cells = Cells {
             id: &id,
             payee: &payee,
             amount: &format_decimal(amount),
             currency,
-            texts: [&read_reference(transaction)?, "", "", "", ""],
+            texts: texts.each_ref().map(String::as_str),
             ..Cells::default()
         };
         self.validator.add_row(self.get_line(transaction), &cells);
@@ -186,17 +190,45 @@ fn find_party(element: Node, role: &str) -> Result<Option<String>> {
     Ok(account_id.or(find_text(element, &format!("{role}/Nm"))?))
 }
 
-/// Joins the unstructured remittance lines, the document numbers and the creditor references.
-fn read_reference(transaction: Node) -> Result<String> {
-    let Some(remittance) = find_element(transaction, "RmtInf")? else { return Ok(String::new()) };
-    let mut parts: Vec<_> = iter_children(remittance, "Ustrd").map(read_text).collect();
+/// Returns the reference, memo, invoice, shipment and leg. This inverts the camt.053 export.
+///
+/// The reference is the creditor's own, or else the first unstructured line. Every text that has no
+/// field of its own goes into the memo, so none is dropped.
+fn read_remittance(transaction: Node) -> Result<[String; 5]> {
+    let Some(remittance) = find_element(transaction, "RmtInf")? else {
+        return Ok(Default::default());
+    };
+    let [mut references, mut notes, mut invoices, mut shipments, mut legs]: [Vec<String>; 5] =
+        Default::default();
     for structured in iter_children(remittance, "Strd") {
+        references.extend(find_text(structured, "CdtrRefInf/Ref")?);
         for document in iter_children(structured, "RfrdDocInf") {
-            parts.push(find_text(document, "Nb")?);
+            let numbers = match find_text(document, "Tp/CdOrPrtry/Cd")?.as_deref() {
+                Some(BILL_OF_LADING_CODE) => &mut shipments,
+                Some(code) if !INVOICE_CODES.contains(&code) => &mut notes,
+                _ => &mut invoices,
+            };
+            numbers.extend(find_text(document, "Nb")?);
         }
-        parts.push(find_text(structured, "CdtrRefInf/Ref")?);
+        for text in iter_children(structured, "AddtlRmtInf").filter_map(read_text) {
+            match text.split_once(' ') {
+                Some(("shipment", id)) => shipments.push(id.to_owned()),
+                Some(("leg", id)) => legs.push(id.to_owned()),
+                _ => notes.push(text),
+            }
+        }
     }
-    Ok(parts.into_iter().flatten().collect::<Vec<_>>().join(" "))
+    references.extend(iter_children(remittance, "Ustrd").filter_map(read_text));
+    let mut references = references.into_iter();
+    let reference = references.next().unwrap_or_default();
+    let [invoice, shipment, leg] = [invoices, shipments, legs].map(|mut values| {
+        if values.len() > 1 {
+            notes.append(&mut values);
+        }
+        values.pop().unwrap_or_default()
+    });
+    let memo = references.chain(notes).collect::<Vec<_>>().join(" ");
+    Ok([reference, memo, invoice, shipment, leg])
 }
 
 fn iter_children<'a, 'i>(parent: Node<'a, 'i>, name: &str) -> impl Iterator<Item = Node<'a, 'i>> {
@@ -261,6 +293,38 @@ mod tests {
             let payments = validator.rows.iter().map(|row| &row.payment);
             let fields = payments.map(|it| (&*it.id, &*it.payee, it.amount_minor, &*it.reference));
             assert_eq!(fields.collect::<Vec<_>>(), expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn remittance_fills_each_field_and_drops_no_text() {
+        let create_document = |code: &str, number: &str| {
+            format!(
+                "<RfrdDocInf><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Nb>{number}</Nb></RfrdDocInf>"
+            )
+        };
+        let invoice = create_document("CINV", "88");
+        let untyped = "<RfrdDocInf><Nb>89</Nb></RfrdDocInf>";
+        let additional = "<AddtlRmtInf>shipment S-7</AddtlRmtInf><AddtlRmtInf>leg 2</AddtlRmtInf>";
+        let creditor = "<CdtrRefInf><Ref>RF18</Ref></CdtrRefInf><AddtlRmtInf>late</AddtlRmtInf>";
+        let others = create_document("BOLD", "B-1") + &create_document("CREN", "C-2");
+        for (remittance, expected) in [
+            (
+                format!("<Ustrd>a</Ustrd><Ustrd>b</Ustrd><Strd>{invoice}{additional}</Strd>"),
+                ["a", "b", "88", "S-7", "2"],
+            ),
+            (
+                format!("<Ustrd>a</Ustrd><Strd>{untyped}{creditor}</Strd>"),
+                ["RF18", "a late", "89", "", ""],
+            ),
+            (
+                format!("<Strd>{invoice}</Strd><Strd>{untyped}{others}</Strd>"),
+                ["", "C-2 88 89", "", "B-1", ""],
+            ),
+        ] {
+            let text = FILE.replace("<Ustrd>Invoice 88 &amp; leg 2</Ustrd>", &remittance);
+            let it = validate_text(&text).unwrap().rows.remove(0).payment;
+            assert_eq!([it.reference, it.memo, it.invoice, it.shipment, it.leg], expected);
         }
     }
 
