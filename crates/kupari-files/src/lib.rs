@@ -19,7 +19,9 @@ pub use format_version::{FORMAT_FILE, declare_format_version, read_format_versio
 pub use formats::{read_json, read_text, read_toml, write_json, write_private_json, write_toml};
 pub use key_file::{create_key_file, read_key_file};
 pub use open_file_limit::raise_open_file_limit;
-pub use registration::{NetworkTerms, Registration, assemble_network, parse_currency};
+pub use registration::{
+    NetworkTerms, Registration, assemble_network, find_currency_symbol, parse_currency,
+};
 
 /// The files that a running node reloads: where nodes are, and which of them to avoid.
 #[derive(Clone, Debug)]

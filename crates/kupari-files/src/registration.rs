@@ -68,6 +68,11 @@ pub fn parse_currency(text: &str) -> Result<Currency> {
     Ok(code.parse()?)
 }
 
+/// Returns the symbol of `currency`, such as `€`.
+pub fn find_currency_symbol(currency: Currency) -> Option<String> {
+    iso_currency::Currency::from_code(currency.as_str()).map(|entry| entry.symbol().symbol)
+}
+
 /// Verifies `registrations` and orders them by name, so their input order does not matter. A
 /// trailing number is compared by its length first, so `bank-2` precedes `bank-10`.
 pub fn assemble_network(

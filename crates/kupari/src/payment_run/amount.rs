@@ -2,9 +2,22 @@
 
 use anyhow::{Result, bail, ensure};
 use kupari_client::amount::{AmountError, parse_decimal};
+use kupari_types::Currency;
 
 const DECIMAL_MARKS: [char; 2] = ['.', ','];
-const GROUP_SEPARATORS: [char; 7] = ['.', ',', ' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
+pub const GROUP_SEPARATORS: [char; 7] = ['.', ',', ' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
+
+/// Removes the code or the symbol of `currency`, which a cell in currency format has at either end.
+pub fn strip_currency(text: &str, currency: Currency) -> &str {
+    if text.starts_with(char::is_numeric) && text.ends_with(char::is_numeric) {
+        return text;
+    }
+    let symbol = kupari_files::find_currency_symbol(currency);
+    let mut marks = [currency.as_str()].into_iter().chain(symbol.as_deref());
+    marks
+        .find_map(|mark| text.strip_prefix(mark).or(text.strip_suffix(mark)))
+        .map_or(text, str::trim)
+}
 
 /// Converts an amount in any locale to minor units, if its text has only one possible meaning.
 ///
@@ -22,7 +35,7 @@ pub fn parse_amount(text: &str) -> Result<u64> {
     let groups: Vec<&str> = whole.split(GROUP_SEPARATORS).collect();
     let result = parse_decimal(&format!("{}.{fraction}", groups.concat()));
     if result == Err(AmountError::Malformed) {
-        bail!("expected a number without a currency or an exponent, such as 1250.50");
+        bail!("expected a number without an exponent or another currency, such as 1250.50");
     }
     if result == Err(AmountError::ExcessDecimals) && fraction.len() == 3 && groups.len() == 1 {
         bail!(
@@ -69,6 +82,18 @@ mod tests {
     }
 
     #[test]
+    fn only_the_currency_of_the_network_is_stripped() {
+        let parse_cell = |text| parse_amount(strip_currency(text, Currency::DEFAULT)).ok();
+        for text in ["€1,250.50", "1.250,50\u{a0}€", "EUR 1250.50", "1250,5EUR"] {
+            assert_eq!(parse_cell(text), Some(125_050), "{text}");
+        }
+        for text in ["$1250.50", "1250.50 USD", "-€12.50", "€-12.50", "€1,250", "12€50", "€"]
+        {
+            assert_eq!(parse_cell(text), None, "{text}");
+        }
+    }
+
+    #[test]
     fn ambiguous_or_inexact_amount_is_rejected_with_its_cause() {
         for (text, expected) in [
             ("1,250", "either a thousands separator"),
@@ -81,8 +106,8 @@ mod tests {
             ("1,250 000.00", "irregular"),
             ("-12.50", "greater than 0"),
             ("0,00", "greater than 0"),
-            ("€12.50", "without a currency"),
-            ("1.25E+3", "without a currency or an exponent"),
+            ("€12.50", "another currency"),
+            ("1.25E+3", "without an exponent"),
             ("(12.50)", "expected a number"),
         ] {
             let error = parse_amount(text).unwrap_err().to_string();

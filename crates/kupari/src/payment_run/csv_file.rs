@@ -204,6 +204,9 @@ mod tests {
             (",Acme,1,", "id is empty"),
             ("=A1,Acme,1,", "formula"),
             ("1.23457E+15,Acme,1,", "scientific notation"),
+            ("1001.0,Acme,1,", "that a spreadsheet has formatted"),
+            ("\"1,001\",Acme,1,", "that a spreadsheet has formatted"),
+            ("j,Acme,$1.00,", "another currency"),
             (&long_reference, "reference has 141 characters"),
             ("i,Acme,1,\"leg\nj,Acme,1,", "a quoted field is not closed"),
         ];

@@ -11,7 +11,7 @@ use kupari_protocol::api::PaymentOptions;
 use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS};
 
 use super::Row;
-use super::amount::parse_amount;
+use super::amount::{GROUP_SEPARATORS, parse_amount, strip_currency};
 
 /// The text of one row. An absent column is empty.
 #[derive(Default)]
@@ -74,7 +74,8 @@ impl Validator {
         let results = (
             self.register_id(line, cells.id),
             self.find_payee(cells.payee),
-            parse_amount(cells.amount).with_context(|| format!("amount {}", quote(cells.amount))),
+            parse_amount(strip_currency(cells.amount, self.currency))
+                .with_context(|| format!("amount {}", quote(cells.amount))),
             read_optional_fields(cells, self.template.clone()),
             self.check_currency(cells.currency),
         );
@@ -135,6 +136,10 @@ impl Validator {
             !(id.contains("E+") && id.replace(',', ".").parse::<f64>().is_ok()),
             "id {id:?} is in scientific notation and has lost digits; format the column as text"
         );
+        ensure!(
+            !is_formatted_number(id),
+            "id {id:?} looks like a number that a spreadsheet has formatted; format the column as text, or start each id with a letter"
+        );
         match self.lines_by_id.insert(id.to_owned(), line) {
             Some(previous) => bail!("id {id:?} is also on line {previous}"),
             None => Ok(()),
@@ -150,6 +155,16 @@ impl Validator {
         );
         Ok(())
     }
+}
+
+/// Returns whether `text` is an integer with thousands separators or a zero fraction.
+fn is_formatted_number(text: &str) -> bool {
+    let groups: Vec<_> = text.split(GROUP_SEPARATORS).collect();
+    let [first, middle @ .., last] = &groups[..] else { return false };
+    let has_zero_fraction = matches!(*last, "0" | "00") && middle.iter().all(|it| it.len() == 3);
+    let is_grouped = first.len() <= 3 && groups[1..].iter().all(|it| it.len() == 3);
+    groups.iter().all(|it| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_digit()))
+        && (has_zero_fraction || is_grouped)
 }
 
 /// Returns `payment` with the texts and options of `cells`. An empty cell keeps the option.
