@@ -76,6 +76,7 @@ fn parse_sites(text: &str) -> anyhow::Result<Vec<Vec<String>>> {
     let mut sites: Vec<(String, Vec<String>)> = Vec::new();
     visit_rows(text, ["host", "site"], |cells| {
         let [host, site] = cells.map(|cell| cell.text.trim().to_lowercase());
+        ensure!(!site.is_empty(), "site is empty; name it on every row");
         ensure!(!sites.iter().any(|it| it.1.contains(&host)), "host {host} is listed twice");
         match sites.iter_mut().find(|it| it.0 == site) {
             Some((_, hosts)) => hosts.push(host),
@@ -152,6 +153,12 @@ mod tests {
         assert_eq!(format!("{error:#}"), "line 3: member 1 is listed twice");
         let error = parse_deposits("member,funds\n1,5", 2).unwrap_err();
         assert!(error.to_string().contains("no header row with the columns member,deposit"));
+    }
+
+    #[test]
+    fn host_without_a_site_is_refused() {
+        let error = parse_sites("host,site\na,east\nb,\n").unwrap_err();
+        assert!(format!("{error:#}").starts_with("line 3: site is empty"), "{error:#}");
     }
 
     #[test]

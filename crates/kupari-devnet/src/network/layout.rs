@@ -52,7 +52,7 @@ impl Layout {
         for hosts in &self.sites {
             ensure!(
                 hosts.len() >= replica_count.into(),
-                "the site of hosts {hosts:?} is too small for a member with {replica_count} nodes"
+                "the site of hosts {hosts:?} is too small for a member with {replica_count} nodes; check that each site has one spelling"
             );
         }
         Ok(())
