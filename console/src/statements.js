@@ -25,6 +25,19 @@ function createAmountColumn(title, getAmount) {
   return { title, className: "amount", createCell: (it) => formatAmount(getAmount(it)) };
 }
 
+/** @param {StatementSummary} statement */
+function createBondCell({ opening_bond_minor, slashed_minor, bond_minor, rewarded_minor }) {
+  const notes = [];
+  if (slashed_minor !== "0") {
+    notes.push(`${formatAmount(opening_bond_minor)} − ${formatAmount(slashed_minor)} slashed`);
+  }
+  if (rewarded_minor !== "0") {
+    notes.push(`${formatAmount(rewarded_minor)} reward paid out`);
+  }
+  const noteElements = notes.map((text) => createElement("div", "note", text));
+  return createElement("div", "", formatAmount(bond_minor), ...noteElements);
+}
+
 /** @type {Column<StatementSummary>[]} */
 const FIGURE_COLUMNS = [
   { title: "Block", className: "", createCell: (it) => String(it.ledger_height) },
@@ -37,6 +50,7 @@ const FIGURE_COLUMNS = [
     (it) => BigInt(it.withdrawn_minor) + BigInt(it.released_minor),
   ),
   createAmountColumn("Closing", (it) => it.closing_minor),
+  { title: "Bond", className: "amount", createCell: createBondCell },
 ];
 
 /** @param {DailyStatement[]} days */

@@ -114,6 +114,10 @@ export interface StatementSummary {
   withdrawn_minor: string;
   released_minor: string;
   closing_minor: string;
+  opening_bond_minor: string;
+  bond_minor: string;
+  slashed_minor: string;
+  rewarded_minor: string;
 }
 
 export interface DailyStatement extends StatementSummary {

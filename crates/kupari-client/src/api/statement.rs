@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Direction;
-use crate::amount::minor_units;
+use crate::amount::{format_decimal, minor_units};
 
 /// The query of `GET /v1/statements`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -106,7 +106,8 @@ pub struct StatementPage {
 }
 
 /// The figures of one statement, in minor units:
-/// opening + received - sent + deposited - withdrawn - released = closing.
+/// opening + received - sent + deposited - withdrawn - released = closing, and
+/// opening bond - slashed = bond.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatementSummary {
     /// The number of the settlement: from 1, without gaps, and the same for every member.
@@ -156,6 +157,10 @@ pub struct StatementSummary {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub closing_minor: u128,
+    /// The previous `bond_minor`, or the opening bond.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub opening_bond_minor: u128,
     /// The bond after that block. It is not part of the balance.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
@@ -168,6 +173,16 @@ pub struct StatementSummary {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub rewarded_minor: u128,
+}
+
+impl StatementSummary {
+    /// Returns, for people, how the bond adds up and what the member was rewarded.
+    pub fn describe_bond(&self) -> String {
+        let amounts =
+            [self.opening_bond_minor, self.slashed_minor, self.bond_minor, self.rewarded_minor];
+        let [opening, slashed, closing, rewarded] = amounts.map(format_decimal);
+        format!("bond {opening} - slashed {slashed} = {closing}; rewards paid out {rewarded}")
+    }
 }
 
 /// A statement in the `json` format.

@@ -57,7 +57,8 @@ fn describe_closing(summary: &StatementSummary, counts: EntryCounts) -> String {
     let EntryCounts { incoming, outgoing } = counts;
     format!(
         "ledger block {ledger_height} {block_digest} with the checkpoint of block \
-         {checkpoint_height}: {incoming} incoming and {outgoing} outgoing entries"
+         {checkpoint_height}: {incoming} incoming and {outgoing} outgoing entries; {}",
+        summary.describe_bond()
     )
 }
 

@@ -72,6 +72,7 @@ pub fn summarize_settlement(
         withdrawn_minor: closing.withdrawn - opening.withdrawn,
         released_minor: closing.released - opening.released,
         closing_minor: closing.compute_balance(),
+        opening_bond_minor: opening.bond.into(),
         bond_minor: closing.bond.into(),
         slashed_minor: (opening.bond - closing.bond).into(),
         rewarded_minor: closing.rewarded - opening.rewarded,
@@ -263,5 +264,42 @@ impl<'a, F: FnMut(&StatementEntry<'_>) -> io::Result<()>> EntryWriter<'a, F> {
     ) -> io::Result<()> {
         let entry = self.create_entry(kind, direction, counterparty, amount);
         if amount > 0 { (self.write_entry)(&entry) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::ledger::SettlementBlock;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn penalty_and_reward_are_in_one_period_and_leave_the_balance() {
+        let committee = TestNetwork::new(4, 100).committee;
+        let (bond, time_ms, block_digest) = (TestNetwork::BOND, 0, Default::default());
+        let settlements =
+            [(1, bond, 7), (2, 0, 7), (3, 0, 7)].map(|(number, bond, rewarded)| Settlement {
+                block: SettlementBlock {
+                    number,
+                    height: number,
+                    time_ms,
+                    block_digest,
+                    checkpoint_height: 0,
+                },
+                account: SettledAccount { deposited: 100, bond, rewarded, ..Default::default() },
+                pairs: Vec::new(),
+            });
+        let bond = u128::from(bond);
+        let expected_figures = [[bond, 0, bond, 7], [bond, bond, 0, 0], [0; 4]];
+        for (index, expected) in expected_figures.into_iter().enumerate() {
+            let previous = settlements[..index].last();
+            let it = summarize_settlement(&committee, MemberId(0), &settlements[index], previous);
+            assert_eq!(
+                [it.opening_bond_minor, it.slashed_minor, it.bond_minor, it.rewarded_minor],
+                expected
+            );
+            assert_eq!((it.opening_minor, it.closing_minor), (100, 100));
+        }
     }
 }

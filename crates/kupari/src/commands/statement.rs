@@ -139,6 +139,9 @@ fn print_table<'a>(
         ];
         let amounts = align(&amounts.map(format_decimal));
         writeln!(output, "{label} {:>8} {:>8}{amounts}", summary.ledger_height, summary.currency)?;
+        if summary.slashed_minor > 0 || summary.rewarded_minor > 0 {
+            writeln!(output, "{:width$} {}", "", summary.describe_bond(), width = label.len())?;
+        }
     }
     Ok(())
 }
