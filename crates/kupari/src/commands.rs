@@ -69,7 +69,7 @@ pub enum Command {
     Deposit(deposit::Args),
     /// Close the member's account, which takes its funds out with nobody's help.
     Close(close::Args),
-    /// Verify or import the receipt of a payment.
+    /// Export, verify or import the receipt of a payment.
     Receipt(receipt::Args),
     /// Run one of a member's nodes.
     #[command(subcommand)]

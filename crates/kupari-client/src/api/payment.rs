@@ -175,17 +175,7 @@ impl Payment {
 
     /// Returns, for people, what the payment waits on or why it is refused.
     pub fn describe_cause(&self) -> Option<String> {
-        Some(match (self.waiting_on, self.private.process_after) {
-            (None, _) => self.refusal_reason?.to_string(),
-            (Some(WaitingOn::ProcessAfter), Some(time)) => format!("scheduled for {time}"),
-            (Some(WaitingOn::Funds), _) => {
-                format!(
-                    "waiting on funds, shortfall {}",
-                    format_decimal(self.private.shortfall_minor)
-                )
-            }
-            (Some(waiting_on), _) => format!("waiting on {waiting_on}"),
-        })
+        self.private.describe_cause(self.waiting_on, self.refusal_reason)
     }
 }
 
@@ -211,6 +201,23 @@ pub struct PrivateFields {
     /// As submitted.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub metadata: BTreeMap<String, String>,
+}
+
+impl PrivateFields {
+    pub(super) fn describe_cause(
+        &self,
+        waiting_on: Option<WaitingOn>,
+        refusal_reason: Option<RefusalReason>,
+    ) -> Option<String> {
+        Some(match (waiting_on, self.process_after) {
+            (None, _) => refusal_reason?.to_string(),
+            (Some(WaitingOn::ProcessAfter), Some(time)) => format!("scheduled for {time}"),
+            (Some(WaitingOn::Funds), _) => {
+                format!("waiting on funds, shortfall {}", format_decimal(self.shortfall_minor))
+            }
+            (Some(waiting_on), _) => format!("waiting on {waiting_on}"),
+        })
+    }
 }
 
 fn is_zero(amount: &u64) -> bool {

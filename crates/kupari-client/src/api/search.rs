@@ -132,3 +132,10 @@ pub struct ListedPayment {
     #[serde(flatten)]
     pub private: PrivateFields,
 }
+
+impl ListedPayment {
+    /// Returns, for people, what the payment waits on or why it is refused.
+    pub fn describe_cause(&self) -> Option<String> {
+        self.private.describe_cause(self.waiting_on, self.refusal_reason)
+    }
+}

@@ -112,6 +112,12 @@ fn describe_payment(payment: &ListedPayment) -> String {
     for (name, text) in payment.details.list_fields().iter().filter(|(_, text)| !text.is_empty()) {
         details += &format!(", {name} {text:?}");
     }
+    if let Some(sequence) = payment.sequence {
+        details = format!("sequence {sequence}, {details}");
+    }
+    if let Some(cause) = payment.describe_cause() {
+        details += &format!(" ({cause})");
+    }
     let (status, amount) = (payment.status.to_string(), format_decimal(payment.amount_minor));
     format!(
         "{:.3} {status:<9} {amount:>15} {} {party:<20} {details}",

@@ -23,9 +23,20 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Print the receipt of a saved payment that the member sent or received, as JSON.
+    Export {
+        /// The payer's name.
+        #[arg(long, value_name = "NAME")]
+        payer: String,
+        /// The payment's sequence number, as kupari payments and statements show it.
+        #[arg(long, value_name = "NUMBER")]
+        sequence: u64,
+        #[command(flatten)]
+        connection: ConnectionArgs,
+    },
     /// Check that a receipt proves its payment. Needs no network. Fails if it does not.
     Verify {
-        /// The receipt, as GET /v1/receipts/{payer}/{sequence} returns it.
+        /// The receipt, as kupari receipt export or GET /v1/receipts/{payer}/{sequence} gives it.
         #[arg(value_name = "FILE")]
         receipt_file: PathBuf,
         /// The network's genesis file.
@@ -45,6 +56,12 @@ enum Action {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let (status, document) = match args.action {
+        Action::Export { payer, sequence, connection } => {
+            let client = connection.create_client()?;
+            let document = client.call(|node| node.get_receipt(&payer, sequence)).await?;
+            println!("{}", serde_json::to_string_pretty(&document)?);
+            return Ok(());
+        }
         Action::Verify { receipt_file, genesis } => {
             let document: ReceiptDocument = read_json(&receipt_file)?;
             let committee = load_committee(&genesis)?;

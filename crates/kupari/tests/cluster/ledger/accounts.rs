@@ -1,5 +1,6 @@
 //! An honest member's commands, and automatic settlement.
 
+use kupari_client::api::ReceiptDocument;
 use kupari_types::ledger::AccountStatus;
 
 use super::*;
@@ -74,8 +75,10 @@ async fn closing_releases_the_balance_and_later_inflow() {
 async fn receipt_verifies_offline_and_an_altered_one_does_not() {
     let cluster = Cluster::start(4).await;
     let sequence = cluster.pay("a", 0, 1, 1_250).await.sequence.unwrap();
-    let client = cluster.create_client(0);
-    let mut receipt = client.call(|node| node.get_receipt("member-0", sequence)).await.unwrap();
+    let arguments =
+        ["receipt", "export", "--payer", "member-0", "--sequence", &sequence.to_string()];
+    let output = run_as_member(&cluster, 0, &arguments).await;
+    let mut receipt: ReceiptDocument = serde_json::from_value(output).unwrap();
     cluster.kill_all().unwrap();
     let path = cluster.directory().join("receipt.json");
     let arguments = [
