@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use kupari_types::Committee;
+use kupari_types::crypto::SecretKeys;
 use serde::{Deserialize, Serialize};
 
 /// The contents of the ledger's TOML file.
@@ -38,5 +40,18 @@ impl Config {
             *path = directory.join(&path);
         }
         Ok(config)
+    }
+
+    /// Reads the genesis file and the key file, and checks that the key is the ledger's.
+    pub fn load_identity(&self) -> Result<(Committee, SecretKeys)> {
+        let committee = Committee::new(kupari_files::read_json(&self.genesis_file)?)
+            .with_context(|| format!("invalid genesis file {}", self.genesis_file.display()))?;
+        let keys = kupari_files::read_key_file(&self.key_file)?;
+        ensure!(
+            keys.get_public_key() == committee.genesis().ledger_key,
+            "key file {} does not match ledger_key in the genesis file",
+            self.key_file.display()
+        );
+        Ok((committee, keys))
     }
 }

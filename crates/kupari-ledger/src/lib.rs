@@ -10,8 +10,7 @@ mod storage;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
-use kupari_types::Committee;
+use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpSocket};
 
 pub use self::config::Config;
@@ -34,14 +33,7 @@ pub struct Ledger {
 impl Ledger {
     /// Opens the files and the socket of `config`. Call it inside a Tokio runtime.
     pub fn open(config: &Config) -> Result<Self> {
-        let committee = Committee::new(kupari_files::read_json(&config.genesis_file)?)
-            .with_context(|| format!("invalid genesis file {}", config.genesis_file.display()))?;
-        let keys = kupari_files::read_key_file(&config.key_file)?;
-        ensure!(
-            keys.get_public_key() == committee.genesis().ledger_key,
-            "key file {} does not match ledger_key in the genesis file",
-            config.key_file.display()
-        );
+        let (committee, keys) = config.load_identity()?;
         // Every node holds a connection or two.
         let max_node_count = kupari_files::MAX_REPLICA_COUNT * committee.member_count();
         let required_count = 2 * max_node_count as u64;

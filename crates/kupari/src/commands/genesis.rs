@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hex::FromHex;
 use humantime::parse_duration;
 use kupari_files::{
@@ -12,7 +12,7 @@ use kupari_files::{
     read_json, read_key_file, write_json,
 };
 use kupari_types::crypto::PublicKey;
-use kupari_types::{Currency, Genesis, Parameters};
+use kupari_types::{Currency, Genesis, MemberRecord, Parameters};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -131,11 +131,10 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
     fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let genesis_file = directory.join("genesis.json");
-    ensure!(
-        !genesis_file.exists() || read_json::<Genesis>(&genesis_file)? == *committee.genesis(),
-        "{} defines a different network; only addresses can change after genesis",
-        genesis_file.display()
-    );
+    if genesis_file.exists() {
+        check_unchanged(&read_json(&genesis_file)?, committee.genesis())
+            .with_context(|| format!("{} defines a different network", genesis_file.display()))?;
+    }
     write_json(&genesis_file, committee.genesis())?;
     write_json(&directory.join("addresses.json"), &address_book)?;
 
@@ -146,5 +145,22 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
     } else {
         println!("network {network_id} has {member_count} members and the currency {currency}");
     }
+    Ok(())
+}
+
+/// Fails with the options or records that differ from those of the `existing` genesis file.
+fn check_unchanged(existing: &Genesis, new: &Genesis) -> Result<()> {
+    let Genesis { name, currency, ledger_key, parameters, members, .. } = existing;
+    ensure!(new.name == *name, "its --network is {name:?}");
+    ensure!(new.currency == *currency, "its --currency is {currency}");
+    ensure!(new.ledger_key == *ledger_key, "its --ledger-key is {}", hex::encode(ledger_key.0));
+    ensure!(new.parameters == *parameters, "its intervals and windows are {parameters:?}");
+    let is_changed = |it: &&MemberRecord| !(members.contains(it) && new.members.contains(it));
+    if let Some(MemberRecord { name, .. }) = members.iter().chain(&new.members).find(is_changed) {
+        bail!(
+            "the record of {name:?} is missing, new or changed; only addresses can change after genesis"
+        );
+    }
+    ensure!(new == existing, "its format_version or its order of members differs");
     Ok(())
 }

@@ -370,4 +370,9 @@ async fn config_check_and_node_run_name_each_mistake() {
         }
         deployment.edit_file(path, to, from);
     }
+
+    let command = "config check --config ledger.toml";
+    assert!(expect_success(deployment.run_command(command).await).starts_with("valid: the ledger"));
+    deployment.edit_file("ledger.toml", "ledger.key", "acme/member.key");
+    assert!(expect_failure(deployment.run_command(command).await).contains("match ledger_key"));
 }
