@@ -240,6 +240,23 @@ async fn firms_with_no_shared_secret_assemble_one_network_that_pays_and_stops_cl
 }
 
 #[tokio::test]
+async fn assembling_another_network_over_a_genesis_file_names_the_difference() {
+    let deployment = Deployment::create().await;
+    for (arguments, expected) in [
+        ("--block-interval 250ms --currency SEK acme.json borealis.json", "its --currency is EUR"),
+        ("acme.json borealis.json", "block_interval_ms: 250"),
+        ("--block-interval 250ms acme.json", r#"the record of "borealis" is missing"#),
+    ] {
+        let command = format!(
+            "genesis assemble --network freight --ledger-key {} --output-directory acme {arguments}",
+            deployment.ledger_key
+        );
+        let error = expect_failure(deployment.run_command(&command).await);
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn edited_record_or_genesis_file_is_refused() {
     let deployment = Deployment::create().await;
     deployment.edit_file("acme.json", "100000", "900000");
