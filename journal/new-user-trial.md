@@ -26,7 +26,6 @@ Every job could be finished. The console, a real systemd and a real Prometheus w
 
 Not changed:
 
-- `config check` takes only a node's file, and reports an unknown field for the ledger's.
 - A payee's letter case is ignored in a file, but not in `--payee`.
 - A backup of a young node reports "0 bytes of history", because its payments are still in the log.
 
@@ -65,3 +64,66 @@ percentile of a search was 38 to 47 ms, and 60 to 69 ms by time, so the target o
 The history was filled by two concurrent runs of a million rows each, five times over, at a load average of over 300. The member
 changed its leader once meanwhile. Every row was saved once. The likely cause is a leader that got no core for the election timeout of 1 s. Two
 later fills at a load average of about 200 had no change of leader; in the one that was timed, finality reached 1.9 s.
+
+## A second trial
+
+Another model that was new to the product repeated the three jobs once the queue, the remittance fields and the roll-ups existed. It founded
+a network of four one-node members in SEK from their own keys, and used a devnet for a double spend and for the console. It had read
+the API and payment-file code first, to add the currency. A real systemd, a real Prometheus and TLS were not part of this trial.
+
+| Problem, worst first | Change |
+|---|---|
+| A file in USD was paid on a network that its firms ran in EUR, and camt.053 said `XXX` | The [currency](#the-currency) |
+| An id that a spreadsheet turns into `1001.0` or `1,001` is a new id, so the same file would pay twice | Such ids are refused. A lost leading zero still cannot be detected |
+| Only the JSON statement had a penalty or a reward, and it lacked the opening bond | Every format, the lists and the console show `opening bond - slashed = bond` and the rewards |
+| pain.001 put invoice numbers into the reference, where the payee cannot search them by index | The import inverts the camt.053 export |
+| A host whose `site` cell was empty, as under a merged cell, went into a site of its own | Refused |
+| A column in currency format was refused | The network's own code or symbol is accepted |
+| Getting a receipt needed curl, and `kupari payments` showed neither its sequence number nor why a payment waits | `kupari receipt export`, and both in the list |
+| The console's form lacked memo and leg, and silently truncated a pasted invoice number | Added; an error |
+| `config check` refused the ledger's file | It checks both kinds |
+| `genesis assemble` said only that the network differs, and the manual's `*.json` can match its own output | It names the option or the record; the manual uses `records/` |
+| Sequence numbers jump by 32,768 after a restore; `wait` does not end early for a scheduled payment | Documented |
+
+Not changed: a repeated invoice under a new id is flagged only within one file, and the status of a slashed member says only that its account is closing.
+
+Three camt.053 exports were valid against the camt.053.001.08 schema in `genkgo/camt`, by lxml. Between them they had a deposit, a withdrawal, all five texts,
+an id of over 35 characters, 20,000 payments and a slashed bond.
+
+Single timings, with a development build at idle priority and a load average of about 180 on 32 cores:
+
+| Step | API, with curl | Command | Console test, with opening the page and signing in |
+|---|---|---|---|
+| Pay until `saved` | 0.15 to 0.44 s | 0.04 to 0.36 s | |
+| Schedule a payment, find it by invoice and cancel it | | | 15 s |
+| Search by invoice | 0.09 s | 0.30 s, among 20,000 payments | |
+| Pay a file of 20,000 rows; send it again | | 1.7 s; 2.2 s | |
+| Export those as CSV; as camt.053 | | 0.5 s; 0.4 s | |
+| List the statements | | 0.1 s | 7 s |
+| Start a new network until it can pay; stop, restore and start a node | | 2 s; 3 s | |
+
+### Saved files
+
+Each sample was rewritten as people and spreadsheets save it. Payment files were paid under the original's ids, so a misread field shows as `id_conflict`.
+
+| File | Variants | Same result | Refused, or in conflict because the variant changes a text | Accepted with another result |
+|---|---|---|---|---|
+| Payment run with every kind of column | 73 | 35 | 38 | |
+| Payment run with numeric ids and `€`, after the changes | 46 | 27 | 19 | |
+| pain.001, before and after the changes | 20 | 19 | 1 | |
+| Trace | 61 | 42 | 17 | 2: a reference keeps its spaces, as RFC 4180 says; an emptied reference |
+| Deposits | 42 | 25 | 17 | |
+| Hosts | 50 | 36 | 13 | 1: the empty site |
+| A node's TOML | 29 | 22 | 6 | 1: an emptied token name |
+| Address book | 16 | 12 | 4 | |
+
+### The currency
+
+| Option | Why not |
+|---|---|
+| A currency in each payment | Bytes in every batch and history, and a balance per currency |
+| A setting of each node | Two firms could disagree, and a receipt would not prove it |
+| **A field of the genesis file** | Chosen. The network id covers it, and so does every signature. The API adds it to responses, and checks it in requests |
+
+The ISO 4217 list is consulted only when a network is created, so withdrawing a code cannot stop one. The default is `EUR`, because `XXX` would
+refuse every real pain.001 file. A request may leave the currency out, so that existing clients keep working.
