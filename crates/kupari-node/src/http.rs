@@ -43,7 +43,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use self::authorization::TokenSet;
-use self::budget::MemoryBudget;
+use self::budget::{MemoryBudget, READ_BUDGET_BYTES, WRITE_BUDGET_BYTES};
 pub use self::config::{ApiConfig, TlsConfig};
 use self::metrics::RequestMetrics;
 use self::quota::Quota;
@@ -143,11 +143,7 @@ pub async fn serve_listener(
     node: NodeHandle,
     environment: Environment,
 ) -> anyhow::Result<()> {
-    let tls_acceptor = config.tls.as_ref().map(TlsConfig::load_acceptor).transpose()?;
-    let address = listener.local_addr()?;
-    if tls_acceptor.is_none() && !address.ip().is_loopback() {
-        tracing::warn!(%address, "api.tls is not set, so tokens cross the network in clear text");
-    }
+    let tls_acceptor = config.load_tls_acceptor()?;
     let api = Arc::new(Api {
         node,
         tokens: TokenSet::new(config.tokens, config.source_file),
@@ -160,8 +156,8 @@ pub async fn serve_listener(
             config.max_bulk_rows_per_second.get(),
         ),
         request_log: RequestLog::new(),
-        write_budget: MemoryBudget::new(),
-        read_budget: MemoryBudget::new(),
+        write_budget: MemoryBudget::new(WRITE_BUDGET_BYTES),
+        read_budget: MemoryBudget::new(READ_BUDGET_BYTES),
         event_calls: Arc::new(Semaphore::new(events::MAX_CALLS)),
         search_threads: Arc::new(Semaphore::new(search::MAX_THREADS)),
         exports: Arc::new(Semaphore::new(statements::MAX_EXPORTS)),

@@ -3,6 +3,7 @@
 //!
 //! Restoring is safe at any age, because replication treats every restarted node as possibly old.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
@@ -12,10 +13,14 @@ use serde::Serialize;
 
 use super::directory::{
     self, CATALOG_FILE, FORMAT_FILE, HISTORY_FILE, INDEX_DIRECTORY, LOG_FILES, LockedDirectory,
+    RESTORE_MARKER_FILE,
 };
-use super::file::{create_directory, describe_error, get_parent, rename_path};
+use super::file::{
+    PRIVATE_DIRECTORY_MODE, create_directory, describe_error, get_parent, rename_path,
+};
 use super::history::HistoryFile;
 use super::log::{LogFiles, LogScan};
+use super::restore_marker::write_restore_marker;
 use super::{Identity, StorageError, get_history_position};
 
 /// What a backup holds.
@@ -72,8 +77,15 @@ pub fn restore_backup(
 ) -> Result<RestoreSummary, StorageError> {
     let _lock = LockedDirectory::lock(data_directory)?;
     // The log files come last, so an interrupted restore never has a log without its history.
-    let names =
-        [FORMAT_FILE, INDEX_DIRECTORY, HISTORY_FILE, CATALOG_FILE, LOG_FILES[0], LOG_FILES[1]];
+    let names = [
+        FORMAT_FILE,
+        RESTORE_MARKER_FILE,
+        INDEX_DIRECTORY,
+        HISTORY_FILE,
+        CATALOG_FILE,
+        LOG_FILES[0],
+        LOG_FILES[1],
+    ];
     let has_data = names.iter().any(|name| data_directory.join(name).exists());
     if has_data && existing_data == ExistingData::Refuse {
         return Err(StorageError::NotEmpty { path: data_directory.to_owned() });
@@ -96,7 +108,10 @@ pub fn restore_backup(
 }
 
 fn create_staging_directory(parent: &Path) -> Result<tempfile::TempDir, StorageError> {
-    let staging = tempfile::Builder::new().prefix(".kupari-partial-").tempdir_in(parent);
+    let staging = tempfile::Builder::new()
+        .prefix(".kupari-partial-")
+        .permissions(fs::Permissions::from_mode(PRIVATE_DIRECTORY_MODE))
+        .tempdir_in(parent);
     Ok(staging.map_err(describe_error("create a directory in", parent))?)
 }
 
@@ -124,6 +139,7 @@ fn copy_verified(
     output.sync()?;
 
     directory::write_format_version(destination)?;
+    write_restore_marker(destination, &stored)?;
     for file_index in 0..LOG_FILES.len() {
         LogFiles::create(destination, file_index, file_index as u64 + 1, identity, &stored)?;
     }
