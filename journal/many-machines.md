@@ -4,16 +4,9 @@ Conditions and current figures are in `docs/many-machines.md`: 300 members on 15
 Times are p50 / p99 in milliseconds, from single runs of 10 to 30 s unless a range is given. The code changed between rows,
 and not only in the way that the row names.
 
-## Timing finality
+## Spreading bundles: first a tree
 
-One load machine per site needs merged histories and a clock error of unknown tens of milliseconds, which the skewed-clock
-test would then spoil. Distances here are emulated per pair of sites, so one load machine in a site of its own is 1 to 3 ms
-from every node, and the benchmark and checker run unchanged. It used 3.3 of 8 cores at 250,000 payments/s. Real distances, or
-rates near 800,000/s, would need several load machines. That is not built.
-
-## Spreading bundles
-
-A direct send of a 65 KB bundle is 19 MB, or 1.5 s at 100 Mbit/s.
+A direct send of a 65 KB bundle is 19 MB, or 1.5 s at 100 Mbit/s. This series had an MTU of 60,000 and one load machine.
 
 | Option | Commit | 6,000/s | At 100 Mbit/s | 60,000/s | 100,000/s |
 |---|---|---|---|---|---|
@@ -46,30 +39,97 @@ Rejected on paper:
 - Several aggregators. Each extra bundle costs every member a pairing check and two syncs.
 - Inheriting the previous aggregator's relays. One cheating aggregator could install its accomplices.
 
-Known weaknesses: an expected aggregator can make a relay send 17 copies of 2 MiB, at the pace of bundles. A relay that endorses
-but never forwards keeps its position for up to 5 minutes. Cold links can trigger fetches from the aggregator by all members,
-the likely cause of the one run with a p99 of 1,942.
+## Then erasure-coded shards
 
-## Why p50 is 420 and not 300
+At an MTU of 1,500 the tree had once given a p99 of 8.9 s at 60,000/s. On a new cluster the same design gave 1.6 s, so **that run
+was not reproduced, and its cause is unknown**. The new one showed two limits. The single load machine's interface dropped
+38,546 packets in the series. And `ss` showed idle far links with windows of 18 segments, paced at 2 to 4 Mbit/s, over which a
+member had to wait for whole copies from each of its ancestors in turn.
 
-A cycle is four one-way trips: batch, bundle, endorsement, certificate. That is 160 ms, and it measures 260 with two replicated
-syncs and the wait for the last batches. A payment waits half a cycle and then takes a whole one. Reaching 300 needs a second
-uncertified batch per payer, which reopens the arguments for recovery and closing.
+Shards fit such a window, take two hops instead of three, and let a member ignore its slowest relays. That also ends the power
+of a relay that endorses but never forwards. All rows are at an MTU of 1,500, on 102 machines.
+
+| Option | Commit | 6,000/s | Round at 6,000/s | 60,000/s | Higher |
+|---|---|---|---|---|---|
+| Direct | `max_direct_bytes` raised | 734 / 1,431 | 244 | | |
+| Tree, one load machine | 9ffcc2e | 528 / 864 | 159-201 | 704 / 1,588 | 856 / 2,032 at 100,000/s |
+| 4 of 8 shards | 3e82b19, patched | 395 / 644 | 115 | | |
+| **8 of 16 and more, six load machines** | 3e82b19 | 376 / 595 | 114 | 517 / 1,069 | 618 / 1,370 at 120,000/s |
+
+The load machines and the doubled batch limit changed in the same step, so only the 6,000/s columns isolate the shards. With
+1,500-byte packets a direct send is the worst option even on fast links, unlike in the first series.
+
+| Guess | Experiment, on 150 machines | Outcome |
+|---|---|---|
+| More shards help thin links | 16 of 28 instead of 8 of 16, at 100 Mbit/s: 458 / 690 against 466 / 670 | No gain |
+| More shards help the largest bundles | 100 of 154 (6accfc8) instead of 32 of 52, at 300,000/s uniform: 1,006 / 1,909 against 893 / 1,643 | Wrong: messages and decoding cost more than the uploads saved. Reverted |
+| The aggregator should wait for the busiest payers, who miss every other bundle | 6492514, at 200,000/s: 1,253 / 2,505 against 878 / 2,381 | Wrong: everybody's cycle grew from 397 to 652 ms. Reverted |
+| A member should fetch after one round | 34ecbbc, at 100 Mbit/s: p99 1,363, **2,082** and 926, with 443, 1,904 and 97 fetches | Wrong: whole copies fed the congestion. After two rounds (1ca088c): 1,338, 868 and 1,003, with 213, 0 and 75 |
+
+1ca088c also restored 200 ms between bundles, and the two changes were not measured apart. At 150 ms the distant payers settle
+into two waves that take turns, and bundles come every 160 ms with no gain in latency. That still happens at times with 200 ms.
+
+`reed-solomon-simd` needs an 8 MiB table in every leader, and `reed-solomon-erasure` has no portable SIMD. `fec-rs` has neither
+drawback but is young; the digest in the notice checks its result. None of them was benchmarked.
+
+Known weaknesses:
+
+- If 99 cheaters all withhold, a group misses its 8 shards with a probability of 5%, and its 32 of 52 with 16%. It then waits two
+  rounds for every bundle until the relays change. This is arithmetic; `sabotage-relaying` has run with 13 members only.
+- An expected aggregator can make a relay send 64 MiB/s.
+- On one machine shards cost more than they save, so a devnet there sends directly (0550e5f).
+
+## The busiest payer
+
+Member 0 sends 16% of all payments. At 200,000/s its leader needed 180 to 240 ms from a certificate to its next batch, against
+10 to 20 ms for a small member. So it missed every other bundle, and 32,768 payments per two cycles were just enough. Its one
+protocol thread was 57% busy. A profile at 160,000/s has no single cause: HTTP and JSON 26%, accepting payments 21%, answering
+and signing within the leader's step 27%, and applying committed records 13%. The next steps would be to move JSON to other
+threads, and to write the history of one batch after the next is signed. Neither is built.
+
+The limit varies with the cluster. Earlier builds met 2 s at 160,000/s on two clusters (1,513 and 1,538) and at 300,000/s `uniform`
+on one (1,643), while cfce99b on another needed 2.2 to 2.9 s for the latter. No run compares the builds on one cluster.
+
+## Why p50 is 380 and not 300
+
+Median times within one cycle at 6,000/s on 102 machines, from a build that logged each message. They are those of a member in
+another site than the aggregator, and the machines' clocks agree only to some milliseconds.
+
+| Step | Ends at, ms | Propagation | Other |
+|---|---|---|---|
+| The notice and shards arrive | 52 | 40 | 12: coding, and 299 sends |
+| The member verifies, replicates its locks and endorses | 75 | | 23 |
+| The 200th endorsement arrives | 113 | 40 | |
+| The certificate is verified and sent | 117 | | 4 |
+| It arrives | 164 | 40 | 7 |
+| The member verifies, applies, seals, replicates and signs | 175 | | 11 |
+| The batch arrives | 215 | 40 | |
+| The last batches arrive, and the next bundle leaves | 231 | | 16 |
+
+A payment waits half a cycle and then takes a whole one, which is 347 ms; the clients' calls add the rest. With no processing at
+all, the p50 would be 240. Reaching 300 needs either 70% less processing or a second uncertified batch per payer, which reopens
+the arguments for recovery and closing.
 
 ## What the faults found
 
-The runs with 6 machines, all machines once, the site, 300 operations/s and 60 s of skew used the two-level tree. No run
-broke a promise, so there was nothing to add to the simulator. Two tools failed:
+No run in either series broke a promise, so there was nothing to add to the simulator. In the first, two tools failed:
 
 - The first power loss on all machines left `devnet.json` empty everywhere, and no node was restarted. JSON and TOML files,
   the genesis file among them, were renamed into place without a sync.
 - With every node down, the benchmark kept 6 to 7 cores busy connecting and resolving names. Each failure restarted all calls
   of a member. Now one call at a time retries.
 
-Slow, but not fixed: with clocks off by up to 60 s, payers disagree on whose turn it is, and p99 is 4.4 s. When a site returns,
-up to 62 members aggregate within 10 s, and payments take up to 12 s for a while.
+Clocks that were off by up to 60 s gave a p99 of 4.4 s, because payers disagreed on whose turn it was. Since 06b6b9d the turn
+follows the ledger's clock, and skew costs nothing measurable.
 
-The first double spend came 20 s after the partition had healed, because the cheaters took 40 s to connect. It was repeated
+Two runs with destroyed machines were mistimed by the test script: one lost its machines in its last 7 s, and the next began
+without them and saw them return. Both passed, with worst windows of 3,877 and 769 ms. Two more runs replaced them in the table.
+
+One double spend ended without a verdict, although the benchmark passed: no member of one side answered the cheaters. Their one
+process had reached its limit of 20,000 open files, and was writing warnings into a pipe faster than the test script read them.
+With the warnings off and nothing else changed, the next three runs worked. That the blocked pipe was the cause is inferred.
+
+In the first series, one double spend came 20 s after the partition had healed, because the cheaters took 40 s to connect. It was repeated
 with the partition timed from their connection. Both runs ended with 200 and 199 endorsements.
 
 ## What would limit more members
@@ -78,10 +138,10 @@ These are estimates. The largest run had 400 members.
 
 | | 1,000 members | 10,000 members |
 |---|---|---|
-| Headers in a bundle, if all pay | 143 KB; 30 serial copies take 340 ms at 100 Mbit/s | 1.4 MB; 66 take 7 s, and a bundle exceeds its 2 MiB limit |
+| Headers in a bundle, if all pay | 143 KB; its shards take 250 ms at 100 Mbit/s | 1.4 MB; they take 5 s |
 | Totals hashed per bundle, 8 n² bytes | 8 MB, 5 ms | 800 MB, 0.5 s; needs a Merkle tree or an incremental hash |
 | A cut in memory | 8 MB | 800 MB; needs sparse totals |
-| Least time between bundles, 0.67 ms per member | 667 ms, unless rounds are faster than 333 ms | Endorsements must be aggregated up the tree |
+| Least time between bundles, 0.67 ms per member | 667 ms, unless rounds are faster than 333 ms | Endorsements must be aggregated by the relays |
 | Checkpoint | 11 MB, one per block | Over 1 GB; needs sparse totals too |
 | Connections per leader | 1,000 | 10,000; needs an overlay instead of a full mesh |
 
