@@ -83,9 +83,10 @@ the API and payment-file code first, to add the currency. A real systemd, a real
 | The console's form lacked memo and leg, and silently truncated a pasted invoice number | Added; an error |
 | `config check` refused the ledger's file | It checks both kinds |
 | `genesis assemble` said only that the network differs, and the manual's `*.json` can match its own output | It names the option or the record; the manual uses `records/` |
+| The status of a slashed member said only that its account is closing | It says that it is slashed |
 | Sequence numbers jump by 32,768 after a restore; `wait` does not end early for a scheduled payment | Documented |
 
-Not changed: a repeated invoice under a new id is flagged only within one file, and the status of a slashed member says only that its account is closing.
+Not changed: a repeated invoice under a new id is flagged only within one file.
 
 Three camt.053 exports were valid against the camt.053.001.08 schema in `genkgo/camt`, by lxml. Between them they had a deposit, a withdrawal, all five texts,
 an id of over 35 characters, 20,000 payments and a slashed bond.
@@ -101,6 +102,8 @@ Single timings, with a development build at idle priority and a load average of 
 | Export those as CSV; as camt.053 | | 0.5 s; 0.4 s | |
 | List the statements | | 0.1 s | 7 s |
 | Start a new network until it can pay; stop, restore and start a node | | 2 s; 3 s | |
+
+With archiving on and a lower load, a run of 100,000 rows took 3.9 s. Search, a receipt and `verify` then worked with 88% of the history archived.
 
 ### Saved files
 

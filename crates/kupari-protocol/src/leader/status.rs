@@ -43,7 +43,11 @@ pub(super) fn get_member_status(
 
 fn find_payment_blocker(context: &Context, payer: &Payer) -> Option<String> {
     let state = context.state();
-    Some(if state.ledger().get_account(context.member).status != AccountStatus::Active {
+    let account = state.ledger().get_account(context.member);
+    Some(if account.is_slashed {
+        "nothing: the account is slashed after a fraud proof, and makes no further payment"
+            .to_owned()
+    } else if account.status != AccountStatus::Active {
         "nothing: the account is closing or closed, and makes no further payment".to_owned()
     } else if !context.has_quorum_connected() {
         let (connected, needed) =
