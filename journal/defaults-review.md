@@ -73,3 +73,17 @@ These are inherent in the fault model, and the manual states each:
 Its three-node variant passed although recovery adopted no lock. After the partition healed, the three holders of the lock finished
 the header themselves, in a race with the payer's skip. They now reach fewer than a quorum until the payment is saved, so only the payer
 can finish it.
+
+## Do the tests notice?
+
+Each guard was removed in a copy of the tree, several per build.
+
+| Guard removed | Result |
+|---|---|
+| Recovery adopts the member's own lock | Counterexample 4 fails, for a pair and for a trio |
+| The sealer passes over an unconfirmed payment | The cancelled payment is `saved`, after a plain copy and after `restore` |
+| The marker of a repair | The lone node reports no rollback |
+| The skip after a queue change | The rollback tests time out before the fault, waiting for that header |
+| A ledger answer must match the request | `deposit` reports success from another deposit's outcome |
+| The size limit of a page | 379,307 bytes against a reservation of 40,960 |
+| The three file modes, and both refusals of plain HTTP | The tests named above |
