@@ -15,3 +15,16 @@ The checker needed no change: a synthetic history of 23.4 million payments is ch
 In runs of 4 minutes at full size, the median node grew from 26 MB after one minute to 29 or 30 MB. That coincides with the filling of the history's entry
 cache, which a median node reaches after about 5 minutes, and of the index's memtable. Both are bounded. With 13 members, whose nodes fill them in seconds,
 the median was 25.6 MB after 0.7 million payments and 26.8 MB after 4.3 million.
+
+## The hour
+
+It passed at the first attempt; `docs/one-hour.md` has the figures.
+
+- **Idle priority did not protect the measurement.** With builds under `SCHED_IDLE`, a trial got 7 cores and a p99 of 14.6 s. Linux groups
+  tasks by terminal session, and shares the cores equally between groups. With a raised group priority, the same trial had a p99 of 358 ms.
+- **We expected the median memory to be flat after 5 minutes.** It stayed at 31 MB until minute 25, and then rose to 35. Grouping the nodes
+  by the size of their history showed a rise between 24 and 250 MB of history, and little beyond. That fits the index's bounded caches,
+  but no heap profile confirmed it, and no run was longer.
+- **Catch-up took 228 s, against an extrapolated 115 s of CPU time.** The leader's thread got half a core. Index compaction, on other
+  threads, took more than a quarter of the member's samples. Verifying pages on several threads is the next step, and would need the
+  deterministic core to hand out work.
