@@ -6,7 +6,23 @@ stated. Each series ran on a fresh VM of one type. Their hosts are shared, so co
 
 ## Baseline against new
 
-[`6442435`](baseline.md) and `ecdf7f8` ran alternately. Each got a fresh network, 20 s at 6,000/s and then 8 s at 60,000/s.
+[`6442435`](baseline.md) and `4254ea7` ran alternately. Each got a fresh network, 20 s at 6,000/s and then 8 s at 60,000/s. The host
+was contended, most at first: the vCPUs waited 621 s for it in 284 s. Minutes later, `4254ea7` had a p99 of 455 ms over 60 s.
+
+| Run | 6,000/s: p50 / p99 / max, ms | Cores | 60,000/s: p50 / p99 / max, ms | Cores |
+|---|---|---|---|---|
+| Baseline 1 | 1,064 / 2,500 / 3,376 | 18.5 | 2,768 / 5,278 / 5,994 | 19.4 |
+| New 1 | 435 / 867 / 1,078 | 18.7 | 994 / 1,750 / 2,181 | 20.3 |
+| Baseline 2 | 688 / 1,386 / 2,413 | 20.7 | 1,306 / 2,284 / 3,057 | 21.8 |
+| New 2 | 358 / 743 / 938 | 20.5 | 692 / 1,202 / 1,437 | 20.8 |
+| Baseline 3 | 470 / 953 / 1,283 | 20.6 | 1,626 / 3,082 / 4,360 | 21.6 |
+| New 3 | 345 / 554 / 691 | 21.0 | 666 / 941 / 1,118 | 22.1 |
+
+The ranges do not overlap, but the baseline always ran first while the contention fell, which flatters the ratio.
+
+## The first round: baseline against `ecdf7f8`
+
+The same runs, on a quiet host.
 
 | Run | 6,000/s: p50 / p99 / max, ms | Cores | 60,000/s: p50 / p99 / max, ms | Cores |
 |---|---|---|---|---|
@@ -73,6 +89,58 @@ changes above.
 | | Each node pinned to 1 core | 284, with a p99 of 2,017 | Much worse tail |
 | Fewer bundles meet the core goal | At least 240 ms between bundles | 401, with a p99 of 594, on 18.9 cores | Misses both parts of the goal |
 
+## Payers that split between aggregators
+
+A slow start, a site's return or skewed clocks left several aggregators busy for tens of seconds, with a p99 of 2 to 4 s. The turn came
+from each member's own clock, a penalty lasted 30 s, and a certificate for two stragglers reset everybody's cadence.
+
+| Option | Outcome |
+|---|---|
+| Follow whoever certified the largest recent bundle | Rejected on paper: 99 cheaters can fill bundles with their own batches and keep the role |
+| The median of the peers' clocks | Rejected on paper: members with different links get different medians, and cheaters shift it |
+| **The ledger's clock, extrapolated from the latest blocks** | Chosen (`06b6b9d`). It needs no message, and no member can influence it |
+| **Penalties end with the turn, and a certificate lifts one twice per turn** | Chosen. A selective aggregator costs a payer at most three such penalties in its turn |
+
+Two simulator scenarios, with skewed clocks and with half the payers timed out, show aggregators alternating before the change and one
+at a time after it. Ignoring an aggregator's time when it is within 1 s was wrong: two aggregators on either side of a turn's boundary
+handed the role back and forth. A slightly later time is now adopted, and a slightly earlier one is not.
+
+## Pausing 99 members
+
+The relay tree was the cause. After the pause, four rounds took 390 to 490 ms (p99 1,011 ms); with direct sends none did (722 ms). The
+[erasure-coded shards](many-machines.md) that replaced the tree gave 485 and 571 ms. The trace also showed bundles alternating between
+188 and 136 batches, because the aggregator waited for a wave as large as the one after a long cycle. It now expects the lesser of two.
+
+## Where to pause
+
+Payers can wait before they seal (`86d7b79`), or the aggregator can wait before it bundles. The first counts once in a payment's
+latency and the second twice, so we expected the first to win. Two passes in opposite order, 10 s each on a fresh network:
+
+| Variant | Cycle, ms | p50, ms | p99, ms | Cores |
+|---|---|---|---|---|
+| Back to back | 191, 167 | 330, 284 | 598, 473 | 22.8, 23.1 |
+| Aggregator waits, 210 ms | 210, 207 | 337, 347 | 478, 642 | 20.4, 20.1 |
+| Payers wait, 1.1 ms per batch | 246, 241 | 340, 335 | 574, 634 | 20.3, 20.2 |
+| Aggregator waits, 270 ms | 267, 268 | 415, 418 | 588, 595 | 16.9, 17.3 |
+| Payers wait, 1.4 ms per batch | 345, 346 | 397, 409 | 628, 608 | 16.3, 16.2 |
+
+At equal cores it is a tie: the separate sync for sealing costs what the schedule saves. The payers' pause also let a cheater postpone
+every wave (`2d31b81`). `094f8e6` removed it and kept an interval of 200 ms. Neither reaches 500 ms on 16 cores.
+
+## CPU time per cycle, second round
+
+| Change | Result |
+|---|---|
+| Direct sends in a devnet on one machine, instead of shards | p99 at 100,000/s: 1,453 and 1,812 ms against 7,246 and 8,427 (mimalloc; glibc). At 6,000/s: 494 ms on 20.0 cores against 573 on 21.6. It is a setting for this deployment, not faster code |
+| Row masks computed once per pass (`f5f62cc`) | `PaymentList::get` took 1.6 cores at 100,000/s. With the next two changes, protocol code fell from 6.5 to 4.4-5.2 cores |
+| No feed scan while waiting for certificates (`c2e3b6f`) | The scan took 0.5 cores at 100,000/s, and left the profile's top 25 |
+| Heads shared by the leader's two states (`f7b55e1`) | Not resolved: protocol code at 6,000/s took 3.4 cores before all three, and 2.7-3.2 after |
+| glibc instead of mimalloc | 4 MB less per node, and equal at 6,000/s within the noise. At 100,000/s its p99 was 1,812 ms against 1,453 and 1,483, and it took 20% of the busiest thread. mimalloc stays, on that thin evidence |
+| Fat LTO, one codegen unit, no overflow checks in dependencies | No change in the profile, and a much slower build. Dropped |
+
+The first Byzantine runs had a p50 of 1.0 to 1.5 s because of the test tool: silent members spun on a deadline in the past, and 99 of
+them took 23 cores. After the fix (`4254ea7`) it is 0.26 s with silent members, and 0.73 s with all attacks.
+
 ## 1,000 members
 
 Such a devnet had never become ready on the busy development machine. On an idle one, with one node per member, it takes 55 s of
@@ -86,26 +154,22 @@ was not tried.
 - **MAC vectors, or lazy verification, instead of checking each payer's signature at each endorser.** A cheater could get two headers
   certified, or escape slashing.
 - **Pipelined batches.** They halve the cycle but double the bundles, and one machine is CPU-bound.
-- **Sealing just before a paced bundle.** Finality becomes one interval plus one cycle, but each cycle needs a third sync.
+- **Standby endorsers.** A quarter of the members would skip the signature checks unless the certificate is late. It could save about
+  2 cores, but the certificate would have to cover the payers' signatures, and the quorum would have almost no slack.
+- **Precomputed tables for the payers' keys.** By counting, 61 point additions per signature instead of 82, but 3 MB per leader that
+  is cold in the cache at every bundle. **One Miller loop for both pairings** would save about 0.2 cores.
 - **Sending the x coordinate of each signature's R.** Its square root is 29% of the Ed25519 time, about 2 cores, at 32 bytes per batch.
   It needs a way to build a curve point from coordinates.
 
 ## Open problems
 
-The last runs below (`2cfaa25`) had a contended host: the vCPUs waited 299 s for it in 153 s, against 5 to 19 s in the final series.
-
-- **100,000/s is marginal.** Its p99 over 20 s was 1,901 ms at `c2dc8cd`, 2,587 ms at `ecdf7f8` and 11,287 ms at `2cfaa25`. The hosts
-  differed, so we do not know whether the code regressed. In the last run, steady cycles took 420 to 530 ms, but a few took over 1 s and
-  bundles then left out a third or more of the payers. The first run's profile, in cores: protocol and encoding 7.0, kernel 5.6,
-  allocator and libc 3.8, Ed25519 2.9, SHA-256 1.2, BLS 1.0, idle 7.5.
-- **Pausing 99 members costs more than it did.** The p99 was 810 ms at `9e77f70`; then 2,690 ms at `ecdf7f8`, beside the shutdown of
-  another network, and 1,009 and 2,117 ms at `2cfaa25`. In the traced runs, about four rounds after the pause took 390 to 470 ms instead
-  of 100. The relay tree, which was added in between, is the suspect: a third of the relays are silent. That was not confirmed.
-- **A slow start can split the payers between aggregators.** In the 2,117 ms run, two to four aggregators served parts of each wave for
-  several seconds before the pause, and each slowed the others. A payer avoids an aggregator that was late once, and late batches are
-  forwarded only to the one that the receiver has itself selected, so a split seems to sustain itself. Other first windows were slow too
-  (p99 878 and 1,062 ms, with a maximum of 3.9 s), but were not traced.
-- **No run lasted an hour.** The longest was 60 s, so flat memory and the disk targets are not shown.
+- **100,000/s has no slack.** It meets 2 s on a quiet host and misses on a contended one.
+- **Single slow cycles decide a short run's p99.** The first full bundle can take 400 ms, and now and then a wave stays incomplete
+  for 200 ms. We did not find out why.
+- **With all attacks, the first 10 s have a p99 of 4 s.** A trace from before the tool's fix shows cheaters' small bundles between the
+  honest ones, and rounds of 200 to 700 ms.
+- **1,000 nodes got slower:** 915 and 1,327 ms, against 789 ms in the first round. Their interval is now up to 267 ms; that cause is
+  a guess.
 
 ## Disk for an hour: not fixed
 
