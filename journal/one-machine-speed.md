@@ -171,8 +171,4 @@ was not tried.
 - **1,000 nodes got slower:** 915 and 1,327 ms, against 789 ms in the first round. Their interval is now up to 267 ms; that cause is
   a guess.
 
-## Disk for an hour: not fixed
-
-Histories took 234 MB for 120,000 payments, before receipts gained the payer's signature. That extrapolates to 42 GB an hour, plus
-about 8 GB of logs. A received entry is about 900 bytes, of which the certificate and the bundle path are 390 and three derivable roots
-96. One entry per bundle, with the certificate and the shared path stored once, should save about 40% (arithmetic, not built).
+[The size of the history](history-size.md) and [the soak test](soak.md) have their own entries.
