@@ -1,0 +1,130 @@
+//! The event feed: its cursors and what it reports.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::{MemberId, Remittance};
+
+use super::PaymentView;
+use crate::history::HistoryPosition;
+
+/// A position in the member's event feed, valid on all of its nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    /// The start of a history entry, or the end of the history.
+    pub position: HistoryPosition,
+    /// The number of events of that entry that are before the cursor.
+    pub event_count: u16,
+    /// The checksum after that entry, or 0 if `event_count` is. After a restore, another entry may
+    /// start at the same position.
+    pub entry_checksum: u64,
+}
+
+/// Where a page of events starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum EventStart {
+    /// After a cursor. The default cursor is the beginning of the feed.
+    Cursor(Cursor),
+    /// After the latest event.
+    Latest,
+}
+
+/// One element of the event feed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Event {
+    /// The position after this event.
+    pub cursor: Cursor,
+    /// When the member recorded the event.
+    pub time_ms: u64,
+    /// What happened.
+    pub body: EventBody,
+}
+
+impl Event {
+    /// Returns an upper bound on the event's size, as a value and as JSON.
+    pub fn estimate_bytes(&self) -> usize {
+        /// Field names, numbers, times, the cursor and the members' names.
+        const FIXED_BYTES: usize = 768;
+        const METADATA_ENTRY_BYTES: usize = 64;
+        let count_json_bytes = |text: &str| {
+            let count_escaped_bytes = |byte| match byte {
+                0..0x20 => 6,
+                b'"' | b'\\' => 2,
+                _ => 1,
+            };
+            text.bytes().map(count_escaped_bytes).sum::<usize>()
+        };
+        let count_remittance_bytes = |remittance: &Remittance| {
+            let text_bytes: usize = remittance.list_texts().into_iter().map(count_json_bytes).sum();
+            // The event's own id may repeat the payment's.
+            text_bytes + 2 * count_json_bytes(&remittance.id)
+        };
+        let text_bytes = match &self.body {
+            EventBody::Received { remittance: Some(it), .. } => count_remittance_bytes(it),
+            EventBody::Finished(view) => {
+                let entry_sizes = view.options.metadata.iter().map(|(key, value)| {
+                    METADATA_ENTRY_BYTES + count_json_bytes(key) + count_json_bytes(value)
+                });
+                count_remittance_bytes(&view.remittance) + entry_sizes.sum::<usize>()
+            }
+            _ => 0,
+        };
+        FIXED_BYTES + text_bytes
+    }
+}
+
+/// What an [`Event`] reports.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the fields are self-describing")]
+pub enum EventBody {
+    /// An incoming payment is saved. `remittance` is `None` if the payer withheld it.
+    Received { payer: MemberId, sequence: u64, amount: u64, remittance: Option<Remittance> },
+    /// Incoming payments are saved, but only their sum is known.
+    Missing(MissingRange),
+    /// An outgoing payment is saved or failed.
+    Finished(PaymentView),
+    /// The available balance crossed a level of the [`BalanceAlert`].
+    Balance(BalanceCrossing),
+    /// The member lost committed writes.
+    RolledBack(Rollback),
+}
+
+/// The member continues from an older state. It has forgotten which payments it accepted, cancelled
+/// and refused since then, except for the saved ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rollback {
+    /// The number of payments in the older state's queue.
+    pub queued_count: u32,
+}
+
+/// The two levels of the low-balance alert. Between them, the alert keeps its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BalanceAlert {
+    /// The balance becomes low when less than this is available.
+    pub low_below: u64,
+    /// It stops being low when at least this, and at least `low_below`, is available.
+    pub restored_at: u64,
+}
+
+/// A change of the state of the [`BalanceAlert`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BalanceCrossing {
+    /// The new state.
+    pub is_low: bool,
+    /// The available balance at that moment.
+    pub available: u128,
+    /// The levels at that moment.
+    pub alert: BalanceAlert,
+}
+
+/// Saved payments between two members whose details could not be obtained. Other payments in the
+/// range may have been reported before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MissingRange {
+    /// The other member.
+    pub counterparty: MemberId,
+    /// The first sequence number that one of the payments may have.
+    pub first_sequence: u64,
+    /// The last sequence number that one of the payments may have.
+    pub last_sequence: u64,
+    /// Their certified sum.
+    pub amount: u64,
+}
