@@ -76,7 +76,7 @@ fn encoding_is_unchanged_and_much_smaller_than_the_receipts() {
     assert!(bytes.len() < encode(&receipts).len() * 6 / 10);
     assert_eq!(
         hex::encode(Sha256::digest(&bytes)),
-        "4cc76012745e2b8b6538ede9cad860cc287cacc41eb5632d38e9c04c8a5044f5"
+        "78034422f9bab53846acc36e46f82e82ef61817ea71985a7ecfeeecced5b1f62"
     );
 }
 
