@@ -63,3 +63,55 @@ test. All four worked (`ledger::evidence`). The lone survivor at 300 members is 
 ## After the last fixes
 
 The check was repeated on `a7edd16`, the last change to the node: 7, 10 and 31 members, 27,534 payments, 134 interface checks. It passed.
+
+## The second check
+
+The queue, private metadata, the as-of balance, search, daily roll-ups, archiving, the history's encoding and shards came after the
+first check. Another model, which wrote neither the code nor the first client, extended the client from `docs/`.
+
+The first client had gaps of its own. It never judged the answer to a cancellation, deposited nothing during a run, rolled back only
+single nodes, verified one receipt per node, and had mutations for 16 of its checks. Nothing showed that a case had occurred at all. Now a run
+fails unless it has had each case, such as an expiry, an archived segment, a merged cut or a relayed bundle.
+
+| Promise | Check on the clients' record |
+|---|---|
+| Idempotency | The id travels in the body or in `Idempotency-Key`. At most one response is not a replay. Another value of any of 11 fields gets 409 with that field. |
+| Times | Nothing is signed before `process_after`, expires before `expires_at`, or is paid after it was seen queued past that time. `accepted_at` and the default expiry survive failover. |
+| Priority | A trio and a pair without other income queue eight equal payments, and get a deposit for some. Exactly those of the highest priority are paid, numbered by acceptance. |
+| Cancellation | A cancelled payment stays cancelled. One that got `not_cancellable` is not queued. |
+| Balance | In every sample the equations hold, `saved_minor` - `unreported_minor` equals deposits plus the events up to `cursor`, and that cursor is not behind any event read earlier. |
+| Alert | Its events alternate and are on the right side of their levels. `is_low` agrees with the feed at `cursor`. |
+| Privacy | Markers in metadata are in no payee's event, search result or receipt, and in no file of another member or the ledger. Markers in memos are on no third party's disk. |
+| Search | Paging across random nodes during faults omits nothing seen earlier. At the end each node lists exactly the clients' payments, and each filter selects what the client computes. |
+| Statements | They add up, chain, and equal the ledger at their block. Each payment is in one, with the same number at both ends. Exports in three formats have the same bytes during faults and afterwards on every node. Days are their sums, also in a run whose clock crosses midnight. |
+| Receipts | About 1,000 per run, fetched during the faults and after them, verify with every server stopped. Altered ones do not. |
+| Storage | `verify` and `backup` succeed under load, and `restore` is one of the faults. `verify` finds a flipped bit. No node panics or repairs itself. |
+| Rollback | Only a member that lost its disks reports `member.rolled_back`. Payments that were cancelled after the copy are held, though they are due. |
+| Stale nodes | Each node is asked for its siblings' latest answers from just before it restarts or resumes. |
+| Late details | A scripted run keeps a payer down for longer than the feed waits. Its details later reach search and receipts, and change no event, balance or export. |
+
+Each of the 92 checks reports its own corruption of a passing record. Nodes archive at 1 MiB, and two thirds of the members retain only 8 KB
+of batches, so that returning members merge cuts. With `max_direct_bytes = 0`, bundles travel as shards.
+
+| Code | Members | Every disk lost by | Payments | Result |
+|---|---|---|---|---|
+| Before the fix | 7, 7, 7, 10 | One member in three runs | 15,946 | Finding 6. They were also too short to archive, so later runs fill the histories first. |
+| Before the fix | 7, 7, 13 | One member in two runs | 56,886 | Passed |
+| `5b60754` | 7, 7, 7, 10, 10, 10, 13, 16, 31 | One member in four runs, two in two | 168,265 | Passed |
+| `77417d2` | 7, 7, 10, 13, 16, 31, 31, 31 | One member in four runs, two in one | 181,209 | Passed |
+| `ed32e3b` | 7, 10, 13, 16, 31 | One member in two runs, two in one | 84,415 | Passed, with 245 checks of the interface and of late details |
+
+The first attempt at the last row ended with a race in the client, before one run had a record. Its other runs passed, and all were
+repeated with the same seeds after the client's fix.
+
+6. **A cancellation got the permanent `not_cancellable` for a payment that was still queued**, with the text "the payment is queued; only
+   a queued one can be cancelled". It happened when the payment was accepted between the cancellation and its response, and for payments
+   held for recovery. A client would give up on a payment that it could still stop. Both now get the retryable 503. The race showed in one
+   run of four, so the regression test uses the held payment, which takes the same branch. The check now also rejects that text.
+
+Nobody else has reviewed three changes to the checker. The search listing of a member that lost its disks must include the payments that came
+back without ids; the first version forgot them. A probe for 409 sometimes sent the original priority. And where payer and payee both lose their
+disks, a payment's id cannot come back, so its retry must be refused and its amount must be in the pair's certified sum.
+
+Not covered: Byzantine members, more than 31 members, loss of unsynced writes, skewed clocks, and faults of the archive's volume. The runs offer
+200 to 300 payments/s, so bundles are small even as shards. camt.053 exports are only compared between nodes and over time.
