@@ -33,6 +33,11 @@ fn hash_pair(left: &Digest, right: &Digest) -> Digest {
     Digest::compute(Domain::MerkleNode, &(left, right))
 }
 
+/// Returns the parent of `node`, which is at `index` in its level.
+fn hash_parent(index: u16, node: &Digest, sibling: &Digest) -> Digest {
+    if index.is_multiple_of(2) { hash_pair(node, sibling) } else { hash_pair(sibling, node) }
+}
+
 fn hash_root(leaf_count: u16, top: &Digest) -> Digest {
     Digest::compute(Domain::MerkleRoot, &(leaf_count, top))
 }
@@ -97,10 +102,7 @@ impl MerkleProof {
         while width > 1 {
             if index ^ 1 < width {
                 let Some(sibling) = siblings.next() else { return false };
-                node = match index % 2 {
-                    0 => hash_pair(&node, sibling),
-                    _ => hash_pair(sibling, &node),
-                };
+                node = hash_parent(index, &node, sibling);
             }
             (index, width) = (index / 2, width.div_ceil(2));
         }

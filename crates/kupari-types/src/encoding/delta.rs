@@ -23,6 +23,8 @@ const MIN_KEPT_BYTES: usize = 3;
 #[derive(Default)]
 pub struct DeltaCodec {
     previous: Vec<u8>,
+    /// The buffer for the run that is being read.
+    run: Vec<u8>,
 }
 
 fn read_count(reader: &mut impl Read, limit: u64) -> io::Result<usize> {
@@ -75,27 +77,30 @@ impl DeltaCodec {
         writer.write_all(&output)
     }
 
-    /// Reads the next value.
+    /// Reads the next value. After an error, the codec must be dropped.
     pub fn read<T: BorshDeserialize>(&mut self, reader: &mut impl Read) -> io::Result<T> {
         let length = read_count(reader, MAX_VALUE_BYTES)?;
         self.previous.resize(length, 0);
-        let (mut current, mut runs, mut offset) = (self.previous.clone(), Vec::new(), 0);
+        let mut offset = 0;
         while offset < length {
-            offset += read_count(reader, (length - offset) as u64)?;
-            if offset < length {
-                let run = offset..offset + read_count(reader, (length - offset) as u64)?;
-                if run.is_empty() {
-                    return Err(create_decode_error("a delta has an empty run"));
-                }
-                reader.read_exact(&mut current[run.clone()])?;
-                offset = run.end;
-                runs.push(run);
+            let kept_count = read_count(reader, (length - offset) as u64)?;
+            let start = offset + kept_count;
+            if start == length {
+                break;
             }
+            self.run.resize(read_count(reader, (length - start) as u64)?, 0);
+            reader.read_exact(&mut self.run)?;
+            let replaced = &mut self.previous[start..start + self.run.len()];
+            // `write` chooses exactly those runs that are one run when taken alone, and far enough
+            // apart not to merge.
+            if iter_runs(replaced, &self.run).next() != Some(0..self.run.len())
+                || offset > 0 && kept_count < MIN_KEPT_BYTES
+            {
+                return Err(create_decode_error("a delta is not in its canonical form"));
+            }
+            replaced.copy_from_slice(&self.run);
+            offset = start + self.run.len();
         }
-        if !iter_runs(&self.previous, &current).eq(runs) {
-            return Err(create_decode_error("a delta is not in its canonical form"));
-        }
-        self.previous = current;
         decode(&self.previous)
     }
 
@@ -146,6 +151,38 @@ mod tests {
     fn similar_values_take_a_few_bytes_each() {
         let values: Vec<_> = (0..100u64).map(|it| (format!("invoice-2027-{it:06}"), it)).collect();
         assert!(encode_list(&values).len() < 10 * values.len());
+    }
+
+    #[test]
+    fn each_value_has_exactly_one_encoding() {
+        const LENGTH: u8 = 6;
+        /// Returns every sequence of counts and of bytes 0 or 1 that covers `remaining` bytes.
+        fn list_deltas(remaining: u8) -> Vec<Vec<u8>> {
+            let mut deltas = vec![if remaining == 0 { vec![] } else { vec![remaining] }];
+            for kept_count in 0..remaining {
+                for run_length in 1..=remaining - kept_count {
+                    for bits in 0..1 << run_length {
+                        let run: Vec<u8> = (0..run_length).map(|it| bits >> it & 1).collect();
+                        for rest in list_deltas(remaining - kept_count - run_length) {
+                            deltas.push([&[kept_count, run_length][..], &run, &rest].concat());
+                        }
+                    }
+                }
+            }
+            deltas
+        }
+        let mut accepted_count = 0;
+        for delta in list_deltas(LENGTH) {
+            let input = [&[LENGTH][..], &delta].concat();
+            if let Ok(value) = DeltaCodec::default().read::<[u8; LENGTH as usize]>(&mut &input[..])
+            {
+                let mut output = Vec::new();
+                DeltaCodec::default().write(&value, &mut output).unwrap();
+                assert_eq!(output, input);
+                accepted_count += 1;
+            }
+        }
+        assert_eq!(accepted_count, 1 << LENGTH);
     }
 
     #[test]

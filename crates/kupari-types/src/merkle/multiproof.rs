@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{MerkleProof, hash_pair, hash_root};
+use super::{MerkleProof, hash_parent, hash_root};
 use crate::Digest;
 use crate::encoding::create_decode_error;
 
@@ -72,10 +72,7 @@ pub(crate) fn read_multiproof(
                 add_sibling(right.2, Some(node));
                 count += right.2;
             }
-            let parent = sibling.map_or(node, |sibling| match index % 2 {
-                0 => hash_pair(&node, &sibling),
-                _ => hash_pair(&sibling, &node),
-            });
+            let parent = sibling.map_or(node, |sibling| hash_parent(index, &node, &sibling));
             parents.push((index / 2, parent, count));
         }
         (nodes, width) = (parents, width.div_ceil(2));
