@@ -4,7 +4,8 @@ groups:
   - name: kupari
     rules:
       - alert: KupariCannotPay
-        expr: max by (job) (kupari_ready) == 0
+        # A node that is down has no kupari_ready series.
+        expr: count by (job) (up{job="kupari"}) unless on (job) kupari_ready == 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -60,7 +61,10 @@ groups:
         annotations:
           summary: The connected members exceed the quorum by {{ $value }}.
       - alert: KupariPaymentsStalled
-        expr: max by (job) (kupari_pending_payments) > 0 and max by (job) (changes(kupari_next_sequence[1m])) == 0
+        # The age alone includes time in the queue. changes() alone is 0 with one sample per minute.
+        expr: >-
+          max by (job) (kupari_oldest_pending_seconds) > 30
+          and max by (job) (changes(kupari_next_sequence[1m])) == 0
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -1,0 +1,51 @@
+# For `promtool test rules`. Samples are one minute apart, which is Prometheus's default.
+rule_files: [../packaging/prometheus/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: every node is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kupari", instance="a"}', values: 1 1 0 0 0 1}
+      - {series: 'up{job="kupari", instance="b"}', values: 1 0 0 0 0 0}
+      - {series: 'kupari_ready{job="kupari", instance="a"}', values: 1 1 stale _ _ 1}
+      - {series: 'kupari_ready{job="kupari", instance="b"}', values: 1 stale}
+    alert_rule_test:
+      - {alertname: KupariCannotPay, eval_time: 2m}
+      - alertname: KupariCannotPay
+        eval_time: 3m
+        exp_alerts: &cannot_pay
+          - exp_labels: {job: kupari, severity: critical}
+            exp_annotations: {summary: No node of the member is ready to pay.}
+      - {alertname: KupariCannotPay, eval_time: 5m}
+
+  - name: one node is not ready, and then neither
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kupari", instance="a"}', values: 1x9}
+      - {series: 'up{job="kupari", instance="b"}', values: 1x9}
+      - {series: 'kupari_ready{job="kupari", instance="a"}', values: 1x6 0 0 0}
+      - {series: 'kupari_ready{job="kupari", instance="b"}', values: 0x9}
+    alert_rule_test:
+      - {alertname: KupariCannotPay, eval_time: 6m}
+      - alertname: KupariNodeNotReady
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: kupari, instance: b, severity: warning}
+            exp_annotations: {summary: Node b is not in sync with the other nodes.}
+      - {alertname: KupariCannotPay, eval_time: 8m, exp_alerts: *cannot_pay}
+      - {alertname: KupariNodeNotReady, eval_time: 8m}
+
+  - name: a busy member always has pending payments, and stalls after 5 minutes
+    # As with real scrapes, no range of one minute has a sample at both ends.
+    interval: 61s
+    input_series:
+      - {series: 'kupari_pending_payments{job="kupari"}', values: 20x9}
+      - {series: 'kupari_oldest_pending_seconds{job="kupari"}', values: 0x5 60+60x3}
+      - {series: 'kupari_next_sequence{job="kupari"}', values: 1+1000x5 5001x3}
+    alert_rule_test:
+      - {alertname: KupariPaymentsStalled, eval_time: 4m45s}
+      - alertname: KupariPaymentsStalled
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: critical}
+            exp_annotations: {summary: Signed payments are not being certified.}
