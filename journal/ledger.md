@@ -87,3 +87,35 @@ Wrong guesses, both found by reading and not by a failing run:
 
 "Slash all who signed both" is right only at one index. For headers at different indexes with overlapping sequence numbers, an honest
 member may lock one, apply a rival's certificate, and endorse the rival's successor. That case halts payouts and slashes only the payer.
+
+## A lone survivor at full scale
+
+These two short runs preceded the hour in `docs/one-hour.md`.
+
+One run on a shared 32-core machine: `kupari devnet up --members 300 --block-interval 1s --challenge-window 20s`, then
+`kupari bench --rate 6000`. After 22 s the other 299 members were killed, then the survivor, and `kupari settle --config` ran
+on one of its nodes.
+
+| | |
+|---|---|
+| Settled balance against the survivor's last `saved_minor` | Equal, and the 300 balances sum to the deposits |
+| Inclusion | The next block; the command took 1.1 s |
+| Block with the checkpoint | 313,391 bytes, executed and synced in 51 ms |
+| Signed view, state file | 40,941 and 364,312 bytes |
+| Ledger's peak memory, with 750 nodes polling | 38 MB |
+
+The same survivor under attack, with a challenge window of 20 blocks and a closing window of 40:
+
+```sh
+cargo test --release -p kupari --test cluster -- --ignored --nocapture survivor_of_300
+```
+
+One run with release nodes on the same machine, under heavy other load. The other 299 members were killed 35 s after the start of a
+uniform load of 6,000 payments/s, when the survivor's cut had 195,765 payments. Nobody told the survivor to act.
+
+| The cheater's move | Result |
+|---|---|
+| A checkpoint with a forged certificate | Rejected |
+| A checkpoint from the start of the load | Answered 6 blocks later |
+| A close, then the stale checkpoint and a forked header in the window's last blocks | Its accepted outflow equals that in the survivor's cut |
+| Afterwards | All 300 balances equal the survivor's cut, which has every payment that the survivor had reported |

@@ -9,7 +9,7 @@ A model that had written none of the product did three jobs from the README and 
 - **Operator:** founding a network of four one-node members by hand, `status` without a quorum or a ledger, a deposit,
   settling from a data directory, backup and restore, SIGTERM, and an unknown format version.
 
-Every job could be finished. The console, a real systemd and a real Prometheus were not part of the trial.
+Every job could be finished. The console was not part of the trial. A [later one](#tls-prometheus-and-systemd) covered the deployment.
 
 ## What went wrong
 
@@ -130,3 +130,24 @@ Each sample was rewritten as people and spreadsheets save it. Payment files were
 
 The ISO 4217 list is consulted only when a network is created, so withdrawing a code cannot stop one. The default is `EUR`, because `XXX` would
 refuse every real pain.001 file. A request may leave the currency out, so that existing clients keep working.
+
+## TLS, Prometheus and systemd
+
+A model founded a network of four members from the manual. One member had three nodes with TLS, which ran as an unprivileged user while the
+commands ran as root. Prometheus 2.42 scraped them over HTTP and HTTPS.
+
+| Problem | Change |
+|---|---|
+| With all three nodes stopped, only the warning `KupariNodeDown` fired. `KupariCannotPay` compared `kupari_ready` with 0, and a stopped node has no such series | It fires unless a node is ready. `scripts/alerts.test.yml` fails with the old rule |
+| At Prometheus's default of one scrape per minute, `changes(...[1m])` sees one sample and is 0, so `KupariPaymentsStalled` would fire for any busy member. Found by reading, and reproduced with `promtool` | It also requires a pending payment older than 30 s. The manual has a scrape configuration |
+| The runbook's restore, run as root, left files that the service's user could not open. The runbook test runs everything as one user | `chown` in the restore and archive steps |
+| `config check` as root passed with a TLS key that the service's user could not read | The manual runs it as that user |
+| SIGHUP does not load a renewed certificate | Documented |
+| With `CN=localhost`, the error for a missing `--ca-file` was `UnsupportedSignatureAlgorithmForPublicKeyContext`, presumably because a system certificate has that subject | The example names the node, and the error is `UnknownIssuer` |
+| The ledger had no unit. The node's would stay failed after five quick exits | `kupari-ledger.service`; `StartLimitIntervalSec=0` |
+| The release archive's manual linked to a file under `crates/` | It moved to `docs/examples/` |
+
+The machine did not run systemd, so no unit has been started. Both pass `systemd-analyze verify`. Under `strace`, a node that paid and the ledger used only
+system calls of `@system-service` and permitted address families, mapped nothing writable and executable, and opened files for writing only in their data directories.
+
+`promtool check metrics` says that two counters have no help text. It reads the older text format, and the node serves OpenMetrics, which Prometheus accepts.

@@ -83,3 +83,13 @@ Two 10-minute runs of 300 members on real processes found two more. An honest ag
 it now forwards only checked ones. And the seeded fault schedule wiped a pair's node 1.7 s after it had begun to write alone. That
 member lost 49 sampled acknowledged payments and its cursor, as the fault model says that it may. The data had been deleted, so this
 is inferred from the schedule and the times of the acknowledgements. Schedules now use `wipe_redundant`.
+
+## Ten minutes at full size
+
+300 members at 6,000 payments/s with 5-second blocks, before `4254ea7`. Other work overloaded the 32-core machine, so the latencies are upper bounds. The
+Byzantine run's latency was also inflated by silent attackers that spun on the CPU, a defect of the test tool that `4254ea7` fixed.
+
+| Run | Saved | Violations | p50 | p99 |
+|---|---|---|---|---|
+| Seed 1, with `--duration 10m` | 3,600,000 of 3,600,000 | 0 | 0.8 s | 5.9 s |
+| 99 Byzantine members with every attack but `sabotage-relaying`; 13 were slashed | 3,600,000 of 3,600,000 | 0 | 1.7 s | 5.8 s |

@@ -267,7 +267,7 @@ mod tests {
 
     use super::*;
 
-    const FILE: &str = include_str!("../../tests/data/pain.001.001.09.xml");
+    const FILE: &str = include_str!("../../../../docs/examples/pain.001.001.09.xml");
 
     fn validate_text(text: &str) -> Result<Validator> {
         let members = (0..3).map(|index| Member { name: format!("member-{index}") });

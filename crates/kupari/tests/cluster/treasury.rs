@@ -19,7 +19,7 @@ async fn pain_001_file_is_checked_whole_and_paid_once() {
     let cluster = Cluster::start(4).await;
     let path = cluster.directory().join("run.xml");
     let arguments = format!("pay --yes --file {}", path.display());
-    let text = include_str!("../data/pain.001.001.09.xml");
+    let text = include_str!("../../../../docs/examples/pain.001.001.09.xml");
 
     std::fs::write(&path, text.replace("99.00", "99.01")).unwrap();
     let error = expect_failure(run_as_member(&cluster, 0, &arguments).await);
