@@ -149,29 +149,10 @@ impl LedgerClient {
         query: &SettlementQuery,
     ) -> Result<Vec<Settlement>, LedgerError> {
         let request = self.create_get_request("settlements").query(query);
-        let (status, body) = send_request(request).await?;
-        let SettlementList { member, settlements } = self.verify_statement(status, &body)?;
-        // A signature does not show which query it answers.
-        let pair_count = if query.with_pairs { self.committee.member_count() + 1 } else { 0 };
-        let is_selected = |it: &Settlement| {
-            it.block.number <= query.last
-                && query.before_ms.is_none_or(|time_ms| it.block.time_ms < time_ms)
-                && it.pairs.len() == pair_count
-        };
-        let is_successor = |later: &Settlement, earlier: &Settlement| {
-            if query.is_daily {
-                earlier.block.time_ms < later.block.get_day_start_ms()
-            } else {
-                later.block.number.checked_sub(1) == Some(earlier.block.number)
-            }
-        };
-        if member.0 != query.member
-            || !settlements.iter().all(is_selected)
-            || !settlements.is_sorted_by(is_successor)
-        {
-            return Err(LedgerError::Malformed(status));
-        }
-        Ok(settlements)
+        Ok(self
+            .fetch_statement(request, |it: &SettlementList| it.query == *query)
+            .await?
+            .settlements)
     }
 
     /// Returns `GET /v1/accounts`, which is not signed.

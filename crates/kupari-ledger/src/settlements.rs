@@ -72,7 +72,7 @@ impl SettlementDirectory {
             settlements.push(Settlement { block, account: accounts[member.index()], pairs });
             (number, before_ms) = (number - 1, query.is_daily.then(|| block.get_day_start_ms()));
         }
-        Ok(SettlementList { member, settlements })
+        Ok(SettlementList { query: *query, settlements })
     }
 
     /// Returns how many of the first `count` settlements are before `time_ms`. Block times never

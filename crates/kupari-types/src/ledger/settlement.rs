@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::LedgerStatement;
-use crate::{Digest, Domain, MemberId};
+use super::api::SettlementQuery;
+use crate::{Digest, Domain};
 
 /// The largest number of settlements in one [`SettlementList`]: a page and its predecessor.
 pub const MAX_SETTLEMENT_LIMIT: u64 = 101;
@@ -85,8 +86,8 @@ pub struct Settlement {
 /// The answer to a [`SettlementQuery`](super::api::SettlementQuery).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SettlementList {
-    /// The member whose parts these are.
-    pub member: MemberId,
+    /// The query that this answers. A list that ends early would pass as one that reaches genesis.
+    pub query: SettlementQuery,
     /// The selected settlements, newest first.
     pub settlements: Vec<Settlement>,
 }

@@ -3,15 +3,15 @@
 use axum::Router;
 use axum::body::Bytes;
 use axum::routing::{get, post};
-use kupari_client::{TrustRoots, create_http_client};
+use kupari_client::{LedgerClient, TrustRoots, create_http_client};
 use kupari_types::crypto::Signer;
 use kupari_types::encoding::encode;
-use kupari_types::ledger::api::{Outcome, TransactionStatus};
+use kupari_types::ledger::api::{Outcome, SettlementQuery, TransactionStatus};
 use kupari_types::ledger::{LedgerSigned, SignedTransaction, StatusAnswer};
 use tokio::net::TcpListener;
 
 use super::*;
-use crate::harness::expect_failure;
+use crate::harness::{DEPOSIT, expect_failure};
 
 async fn fetch_bytes(cluster: &Cluster, path: &str) -> Bytes {
     let request = create_http_client(&TrustRoots::None).unwrap();
@@ -67,4 +67,24 @@ async fn command_rejects_a_forged_outcome_a_replayed_outcome_and_a_replayed_view
     assert!(error.contains("answers another request"), "{error}");
     let error = run_against_mock(&cluster, "settle", |_| panic!("the old view was used")).await;
     assert!(error.contains("answers another request"), "{error}");
+}
+
+/// A statement starts at the next settlement in the list, or at genesis if there is none.
+#[tokio::test]
+async fn client_rejects_the_settlements_of_a_query_with_a_lower_limit() {
+    let cluster = Cluster::start(4).await;
+    for count in 1..=2 {
+        cluster.pay(&format!("payment-{count}"), 0, 1, 1).await;
+        cluster.settle_balance(0, 0, u128::from(DEPOSIT) - count).await;
+    }
+    let answer = fetch_bytes(&cluster, "settlements?member=0&last=2&limit=1").await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let router = Router::new().route("/v1/settlements", get(answer));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    let client = LedgerClient::new(&url, cluster.committee().clone()).unwrap();
+    let query = SettlementQuery { last: 2, limit: 1, ..SettlementQuery::default() };
+    assert_eq!(client.list_settlements(&query).await.unwrap()[0].block.number, 2);
+    let result = client.list_settlements(&SettlementQuery { limit: 2, ..query }).await;
+    assert!(matches!(result, Err(LedgerError::Malformed(_))), "{result:?}");
 }
