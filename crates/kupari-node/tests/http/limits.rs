@@ -6,7 +6,9 @@ use std::time::Duration;
 use kupari_client::api::{ErrorCode, Problem};
 use kupari_node::handle::Call;
 use kupari_node::http::ApiConfig;
-use kupari_protocol::api::{Cursor, Response};
+use kupari_protocol::api::{Cursor, RequestError, Response};
+use kupari_types::testing::TestNetwork;
+use kupari_types::{Cut, Head, MemberId, Receipt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -95,6 +97,66 @@ async fn readers_that_exhaust_their_memory_budget_do_not_block_payments() {
     call.responder.send(Ok(page)).unwrap();
     stream.read_to_end(&mut Vec::new()).await.unwrap();
     assert!(start_read(&mut server, READ_REQUEST).await.is_ok());
+}
+
+/// Starts searches that the core does not answer, until they have used up the read budget.
+async fn exhaust_read_budget(server: &mut Server) -> Vec<(TcpStream, Call)> {
+    let mut searches = Vec::new();
+    // The smaller pages are just too large to be unmetered, and use what the larger ones leave.
+    for request in ["GET /v1/payments?limit=1000", "GET /v1/payments?limit=26"] {
+        let problem = loop {
+            assert!(searches.len() < 200, "the budget admits too many searches");
+            match start_read(server, request).await {
+                Ok(search) => searches.push(search),
+                Err(problem) => break problem,
+            }
+        };
+        assert_eq!((problem.code, problem.retryable), (ErrorCode::Overloaded, true));
+    }
+    searches
+}
+
+/// Fails the last of `searches`, and waits for its response.
+async fn fail_last_search(searches: &mut Vec<(TcpStream, Call)>) {
+    let (stream, call) = searches.pop().unwrap();
+    call.responder.send(Err(RequestError::NotReady("a leader".into()))).unwrap();
+    assert_eq!(read_problem(stream).await.code, ErrorCode::NotReady);
+}
+
+#[tokio::test]
+async fn search_reserves_memory_for_its_limit_until_it_ends() {
+    let mut server = Server::start().await;
+    let mut searches = exhaust_read_budget(&mut server).await;
+    let _unmetered = start_read(&mut server, "GET /v1/payments?limit=25").await.unwrap();
+    fail_last_search(&mut searches).await;
+    assert!(start_read(&mut server, "GET /v1/payments?limit=26").await.is_ok());
+}
+
+/// Returns the status with which `server` answers for a receipt of `payment_count` payments.
+async fn fetch_receipt_status(server: &mut Server, payment_count: usize) -> u16 {
+    let (network, [payer, payee]) = (TestNetwork::new(4, 0), [0, 1].map(MemberId));
+    let mut cut = Cut::new(&network.committee);
+    let batch = network.pay(&mut cut, payer, &vec![(payee, 1); payment_count]);
+    let receipt = Receipt::new(Head::clone(cut.get_head(payer).unwrap()), batch.payments(), payee);
+    let request = server.create_request("/v1/receipts/member-0/1").bearer_auth(&server.token);
+    let answer_call = async {
+        let call = server.receive_call().await;
+        call.responder.send(Ok(Response::Receipt(Box::new(receipt)))).unwrap();
+    };
+    tokio::join!(request.send(), answer_call).0.unwrap().status().as_u16()
+}
+
+#[tokio::test]
+async fn large_receipt_needs_room_in_the_read_budget() {
+    const LARGE_COUNT: usize = 20_000;
+    let mut server = Server::start().await;
+    let mut searches = exhaust_read_budget(&mut server).await;
+    assert_eq!(fetch_receipt_status(&mut server, LARGE_COUNT).await, 429);
+    assert_eq!(fetch_receipt_status(&mut server, 1).await, 200);
+    while !searches.is_empty() {
+        fail_last_search(&mut searches).await;
+    }
+    assert_eq!(fetch_receipt_status(&mut server, LARGE_COUNT).await, 200);
 }
 
 #[tokio::test]
