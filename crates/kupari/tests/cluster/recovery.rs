@@ -194,7 +194,8 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
         // It is still queued, so the failure of a cancellation is not permanent.
         let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
         let error = leader.cancel_payment(&retry.id).await.unwrap_err();
-        assert!(error.is_retryable(), "{error}");
+        let names_the_hold = error.to_string().contains("whether it has paid this id");
+        assert!(error.is_retryable() && names_the_hold, "{error}");
 
         cluster.restart_and_wait(&cluster.list_member_nodes(3)).await;
         assert_eq!(cluster.pay(&retry.id, MEMBER, 3, 30).await.sequence, Some(sequence));
