@@ -47,11 +47,12 @@ pub fn read_rows(text: &str, validator: &mut Validator) -> Result<()> {
     );
     let message = find_element(root, "CstmrCdtTrfInitn")?.context("CstmrCdtTrfInitn is missing")?;
     let header = find_element(message, "GrpHdr")?.context("GrpHdr is missing")?;
+    let due_time = validator.get_process_after().unwrap_or_default().max(Timestamp::now());
     let mut reader = Reader {
         validator,
         message_id: require_text(header, "MsgId")?,
         line_starts: text.match_indices('\n').map(|(index, _)| index + 1).collect(),
-        latest_date: (Timestamp::now() + MAX_UTC_OFFSET).strftime("%F").to_string(),
+        latest_date: due_time.saturating_add(MAX_UTC_OFFSET)?.strftime("%F").to_string(),
     };
     require_text(header, "NbOfTxs")?;
 
@@ -115,7 +116,7 @@ struct Reader<'a> {
     message_id: String,
     /// The offset of each line after the first.
     line_starts: Vec<usize>,
-    /// The latest execution date that is not in the future, as `YYYY-MM-DD`.
+    /// The latest execution date that has begun when the payments are due, as `YYYY-MM-DD`.
     latest_date: String,
 }
 
@@ -142,7 +143,7 @@ impl Reader<'_> {
             let date = text.get(..self.latest_date.len()).unwrap_or_default();
             ensure!(
                 date <= self.latest_date.as_str(),
-                "ReqdExctnDt is {text:?}, which does not schedule a payment; send the file on that day"
+                "ReqdExctnDt is {text:?}, which does not schedule a payment; send the file on that day, or pass --process-after with a time on it"
             );
         }
         let debtor = find_party(group, "Dbtr")?.unwrap_or_default();
@@ -270,9 +271,13 @@ mod tests {
     const FILE: &str = include_str!("../../../../docs/examples/pain.001.001.09.xml");
 
     fn validate_text(text: &str) -> Result<Validator> {
+        validate_with_template(text, NewPayment::default())
+    }
+
+    fn validate_with_template(text: &str, template: NewPayment) -> Result<Validator> {
         let members = (0..3).map(|index| Member { name: format!("member-{index}") });
         let mut validator =
-            Validator::new("member-0", Currency::DEFAULT, members.collect(), NewPayment::default());
+            Validator::new("member-0", Currency::DEFAULT, members.collect(), template);
         read_rows(text, &mut validator).map(|()| validator)
     }
 
@@ -351,6 +356,19 @@ mod tests {
         ] {
             let errors = validate_text(&FILE.replacen(from, to, 1)).unwrap().errors;
             assert!(errors.len() == 1 && errors[0].starts_with(expected), "{to}: {errors:?}");
+        }
+    }
+
+    #[test]
+    fn future_execution_date_needs_a_process_after_that_is_not_earlier() {
+        let text = FILE.replace("<Dt>2024", "<Dt>2999");
+        for (time, error_count) in
+            [("2999-01-03T09:00Z", 1), ("2999-01-05T00:00+02:00", 0), ("9999-12-30T22:00Z", 0)]
+        {
+            let process_after = Some(time.parse().unwrap());
+            let template = NewPayment { process_after, ..NewPayment::default() };
+            let errors = validate_with_template(&text, template).unwrap().errors;
+            assert_eq!(errors.len(), error_count, "{time}: {errors:?}");
         }
     }
 

@@ -65,6 +65,11 @@ impl Validator {
         }
     }
 
+    /// Returns the value of `--process-after`.
+    pub fn get_process_after(&self) -> Option<Timestamp> {
+        self.template.process_after
+    }
+
     pub fn add_error(&mut self, line: u64, error: impl fmt::Display) {
         self.errors.push(format!("line {line}: {error:#}"));
     }
