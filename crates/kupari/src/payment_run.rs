@@ -4,11 +4,12 @@ mod amount;
 mod csv_file;
 mod pain_file;
 mod results;
+mod rollback;
 mod submit;
 mod validate;
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -17,7 +18,7 @@ use kupari_client::api::{NewPayment, Status, Timestamp};
 use kupari_client::{MemberClient, NodeClient};
 use serde_json::json;
 
-use self::results::{ResultFile, Summary};
+use self::results::{ResultFile, Summary, read_unpaid_ids};
 pub use self::submit::Accepted;
 use self::validate::Validator;
 
@@ -45,6 +46,10 @@ pub struct RunArgs {
     /// Where to write each row's status. The default is FILE with the extension result.csv.
     #[arg(long, value_name = "FILE", requires = "file", conflicts_with = "payee")]
     result_file: Option<PathBuf>,
+    /// Also pay the rows that the member holds or has forgotten since a rollback. Delete the
+    /// cancelled rows from the file first.
+    #[arg(long, requires = "file", conflicts_with = "payee")]
+    confirm_rolled_back: bool,
 }
 
 /// One valid payment of a file.
@@ -101,6 +106,10 @@ pub async fn execute_run(
             format_decimal(expected)
         );
     }
+    let result_path = args.result_file.clone().unwrap_or_else(|| path.with_extension("result.csv"));
+    if !args.confirm_rolled_back {
+        reject_rolled_back_rows(client, &rows, &result_path).await?;
+    }
     let available = client.call(NodeClient::get_balance).await?.available_minor;
     if total > available {
         eprintln!(
@@ -118,7 +127,6 @@ pub async fn execute_run(
         confirm_run()?;
     }
 
-    let result_path = args.result_file.clone().unwrap_or_else(|| path.with_extension("result.csv"));
     let result_file = ResultFile::create(&result_path, path)?;
     let (outcomes, submit_result) = submit::submit_rows(client, &rows, wait).await;
     let write_result = result_file.write_rows(&rows, &outcomes);
@@ -127,6 +135,24 @@ pub async fn execute_run(
     submit_result.context("the run stopped; repeat the command, which cannot pay a row twice")?;
     write_result.with_context(|| format!("cannot write {}", result_path.display()))?;
     summary.check_success(wait.is_zero())
+}
+
+async fn reject_rolled_back_rows(
+    client: &MemberClient,
+    rows: &[Row],
+    result_path: &Path,
+) -> Result<()> {
+    let unpaid_ids = read_unpaid_ids(result_path)
+        .with_context(|| format!("cannot read the earlier results in {}", result_path.display()))?;
+    let errors = rollback::describe_rolled_back_rows(client, rows, &unpaid_ids).await?;
+    print_messages("error", &errors);
+    ensure!(
+        errors.is_empty(),
+        "the member was rolled back, and cannot know whether {} of these payments were cancelled; \
+         nothing was submitted. Delete the rows that must not be paid, and pass --confirm-rolled-back",
+        errors.len()
+    );
+    Ok(())
 }
 
 fn print_messages(severity: &str, messages: &[String]) {

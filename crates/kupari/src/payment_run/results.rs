@@ -1,5 +1,6 @@
 //! The result file and the summary of a payment run.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::fs::File;
 use std::io::Write;
@@ -8,7 +9,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use kupari_client::amount::{format_decimal, minor_units};
+use kupari_client::api::PaymentStatus;
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
+use kupari_files::table::{DELIMITERS, Records, read_text};
 use serde::Serialize;
 
 use super::Row;
@@ -16,6 +19,24 @@ use super::submit::{Accepted, Outcome};
 
 const HEADER: [&str; 9] =
     ["line", "id", "payee", "amount", "reference", "status", "sequence", "replayed", "detail"];
+
+/// Returns the ids, with their formulas escaped, that the result file at `path` shows as accepted
+/// and not saved. A spreadsheet may have saved that file again. Any other file has no ids.
+pub fn read_unpaid_ids(path: &Path) -> Result<HashSet<String>> {
+    let text = if path.is_file() { read_text(path)? } else { String::new() };
+    let mut ids = HashSet::new();
+    for delimiter in DELIMITERS {
+        let mut records = Records::new(&text, delimiter);
+        let Some(header) = records.next() else { continue };
+        let find_column = |name| header.iter_fields().position(|field| field == name);
+        let Some((id, status)) = find_column("id").zip(find_column("status")) else { continue };
+        let unpaid_records = records.filter(|record| {
+            record.get_field(status).parse().is_ok_and(|status: PaymentStatus| !status.is_saved())
+        });
+        ids.extend(unpaid_records.map(|record| record.get_field(id).to_owned()));
+    }
+    Ok(ids)
+}
 
 /// A result file that is open for writing.
 pub struct ResultFile(File);

@@ -12,7 +12,6 @@ mod rate_limits;
 mod remittance;
 mod tokens;
 
-use std::process::Output;
 use std::time::Duration;
 
 use kupari_client::api::{ErrorCode, Problem};
@@ -20,7 +19,7 @@ use kupari_client::{NodeClient, NodeError, TrustRoots, create_http_client};
 use kupari_devnet::NodeId;
 use reqwest::RequestBuilder;
 
-use crate::harness::{Cluster, run_kupari};
+use crate::harness::Cluster;
 
 /// A `wait` that a payment which can be saved never reaches.
 const LONG_WAIT: Duration = Duration::from_secs(60);
@@ -47,13 +46,6 @@ fn expect_problem<T: std::fmt::Debug>(result: Result<T, NodeError>) -> (ErrorCod
 async fn kill_leader(cluster: &Cluster, member: u16) {
     cluster.kill(&[cluster.wait_until_in_sync(member).await]).unwrap();
     cluster.create_client(member).call(NodeClient::check_ready).await.unwrap();
-}
-
-/// Runs `kupari` as member 0. `arguments` are separated by spaces; `paths` follow them.
-async fn run_as_member(cluster: &Cluster, arguments: &str, paths: &[&std::path::Path]) -> Output {
-    let paths = paths.iter().map(|path| path.to_str().unwrap());
-    let connection = ["--member", "0", "--directory", cluster.directory().to_str().unwrap()];
-    run_kupari(arguments.split(' ').chain(paths).chain(connection)).await
 }
 
 /// Replaces or adds the TOML `options` in the `api` section of [`FIRST_NODE`], and restarts it.

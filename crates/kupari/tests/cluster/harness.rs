@@ -68,6 +68,13 @@ impl Cluster {
         Self { devnet, directory, _slot: slot }
     }
 
+    /// Runs the `kupari` command `arguments`, which spaces separate, as a client of `member`.
+    pub async fn run_as_member(&self, member: u16, arguments: &str) -> Output {
+        let (member, directory) = (member.to_string(), self.directory().to_str().unwrap());
+        run_kupari(arguments.split(' ').chain(["--member", &member, "--directory", directory]))
+            .await
+    }
+
     /// Returns a client of `member` that retries for [`TIMEOUT`].
     pub fn create_client(&self, member: u16) -> MemberClient {
         self.create_member_client(member, TIMEOUT)

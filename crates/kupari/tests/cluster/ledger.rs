@@ -139,7 +139,7 @@ async fn run_json_command(arguments: &[&str]) -> Value {
 }
 
 /// Runs a command as the devnet's `member`.
-async fn run_as_member(cluster: &Cluster, member: u16, arguments: &[&str]) -> Value {
+async fn run_json_as_member(cluster: &Cluster, member: u16, arguments: &[&str]) -> Value {
     let (directory, member) = (cluster.directory().to_str().unwrap(), member.to_string());
     run_json_command(&[arguments, &["--directory", directory, "--member", &member]].concat()).await
 }

@@ -10,7 +10,9 @@ use kupari_node::Setup;
 use kupari_node::storage::read_stored_log;
 use kupari_protocol::MemberState;
 
-use crate::harness::{Cluster, DEPOSIT, TIMEOUT, expect_success, run_kupari, wait_until};
+use crate::harness::{
+    Cluster, DEPOSIT, TIMEOUT, expect_failure, expect_success, run_kupari, wait_until,
+};
 use crate::scenario::{MEMBER, read_feed, test_pair_and_trio};
 
 test_pair_and_trio!(
@@ -125,6 +127,43 @@ async fn payment_cancelled_without_a_quorum_is_not_paid_after_a_restore(replica_
     cluster.kill(&nodes).unwrap();
     cluster.restart_and_wait(&nodes).await;
     assert_eq!(list_rollbacks(&cluster).await, [2]);
+}
+
+#[tokio::test]
+async fn repeated_payment_run_pays_no_row_that_was_cancelled_before_a_rollback() {
+    let cluster = Cluster::start_uniform(3).await;
+    let (client, nodes) = (cluster.create_client(MEMBER), cluster.list_member_nodes(MEMBER));
+    let path = cluster.directory().join("run.csv");
+    let run_rows = async |ids: &[&str], options: &str| {
+        let rows = ids.iter().map(|id| format!("{id},member-1,1,2999-01-01T00:00Z\n"));
+        fs::write(&path, format!("id,payee,amount,process_after\n{}", String::from_iter(rows)))
+            .unwrap();
+        let arguments = format!("pay --yes {options}--file {}", path.display());
+        cluster.run_as_member(MEMBER, &arguments).await
+    };
+    expect_success(run_rows(&["kept", "held"], "").await);
+    wait_until_idle(&cluster).await;
+    cluster.copy_disks(&nodes);
+    expect_success(run_rows(&["kept", "held", "forgotten"], "").await);
+    cancel_payment(&cluster, "held").await;
+    cancel_payment(&cluster, "forgotten").await;
+    wait_until_idle(&cluster).await;
+    cluster.roll_back_disks(&nodes);
+    cluster.restart_and_wait(&nodes).await;
+
+    let error = expect_failure(run_rows(&["new", "held", "forgotten"], "").await);
+    let row_errors: Vec<_> = error.lines().filter(|it| it.starts_with("error: line")).collect();
+    let expected = [
+        r#"error: line 3: id "held" is held"#,
+        r#"error: line 4: id "forgotten" is in the result file, but the member has forgotten it"#,
+    ];
+    assert_eq!(row_errors, expected);
+    expect_success(run_rows(&["kept"], "--confirm-rolled-back ").await);
+    expect_success(run_rows(&["kept", "new"], "").await);
+    let get_waiting_on = async |id| client.call(|node| node.get_payment(id)).await.ok()?.waiting_on;
+    assert_eq!(get_waiting_on("kept").await, Some(WaitingOn::ProcessAfter));
+    assert_eq!(get_waiting_on("held").await, Some(WaitingOn::Confirmation));
+    assert_eq!(get_waiting_on("forgotten").await, None);
 }
 
 async fn restart_of_every_node_holds_no_payment(replica_count: u8) {

@@ -4,15 +4,7 @@ mod benchmark;
 mod search;
 mod statements;
 
-use std::process::Output;
-
-use crate::harness::{Cluster, expect_failure, expect_success, run_kupari};
-
-/// Runs `kupari` as `member`. `arguments` are separated by spaces.
-async fn run_as_member(cluster: &Cluster, member: u16, arguments: &str) -> Output {
-    let (member, directory) = (member.to_string(), cluster.directory().to_str().unwrap());
-    run_kupari(arguments.split(' ').chain(["--member", &member, "--directory", directory])).await
-}
+use crate::harness::{Cluster, expect_failure, expect_success};
 
 #[tokio::test]
 async fn pain_001_file_is_checked_whole_and_paid_once() {
@@ -22,18 +14,18 @@ async fn pain_001_file_is_checked_whole_and_paid_once() {
     let text = include_str!("../../../../docs/examples/pain.001.001.09.xml");
 
     std::fs::write(&path, text.replace("99.00", "99.01")).unwrap();
-    let error = expect_failure(run_as_member(&cluster, 0, &arguments).await);
+    let error = expect_failure(cluster.run_as_member(0, &arguments).await);
     assert!(
         error.contains("line 4: CtrlSum") && error.contains("nothing was submitted"),
         "{error}"
     );
     std::fs::write(&path, text).unwrap();
     for expected in ["0 were submitted before", "2 were submitted before"] {
-        let summary = expect_success(run_as_member(&cluster, 0, &arguments).await);
+        let summary = expect_success(cluster.run_as_member(0, &arguments).await);
         assert!(
             summary.contains("2 saved (total 1349.50)") && summary.contains(expected),
             "{summary}"
         );
     }
-    assert_eq!(expect_success(run_as_member(&cluster, 0, "payments").await).lines().count(), 2);
+    assert_eq!(expect_success(cluster.run_as_member(0, "payments").await).lines().count(), 2);
 }

@@ -4,7 +4,7 @@ use kupari_client::NodeClient;
 use kupari_client::api::{Balance, ErrorCode, PaymentStatus, Status, Submission};
 use kupari_devnet::DevnetOptions;
 
-use super::{FIRST_NODE, create_request, expect_problem, run_as_member};
+use super::{FIRST_NODE, create_request, expect_problem};
 use crate::harness::{
     Cluster, DEPOSIT, create_options, expect_failure, expect_success, run_kupari, wait_until,
 };
@@ -12,7 +12,7 @@ use crate::harness::{
 #[tokio::test]
 async fn pay_and_withdraw_move_exact_amounts_once() {
     let cluster = Cluster::start(4).await;
-    let run = async |arguments| run_as_member(&cluster, arguments, &[]).await;
+    let run = async |arguments| cluster.run_as_member(0, arguments).await;
     for is_repeat in [false, true] {
         let output = expect_success(run("pay --payee member-1 --amount 12.5 --id a --json").await);
         let Submission { payment, replayed } = serde_json::from_str(&output).unwrap();
@@ -60,7 +60,7 @@ async fn commands_fail_over_and_status_says_why_the_member_cannot_pay() {
     let command = "pay --payee member-1 --amount 1 --retry-timeout 60s --token-file";
     let urls = nodes.iter().flat_map(|&node| ["--url", cluster.get_url(node)]);
     expect_success(run_kupari(command.split(' ').chain(token_file.to_str()).chain(urls)).await);
-    let output = expect_success(run_as_member(&cluster, "status --json", &[]).await);
+    let output = expect_success(cluster.run_as_member(0, "status --json").await);
     assert!(serde_json::from_str::<Status>(&output).unwrap().ready);
 
     // Two of four members are not a quorum.
@@ -68,7 +68,7 @@ async fn commands_fail_over_and_status_says_why_the_member_cannot_pay() {
     cluster.kill(&[cluster.list_member_nodes(2), cluster.list_member_nodes(3)].concat()).unwrap();
     let client = cluster.create_node_client(FIRST_NODE);
     wait_until("the node is not ready", async || client.check_ready().await.err()).await;
-    let error = expect_failure(run_as_member(&cluster, "status", &[]).await);
+    let error = expect_failure(cluster.run_as_member(0, "status").await);
     assert!(error.contains("cannot pay") && error.contains("quorum"), "{error}");
 
     // One of three nodes is not a majority.

@@ -10,7 +10,7 @@ use kupari_client::api::{
 use kupari_client::{TrustRoots, create_http_client};
 use kupari_devnet::DevnetOptions;
 
-use super::{FIRST_NODE, create_request, run_as_member, set_api_options};
+use super::{FIRST_NODE, create_request, set_api_options};
 use crate::harness::{Cluster, create_options, expect_success, wait_until};
 
 fn list_failed_checks(checks: &[ReadinessCheck]) -> Vec<CheckName> {
@@ -90,7 +90,7 @@ async fn status_shows_the_challenge_window_and_the_safe_outage() {
     let challenge_window = Some(Duration::from_secs(600));
     let cluster =
         Cluster::start_with(&DevnetOptions { challenge_window, ..create_options(4) }).await;
-    let output = expect_success(run_as_member(&cluster, "status", &[]).await);
+    let output = expect_success(cluster.run_as_member(0, "status").await);
     assert!(output.contains("no checkpoint yet") && output.contains("safe for"), "{output}");
     cluster.pay("a", 0, 1, 5).await;
     cluster.create_client(0).call(NodeClient::request_settlement).await.unwrap();
@@ -99,7 +99,7 @@ async fn status_shows_the_challenge_window_and_the_safe_outage() {
     });
     assert!((500..=600).contains(&seconds_left.await));
     let output = wait_until("the status shows the window", async || {
-        let output = expect_success(run_as_member(&cluster, "status", &[]).await);
+        let output = expect_success(cluster.run_as_member(0, "status").await);
         output.contains("left in its challenge window").then_some(output)
     });
     let output = output.await;

@@ -8,7 +8,7 @@ use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use super::{FIRST_NODE, run_as_member};
+use super::FIRST_NODE;
 use crate::harness::{Cluster, DEPOSIT, expect_failure, expect_success, run_kupari};
 
 const HEADER: &str = "id,payee,amount,reference\n";
@@ -23,8 +23,9 @@ async fn file_is_validated_whole_and_paid_once_however_it_is_saved() {
     const ROW_COUNT: u64 = 9_000;
     let cluster = Cluster::start(4).await;
     let path = cluster.directory().join("run.csv");
-    let run =
-        async |options| run_as_member(&cluster, &format!("pay {options} --file"), &[&path]).await;
+    let run = async |options| {
+        cluster.run_as_member(0, &format!("pay {options} --file {}", path.display())).await
+    };
     let create_row = |index| format!("run-{index},member-{},1.25,leg {index}\n", index % 3 + 1);
     let text = HEADER.to_owned() + &(0..ROW_COUNT).map(create_row).collect::<String>();
 
@@ -58,7 +59,8 @@ async fn result_file_gives_each_row_its_status() {
     let rows = "used,member-1,2,\nlarge,member-1,99999999,\nsmall,member-2,3,=1+1\n";
     fs::write(&path, format!("{HEADER}{rows}")).unwrap();
     let arguments = "pay --yes --on-insufficient-funds refuse --file";
-    let error = expect_failure(run_as_member(&cluster, arguments, &[&path]).await);
+    let error =
+        expect_failure(cluster.run_as_member(0, &format!("{arguments} {}", path.display())).await);
     assert!(error.contains("2 payments failed"), "{error}");
     let result_path = path.with_extension("result.csv");
     assert_eq!(result_path.metadata().unwrap().mode() & 0o777, 0o600);

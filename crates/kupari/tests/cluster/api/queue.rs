@@ -8,7 +8,7 @@ use kupari_client::api::{
 };
 use kupari_client::{MemberClient, NodeClient};
 
-use super::{LONG_WAIT, expect_problem, kill_leader, run_as_member};
+use super::{LONG_WAIT, expect_problem, kill_leader};
 use crate::harness::{Cluster, DEPOSIT, expect_success, wait_until};
 use crate::scenario::{read_feed, select_saved};
 
@@ -96,7 +96,7 @@ async fn low_balance_is_reported_once_until_it_is_restored() {
     let result = client.call(|node| node.set_balance_alert(inverted)).await;
     assert_eq!(expect_problem(result), (ErrorCode::InvalidField, "restored_at_minor".to_owned()));
     let set_alert =
-        async || expect_success(run_as_member(&cluster, "balance --alert-below 10", &[]).await);
+        async || expect_success(cluster.run_as_member(0, "balance --alert-below 10").await);
     assert!(set_alert().await.contains("not low: the alert starts below 10.00 and ends at 12.50"));
 
     let mut available = DEPOSIT;
@@ -142,17 +142,19 @@ async fn command_line_schedules_a_payment_and_the_rows_of_a_run() {
     let cluster = Cluster::start(4).await;
     let arguments = "pay --payee member-1 --amount 1 --id a --invoice 88 --priority low \
                      --metadata order=7 --process-after 2999-01-01T00:00Z";
-    let output = expect_success(run_as_member(&cluster, arguments, &[]).await);
+    let output = expect_success(cluster.run_as_member(0, arguments).await);
     assert!(output.starts_with("queued (scheduled for 2999-01-01T00:00:00Z)"), "{output}");
 
     let path = cluster.directory().join("run.csv");
     let text = "id,payee,amount,invoice,priority,process_after,metadata.order\n\
                 a,member-1,1,88,low,2999-01-01T02:00+02:00,7\nb,member-2,2,89,high,,\n";
     std::fs::write(&path, text).unwrap();
-    let output = expect_success(run_as_member(&cluster, "pay --yes --file", &[&path]).await);
+    let output = expect_success(
+        cluster.run_as_member(0, &format!("pay --yes --file {}", path.display())).await,
+    );
     let expected = "1 saved (total 2.00), 1 scheduled, 0 failed, 0 unfinished; 1 were submitted";
     assert!(output.starts_with(expected), "{output}");
-    let output = expect_success(run_as_member(&cluster, "payments --invoice 89", &[]).await);
+    let output = expect_success(cluster.run_as_member(0, "payments --invoice 89").await);
     assert!(output.lines().count() == 1 && output.contains("invoice \"89\""), "{output}");
 }
 
@@ -168,7 +170,9 @@ async fn run_of_the_longest_texts_is_split_into_requests_and_batches() {
     let path = cluster.directory().join("run.csv");
     let header = "id,payee,amount,reference,memo,invoice,shipment,leg,metadata.key\n".to_owned();
     std::fs::write(&path, header + &(0..ROW_COUNT).map(create_row).collect::<String>()).unwrap();
-    expect_success(run_as_member(&cluster, "pay --yes --wait 0s --file", &[&path]).await);
+    expect_success(
+        cluster.run_as_member(0, &format!("pay --yes --wait 0s --file {}", path.display())).await,
+    );
 
     cluster.pay("funds", 1, 0, DEPOSIT).await;
     let received = wait_until("the payee has every row", async || {

@@ -15,11 +15,11 @@ async fn deposit_funds_a_queued_payment_and_withdrawal_is_paid_out() {
         client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
     assert!(!submission.payment.status.is_saved());
     for _ in 0..2 {
-        run_as_member(&cluster, 0, &["deposit", "--amount", "7.00", "--id", "top-up"]).await;
+        run_json_as_member(&cluster, 0, &["deposit", "--amount", "7.00", "--id", "top-up"]).await;
     }
     cluster.pay("a", 0, 1, DEPOSIT + 500).await;
-    run_as_member(&cluster, 0, &["withdraw", "--amount", "1.50", "--id", "b"]).await;
-    run_as_member(&cluster, 0, &["settle"]).await;
+    run_json_as_member(&cluster, 0, &["withdraw", "--amount", "1.50", "--id", "b"]).await;
+    run_json_as_member(&cluster, 0, &["settle"]).await;
     wait_for_settled_balance(&cluster, 0, 50u64).await;
     let accounts = cluster.ledger().get_accounts().await.unwrap().data;
     assert_eq!(
@@ -65,7 +65,7 @@ async fn closing_releases_the_balance_and_later_inflow() {
     let submission = client.call(|node| node.submit_payment(&payment, TIMEOUT)).await.unwrap();
     assert!(submission.payment.status.is_failed(), "{submission:?}");
     cluster.pay("in", 2, 0, 40).await;
-    run_as_member(&cluster, 2, &["settle"]).await;
+    run_json_as_member(&cluster, 2, &["settle"]).await;
     wait_for_account(&cluster, 0, "paid again", |it| it.withdrawn == u128::from(DEPOSIT - 260))
         .await;
     wait_for_settled_balance(&cluster, 1, DEPOSIT + 300).await;
@@ -77,7 +77,7 @@ async fn receipt_verifies_offline_and_an_altered_one_does_not() {
     let sequence = cluster.pay("a", 0, 1, 1_250).await.sequence.unwrap();
     let arguments =
         ["receipt", "export", "--payer", "member-0", "--sequence", &sequence.to_string()];
-    let output = run_as_member(&cluster, 0, &arguments).await;
+    let output = run_json_as_member(&cluster, 0, &arguments).await;
     let mut receipt: ReceiptDocument = serde_json::from_value(output).unwrap();
     cluster.kill_all().unwrap();
     let path = cluster.directory().join("receipt.json");

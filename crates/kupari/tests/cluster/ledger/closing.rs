@@ -90,14 +90,14 @@ async fn moved_total_old_fork_and_decoy_do_not_rob_the_offline_payee() {
     let document = ReceiptDocument::new(cluster.committee(), &receipt, header.first_sequence);
     let path = cluster.directory().join("receipt.json");
     kupari_files::write_json(&path, &document.unwrap()).unwrap();
-    run_as_member(&cluster, PAYEE, &["receipt", "import", path.to_str().unwrap()]).await;
+    run_json_as_member(&cluster, PAYEE, &["receipt", "import", path.to_str().unwrap()]).await;
     let client = cluster.create_client(PAYEE);
     let probe = async || {
         let balance = client.call(|node| node.get_balance()).await.unwrap();
         (balance.saved_minor == PAYEE_BALANCE.into()).then_some(())
     };
     wait_until("the payee has saved the hidden payment", probe).await;
-    run_as_member(&cluster, PAYEE, &["settle"]).await;
+    run_json_as_member(&cluster, PAYEE, &["settle"]).await;
     assert_payee_is_paid(&cluster).await;
 }
 

@@ -91,9 +91,9 @@ async fn imported_receipt_saves_a_payment_whose_certificate_no_node_has() {
     let get_saved = async || client.call(|node| node.get_balance()).await.unwrap().saved_minor;
     assert_eq!(get_saved().await, DEPOSIT.into());
 
-    run_as_member(&cluster, payee, &["receipt", "import", path.to_str().unwrap()]).await;
+    run_json_as_member(&cluster, payee, &["receipt", "import", path.to_str().unwrap()]).await;
     let probe = async || (get_saved().await == (DEPOSIT + amount).into()).then_some(());
     wait_until("the payee has saved the payment", probe).await;
-    run_as_member(&cluster, payee, &["settle"]).await;
+    run_json_as_member(&cluster, payee, &["settle"]).await;
     wait_for_settled_balance(&cluster, payee, DEPOSIT + amount).await;
 }

@@ -35,7 +35,7 @@ fn restore_ledger_data(cluster: &Cluster) {
 
 async fn restart_ledger_and_settle(cluster: &Cluster) {
     cluster.restart_ledger().await.unwrap();
-    run_as_member(cluster, 1, &["settle"]).await;
+    run_json_as_member(cluster, 1, &["settle"]).await;
     wait_for_settled_balance(cluster, 1, 2 * DEPOSIT + TOP_UP).await;
 }
 

@@ -14,7 +14,6 @@ use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 use tokio::task::JoinSet;
 
-use super::run_as_member;
 use super::statements::settle_member;
 use crate::harness::{Cluster, TIMEOUT, create_options, expect_success};
 
@@ -75,7 +74,7 @@ async fn pay_file(cluster: &Cluster, first_index: u64, row_count: u64) -> Durati
     let (arguments, start) =
         (format!("pay --yes --json --file {}", path.display()), Instant::now());
     let summary: Value =
-        expect_success(run_as_member(cluster, 0, &arguments).await).parse().unwrap();
+        expect_success(cluster.run_as_member(0, &arguments).await).parse().unwrap();
     let duration = start.elapsed();
     assert!(summary["saved_count"] == row_count && summary["replayed_count"] == 0, "{summary}");
     if summary["resent_count"] != 0 {
@@ -170,7 +169,7 @@ async fn measure_export(cluster: &Cluster, number: u64) {
         }
     };
     tokio::select! {
-        output = run_as_member(cluster, 0, &arguments) => drop(expect_success(output)),
+        output = cluster.run_as_member(0, &arguments) => drop(expect_success(output)),
         _ = sample_memory => {}
     }
     let rate = (FILE_COUNT * FILE_ROW_COUNT) as f64 / start.elapsed().as_secs_f64();

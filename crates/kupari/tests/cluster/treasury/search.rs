@@ -7,7 +7,6 @@ use kupari_client::api::{
     PaymentStatus,
 };
 
-use super::run_as_member;
 use crate::harness::{Cluster, DEPOSIT, expect_success, wait_until};
 
 /// Returns every result of member 0, in pages of two that come from each of its nodes in turn.
@@ -90,7 +89,7 @@ async fn every_filter_gives_the_same_pages_on_every_node() {
     ] {
         assert_eq!(list_ids(&cluster, query.clone()).await, expected, "{query:?}");
     }
-    let output = run_as_member(&cluster, 0, "payments --direction incoming").await;
+    let output = cluster.run_as_member(0, "payments --direction incoming").await;
     assert!(expect_success(output).contains("0.20 EUR from member-2"));
 
     for query in [

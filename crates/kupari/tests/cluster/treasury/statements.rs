@@ -9,7 +9,6 @@ use kupari_client::api::{
 use kupari_client::{MemberClient, NodeClient};
 use kupari_devnet::NodeId;
 
-use super::run_as_member;
 use crate::harness::{
     Cluster, DEPOSIT, TIMEOUT, expect_failure, expect_success, run_kupari, wait_until,
 };
@@ -101,8 +100,8 @@ async fn statements_tie_to_the_ledger_and_are_the_same_on_every_node_and_later()
     };
     payer.call(|node| node.submit_payment(&payment, TIMEOUT / 2)).await.unwrap();
     settle_member(&cluster, 1).await;
-    expect_success(run_as_member(&cluster, 0, "deposit --amount 7").await);
-    expect_success(run_as_member(&cluster, 0, "withdraw --amount 3 --id w").await);
+    expect_success(cluster.run_as_member(0, "deposit --amount 7").await);
+    expect_success(cluster.run_as_member(0, "withdraw --amount 3 --id w").await);
     settle_member(&cluster, 0).await;
 
     let statements = read_statements(&cluster, 0).await;
@@ -148,13 +147,11 @@ async fn statements_tie_to_the_ledger_and_are_the_same_on_every_node_and_later()
 
     let path = cluster.directory().join("statement.csv");
     let arguments = format!("statement {number} --output-file {}", path.display());
-    expect_success(run_as_member(&cluster, 0, &arguments).await);
+    expect_success(cluster.run_as_member(0, &arguments).await);
     assert_eq!(std::fs::read_to_string(path).unwrap(), texts[0]);
+    assert!(expect_success(cluster.run_as_member(0, "statement --list").await).contains("1250.50"));
     assert!(
-        expect_success(run_as_member(&cluster, 0, "statement --list").await).contains("1250.50")
-    );
-    assert!(
-        expect_failure(run_as_member(&cluster, 0, "statement 999").await).contains("no statement")
+        expect_failure(cluster.run_as_member(0, "statement 999").await).contains("no statement")
     );
     let error = payee.call(|node| node.get_statement(0)).await.unwrap_err();
     assert_eq!(error.code(), Some(ErrorCode::NotFound));
@@ -241,10 +238,10 @@ async fn daily_roll_ups_are_the_sums_of_their_statements_on_every_node() {
         assert!(page.data.iter().map(|it| &it.summary).eq(days.iter().map(|it| &it.summary)));
     }
 
-    let table = expect_success(run_as_member(&cluster, 0, "statement --daily").await);
+    let table = expect_success(cluster.run_as_member(0, "statement --daily").await);
     assert!(table.lines().nth(1).unwrap().ends_with(" 9999971.90"), "{table}");
     let arguments = "statement --daily --last-day 2001-01-01";
-    assert_eq!(expect_success(run_as_member(&cluster, 0, arguments).await).lines().count(), 1);
+    assert_eq!(expect_success(cluster.run_as_member(0, arguments).await).lines().count(), 1);
 }
 
 #[tokio::test]
