@@ -25,6 +25,6 @@ It passed at the first attempt; `docs/one-hour.md` has the figures.
 - **We expected the median memory to be flat after 5 minutes.** It stayed at 31 MB until minute 25, and then rose to 35. Grouping the nodes
   by the size of their history showed a rise between 24 and 250 MB of history, and little beyond. That fits the index's bounded caches,
   but no heap profile confirmed it, and no run was longer.
-- **Catch-up took 228 s, against an extrapolated 115 s of CPU time.** The leader's thread got half a core. Index compaction, on other
+- **Catch-up took 228 s, against an extrapolated 115 s of CPU time.** The leader's thread got half a core, and no function had more than 7% of its profile. Index compaction, on other
   threads, took more than a quarter of the member's samples. Verifying pages on several threads is the next step, and would need the
   deterministic core to hand out work.
