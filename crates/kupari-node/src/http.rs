@@ -20,6 +20,7 @@ mod payments;
 mod quota;
 mod readiness;
 mod receipts;
+mod reports;
 mod request_log;
 mod search;
 mod server;

@@ -17,7 +17,7 @@ use utoipa::IntoParams;
 use super::authorization::Caller;
 use super::budget::Reservation;
 use super::error::ApiError;
-use super::extract::{Query, WaitMs};
+use super::extract::{Query, WaitMs, check_limit};
 use super::views::{convert_event, format_cursor, parse_cursor};
 use super::{Api, ApiState};
 use crate::handle::create_stopping_error;
@@ -25,7 +25,6 @@ use crate::handle::create_stopping_error;
 /// The event requests that one node may have open in the core. It is far below the core's own
 /// limit on calls, so readers leave room for payments.
 pub(super) const MAX_CALLS: usize = 2_048;
-const DEFAULT_LIMIT: u32 = 100;
 const STREAM_PAGE_LIMIT: u32 = 1_000;
 /// The longest silence on a stream.
 const STREAM_WAIT_MS: u32 = 15_000;
@@ -106,11 +105,7 @@ pub(super) async fn get_events(
     _: Caller,
     Query(parameters): Query<PageParameters>,
 ) -> Result<HttpResponse, ApiError> {
-    let limit = parameters.limit.unwrap_or(DEFAULT_LIMIT);
-    if !(1..=MAX_EVENT_LIMIT).contains(&limit) {
-        let detail = format!("limit must be from 1 to {MAX_EVENT_LIMIT}");
-        return Err(ApiError::new(ErrorCode::InvalidParameter, "limit", detail));
-    }
+    let limit = check_limit(parameters.limit, MAX_EVENT_LIMIT)?;
     let after = parse_start("after", &parameters.after)?;
     let reservation = api.read_budget.reserve(limit as usize * EVENT_BYTES)?;
     let page = fetch_page(&api, &reservation, after, limit, parameters.wait.0).await?;

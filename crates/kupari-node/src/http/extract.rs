@@ -20,6 +20,7 @@ use super::error::ApiError;
 pub(super) const MAX_LARGE_BODY_BYTES: usize = 8 * 1024 * 1024;
 /// The limit on every other body.
 pub(super) const MAX_SMALL_BODY_BYTES: usize = 16 * 1024;
+const DEFAULT_LIMIT: u32 = 100;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The percent-decoded parameters of the path.
@@ -55,6 +56,16 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
             ApiError::new(ErrorCode::InvalidParameter, &field, error)
         })
     }
+}
+
+/// Returns the `limit` parameter of a paged call, or its default.
+pub(super) fn check_limit(limit: Option<u32>, max_limit: u32) -> Result<u32, ApiError> {
+    Some(limit.unwrap_or(DEFAULT_LIMIT.min(max_limit)))
+        .filter(|it| (1..=max_limit).contains(it))
+        .ok_or_else(|| {
+            let detail = format!("limit must be from 1 to {max_limit}");
+            ApiError::new(ErrorCode::InvalidParameter, "limit", detail)
+        })
 }
 
 /// A duration of at most 60 seconds.

@@ -1,28 +1,27 @@
 //! Listing and search of the payments that the member sent or received.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{
-    Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, Problem, Timestamp,
+    Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, Timestamp,
 };
-use kupari_protocol::api::{ListQuery, Listing, PaymentView, Request, RequestError, Response};
+use kupari_protocol::api::PaymentView;
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use tokio::task::spawn_blocking;
 
+use super::ApiState;
 use super::authorization::Caller;
 use super::error::ApiError;
-use super::extract::Query;
+use super::extract::{Query, check_limit};
+use super::reports::fetch_listing;
 use super::views::convert_payment;
-use super::{Api, ApiState};
 use crate::handle::NodeHandle;
-use crate::reports::{Filter, Progress, ReportError, Reports, Row, Search, SearchCursor};
+use crate::reports::{Filter, Progress, ReportError, Row, Search, SearchCursor};
 
 /// The number of searches that read the history at once. Further ones wait.
 pub(super) const MAX_THREADS: usize = 16;
-const DEFAULT_LIMIT: u32 = 100;
 const MAX_LIMIT: u32 = 1_000;
 /// The memory of a result with the longest texts and metadata, before it is JSON.
 const ROW_BYTES: usize = 4_096;
@@ -59,33 +58,6 @@ pub(super) async fn list_payments(
         data: search.rows.into_iter().map(|row| convert_row(&api.node, row)).collect(),
         next_cursor: next_cursor.map(|cursor| hex::encode(encode(&cursor))),
     })
-}
-
-pub(super) fn check_limit(limit: Option<u32>, max_limit: u32) -> Result<u32, ApiError> {
-    Some(limit.unwrap_or(DEFAULT_LIMIT.min(max_limit)))
-        .filter(|it| (1..=max_limit).contains(it))
-        .ok_or_else(|| {
-            let detail = format!("limit must be from 1 to {max_limit}");
-            ApiError::new(ErrorCode::InvalidParameter, "limit", detail)
-        })
-}
-
-pub(super) fn get_reports(api: &Api) -> Result<Arc<Reports>, ApiError> {
-    let reason = || RequestError::NotReady("this node to open its storage".to_owned());
-    Ok(api.node.get_reports().ok_or_else(reason)?)
-}
-
-/// Returns the leader's answer to `query`, once this node's history is as long as the leader's.
-pub(super) async fn fetch_listing(
-    api: &Api,
-    query: ListQuery,
-) -> Result<(Arc<Reports>, Listing), ApiError> {
-    let Response::Listing(listing) = api.call(Request::List(query)).await? else {
-        return Err(ApiError::unexpected_response());
-    };
-    let reports = get_reports(api)?;
-    reports.wait_for_history(listing.history_end).await?;
-    Ok((reports, listing))
 }
 
 fn parse_cursor(query: &PaymentQuery) -> Result<SearchCursor, ApiError> {
@@ -154,20 +126,5 @@ fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
         waiting_on: payment.waiting_on,
         refusal_reason: payment.refusal_reason,
         private: payment.private,
-    }
-}
-
-impl From<ReportError> for ApiError {
-    fn from(error: ReportError) -> Self {
-        match &error {
-            ReportError::UnknownCursor => {
-                return Self::new(ErrorCode::UnknownCursor, "cursor", error);
-            }
-            ReportError::Io(error) => {
-                tracing::warn!(%error, "cannot read the history for a report")
-            }
-            _ => {}
-        }
-        Self(Problem::new(ErrorCode::NotReady, error))
     }
 }

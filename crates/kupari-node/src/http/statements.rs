@@ -19,8 +19,8 @@ use tokio::task::spawn_blocking;
 
 use super::authorization::Caller;
 use super::error::ApiError;
-use super::extract::{Path, Query};
-use super::search::{check_limit, fetch_listing, get_reports};
+use super::extract::{Path, Query, check_limit};
+use super::reports::{fetch_listing, get_reports};
 use super::{Api, ApiState};
 use crate::reports::{Period, ReportError, can_export, export_statement, summarize_settlement};
 

@@ -11,11 +11,11 @@ mod scrub;
 mod tables;
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use kupari_protocol::history::{HistoryEntry, HistoryPosition, HistoryStore};
-use kupari_types::encoding::{decode, encode};
+use kupari_types::encoding::encode;
 
 use super::directory::{HISTORY_FILE, INDEX_DIRECTORY, LockedDirectory};
 use super::file::{create_corruption_error, is_corruption};
@@ -155,10 +155,6 @@ impl DiskHistory {
         &self.file
     }
 
-    fn get_file_path(&self) -> PathBuf {
-        self.directory.get_path().join(HISTORY_FILE)
-    }
-
     /// Returns whether one of the index and the history is a prefix of the other. Equal chained
     /// checksums at one boundary imply equal entries before it.
     fn is_index_compatible(&self) -> io::Result<bool> {
@@ -185,11 +181,7 @@ impl DiskHistory {
         start: HistoryPosition,
     ) -> io::Result<(HistoryEntry, HistoryPosition)> {
         let (encoded, next) = self.file.read(start, self.end)?;
-        let entry = decode(&encoded).map_err(|error| {
-            let reason = format_args!("entry at offset {}: {error}", start.offset);
-            create_corruption_error(&self.get_file_path(), reason)
-        })?;
-        Ok((entry, next))
+        Ok((self.file.decode_entry(&encoded, start.offset)?, next))
     }
 
     /// Runs `operation`. If it finds corruption, makes the next `open` rebuild the index. That
@@ -281,7 +273,7 @@ impl HistoryStore for DiskHistory {
         self.record_corruption(|history| {
             if !history.contains(end)? {
                 let reason = format_args!("it does not contain {end:?}");
-                return Err(create_corruption_error(&history.get_file_path(), reason));
+                return Err(create_corruption_error(history.file.get_path(), reason));
             }
             let is_scrubbing = history.scrub.take().is_some();
             let archive_task = history.archiver.take().map(Archiver::into_task);

@@ -5,14 +5,15 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
-use kupari_protocol::history::HistoryPosition;
+use kupari_protocol::history::{HistoryEntry, HistoryPosition};
+use kupari_types::encoding::decode;
 
 use super::archive::{Catalog, Segment};
 use crate::storage::directory::CATALOG_FILE;
 use crate::storage::file::{DataFile, create_corruption_error};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-pub(super) const CHECKSUM_BYTES: usize = size_of::<u64>();
+const CHECKSUM_BYTES: usize = size_of::<u64>();
 
 /// Appended frames are written once they add up to this.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -117,12 +118,7 @@ impl HistoryFile {
 
     /// Returns the position at `offset`, if a written frame ends there.
     pub(super) fn read_position(&self, offset: u64) -> io::Result<HistoryPosition> {
-        let Some(checksum_offset) = offset.checked_sub(CHECKSUM_BYTES as u64) else {
-            return Ok(HistoryPosition::default());
-        };
-        let mut checksum = [0; CHECKSUM_BYTES];
-        self.read_written(&mut checksum, checksum_offset)?;
-        Ok(HistoryPosition { offset, checksum: u64::from_le_bytes(checksum) })
+        parse_position(|output, offset| self.read_written(output, offset), offset)
     }
 
     /// Appends the entry `encoded`, which ends at `next`.
@@ -154,6 +150,16 @@ impl HistoryFile {
 
     pub(super) fn get_path(&self) -> &Path {
         self.file.get_path()
+    }
+
+    /// Decodes the entry of the frame at `offset`.
+    pub(super) fn decode_entry(&self, encoded: &[u8], offset: u64) -> io::Result<HistoryEntry> {
+        decode(encoded).map_err(|error| {
+            create_corruption_error(
+                self.get_path(),
+                format_args!("entry at offset {offset}: {error}"),
+            )
+        })
     }
 
     /// Returns the offset after the last appended frame.
@@ -268,6 +274,19 @@ pub(super) fn write_frame(output: &mut Vec<u8>, encoded: &[u8], next: HistoryPos
     output.extend_from_slice(&(encoded.len() as u32).to_le_bytes());
     output.extend_from_slice(encoded);
     output.extend_from_slice(&next.checksum.to_le_bytes());
+}
+
+/// Returns the position at `offset`, if a frame ends there in the bytes that `read_at` provides.
+pub(super) fn parse_position(
+    read_at: impl FnOnce(&mut [u8], u64) -> io::Result<()>,
+    offset: u64,
+) -> io::Result<HistoryPosition> {
+    let Some(checksum_offset) = offset.checked_sub(CHECKSUM_BYTES as u64) else {
+        return Ok(HistoryPosition::default());
+    };
+    let mut checksum = [0; CHECKSUM_BYTES];
+    read_at(&mut checksum, checksum_offset)?;
+    Ok(HistoryPosition { offset, checksum: u64::from_le_bytes(checksum) })
 }
 
 /// Like [`HistoryFile::read`], in a `file` that starts at `base_offset` of the history.

@@ -4,10 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
-use kupari_types::encoding::decode;
 
-use super::file::{CHECKSUM_BYTES, HistoryFile, parse_frame};
-use crate::storage::file::create_corruption_error;
+use super::file::{HistoryFile, parse_frame, parse_position};
 
 /// Read-only access to the history. It never writes, so it may outlive the storage. Every entry
 /// is verified against the chained checksums, so a concurrent truncation causes only an error.
@@ -47,19 +45,11 @@ impl EntryScanner<'_> {
         let (start, path) = (self.read_position(offset)?, self.reader.0.get_path());
         let read_at = |output: &mut [u8], offset| self.read_at(output, offset);
         let (encoded, next) = parse_frame(read_at, path, start, None)?;
-        let entry = decode(&encoded).map_err(|error| {
-            create_corruption_error(path, format_args!("entry at offset {offset}: {error}"))
-        })?;
-        Ok((entry, next))
+        Ok((self.reader.0.decode_entry(&encoded, offset)?, next))
     }
 
     fn read_position(&mut self, offset: u64) -> io::Result<HistoryPosition> {
-        let Some(checksum_offset) = offset.checked_sub(CHECKSUM_BYTES as u64) else {
-            return Ok(HistoryPosition::default());
-        };
-        let mut checksum = [0; CHECKSUM_BYTES];
-        self.read_at(&mut checksum, checksum_offset)?;
-        Ok(HistoryPosition { offset, checksum: u64::from_le_bytes(checksum) })
+        parse_position(|output, offset| self.read_at(output, offset), offset)
     }
 
     fn read_at(&mut self, output: &mut [u8], offset: u64) -> io::Result<()> {
