@@ -93,7 +93,7 @@ fn create_entry(certified: &CertifiedHeader, index: u64) -> Arc<HistoryEntry> {
             amount: 1,
             options: Default::default(),
         };
-        AcceptedPayment { request, accepted_at_ms: 0 }
+        Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })
     };
     let payments = (0..BATCH_PAYMENTS).map(create_payment).collect();
     let signature = kupari_types::crypto::Signature([0; 64]);

@@ -87,7 +87,7 @@ impl Generator {
                 amount: AMOUNT,
                 options: Default::default(),
             };
-            AcceptedPayment { request, accepted_at_ms: time_ms }
+            Arc::new(AcceptedPayment { request, accepted_at_ms: time_ms })
         };
         let payments = (0..BATCH_PAYMENTS).map(create_payment).collect();
         let certified = self.create_header(MEMBER, BATCH_PAYMENTS);

@@ -148,7 +148,7 @@ impl Leader {
     pub fn note_inherited_history(&mut self, entries: &[HistoryEntry]) {
         let pending = self.context.state().outbox().pending().cloned();
         let payments = pending.iter().flat_map(|batch| &batch.payments);
-        let pending_ids = payments.map(|(_, payment)| payment.request.remittance.id.as_str());
+        let pending_ids = payments.map(|(_, payment)| payment.id());
         for id in entries.iter().flat_map(HistoryEntry::get_payment_ids).chain(pending_ids) {
             self.context.finished_ids.insert(&self.context.gate, id);
         }

@@ -8,6 +8,7 @@ mod locks;
 mod logged_batch;
 mod outbox;
 mod record;
+mod ticket_index;
 
 use std::io;
 use std::sync::Arc;

@@ -162,8 +162,9 @@ impl PaymentRequest {
         are_options_known: bool,
     ) -> Option<&'static str> {
         let texts = self.remittance.list_texts().into_iter().zip(accepted.remittance.list_texts());
-        let texts =
-            REMITTANCE_TEXTS.into_iter().zip(texts).map(|((name, _), (a, b))| (name, a != b));
+        // Most texts are empty, and `memcmp` with AVX-512 is slow on their dangling pointers.
+        let texts = REMITTANCE_TEXTS.into_iter().zip(texts);
+        let texts = texts.map(|((name, _), (a, b))| (name, a.len() + b.len() > 0 && a != b));
         let (a, b) = (&*self.options, &*accepted.options);
         let options = [
             ("on_insufficient_funds", a.on_insufficient_funds != b.on_insufficient_funds),

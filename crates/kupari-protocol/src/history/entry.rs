@@ -1,6 +1,7 @@
 //! The entries of the history and their index keys.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signature;
@@ -63,18 +64,26 @@ pub struct SentBatch {
     pub salt_seed: [u8; 16],
     /// The payments, in sequence order.
     #[borsh(serialize_with = "write_payments", deserialize_with = "read_payments")]
-    pub payments: Vec<AcceptedPayment>,
+    pub payments: Vec<Arc<AcceptedPayment>>,
 }
 
-fn write_payments(payments: &[AcceptedPayment], writer: &mut impl io::Write) -> io::Result<()> {
+fn write_payments(
+    payments: &[Arc<AcceptedPayment>],
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
     DeltaCodec::default().write_list(payments, writer)
 }
 
-fn read_payments(reader: &mut impl io::Read) -> io::Result<Vec<AcceptedPayment>> {
+fn read_payments(reader: &mut impl io::Read) -> io::Result<Vec<Arc<AcceptedPayment>>> {
     DeltaCodec::default().read_list(reader)
 }
 
 impl AcceptedPayment {
+    /// Returns the idempotency key.
+    pub fn id(&self) -> &str {
+        &self.request.remittance.id
+    }
+
     /// Returns when the payment expires if it is still queued.
     pub fn get_expiry_ms(&self) -> u64 {
         let options = &self.request.options;
@@ -97,7 +106,8 @@ impl SentBatch {
     /// Returns the receipt for `payee`, if the batch pays it.
     pub(super) fn create_receipt(&self, payee: MemberId) -> Option<Receipt> {
         self.payments.iter().find(|payment| payment.request.payee == payee)?;
-        let (list, remittances) = split_payments(&self.salt_seed, self.payments.iter());
+        let (list, remittances) =
+            split_payments(&self.salt_seed, self.payments.iter().map(Arc::as_ref));
         let remittances = remittances.into_proofs().find(|(id, _)| *id == payee).map(|(_, it)| it);
         let head = Head { certified: self.certified.clone(), signature: self.signature };
         Some(Receipt { remittances, ..Receipt::new(head, &list, payee) })
@@ -152,10 +162,8 @@ impl HistoryEntry {
     /// Returns the ids of the member's own payments that reach their final status in this entry.
     pub(crate) fn get_payment_ids(&self) -> Vec<&str> {
         match &self.body {
-            HistoryBody::Sent(batch) => {
-                batch.payments.iter().map(|it| it.request.remittance.id.as_str()).collect()
-            }
-            HistoryBody::Failed(payment, _) => vec![&payment.request.remittance.id],
+            HistoryBody::Sent(batch) => batch.payments.iter().map(|it| it.id()).collect(),
+            HistoryBody::Failed(payment, _) => vec![payment.id()],
             HistoryBody::Recovered(receipt) => {
                 receipt.iter_transfers().filter_map(|it| Some(it.remittance?.id.as_str())).collect()
             }

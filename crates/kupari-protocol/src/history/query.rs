@@ -48,7 +48,7 @@ fn iter_own_payments<'a>(
         HistoryBody::Sent(batch) => {
             let sequences = batch.certified.header.first_sequence..;
             let payments = batch.payments.iter().zip(sequences).skip(skip_count);
-            let selected = payments.filter(move |(it, _)| is_selected(&it.request.remittance.id));
+            let selected = payments.filter(move |(it, _)| is_selected(it.id()));
             Box::new(
                 selected
                     .map(|(it, sequence)| OwnPayment::new(it, PaymentStatus::Saved { sequence })),
@@ -277,7 +277,7 @@ mod tests {
             let remittance = Remittance::new(format!("{index:0200}"), "r".repeat(140));
             let options = SparseOptions::default();
             let request = PaymentRequest { remittance, payee, amount: 1, options };
-            AcceptedPayment { request, accepted_at_ms: 0 }
+            Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })
         };
         for _ in 0..4 {
             network.pay(&mut cut, payer, &[(payee, 1); MAX_BATCH_PAYMENTS]);

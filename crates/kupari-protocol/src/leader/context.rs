@@ -139,7 +139,7 @@ impl Context {
         }
         match &record {
             Record::Fail(ticket, _) => {
-                let id = &self.state.outbox().queue()[ticket].request.remittance.id;
+                let id = self.state.outbox().queue()[ticket].id();
                 self.finished_ids.insert(&self.gate, id);
             }
             Record::Deliver(receipt) if receipt.payee != self.member => {

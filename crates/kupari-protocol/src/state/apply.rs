@@ -6,7 +6,7 @@ use kupari_types::{Batch, Certificate, Head, MemberId, MerkleTree, Receipt, Rece
 
 use super::{MemberState, Record, Recovery, Stage};
 use crate::api::{Failure, MissingRange, Rollback};
-use crate::history::{AcceptedPayment, HistoryBody, HistoryEntry, SentBatch};
+use crate::history::{HistoryBody, HistoryEntry, SentBatch};
 use crate::message::Direction;
 
 /// Receives the history entries that records produce.
@@ -42,10 +42,8 @@ impl MemberState {
     pub(crate) fn apply(&mut self, record: &Record, history: &mut HistorySink<'_>) {
         match record {
             Record::SetTime(time_ms) => self.time_ms = *time_ms,
-            Record::Accept(requests) => {
-                for request in requests.iter().cloned() {
-                    self.outbox.accept(AcceptedPayment { request, accepted_at_ms: self.time_ms });
-                }
+            Record::Accept(payments) => {
+                payments.iter().for_each(|payment| self.outbox.accept(payment.clone()));
             }
             Record::Fail(ticket, failure) => self.fail_payment(*ticket, *failure, history),
             Record::Seal { header, salt_seed, tickets } => {
@@ -177,12 +175,11 @@ impl MemberState {
         }
         if !batch.payments.is_empty() {
             history.push(self.time_ms, || {
-                let payments = batch.payments.into_iter().map(|(_, it)| Arc::unwrap_or_clone(it));
                 HistoryBody::Sent(SentBatch {
                     certified: head.certified.clone(),
                     signature: head.signature,
                     salt_seed: batch.salt_seed,
-                    payments: payments.collect(),
+                    payments: batch.payments.into_iter().map(|(_, payment)| payment).collect(),
                 })
             });
         }
@@ -268,6 +265,7 @@ mod tests {
 
     use super::*;
     use crate::api::PaymentRequest;
+    use crate::history::AcceptedPayment;
 
     #[test]
     fn possible_duplicate_is_never_reported_as_expired_or_cancelled() {
@@ -281,7 +279,7 @@ mod tests {
                 let (mut state, mut entries) = (MemberState::new(&committee, MemberId(0)), vec![]);
                 for record in [
                     Record::ReportMissing(Direction::Outgoing, range),
-                    Record::Accept(vec![request]),
+                    Record::Accept(vec![Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })]),
                     Record::Fail(0, failure),
                 ] {
                     state.apply(&record, &mut HistorySink::Collect(&mut entries));

@@ -1,11 +1,12 @@
 //! The member's own payments between acceptance and their final status.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Header;
 
+use super::ticket_index::TicketIndex;
 use crate::api::PaymentRequest;
 use crate::history::AcceptedPayment;
 
@@ -29,13 +30,15 @@ pub(crate) enum Stage {
 
 /// The queued payments and the pending batch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(init = index_tickets)]
 pub(crate) struct Outbox {
     queue: BTreeMap<Ticket, Arc<AcceptedPayment>>,
     queued_amount: u128,
     queued_text_bytes: usize,
     pending: Option<PendingBatch>,
     /// Covers both the queue and the pending batch.
-    tickets_by_id: HashMap<String, Ticket>,
+    #[borsh(skip)]
+    tickets_by_id: TicketIndex,
     next_ticket: Ticket,
     /// The payments from before a rollback that no client has submitted again. A lost write may
     /// have cancelled or refused any of them.
@@ -46,6 +49,13 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    fn index_tickets(&mut self) {
+        let pending = self.pending.iter().flat_map(|batch| &batch.payments);
+        for (&ticket, payment) in pending.map(|(ticket, it)| (ticket, it)).chain(&self.queue) {
+            self.tickets_by_id.insert(ticket, payment.clone());
+        }
+    }
+
     pub fn queue(&self) -> &BTreeMap<Ticket, Arc<AcceptedPayment>> {
         &self.queue
     }
@@ -72,17 +82,17 @@ impl Outbox {
 
     /// Returns the ticket of the unconfirmed payment that equals `request`.
     pub fn find_unconfirmed(&self, request: &PaymentRequest) -> Option<Ticket> {
-        let ticket = *self.tickets_by_id.get(&request.remittance.id)?;
+        let ticket = self.tickets_by_id.get(&request.remittance.id)?;
         (self.is_unconfirmed(ticket) && self.queue.get(&ticket)?.request == *request)
             .then_some(ticket)
     }
 
     pub fn contains(&self, id: &str) -> bool {
-        self.tickets_by_id.contains_key(id)
+        self.tickets_by_id.get(id).is_some()
     }
 
     pub fn find(&self, id: &str) -> Option<(&AcceptedPayment, Stage)> {
-        let ticket = *self.tickets_by_id.get(id)?;
+        let ticket = self.tickets_by_id.get(id)?;
         if let Some(payment) = self.queue.get(&ticket) {
             return Some((payment, Stage::Queued(ticket)));
         }
@@ -115,16 +125,16 @@ impl Outbox {
         payments
     }
 
-    pub(super) fn accept(&mut self, payment: AcceptedPayment) {
-        self.tickets_by_id.insert(payment.request.remittance.id.clone(), self.next_ticket);
-        self.enqueue(self.next_ticket, Arc::new(payment));
+    pub(super) fn accept(&mut self, payment: Arc<AcceptedPayment>) {
+        self.tickets_by_id.insert(self.next_ticket, payment.clone());
+        self.enqueue(self.next_ticket, payment);
         self.next_ticket += 1;
         self.has_unsealed_change = true;
     }
 
     /// Makes every unfinished payment unconfirmed. A pending one is held only if it is requeued.
     pub(super) fn require_confirmation(&mut self) {
-        self.unconfirmed = self.tickets_by_id.values().copied().collect();
+        self.unconfirmed = self.tickets_by_id.iter_tickets().collect();
     }
 
     pub(super) fn confirm(&mut self, ticket: Ticket) {
@@ -146,7 +156,7 @@ impl Outbox {
 
     pub(super) fn remove(&mut self, ticket: Ticket) -> Arc<AcceptedPayment> {
         let payment = self.dequeue(ticket);
-        self.tickets_by_id.remove(&payment.request.remittance.id);
+        self.tickets_by_id.remove(ticket, &payment);
         self.unconfirmed.remove(&ticket);
         self.has_unsealed_change = true;
         payment
@@ -170,7 +180,7 @@ impl Outbox {
         let batch = self.pending.take_if(|batch| batch.header == *certified)?;
         for (ticket, payment) in &batch.payments {
             self.unconfirmed.remove(ticket);
-            self.tickets_by_id.remove(&payment.request.remittance.id);
+            self.tickets_by_id.remove(*ticket, payment);
         }
         Some(batch)
     }

@@ -8,7 +8,8 @@ use kupari_types::{Batch, Certificate, CutEntry, Head, Header, MemberId, Receipt
 
 use super::Ticket;
 use super::logged_batch::LoggedBatch;
-use crate::api::{BalanceAlert, Failure, MissingRange, PaymentRequest};
+use crate::api::{BalanceAlert, Failure, MissingRange};
+use crate::history::AcceptedPayment;
 use crate::message::Direction;
 
 /// One change to a [`MemberState`](super::MemberState). The leader verifies everything in a record
@@ -17,8 +18,8 @@ use crate::message::Direction;
 pub(crate) enum Record {
     /// Sets the Unix time of the records that follow.
     SetTime(u64),
-    /// Queues payments whose ids are new.
-    Accept(Vec<PaymentRequest>),
+    /// Queues payments whose ids are new. The leader's two states and its history share them.
+    Accept(Vec<Arc<AcceptedPayment>>),
     /// Removes a queued payment for good.
     Fail(Ticket, Failure),
     /// Makes `header`, with the queued payments `tickets`, the pending batch.

@@ -162,7 +162,7 @@ impl Fixture {
             let payer = MemberId(self.rng.random_range(0..MEMBER_COUNT));
             let (certified, mut rows) = self.create_batch(payer);
             if payer == MEMBER {
-                let payments = rows.iter().map(create_payment).collect();
+                let payments = rows.iter().map(|row| Arc::new(create_payment(row))).collect();
                 self.append_entry(
                     HistoryBody::Sent(SentBatch {
                         certified,

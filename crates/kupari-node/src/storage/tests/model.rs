@@ -98,6 +98,7 @@ pub fn create_batch_entry(
     let mut certified = CERTIFIED_HEADER.clone();
     certified.header.first_sequence = first_sequence;
     let signature = kupari_types::crypto::Signature([0; 64]);
+    let payments = payments.into_iter().map(Arc::new).collect();
     let body = HistoryBody::Sent(SentBatch { certified, signature, salt_seed: [0; 16], payments });
     Arc::new(HistoryEntry { time_ms: 0, body })
 }

@@ -1,10 +1,13 @@
 //! Accepts payments, each id once.
 
-use std::collections::HashSet;
 use std::io;
+use std::sync::Arc;
+
+use hashbrown::HashSet;
 
 use super::views::PaymentLookup;
 use crate::api::{PaymentError, PaymentRequest, Response};
+use crate::history::AcceptedPayment;
 use crate::history::query::contains_payment;
 use crate::leader::Committed;
 use crate::leader::context::Context;
@@ -13,11 +16,14 @@ use crate::state::{MemberState, Record};
 /// The ids, texts and metadata in the queue beyond which new payments are turned away. It keeps a
 /// snapshot within one message to a sibling.
 const MAX_QUEUED_TEXT_BYTES: usize = 96 << 20;
+/// This many payments are worth a sync of their own. They would otherwise lengthen the one that
+/// the next endorsement or batch waits for.
+const MIN_EAGER_PAYMENT_COUNT: usize = 256;
 
 /// The payments of one request, from their acceptance to the answer.
 pub(super) struct Submit {
     /// Each valid payment, with whether its id had been accepted before.
-    rows: Vec<Result<(PaymentRequest, bool), PaymentError>>,
+    rows: Vec<Result<(Arc<AcceptedPayment>, bool), PaymentError>>,
     /// The number of leading rows that are known to have a final status.
     finished_count: usize,
 }
@@ -33,18 +39,21 @@ impl Submit {
         committed: &mut Committed<'_>,
         payments: Vec<PaymentRequest>,
     ) -> io::Result<Self> {
+        let accepted_at_ms = context.now.unix_ms;
+        let create_payment = |request| Arc::new(AcceptedPayment { request, accepted_at_ms });
+        let payments: Vec<_> = payments.into_iter().map(create_payment).collect();
         let outbox = context.state().outbox();
         let room = context.tuning.max_queued_payments.saturating_sub(outbox.queue().len());
         let mut text_bytes = outbox.queued_text_bytes();
-        let (mut accepted, mut accepted_ids) = (Vec::new(), HashSet::new());
+        let (mut accepted, mut accepted_ids) = (Vec::new(), HashSet::with_capacity(payments.len()));
         let mut confirmed_tickets = Vec::new();
         let mut outcomes = Vec::with_capacity(payments.len());
         for payment in &payments {
-            if let Err(error) = payment.validate(&context.committee, context.member) {
+            let (id, request) = (payment.id(), &payment.request);
+            if let Err(error) = request.validate(&context.committee, context.member) {
                 outcomes.push(Err(error));
                 continue;
             }
-            let id = payment.remittance.id.as_str();
             let is_replay = accepted_ids.contains(id)
                 || outbox.contains(id)
                 || committed.state.outbox().contains(id)
@@ -55,9 +64,9 @@ impl Submit {
                 continue;
             }
             if is_replay {
-                confirmed_tickets.extend(outbox.find_unconfirmed(payment));
+                confirmed_tickets.extend(outbox.find_unconfirmed(request));
             } else {
-                text_bytes += payment.count_text_bytes();
+                text_bytes += request.count_text_bytes();
                 accepted_ids.insert(id);
                 accepted.push(payment.clone());
             }
@@ -67,9 +76,12 @@ impl Submit {
             context.record_lazily(Record::Confirm(confirmed_tickets));
             context.is_queue_unblocked = true;
         }
-        if !accepted.is_empty() {
-            context.record_lazily(Record::Accept(accepted));
+        match accepted.len() {
+            0 => {}
+            1..MIN_EAGER_PAYMENT_COUNT => context.record_lazily(Record::Accept(accepted)),
+            _ => context.record(Record::Accept(accepted)),
         }
+        drop(accepted_ids);
         let rows =
             payments.into_iter().zip(outcomes).map(|(payment, outcome)| Ok((payment, outcome?)));
         Ok(Self { rows: rows.collect(), finished_count: 0 })
@@ -83,7 +95,7 @@ impl Submit {
     pub fn is_finished(&mut self, state: &MemberState) -> bool {
         let rows = self.rows[self.finished_count..].iter();
         let is_open =
-            |(payment, _): &(PaymentRequest, bool)| state.outbox().contains(&payment.remittance.id);
+            |(payment, _): &(Arc<AcceptedPayment>, bool)| state.outbox().contains(payment.id());
         self.finished_count += rows.take_while(|row| !row.as_ref().is_ok_and(is_open)).count();
         self.finished_count == self.rows.len()
     }
@@ -94,10 +106,10 @@ impl Submit {
         context: &Context,
         committed: &mut Committed<'_>,
     ) -> io::Result<Response> {
-        let ids = self.rows.iter().flatten().map(|(payment, _)| payment.remittance.id.as_str());
+        let ids = self.rows.iter().flatten().map(|(payment, _)| payment.id());
         let lookup = PaymentLookup::new(context, committed, ids)?;
         let results = self.rows.iter().map(|row| match row {
-            Ok((payment, is_replay)) => lookup.create_submission(payment, *is_replay),
+            Ok((payment, is_replay)) => lookup.create_submission(&payment.request, *is_replay),
             Err(error) => Some(Err(error.clone())),
         });
         let missing =

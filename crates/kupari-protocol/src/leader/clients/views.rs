@@ -48,9 +48,9 @@ pub(super) fn create_listing(
     let lookup = PaymentLookup::from_parts(context, state, HashMap::new());
     let limit = query.limit.min(MAX_LIST_LIMIT) as usize;
     let payments = state.outbox().list_payments(query.boundary_ticket, query.is_descending, limit);
-    let unfinished = payments.into_iter().filter_map(|(ticket, payment)| {
-        Some((ticket, lookup.find(&payment.request.remittance.id)?.view))
-    });
+    let unfinished = payments
+        .into_iter()
+        .filter_map(|(ticket, payment)| Some((ticket, lookup.find(payment.id())?.view)));
     let list_totals = |direction, count| {
         let counterparties = (0..).map(MemberId).take(count);
         counterparties.map(|it| state.get_coverage(direction, it).total).collect()
