@@ -37,7 +37,7 @@ pub struct Config {
     pub lost_replicas: Vec<ReplicaId>,
     /// A JSON list of [`DenyRule`](kupari_files::DenyRule). Reloaded on SIGHUP.
     pub deny_file: Option<PathBuf>,
-    /// The number of threads for TLS and HTTP. With `None` they share the protocol's thread.
+    /// The number of threads for the HTTP API. `None` means 1.
     pub worker_threads: Option<NonZeroUsize>,
     /// Where old history goes. With `None` it stays in `data_directory`.
     pub archive: Option<ArchiveConfig>,

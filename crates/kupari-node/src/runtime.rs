@@ -2,6 +2,7 @@
 
 mod driver;
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use anyhow::{Context, Error, Result};
 use kupari_client::LedgerClient;
 use kupari_files::{Routes, raise_open_file_limit};
 use tokio::net::TcpListener;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -30,7 +31,7 @@ use crate::{Config, Setup, http};
 const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
 /// A core that ran for this long resets the backoff.
 const STABLE_RUN_TIME: Duration = Duration::from_secs(60);
-/// How long an exit waits for blocking work, such as name resolution.
+/// How long an exit waits for each runtime's blocking work, such as name resolution.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The descriptors for files, siblings and the ledger.
 const SPARE_DESCRIPTOR_COUNT: u64 = 256;
@@ -38,17 +39,21 @@ const SPARE_DESCRIPTOR_COUNT: u64 = 256;
 /// Runs the node that `config_file` describes until SIGTERM or SIGINT.
 pub fn run_node(config_file: &Path) -> Result<()> {
     let config = Config::load(config_file)?;
-    // The core runs on the calling thread in both cases.
-    let runtime = match config.worker_threads {
-        None => Builder::new_current_thread().enable_all().build(),
-        Some(count) => Builder::new_multi_thread().worker_threads(count.get()).enable_all().build(),
-    }?;
-    let result = runtime.block_on(serve_until_signal(config));
-    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    // The core and its links run on the calling thread. The API has its own, so that the JSON of a
+    // large call never delays an endorsement or a batch.
+    let core_runtime = Builder::new_current_thread().enable_all().build()?;
+    let api_runtime = Builder::new_multi_thread()
+        .worker_threads(config.worker_threads.map_or(1, NonZeroUsize::get))
+        .thread_name("api")
+        .enable_all()
+        .build()?;
+    let result = core_runtime.block_on(serve_until_signal(config, api_runtime.handle()));
+    api_runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    core_runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
 }
 
-async fn serve_until_signal(config: Config) -> Result<()> {
+async fn serve_until_signal(config: Config, api_runtime: &Handle) -> Result<()> {
     // Before anything slow, because an unhandled SIGHUP ends the process.
     let hangups = signal(SignalKind::hangup())?;
     // With a handler, a write past the file size limit is a storage fault instead of a crash.
@@ -68,7 +73,7 @@ async fn serve_until_signal(config: Config) -> Result<()> {
     let shutdown = CancellationToken::new();
     let environment = Environment { volumes: list_volumes(config), shutdown: shutdown.clone() };
     let api = http::serve(config.api.clone(), handle, environment);
-    let api = AbortOnDropHandle::new(tokio::spawn(api));
+    let api = AbortOnDropHandle::new(api_runtime.spawn(api));
     let reloader = reload_routes(setup.clone(), hangups, route_sender);
     let _reloader = AbortOnDropHandle::new(tokio::spawn(reloader));
 

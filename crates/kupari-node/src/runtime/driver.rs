@@ -131,7 +131,7 @@ impl Driver {
                 timer.as_mut().reset(deadline);
             }
             if !is_drained || deadline_ms <= now.monotonic_ms {
-                // The next iteration will not wait, so give peer links and HTTP their turn.
+                // The next iteration will not wait, so give the peer links their turn.
                 tokio::task::yield_now().await;
             }
         }
