@@ -91,6 +91,8 @@ pub(crate) struct LeaderOptions {
 /// The part of the member's state that clients may see.
 pub(crate) struct Committed<'a> {
     pub state: &'a MemberState,
+    /// The last log entry that `state` has.
+    pub applied_index: u64,
     pub history: &'a mut dyn HistoryStore,
 }
 
@@ -279,13 +281,16 @@ impl Leader {
         Ok(())
     }
 
-    fn release_actions(
+    /// Performs what the gate releases. Returns whether there was anything.
+    pub fn release_actions(
         &mut self,
         replica: &Replica,
         committed: &mut Committed<'_>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let context = &mut self.context;
-        for released in context.gate.release(&context.committee, replica) {
+        let actions = context.gate.release(&context.committee, replica, committed.applied_index);
+        let has_actions = !actions.is_empty();
+        for released in actions {
             match released {
                 Released::Endorsement { aggregator, root, endorsement } => {
                     context.send(aggregator, PeerMessage::Endorse { root, endorsement });
@@ -302,6 +307,6 @@ impl Leader {
                 }
             }
         }
-        Ok(())
+        Ok(has_actions)
     }
 }

@@ -205,16 +205,20 @@ impl<H: HistoryStore> Node<H> {
         self.set_time(now);
         self.replica.advance(now);
         self.update_leadership()?;
-        // A follower learns of a commit with the next entry. The leader waits for that entry's
-        // write and nobody waits for the commit, so it is applied in the next step, during the write.
         let write_count = self.write_count;
         self.drain_replica();
+        // The network waits for the batch or endorsement that a commit releases. Those leave now,
+        // and the entry is applied in the next step, while they travel.
+        if self.can_apply() && self.release_messages()? {
+            return Ok(());
+        }
+        // A follower learns of a commit with the next entry. The leader waits for that entry's
+        // write and nobody waits for the commit, so it is applied in the next step, during the write.
         if self.leader.is_some() || self.write_count == write_count {
             self.apply_committed()?;
         }
-        if let Some(leader) = &mut self.leader {
-            let mut committed = Committed { state: &self.committed, history: &mut self.history };
-            leader.advance(&mut self.replica, &mut committed)?;
+        if let Some((leader, replica, mut committed)) = self.borrow_leader() {
+            leader.advance(replica, &mut committed)?;
             self.replica.advance(now);
             self.update_leadership()?;
         }
@@ -223,9 +227,7 @@ impl<H: HistoryStore> Node<H> {
         self.advance_transfer(now.monotonic_ms);
         self.forwarder.advance(now.monotonic_ms, &mut self.effects);
         self.drain_replica();
-        if let Some(leader) = &mut self.leader {
-            self.effects.extend(leader.drain_effects());
-        }
+        self.drain_leader();
         Ok(())
     }
 
@@ -244,10 +246,7 @@ impl<H: HistoryStore> Node<H> {
             self.leader.as_ref().map_or(u64::MAX, Leader::get_deadline_ms),
             self.page_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
         ];
-        let can_apply =
-            self.reset_write_count.is_none() && self.history.get_end() == self.history_end;
-        let has_unapplied = can_apply && self.applied_index < self.replica.get_committed_index();
-        if has_unapplied { 0 } else { deadlines.into_iter().min().unwrap_or(u64::MAX) }
+        if self.can_apply() { 0 } else { deadlines.into_iter().min().unwrap_or(u64::MAX) }
     }
 
     /// Returns a bundle that the node has recently announced or relayed.
@@ -282,6 +281,31 @@ impl<H: HistoryStore> Node<H> {
         &mut self.history
     }
 
+    /// Returns whether committed entries are ready to be applied.
+    fn can_apply(&self) -> bool {
+        self.applied_index < self.replica.get_committed_index()
+            && self.reset_write_count.is_none()
+            && self.history.get_end() == self.history_end
+    }
+
+    fn borrow_leader(&mut self) -> Option<(&mut Leader, &mut Replica, Committed<'_>)> {
+        let (state, history) = (&self.committed, &mut self.history);
+        let committed = Committed { state, applied_index: self.applied_index, history };
+        Some((self.leader.as_mut()?, &mut self.replica, committed))
+    }
+
+    /// Returns whether the leader's gate released anything.
+    fn release_messages(&mut self) -> Result<bool> {
+        let Some((leader, replica, mut committed)) = self.borrow_leader() else { return Ok(false) };
+        let has_messages = leader.release_actions(replica, &mut committed)?;
+        self.drain_leader();
+        Ok(has_messages)
+    }
+
+    fn drain_leader(&mut self) {
+        self.effects.extend(self.leader.iter_mut().flat_map(Leader::drain_effects));
+    }
+
     fn set_time(&mut self, now: Time) {
         self.now = now;
         if let Some(leader) = &mut self.leader {
@@ -312,8 +336,7 @@ impl<H: HistoryStore> Node<H> {
     }
 
     fn handle_request(&mut self, origin: Origin, request: Request) -> Result {
-        if let Some(leader) = &mut self.leader {
-            let mut committed = Committed { state: &self.committed, history: &mut self.history };
+        if let Some((leader, _, mut committed)) = self.borrow_leader() {
             return leader.handle_request(&mut committed, origin, request);
         }
         let effect = match (origin, self.replica.get_leader()) {

@@ -22,7 +22,7 @@ use kupari_types::{Batch, Committee, Cut, MemberId};
 pub(crate) use apply::HistorySink;
 pub(crate) use coverage::Coverage;
 pub(crate) use locks::LockSlot;
-pub(crate) use outbox::{Outbox, Stage, Ticket};
+pub(crate) use outbox::{Outbox, PendingBatch, Stage, Ticket};
 pub(crate) use record::Record;
 
 use crate::api::{BalanceAlert, MissingRange, PaymentRequest};

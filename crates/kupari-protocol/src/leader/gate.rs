@@ -137,10 +137,19 @@ impl Gate {
         self.unapplied.len()
     }
 
-    /// Performs the actions whose conditions hold.
-    pub fn release(&mut self, committee: &Committee, replica: &Replica) -> Vec<Released> {
+    /// Performs the actions whose conditions hold. An answer reads the committed state, so it also
+    /// waits until that state, which is at `applied_index`, has every committed entry.
+    pub fn release(
+        &mut self,
+        committee: &Committee,
+        replica: &Replica,
+        applied_index: u64,
+    ) -> Vec<Released> {
         let (index, round) = (replica.get_committed_index(), replica.get_confirmed_round());
-        let ready = self.waiting.extract_if(.., |it| it.index <= index && it.round <= round);
+        let ready = self.waiting.extract_if(.., |it| {
+            let lacks_state = matches!(it.action, Action::Answer(_)) && applied_index < index;
+            !lacks_state && (it.index <= index && it.round <= round)
+        });
         let perform = |waiting: Waiting| match waiting.action {
             Action::Endorse { aggregator, root } => {
                 let message = Certificate::get_endorsed_message(committee, &root);

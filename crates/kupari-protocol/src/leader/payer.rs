@@ -28,7 +28,6 @@ use super::context::Context;
 use super::gate::Action;
 use super::ranking::Ranking;
 use super::sealer::Sealer;
-use crate::history::split_payments;
 use crate::message::PeerMessage;
 use crate::state::{Record, Recovery};
 
@@ -125,8 +124,7 @@ impl Payer {
         let Some(pending) = pending.filter(|pending| pending.header == signed.header) else {
             return;
         };
-        let payments = pending.payments.iter().map(|(_, payment)| payment.as_ref());
-        let (list, remittances) = split_payments(&pending.salt_seed, payments);
+        let (list, remittances) = self.sealer.take_parts(pending);
         let index = signed.header.index;
         self.submit(context, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {

@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{MAX_BATCH_REMITTANCE_BYTES, MemberId};
+use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, RemittanceSet};
 use rand::RngExt;
 
 use super::context::Context;
 use crate::api::{Failure, FundsPolicy, Priority};
 use crate::history::split_payments;
-use crate::state::{Outbox, Record, Ticket};
+use crate::state::{Outbox, PendingBatch, Record, Ticket};
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
@@ -37,6 +37,8 @@ pub(super) struct Sealer {
     first_without_expiry: Ticket,
     expiries: Timers,
     next_expiry_check_ms: u64,
+    /// The latest header that was sealed here, and the parts that it commits to.
+    sealed: Option<(Header, PaymentList, RemittanceSet)>,
 }
 
 /// Sorts in the order in which payments are offered funds.
@@ -90,8 +92,20 @@ impl Sealer {
         let (list, remittances) = split_payments(&salt_seed, payments);
         let header = state.cut().create_payment_header(context.member, &list, remittances.root());
         let header = header.expect("the scan checked every total");
+        self.sealed = Some((header.clone(), list, remittances));
         context.record(Record::Seal { header, salt_seed, tickets });
         true
+    }
+
+    /// Returns the two parts of `pending`. They are computed only if sealing did not leave them.
+    pub fn take_parts(&mut self, pending: &PendingBatch) -> (PaymentList, RemittanceSet) {
+        match self.sealed.take() {
+            Some((header, list, remittances)) if header == pending.header => (list, remittances),
+            _ => {
+                let payments = pending.payments.iter().map(|(_, payment)| payment.as_ref());
+                split_payments(&pending.salt_seed, payments)
+            }
+        }
     }
 
     /// Moves every payment that may have become payable to `ready`, and sorts that.
