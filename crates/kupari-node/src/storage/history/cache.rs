@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
 
-/// The bound on the estimated size of the entries. One larger entry is cached alone, because a
-/// client that pages through it reads it many times.
+/// An entry is evicted once the later ones have this estimated size. Its own size does not count,
+/// because a client that pages through a large entry reads it many times.
 const CAPACITY_BYTES: usize = 2 << 20;
 
 /// A first-in, first-out cache, which suits readers that follow the end of the history.
@@ -34,13 +34,14 @@ impl EntryCache {
     ) {
         let entry_bytes = entry.estimate_memory_bytes();
         self.size_bytes += entry_bytes;
-        while self.size_bytes > CAPACITY_BYTES
-            && let Some((oldest_offset, oldest_bytes)) = self.insertion_order.pop_front()
+        self.entries.insert(start.offset, (start, entry, next));
+        self.insertion_order.push_back((start.offset, entry_bytes));
+        while let Some((oldest_offset, oldest_bytes)) = self
+            .insertion_order
+            .pop_front_if(|(_, bytes)| self.size_bytes - *bytes > CAPACITY_BYTES)
         {
             self.entries.remove(&oldest_offset);
             self.size_bytes -= oldest_bytes;
         }
-        self.entries.insert(start.offset, (start, entry, next));
-        self.insertion_order.push_back((start.offset, entry_bytes));
     }
 }
