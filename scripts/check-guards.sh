@@ -56,6 +56,7 @@ check_guard lock $leader/rules.rs \
 check_guard sync-before-signing $leader/gate.rs \
     'it.index <= index && it.round <= round' \
     'matches!(it.action, Action::Endorse { .. } | Action::Sign(_)) || it.index <= index && it.round <= round'
+check_guard apply-before-answering $leader/gate.rs 'applied_index < index' 'false'
 check_guard endorser-solvency $leader/rules.rs \
     'header.outflow > state.get_outflow_limit(header.payer)' 'false'
 check_guard cut-solvency $leader/apply.rs \
