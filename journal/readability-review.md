@@ -44,5 +44,38 @@ signatures and command-line options. Every real duplicate above was shorter than
 | Four functions replace a file atomically. | They differ in what they keep: a mode, an owner, or a fixed temporary name. Three are a few calls to `tempfile`. |
 | The node and the ledger each have an accept loop and a four-line `bind_listener`. | The loops differ in TLS, tokens and draining, and the two share no network crate. |
 | `Backoff` is written by hand. | It has 30 lines, and its callers reset it and skip to its maximum. |
-| Three test modules each have a `run_as_member`. | They are three lines each, with different arguments and results. |
 | Two test files of replication and the console's style sheet just exceed 400 lines. | Each has one job. |
+
+## Second review: the last round, read for defects
+
+Another model, which had written none of the code either, read the non-test source that changed since `a7edd16`: the queue and its
+clients, the history, the relay's shards, storage, reports, HTTP, the ledger's client, payment runs and the console. It did not read
+the devnet, the simulator, the transport, or the aggregator, endorser and ranking.
+
+| Defect | Fix |
+|---|---|
+| Repeating a payment file is the documented way to resume a run. After a rollback it confirmed every held row and paid every forgotten one, including rows that had been cancelled and paid under another id. | The run stops at such rows until `--confirm-rolled-back` is passed. The check lists the queue first: 1.3-1.5 s against 0.3-0.4 s for a dry run of 100,000 queued rows, in a test build on a busy machine. |
+| The ledger's client checked each settlement against its query, but not the length of the list. On a plain HTTP link, the signed answer to `limit=1` passed for `limit=2`, and a statement then started at genesis. | The ledger signs the query with the list. One comparison replaces 18 lines of checks. |
+| The manual offered `--process-after` for a pain.001 file with a future date, which was refused with it too. | The date is compared with that time. |
+
+The API still takes a repeated id as the confirmation of a held payment. A separate call would protect only the payments that are in
+the backup: one that was accepted and cancelled after it is a new payment to the member, whatever the API. Only the client's
+records can cover both, and for a payment run those are its result file. A run that is interrupted, or repeated with other rows,
+overwrites that file, and then only the held rows are found.
+
+One gap was left. The restore marker stops applying at the log's next entry, which is the first term's `BeginTerm`. If that term ends before
+the report of the rollback follows it, only the chain reveals the rollback, and so not a change that was made without a quorum.
+This was found by reading, and has not been reproduced.
+
+| Test change | Verdict |
+|---|---|
+| `recovery::status_lists_...` asserts that a cancellation fails (`5b60754`) | It replaced nothing, but a lost connection also passed. It now requires the error of the hold. |
+| The same test under load (`5e1b0a6`) | It lost the comparison of the balance while the payee is offline. It still checks the lost sum then, and every balance at the end. |
+| Seeded random texts in the storage tests (`9f8e42c`) | As strict: the counts, lengths and assertions are the same, and each batch has its own seed. |
+
+`DeltaCodec::read` now checks the canonical form one run at a time, and copies nothing. In three alternating runs on a busy machine, a
+value in a list of 2,000 took 289, 169 and 166 ns, against 375, 357 and 326 ns. A test enumerates every delta of six binary bytes.
+
+The search for repeated lines again found only derive lists, signatures and options. Reading found the page limit and the parsing
+of a history position and entry written twice, and `run_as_member` is now one method of the test cluster. In 185 rewritten forms of a
+payment CSV, a pain.001 file, a host list and a deposit list, no id, payee or amount was misread.
