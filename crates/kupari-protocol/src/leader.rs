@@ -123,6 +123,9 @@ impl Leader {
         first_index: u64,
     ) -> Self {
         let mut context = Context::new(options, Gate::new(signer, first_index));
+        if context.state().is_rollback_due() {
+            context.record(Record::ReportRollback);
+        }
         let member_count = context.committee.member_count();
         let needs_locks = context.state().recovery() == Some(Recovery::Locks);
         Self {
@@ -153,13 +156,6 @@ impl Leader {
         let pending_ids = payments.map(|(_, payment)| payment.id());
         for id in entries.iter().flat_map(HistoryEntry::get_payment_ids).chain(pending_ids) {
             self.context.finished_ids.insert(&self.context.gate, id);
-        }
-    }
-
-    /// Reports a rollback if this leader recovers the member from a restored log.
-    pub fn note_restored_log(&mut self) {
-        if self.context.state().recovery().is_some() {
-            self.context.record(Record::ReportRollback);
         }
     }
 

@@ -89,8 +89,6 @@ pub struct Node<H> {
     history: H,
     /// The log size at which the next snapshot is taken.
     snapshot_threshold: usize,
-    /// The last index of the log at the start, if a restore or a repair produced that log.
-    restored_index: Option<u64>,
     leader: Option<Leader>,
     forwarder: Forwarder,
     watcher: Watcher,
@@ -137,7 +135,6 @@ impl<H: HistoryStore> Node<H> {
             watcher: Watcher::new(committee.clone(), options.member, options.replica),
             leaderless_state: None,
             snapshot_threshold: 0,
-            restored_index: None,
             leader: None,
             page_request: None,
             write_count: 0,
@@ -163,7 +160,7 @@ impl<H: HistoryStore> Node<H> {
     /// Notes, before the first input, that the stored log came from a backup or a repair. If no
     /// sibling has a better log, the member reports a rollback.
     pub fn note_restored_log(&mut self) {
-        self.restored_index = Some(self.replica.get_last_index());
+        self.replica.note_restored_log();
     }
 
     /// Takes one input.
@@ -387,10 +384,6 @@ impl<H: HistoryStore> Node<H> {
         let leader =
             self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
         leader.note_inherited_history(&inherited_history);
-        // The entry at `last_index` begins this term.
-        if self.restored_index == Some(last_index - 1) {
-            leader.note_restored_log();
-        }
         if let Some(view) = &self.ledger_view {
             leader.handle_ledger_view(view, &self.ledger_clock);
         }

@@ -58,6 +58,8 @@ pub struct MemberState {
     /// Verified.
     evidence: Vec<FraudProof>,
     recovery: Option<Recovery>,
+    /// Whether a recovery began from a restored log, and no leader has reported that yet.
+    is_rollback_due: bool,
     /// Whether a rollback has been reported since the latest recovery began.
     is_rollback_reported: bool,
     /// The alert, and whether its latest event said that the balance is low.
@@ -79,6 +81,7 @@ impl MemberState {
             ledger: Arc::new(LedgerView::from_genesis(committee)),
             evidence: Vec::new(),
             recovery: None,
+            is_rollback_due: false,
             is_rollback_reported: false,
             balance_alert: None,
         }
@@ -124,10 +127,12 @@ impl MemberState {
         history: &mut HistorySink<'_>,
     ) -> io::Result<()> {
         match payload {
-            Payload::BeginTerm { is_recovery: true } => {
-                (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
+            &Payload::BeginTerm { is_recovery, is_restored } => {
+                if is_recovery {
+                    (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
+                }
+                self.is_rollback_due |= is_restored && self.recovery.is_some();
             }
-            Payload::BeginTerm { is_recovery: false } => {}
             Payload::Data(bytes) => {
                 decode::<Vec<Record>>(bytes)?.iter().for_each(|record| self.apply(record, history));
             }
@@ -173,6 +178,10 @@ impl MemberState {
 
     pub(crate) fn get_lock_slot(&self, payer: MemberId) -> &LockSlot {
         &self.locks[payer.index()]
+    }
+
+    pub(crate) fn is_rollback_due(&self) -> bool {
+        self.is_rollback_due
     }
 
     pub(crate) fn outbox(&self) -> &Outbox {

@@ -64,6 +64,9 @@ pub enum Payload {
     BeginTerm {
         /// No running node could vouch for the log, so it may lack committed entries.
         is_recovery: bool,
+        /// The log before this entry is one that [`Replica::note_restored_log`](crate::Replica::note_restored_log)
+        /// marked. It is part of the entry so that no later crash or election can lose the fact.
+        is_restored: bool,
     },
     /// The state machine's records.
     Data(Bytes),

@@ -24,7 +24,7 @@ pub use self::status::Status;
 use self::takeover::Takeover;
 use crate::log::Log;
 use crate::message::{Body, NodeState};
-use crate::{Config, Entry, Message, StoredLog, Term, Write};
+use crate::{Config, Entry, Message, Position, StoredLog, Term, Write};
 
 /// The deadline of a node without siblings, which has no timeouts.
 const IDLE_DEADLINE_MS: u64 = 60_000;
@@ -81,6 +81,8 @@ pub struct Replica {
     log: Log,
     role: Role,
     is_vouched: bool,
+    /// The end of the stored log, if a restore or a repair produced that log.
+    restored_position: Option<Position>,
     /// This process accepts nothing from a lower term.
     promised: Term,
     /// The highest term seen anywhere. A new term exceeds it.
@@ -111,6 +113,7 @@ impl Replica {
             log,
             role: Role::Leaderless { since_ms: 0 },
             is_vouched: false,
+            restored_position: None,
             promised: last.term,
             highest_term: last.term,
             follower: FollowerState::default(),
@@ -123,6 +126,11 @@ impl Replica {
             outputs: VecDeque::new(),
             config,
         }
+    }
+
+    /// Notes, before the first input, that the stored log came from a backup or a repair.
+    pub fn note_restored_log(&mut self) {
+        self.restored_position = Some(self.log.get_last_position());
     }
 
     /// Handles a message from any run of the node `from`.

@@ -111,6 +111,7 @@ impl MemberState {
     /// Holds the restored payments, and tells the clients that later ones are lost. It runs only
     /// during a recovery, before a client can submit or cancel, so once per recovery is enough.
     fn report_rollback(&mut self, history: &mut HistorySink<'_>) {
+        self.is_rollback_due = false;
         if !std::mem::replace(&mut self.is_rollback_reported, true) {
             self.outbox.require_confirmation();
             let rollback = Rollback { queued_count: self.outbox.queue().len() as u32 };

@@ -65,7 +65,8 @@ impl Replica {
         self.become_vouched();
         let previous_index = self.log.get_last_index();
         let begin_index = previous_index + 1;
-        self.log.push(Entry { term, payload: Payload::BeginTerm { is_recovery } });
+        let is_restored = self.restored_position == Some(self.log.get_last_position());
+        self.log.push(Entry { term, payload: Payload::BeginTerm { is_recovery, is_restored } });
 
         // Voters are admitted at once. An unvouched one is among them only if all nodes voted, which
         // is the confirmation that its admission needs.

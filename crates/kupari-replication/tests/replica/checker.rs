@@ -79,7 +79,7 @@ impl Checker {
     /// Records that a leader added `entry` after `parent`, and returns its position.
     pub fn record_entry(&mut self, parent: Position, entry: &Entry) -> Position {
         let position = Position { term: entry.term, index: parent.index + 1 };
-        let is_recovery = entry.payload == Payload::BeginTerm { is_recovery: true };
+        let is_recovery = matches!(entry.payload, Payload::BeginTerm { is_recovery: true, .. });
         self.recovery_count += usize::from(is_recovery);
         self.term_count += usize::from(entry.term != parent.term);
         let record = Record {

@@ -390,8 +390,9 @@ impl Cluster {
         let is_solo = process.replica.get_status().is_solo;
         let last_entry = process.replica.get_entry(process.replica.get_last_index());
         if is_solo
-            && last_entry
-                .is_some_and(|entry| entry.payload == Payload::BeginTerm { is_recovery: true })
+            && last_entry.is_some_and(|entry| {
+                matches!(entry.payload, Payload::BeginTerm { is_recovery: true, .. })
+            })
         {
             self.checker.record_solo_recovery(node);
         }

@@ -157,6 +157,7 @@ impl Simulation {
                 );
             }
             EventBody::RolledBack(_) => {
+                self.report.increment("rollback reported");
                 let is_intact = self.checker.is_intact(member);
                 require!(!is_intact, Feed, "member {member} lost no write, but has {event:?}");
             }

@@ -184,6 +184,33 @@ fn member_whose_skip_is_never_certified_still_reads_its_feed() -> Outcome {
 }
 
 #[test]
+fn restore_is_reported_after_a_crash_in_the_first_term() -> Outcome {
+    let mut config = create_config(4, 0);
+    config.members[PAYER.index()].node_count = 1;
+    let mut simulation = start_network(config)?;
+    let host = simulation.get_hosts(PAYER)[0];
+    simulation.groups[PAYER.index()].client.add_payment(PAYEE, 5_000);
+    simulation.run_for(5_000)?;
+    let backup = simulation.hosts[host].disk.durable.clone();
+    let entry_count = backup.log.entries.len();
+
+    // The chain stays where the backup has it, so only the log can reveal the restore.
+    simulation.set_filter(|from, _, _| from != PAYER);
+    assert!(simulation.checker.permit_rollback(PAYER));
+    simulation.replace_disk(host, backup);
+    simulation.start_process(host)?;
+    simulation.hosts[host].process.as_mut().unwrap().node.note_restored_log();
+    simulation
+        .wait_for("the term", |it| it.hosts[host].disk.durable.log.entries.len() > entry_count)?;
+    let mut torn = simulation.hosts[host].disk.durable.clone();
+    torn.log.entries.truncate(entry_count + 1);
+    simulation.replace_disk(host, torn);
+    simulation.network.filter = None;
+    simulation.start_process(host)?;
+    simulation.wait_for("the event", |it| it.report.counts.contains_key("rollback reported"))
+}
+
+#[test]
 fn old_disk_and_lagging_node_do_not_erase_a_committed_write() -> Outcome {
     let mut simulation = start_network(create_config(4, 0))?;
     let leader = simulation.find_leader(PAYER).unwrap();
