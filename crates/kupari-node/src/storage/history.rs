@@ -45,6 +45,9 @@ pub struct DiskHistory {
     /// Covers a history of which this one is a prefix.
     index: Index,
     cache: EntryCache,
+    /// The end of the entry that was last read from the file. It is a boundary, so a reader that
+    /// continues there needs no index lookup.
+    last_read_end: HistoryPosition,
     end: HistoryPosition,
     scrub: Option<Scrub>,
     archiver: Option<Archiver>,
@@ -68,6 +71,7 @@ impl DiskHistory {
             file,
             index,
             cache: EntryCache::default(),
+            last_read_end: HistoryPosition::default(),
             end,
             scrub: None,
             archiver: None,
@@ -207,6 +211,9 @@ impl HistoryStore for DiskHistory {
         if position.offset >= self.end.offset {
             return Ok(position == self.end);
         }
+        if position == self.last_read_end {
+            return Ok(true);
+        }
         // The file cannot answer this: a payment's reference can imitate a frame.
         self.record_corruption(|history| history.index.has_boundary(position))
     }
@@ -250,6 +257,7 @@ impl HistoryStore for DiskHistory {
         let (entry, next) = self.record_corruption(|history| history.read_from_file(start))?;
         let entry = Arc::new(entry);
         self.cache.insert(start, entry.clone(), next);
+        self.last_read_end = next;
         Ok((entry, next))
     }
 
@@ -278,7 +286,7 @@ impl HistoryStore for DiskHistory {
             let is_scrubbing = history.scrub.take().is_some();
             let archive_task = history.archiver.take().map(Archiver::into_task);
             history.file.truncate(end)?;
-            history.cache = EntryCache::default();
+            (history.cache, history.last_read_end) = Default::default();
             history.end = end;
             if let Some(task) = archive_task {
                 task.set_end(end);

@@ -32,11 +32,17 @@ pub(in crate::storage) struct IndexOptions {
     pub max_memtable_keys: usize,
     /// Bounds how much of the history `open` has to read.
     pub max_unflushed_history_bytes: u64,
+    /// The sorted runs that may accumulate while there are few lookups, as during a catch-up.
+    pub max_deferred_run_count: usize,
 }
 
 impl Default for IndexOptions {
     fn default() -> Self {
-        Self { max_memtable_keys: 16_384, max_unflushed_history_bytes: 16 << 20 }
+        Self {
+            max_memtable_keys: 16_384,
+            max_unflushed_history_bytes: 16 << 20,
+            max_deferred_run_count: 20,
+        }
     }
 }
 
@@ -144,7 +150,7 @@ impl Index {
             || next.offset - self.memtable_offset >= self.options.max_unflushed_history_bytes
         {
             let memtable = Arc::new(std::mem::take(&mut self.memtable));
-            self.tables.start_flush(memtable.clone())?;
+            self.tables.start_flush(memtable.clone(), self.options.max_deferred_run_count)?;
             self.flushing = Some(memtable);
             self.memtable_offset = next.offset;
         }

@@ -5,6 +5,7 @@
 //! position's checksum. The tree holds its lock during the syncs of each manifest change, so
 //! lookups do not go through it: they read the list of tables that the last change published.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -36,11 +37,15 @@ const TABLE_BYTES: u64 = 8 << 20;
 
 /// With more sorted runs than this, the next flush waits for compaction.
 const MAX_RUN_COUNT: usize = 32;
+/// Lookups are few while there is at most one for this many flushed keys.
+const KEYS_PER_LOOKUP: usize = 8;
 
 pub(super) struct Tables {
     shared: Arc<Shared>,
     flush: Job,
     compaction: Job,
+    /// The number of lookups and scans since the last flush began.
+    lookup_count: Cell<usize>,
 }
 
 struct Shared {
@@ -68,7 +73,8 @@ impl Tables {
             publishing: Mutex::default(),
             is_stopping: AtomicBool::new(false),
         };
-        Self { shared: Arc::new(shared), flush: Job::default(), compaction: Job::default() }
+        let (flush, compaction, lookup_count) = Default::default();
+        Self { shared: Arc::new(shared), flush, compaction, lookup_count }
     }
 
     /// Opens the tables in the directory, if it exists.
@@ -87,6 +93,7 @@ impl Tables {
 
     /// Returns the latest position of `key` whose offset is below `end_offset`.
     pub fn find(&self, key: &[u8], end_offset: u64) -> io::Result<Option<HistoryPosition>> {
+        self.lookup_count.update(|count| count + 1);
         let (hash, end_sequence) =
             (BloomFilter::get_hash(key), SEQUENCE_BASE.saturating_add(end_offset));
         for run in lock_mutex(&self.shared.runs).iter() {
@@ -107,6 +114,7 @@ impl Tables {
         last: &Slice,
         mut visit: impl FnMut(Slice, HistoryPosition) -> bool,
     ) -> io::Result<()> {
+        self.lookup_count.update(|count| count + 1);
         for run in lock_mutex(&self.shared.runs).iter() {
             let tables = iter_overlapping_tables(run, first, last);
             for item in tables.flat_map(|table| table.range(first.clone()..=last.clone())) {
@@ -126,13 +134,22 @@ impl Tables {
     }
 
     /// Waits for the previous flush, then starts to flush `memtable` and to compact.
-    pub fn start_flush(&mut self, memtable: Arc<Memtable>) -> io::Result<()> {
+    ///
+    /// Compaction serves lookups, and rewrites a whole level however few runs it merges. So up to
+    /// `max_deferred_run_count` runs accumulate while there are few lookups.
+    pub fn start_flush(
+        &mut self,
+        memtable: Arc<Memtable>,
+        max_deferred_run_count: usize,
+    ) -> io::Result<()> {
         self.flush.wait_for_completion()?;
         let run_count = lock_mutex(&self.shared.runs).len();
         if run_count > MAX_RUN_COUNT {
             self.compaction.wait_for_completion()?;
         }
-        if self.compaction.poll_completion()? && run_count > 1 {
+        let has_few_lookups = self.lookup_count.take() <= memtable.len() / KEYS_PER_LOOKUP;
+        let max_run_count = if has_few_lookups { max_deferred_run_count } else { 1 };
+        if self.compaction.poll_completion()? && run_count > max_run_count {
             let shared = self.shared.clone();
             self.compaction = Job::spawn("index-compact", move || shared.compact_tables())?;
         }
@@ -257,4 +274,32 @@ fn verify_manifest(directory: &Path) -> io::Result<()> {
         return Err(create_corruption_error(directory, "invalid manifest checksum"));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compaction_waits_for_lookups_or_for_the_run_limit() -> io::Result<()> {
+        const KEY_COUNT: u8 = 16;
+        // With lookups, the library's threshold of 4 runs in level 0 applies.
+        for (lookup_count, expected) in [(2, 9..=9), (3, 3..=5)] {
+            let directory = tempfile::tempdir()?;
+            let (mut tables, mut max_run_count) = (Tables::new(&directory.path().join("index")), 0);
+            for offset in 0..20 {
+                let position = HistoryPosition { offset, checksum: 0 };
+                let items = (0..KEY_COUNT).map(|key| (Slice::from([key]), Reverse(position)));
+                tables.start_flush(Arc::new(items.collect()), 8)?;
+                tables.flush.wait_for_completion()?;
+                tables.compaction.wait_for_completion()?;
+                max_run_count = max_run_count.max(lock_mutex(&tables.shared.runs).len());
+                for key in 0..lookup_count {
+                    assert_eq!(tables.find(&[key], u64::MAX)?, Some(position));
+                }
+            }
+            assert!(expected.contains(&max_run_count), "{max_run_count} runs");
+        }
+        Ok(())
+    }
 }

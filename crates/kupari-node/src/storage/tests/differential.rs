@@ -140,6 +140,22 @@ fn position_inside_an_entry_is_rejected_without_a_repair() {
 }
 
 #[test]
+fn end_of_the_last_read_is_no_boundary_after_a_truncation() {
+    let disk = TestDisk::new();
+    let history = &mut TestNode::open(disk.get_path()).unwrap().history;
+    let create_entry = |id: &str| create_batch_entry(1, vec![create_payment(id.into(), "".into())]);
+    history.append(create_entry("first")).unwrap();
+    let first_end = history.get_end();
+    history.append(create_entry("second")).unwrap();
+    // This truncation empties the cache, so that the read goes to the file.
+    history.truncate(first_end).unwrap();
+    assert_eq!(history.read(HistoryPosition::default()).unwrap().1, first_end);
+    history.truncate(HistoryPosition::default()).unwrap();
+    history.append(create_entry("longer than the first")).unwrap();
+    assert!(!history.contains(first_end).unwrap());
+}
+
+#[test]
 fn snapshots_bound_the_log_files() {
     let (disk, random, mut model) = (TestDisk::new(), &mut create_random(3), Model::new());
     let mut node = TestNode::open(disk.get_path()).unwrap();

@@ -26,8 +26,11 @@ pub const IDENTITY: Identity =
     Identity { network_id: Digest([7; 32]), member: MemberId(3), replica: 0 };
 
 /// Small enough that a few dozen entries cause flushes and compactions.
-const INDEX_OPTIONS: IndexOptions =
-    IndexOptions { max_memtable_keys: 48, max_unflushed_history_bytes: 1 << 20 };
+const INDEX_OPTIONS: IndexOptions = IndexOptions {
+    max_memtable_keys: 48,
+    max_unflushed_history_bytes: 1 << 20,
+    max_deferred_run_count: 1,
+};
 
 /// Few enough that keys are often replaced.
 const ID_COUNT: u32 = 400;
