@@ -166,6 +166,11 @@ impl Member {
                         self.links.transport.set_leading(is_leading);
                         continue;
                     }
+                    Effect::CheckPage(check) => {
+                        core.node.handle(now, Input::PageChecked(check.run()))?;
+                        deadline_ms = 0;
+                        continue;
+                    }
                     _ => continue,
                 };
                 self.attacker.observe_own_message(&mut self.links, &message);

@@ -6,7 +6,7 @@
 //! | A payment, in order | `clients`, `sealer`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
 //! | Never signing twice | `gate`, `rules`, `payer`, `recovery` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `peers` |
-//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill`, `finisher` |
+//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher` |
 //! | Fraud | `evidence`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
@@ -32,6 +32,7 @@ mod gate;
 mod invalid;
 mod jobs;
 mod ledger_clock;
+mod page_check;
 mod payer;
 mod peers;
 mod ranking;
@@ -64,6 +65,8 @@ use finisher::Finisher;
 use gate::{Gate, Released};
 use jobs::JobQueue;
 pub(crate) use ledger_clock::LedgerClock;
+use page_check::PageChecker;
+pub use page_check::{CheckedPage, PageCheck};
 use payer::Payer;
 use ranking::Ranking;
 pub use ranking::rank_aggregators;
@@ -108,6 +111,7 @@ pub(crate) struct Leader {
     catch_up: CatchUp,
     feed: Feed,
     backfill: Backfill,
+    page_checker: PageChecker,
     auditor: Auditor,
     lock_recovery: Option<LockRecovery>,
     clients: Clients,
@@ -139,6 +143,7 @@ impl Leader {
             catch_up: CatchUp::default(),
             feed: Feed::new(&context),
             backfill: Backfill::default(),
+            page_checker: PageChecker::new(&context),
             auditor: Auditor::default(),
             lock_recovery: needs_locks.then(|| LockRecovery::new(&mut context)),
             clients: Clients::default(),

@@ -187,6 +187,11 @@ impl<H: HistoryStore> Node<H> {
             }
             Input::Request { id, request } => self.handle_request(Origin::Local(id), request)?,
             Input::LedgerView(view) => self.handle_ledger_view(view),
+            Input::PageChecked(checked) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_checked_page(checked);
+                }
+            }
             Input::WritesCompleted { count } => {
                 self.replica.handle_writes_completed(count);
                 if self.reset_write_count.take_if(|needed| *needed <= count).is_some() {

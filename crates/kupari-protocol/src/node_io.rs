@@ -9,6 +9,7 @@ use kupari_types::ledger::{LedgerView, ReplicaId, Transaction};
 
 use crate::api::{Request, RequestError, RequestId, Response};
 use crate::history::{HistoryEntry, HistoryPosition};
+use crate::leader::{CheckedPage, PageCheck};
 use crate::message::PeerMessage;
 
 /// Something that happened outside the node.
@@ -29,6 +30,8 @@ pub enum Input {
     LedgerView(Arc<LedgerView>),
     /// The first `count` [`Effect::Write`]s of this run are durable.
     WritesCompleted { count: u64 },
+    /// The result of an [`Effect::CheckPage`] of this run.
+    PageChecked(CheckedPage),
 }
 
 /// Something that the node asks its surroundings to do. Any message may be lost.
@@ -49,6 +52,8 @@ pub enum Effect {
     SubmitTransaction(Transaction),
     /// Whether this node should hold the member's links to other members.
     SetLeading(bool),
+    /// Runs the check on any thread. Each result must come back as [`Input::PageChecked`], in any order.
+    CheckPage(PageCheck),
 }
 
 /// A message between the nodes of one member, which trust each other.

@@ -20,6 +20,8 @@ use crate::simulation::{Event, GroupId, START_UNIX_MS, Simulation};
 
 /// The number of consecutive steps without an input or a change of time that counts as a busy loop.
 const MAX_IDLE_STEP_COUNT: u32 = 5_000;
+/// Long enough for results to overtake each other, and for the cut to change meanwhile.
+const MAX_PAGE_CHECK_MS: u64 = 50;
 
 /// An index into [`Simulation::hosts`].
 pub(crate) type HostId = usize;
@@ -273,6 +275,12 @@ impl Simulation {
                 self.handle_response(group, call, result)?;
             }
             Effect::SubmitTransaction(transaction) => self.send_transaction(id.host, transaction),
+            Effect::CheckPage(check) => {
+                self.report.increment("page checked outside a step");
+                let input = Box::new(Input::PageChecked(check.run()));
+                let delay_ms = self.rng.random_range(0..=MAX_PAGE_CHECK_MS);
+                self.queue.schedule(delay_ms, Event::Deliver(id, input));
+            }
             Effect::SetLeading(is_leading) => {
                 tracing::info!(is_leading);
                 process.leading_since_ms = is_leading.then_some(self.queue.now_ms());

@@ -162,6 +162,17 @@ impl CertificateVerifier {
         self.verify_certificates([certificate])
     }
 
+    /// Checks `certificates`, and returns a new verifier that knows only them. Another thread can
+    /// then check their headers without holding this verifier.
+    pub fn verify_subset<'a>(
+        &mut self,
+        certificates: impl Iterator<Item = &'a Certificate> + Clone,
+    ) -> Result<Self, CertificateError> {
+        self.verify_certificates(certificates.clone())?;
+        let verified = certificates.map(|it| Digest::compute(Domain::Certificate, it)).collect();
+        Ok(Self { committee: self.committee.clone(), verified, capacity: self.capacity })
+    }
+
     /// Checks the unknown ones among `certificates` as one batch.
     fn verify_certificates<'a>(
         &mut self,

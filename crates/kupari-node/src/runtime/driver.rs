@@ -11,10 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kupari_protocol::api::{RequestError, RequestId, Response};
-use kupari_protocol::{Effect, Input, MAX_PEER_MESSAGE_BYTES, Node, NodeOptions, Tuning};
+use kupari_protocol::{
+    CheckedPage, Effect, Input, MAX_PEER_MESSAGE_BYTES, Node, NodeOptions, Tuning,
+};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::ReplicaId;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error};
@@ -41,6 +44,8 @@ pub(super) struct Driver {
     log: LogQueue,
     /// Holds at most one result per submitted group of writes.
     write_results: mpsc::UnboundedReceiver<io::Result<u64>>,
+    /// The core bounds their number.
+    page_checks: JoinSet<CheckedPage>,
     transport: Transport,
     sibling_links: BTreeMap<ReplicaId, bool>,
     ledger: LedgerLink,
@@ -94,6 +99,7 @@ impl Driver {
             origin,
             log,
             write_results,
+            page_checks: JoinSet::new(),
             transport,
             sibling_links,
             ledger,
@@ -115,6 +121,7 @@ impl Driver {
                     self.handle_write_result(result.ok_or(io::Error::other("the log's thread ended"))?)?;
                 }
                 Some(call) = host.backend.calls.recv() => self.handle_call(call)?,
+                Some(checked) = self.page_checks.join_next() => self.handle_input(Input::PageChecked(checked?))?,
                 Some(view) = self.ledger.views.recv() => self.handle_input(Input::LedgerView(view))?,
                 Ok(()) = host.routes.changed() => self.reload_routes(host),
                 () = &mut timer => {}
@@ -146,6 +153,9 @@ impl Driver {
     fn drain_inputs(&mut self, host: &mut Host) -> io::Result<bool> {
         if let Ok(view) = self.ledger.views.try_recv() {
             self.handle_input(Input::LedgerView(view))?;
+        }
+        while let Some(checked) = self.page_checks.try_join_next() {
+            self.handle_input(Input::PageChecked(checked?))?;
         }
         if host.routes.has_changed().is_ok_and(|has_changed| has_changed) {
             self.reload_routes(host);
@@ -251,6 +261,7 @@ impl Driver {
                 }
             }
             Effect::SubmitTransaction(transaction) => self.ledger.submit_transaction(transaction),
+            Effect::CheckPage(check) => drop(self.page_checks.spawn_blocking(|| check.run())),
             Effect::SetLeading(is_leading) => {
                 self.transport.set_leading(is_leading);
             }

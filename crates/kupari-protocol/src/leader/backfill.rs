@@ -13,8 +13,9 @@ use super::Committed;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
 use super::invalid::InvalidData;
+use super::page_check::VerifiedPage;
 use crate::api::{Failure, MissingRange};
-use crate::history::query::{PAGE_RECEIPT_LIMIT, read_receipts};
+use crate::history::query::read_receipts;
 use crate::message::Direction::{self, Incoming, Outgoing};
 use crate::message::{PeerMessage, ReceiptPage, ReceiptQuery};
 use crate::state::Record;
@@ -29,8 +30,6 @@ const QUERY_TIMEOUT_MS: u64 = 3_000;
 const MAX_ACTIVE_QUERIES: usize = 64;
 /// How long an unanswered query counts as active, so that silent peers do not hold up the others.
 const ACTIVE_QUERY_MS: u64 = 500;
-/// The new certificates that one page may bring. Payers share certificates, so most pages bring none.
-const PAGE_PAIRING_LIMIT: usize = 16;
 
 struct Fetch {
     /// The counterparty has no receipt between the coverage and this sequence number.
@@ -182,7 +181,7 @@ impl Backfill {
     }
 
     /// Returns whether a page that answers `query` from `peer` is of use.
-    fn is_expected(&self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
+    pub fn is_expected(&self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
         let hole = context.state().get_coverage(Incoming, peer).hole;
         self.fetches.get(&(query.direction, peer)).is_some_and(|it| it.outstanding == Some(query))
             || self.hole_queries.contains(peer)
@@ -194,12 +193,13 @@ impl Backfill {
         &mut self,
         context: &mut Context,
         peer: MemberId,
-        mut page: ReceiptPage,
+        page: VerifiedPage,
     ) -> Result<(), InvalidData> {
+        let mut page = page.into_page();
         if !self.is_expected(context, peer, page.query) {
             return Ok(());
         }
-        check_page(context, peer, &mut page)?;
+        trim_page(context, peer, &mut page)?;
         let ReceiptPage { query, receipts, next_sequence } = page;
         let fetch = self.fetches.get_mut(&(query.direction, peer));
         let Some(fetch) = fetch.filter(|fetch| fetch.outstanding == Some(query)) else {
@@ -256,35 +256,23 @@ impl Backfill {
     }
 }
 
-/// Verifies `page`, and trims it to the part that the cut covers and that one step can verify.
-fn check_page(
+/// Checks that `page` is about the right pair, and trims it to the part that the cut covers.
+fn trim_page(
     context: &mut Context,
     peer: MemberId,
     page: &mut ReceiptPage,
 ) -> Result<(), InvalidData> {
     let [payer, payee] = context.state().get_pair(page.query.direction, peer);
-    let get_index = |receipt: &Receipt| receipt.certified.header.index;
-    if page.receipts.len() > PAGE_RECEIPT_LIMIT
-        || !page.receipts.is_sorted_by(|left, right| get_index(left) < get_index(right))
-        || page.receipts.iter().any(|receipt| [receipt.payer(), receipt.payee] != [payer, payee])
-    {
-        return Err(InvalidData("malformed receipt page"));
+    if page.receipts.iter().any(|receipt| [receipt.payer(), receipt.payee] != [payer, payee]) {
+        return Err(InvalidData("receipt of another pair of members"));
     }
     let cut = context.state().cut();
     page.next_sequence = page.next_sequence.min(cut.get_next_sequence(payer));
-    let head_index = cut.get_index(payer);
+    let (head_index, get_index) = (cut.get_index(payer), |it: &Receipt| it.certified.header.index);
     if let Some(later) = page.receipts.extract_if(.., |it| get_index(it) > head_index).last() {
         context.fetch_queue.push(peer, FetchReason::Heads(vec![(payer, get_index(&later))]));
     }
-    let receipts = page.receipts.iter().enumerate();
-    let mut costly =
-        receipts.filter(|(_, it)| !context.verifier.is_known(&it.certified.certificate));
-    if let Some((index, first_dropped)) = costly.nth(PAGE_PAIRING_LIMIT) {
-        page.next_sequence = page.next_sequence.min(first_dropped.certified.header.first_sequence);
-        page.receipts.truncate(index);
-    }
-    let result = Receipt::verify_all(&page.receipts, &mut context.verifier);
-    result.map_err(|_| InvalidData("invalid receipt"))
+    Ok(())
 }
 
 /// Ends the recovery of the payments to `payee`. If some of them remain without an id, a queued

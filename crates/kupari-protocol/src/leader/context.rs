@@ -62,8 +62,8 @@ impl Context {
             peers: Peers::new(&committee, member),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
             fetch_queue: FetchQueue::default(),
-            // Enough for the certificates of an hour, which a returning member sees once per payer.
-            verifier: CertificateVerifier::new(committee.clone(), 56_000),
+            // Enough for the certificates of every head, and of the bundles of several minutes.
+            verifier: CertificateVerifier::new(committee.clone(), 3_500),
             finished_ids: FinishedIds::default(),
             effects: Vec::new(),
             loopback: VecDeque::new(),

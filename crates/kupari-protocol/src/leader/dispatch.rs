@@ -90,7 +90,7 @@ impl Leader {
             PeerMessage::ReceiptPage(page)
                 if self.backfill.admit_page(context, from, page.query) =>
             {
-                self.jobs.push(from, Job::ApplyReceiptPage(page));
+                self.jobs.push(from, Job::CheckReceiptPage(page));
             }
             PeerMessage::Audit(headers) => {
                 check_payer_order(context, headers.iter().map(|signed| signed.header.payer))?;

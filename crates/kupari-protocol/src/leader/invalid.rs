@@ -5,6 +5,7 @@ use kupari_types::MemberId;
 use super::context::Context;
 
 /// What is wrong with a peer's message.
+#[derive(Clone, Copy, Debug)]
 pub(super) struct InvalidData(pub &'static str);
 
 /// Checks that `payers` are members, in increasing order.

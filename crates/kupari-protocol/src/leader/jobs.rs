@@ -8,6 +8,7 @@ use std::sync::Arc;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, RateLimit, SignedHeader};
 
+use super::page_check::VerifiedPage;
 use crate::message::{
     CutUpdate, Direction, LockReport, MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery, Summary,
 };
@@ -18,7 +19,8 @@ pub(super) enum Job {
     AnswerLockQuery { nonce: u64, summary: Summary },
     ApplyLockReport(LockReport),
     AnswerReceiptQuery(ReceiptQuery),
-    ApplyReceiptPage(ReceiptPage),
+    CheckReceiptPage(ReceiptPage),
+    ApplyReceiptPage(VerifiedPage),
     Audit(Arc<Vec<SignedHeader>>),
 }
 
@@ -31,6 +33,8 @@ const ANSWER_BYTES_PER_SECOND: u64 = 16 << 20;
 const PEER_BURST_BYTES: u64 = 1 << 20;
 /// An answer counts as this many bytes more, for the work that does not depend on its size.
 const ANSWER_OVERHEAD_BYTES: usize = 8 << 10;
+/// The page checks that may be outside the node at once. It bounds their threads and memory.
+const MAX_RUNNING_CHECKS: usize = 4;
 
 type Slot = (MemberId, u8, Option<Direction>);
 
@@ -42,14 +46,21 @@ impl Job {
             Self::AnswerLockQuery { .. } => (peer, 2, None),
             Self::ApplyLockReport(_) => (peer, 3, None),
             Self::AnswerReceiptQuery(query) => (peer, 4, Some(query.direction)),
-            Self::ApplyReceiptPage(page) => (peer, 5, Some(page.query.direction)),
-            Self::Audit(_) => (peer, 6, None),
+            Self::CheckReceiptPage(page) => (peer, 5, Some(page.query.direction)),
+            Self::ApplyReceiptPage(page) => (peer, 6, Some(page.get_page().query.direction)),
+            Self::Audit(_) => (peer, 7, None),
         }
     }
 
     /// Returns whether the peer decides how often the job runs, rather than this member.
     fn is_request(&self) -> bool {
-        !matches!(self, Self::ApplyUpdate(_) | Self::ApplyLockReport(_) | Self::ApplyReceiptPage(_))
+        !matches!(
+            self,
+            Self::ApplyUpdate(_)
+                | Self::ApplyLockReport(_)
+                | Self::CheckReceiptPage(_)
+                | Self::ApplyReceiptPage(_)
+        )
     }
 
     fn get_byte_count(&self) -> usize {
@@ -59,7 +70,8 @@ impl Job {
             Self::ApplyUpdate(update) => get_encoded_size(update),
             Self::ApplyLockReport(report) => get_encoded_size(report),
             Self::AnswerReceiptQuery(query) => get_encoded_size(query),
-            Self::ApplyReceiptPage(page) => get_encoded_size(page),
+            Self::CheckReceiptPage(page) => get_encoded_size(page),
+            Self::ApplyReceiptPage(page) => get_encoded_size(page.get_page()),
             Self::Audit(headers) => get_encoded_size(headers),
         }
     }
@@ -68,7 +80,9 @@ impl Job {
         match self {
             Self::AnswerLockQuery { .. } | Self::ApplyLockReport(_) => 1,
             Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) => 8,
-            Self::ApplyUpdate(_) | Self::ApplyReceiptPage(_) | Self::Audit(_) => STEP_BUDGET,
+            Self::CheckReceiptPage(_) => 2,
+            Self::ApplyReceiptPage(page) => 1 + page.get_page().receipts.len() as u32 / 3,
+            Self::ApplyUpdate(_) | Self::Audit(_) => STEP_BUDGET,
         }
     }
 }
@@ -90,6 +104,7 @@ pub(super) struct JobQueue {
     /// By peer.
     allowances: Vec<RateLimit>,
     spare_allowance: RateLimit,
+    running_check_count: usize,
 }
 
 impl JobQueue {
@@ -99,6 +114,7 @@ impl JobQueue {
             jobs: VecDeque::new(),
             allowances: vec![share; member_count],
             spare_allowance: RateLimit::new(ANSWER_BYTES_PER_SECOND, ANSWER_BYTES_PER_SECOND),
+            running_check_count: 0,
         }
     }
 
@@ -137,7 +153,11 @@ impl JobQueue {
 
     fn get_ready_ms(&self, queued: &QueuedJob) -> u64 {
         let own_ms = self.allowances[queued.slot.0.index()].get_ready_ms();
-        if queued.job.is_request() { own_ms.min(self.spare_allowance.get_ready_ms()) } else { 0 }
+        match &queued.job {
+            Job::CheckReceiptPage(_) if self.running_check_count >= MAX_RUNNING_CHECKS => u64::MAX,
+            job if job.is_request() => own_ms.min(self.spare_allowance.get_ready_ms()),
+            _ => 0,
+        }
     }
 }
 
@@ -170,6 +190,20 @@ mod tests {
             (ANSWER_BYTES_PER_SECOND..ANSWER_BYTES_PER_SECOND * 3 / 2).contains(&rate),
             "{rate}"
         );
+    }
+
+    #[test]
+    fn page_waits_for_a_running_check_without_delaying_other_jobs() {
+        let mut queue = JobQueue::new(4);
+        let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
+        let page = ReceiptPage { query, receipts: Vec::new(), next_sequence: 0 };
+        queue.running_check_count = MAX_RUNNING_CHECKS;
+        queue.push(MemberId(1), Job::CheckReceiptPage(page));
+        queue.push(MemberId(2), create_request());
+        assert!(matches!(queue.pop_job(0), Some((_, Job::AnswerReceiptQuery(_)))));
+        assert!(queue.pop_job(0).is_none() && queue.get_deadline_ms() == u64::MAX);
+        queue.running_check_count -= 1;
+        assert!(matches!(queue.pop_job(0), Some((_, Job::CheckReceiptPage(_)))));
     }
 
     #[test]

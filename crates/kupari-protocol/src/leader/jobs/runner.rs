@@ -4,18 +4,25 @@ use std::io;
 
 use kupari_types::encoding::get_encoded_size;
 
-use super::{Job, STEP_BUDGET};
+use super::{Job, JobQueue, STEP_BUDGET};
 use crate::leader::apply::apply_update;
 use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, check_overtaken_locks};
 use crate::leader::backfill::create_receipt_page;
 use crate::leader::catch_up::create_update;
+use crate::leader::context::Context;
 use crate::leader::gate::Action;
 use crate::leader::invalid::InvalidData;
 use crate::leader::recovery::create_lock_report;
-use crate::leader::{Committed, Leader};
+use crate::leader::{CheckedPage, Committed, Leader};
 use crate::message::PeerMessage;
 
 impl Leader {
+    /// Takes the result of a check, which an earlier leader on this node may have started.
+    pub fn handle_checked_page(&mut self, checked: CheckedPage) {
+        self.jobs.running_check_count = self.jobs.running_check_count.saturating_sub(1);
+        queue_page(&mut self.jobs, &mut self.context, checked);
+    }
+
     pub(in crate::leader) fn run_jobs(&mut self, committed: &mut Committed<'_>) -> io::Result<()> {
         let context = &mut self.context;
         if context.is_backlogged() {
@@ -61,6 +68,15 @@ impl Leader {
                     check_overtaken_locks(context, committed, &headers)?;
                     Ok(())
                 }
+                Job::CheckReceiptPage(page)
+                    if self.backfill.is_expected(context, peer, page.query) =>
+                {
+                    let checked = self.page_checker.start_check(context, peer, page);
+                    self.jobs.running_check_count += usize::from(checked.is_none());
+                    checked.into_iter().for_each(|it| queue_page(&mut self.jobs, context, it));
+                    Ok(())
+                }
+                Job::CheckReceiptPage(_) => Ok(()),
                 Job::ApplyReceiptPage(page) => self.backfill.handle_page(context, peer, page),
             };
             if let Err(InvalidData(reason)) = result {
@@ -69,5 +85,12 @@ impl Leader {
         }
         context.wake_at(self.jobs.get_deadline_ms());
         Ok(())
+    }
+}
+
+fn queue_page(jobs: &mut JobQueue, context: &mut Context, checked: CheckedPage) {
+    match checked.into_parts() {
+        (peer, Ok(page)) => jobs.push(peer, Job::ApplyReceiptPage(page)),
+        (peer, Err(InvalidData(reason))) => context.ban(peer, reason),
     }
 }
