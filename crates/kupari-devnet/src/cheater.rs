@@ -1,6 +1,7 @@
 //! Members that double-spend with their real keys, over the real peer transport.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use kupari_types::{
     Batch, Certificate, Committee, Cut, Digest, Head, Header, MemberId, PaymentList, Remittance,
     RemittanceSet,
 };
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
@@ -23,6 +25,7 @@ use crate::{Devnet, NodeId};
 
 const QUEUE_CAPACITY: usize = 4_096;
 const RESEND_INTERVAL: Duration = Duration::from_millis(250);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// By index and digest. Never pruned, because a coalition lasts for one test.
@@ -69,13 +72,20 @@ impl Coalition {
     pub async fn start(devnet: &Devnet) -> anyhow::Result<Self> {
         let (mut members, mut tasks, mut queues) = (Vec::new(), JoinSet::new(), Vec::new());
         let seen_batches = SeenBatches::default();
+        let audience: Vec<u16> =
+            (0..devnet.member_count() as u16).filter(|&it| !devnet.is_external(it)).collect();
+        // Only the payer listens at its address. The others dial, and share a listener that no
+        // address book names: 99 members with 201 links each then fit in 20,000 open files.
+        let unused_listener = Arc::new(bind_listener((Ipv4Addr::LOCALHOST, 0).into())?);
         for &member in &devnet.options().external_members {
             let setup = Setup::load(&devnet.get_process(NodeId::new(member, 0)).get_config_file())?;
-            let listener = Arc::new(bind_listener(setup.config.peer_listen_address)?);
-            let local = transport::NodeId { member: setup.member, replica: 0 };
-            let (committee, routes) = (setup.committee.clone(), setup.load_routes()?);
-            let mut transport = Transport::start(committee, local, &setup.keys, listener, routes)?;
-            transport.set_leading(true);
+            let listener = if members.is_empty() {
+                Arc::new(bind_listener(setup.config.peer_listen_address)?)
+            } else {
+                unused_listener.clone()
+            };
+            // One at a time, because a member briefly has a socket for every honest node.
+            let transport = connect_member(&setup, listener, &audience).await?;
             members.push((setup.member, setup.keys.clone()));
             let (outbox, outgoing) = mpsc::channel(QUEUE_CAPACITY);
             let (incoming, inbox) = mpsc::channel(QUEUE_CAPACITY);
@@ -90,8 +100,6 @@ impl Coalition {
             Self { committee, members, cut, outbox, inbox, seen_batches, _tasks: tasks };
 
         let skip = coalition.sign_skip(0);
-        let audience: Vec<u16> =
-            (0..devnet.member_count() as u16).filter(|&it| !devnet.is_external(it)).collect();
         let answers = coalition.collect_answers(vec![skip.clone()], &audience).await?;
         coalition.send_certificate(&answers, &audience).await?;
         let head = Head::new(&skip, &answers.certificate, &answers.bundle.build_tree(), 0);
@@ -257,6 +265,36 @@ fn keep_batches(seen_batches: &SeenBatches, batches: &[Arc<Batch>]) {
 
 fn endorse_root(committee: &Committee, keys: &SecretKeys, root: &Digest) -> Endorsement {
     keys.endorse(&Certificate::get_endorsed_message(committee, root))
+}
+
+/// Links the member of `setup` to each of `honest_members`, and to no other member.
+async fn connect_member(
+    setup: &Setup,
+    listener: Arc<TcpListener>,
+    honest_members: &[u16],
+) -> anyhow::Result<Transport> {
+    let mut unlinked_members = BTreeSet::from_iter(honest_members.iter().copied());
+    let mut routes = setup.load_routes()?;
+    let cheaters = setup.committee.members().filter(|it| !unlinked_members.contains(&it.0));
+    routes.deny_list.0.extend(cheaters.map(|member| (member, None)));
+    let local = transport::NodeId { member: setup.member, replica: 0 };
+    let mut transport =
+        Transport::start(setup.committee.clone(), local, &setup.keys, listener, routes)?;
+    transport.set_leading(true);
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    while !unlinked_members.is_empty() {
+        let event = timeout_at(deadline, transport.receive_event()).await.with_context(|| {
+            format!(
+                "cheater {} has no link to members {unlinked_members:?} after {CONNECT_TIMEOUT:?}; \
+                 each pair of a cheater and an honest member needs an open file",
+                setup.member
+            )
+        })?;
+        if let Event::Link { endpoint: Endpoint::Peer(member), is_connected: true } = event {
+            unlinked_members.remove(&member.0);
+        }
+    }
+    Ok(transport)
 }
 
 /// Drives one member's links, and endorses every bundle, but relays none.
