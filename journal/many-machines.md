@@ -90,6 +90,37 @@ threads, and to write the history of one batch after the next is signed. Neither
 The limit varies with the cluster. Earlier builds met 2 s at 160,000/s on two clusters (1,513 and 1,538) and at 300,000/s `uniform`
 on one (1,643), while cfce99b on another needed 2.2 to 2.9 s for the latter. No run compares the builds on one cluster.
 
+## Where the time goes at high rates
+
+At 0268746, on 104 two-core machines in two sites, with five load workers. The figures are means per machine over 8 s.
+A machine has 7.2 nodes, of which 2.9 lead.
+
+| | 200,000/s `uniform` | 160,000/s `uneven` |
+|---|---|---|
+| Finality | 1,151 / 2,450 | 1,108 / 4,541 |
+| Idle cores, of 2 | 0.55 | 0.91 |
+| Cores of all nodes, user + system | 0.33 + 0.17 | 0.28 + 0.11 |
+| Cores of the tunnel's process | 0.41 | 0.32 |
+| Cores in soft interrupts, and taken by the hypervisor | 0.16, 0.15 | 0.13, 0.08 |
+| Sent, received and written, MB/s | 15, 13, 16 | 11, 9, 10 |
+| Retransmitted segments | 0.1% | 0.1% |
+
+On these machines, moving bytes costs more than the nodes' own computation. A profile of the nodes is flat: SHA-256, `memmove`
+and allocation lead, with under 3% of a machine each.
+
+Far links are idle most of the time, so BBR paced the sampled ones at 3 to 4 Mbit/s, at which a 20 KB shard takes 50 ms per hop.
+The machines' default was changed to CUBIC to see what that costs:
+
+| Load | BBR | CUBIC | CUBIC with `tcp_slow_start_after_idle=0` |
+|---|---|---|---|
+| 6,000/s | 426 / 812 | 373 / 559 | 390 / 671 |
+| 60,000/s `uniform` | 609 / 1,147, 548 / 1,093 | 466 / 857 | 477 / 826 |
+| 200,000/s `uniform` | 1,156 / 2,328, 1,184 / 2,462 | 800 / 1,571, 1,196 / 2,402 | 973 / 1,984, 836 / 1,941 |
+| 6,000/s with 1% loss | 389 / 775, 416 / 1,458 | 383 / **2,511**, 401 / 1,455 | |
+
+CUBIC was faster in most runs without loss, and missed 2 s in one of two runs with it. These are few runs of 8 to 12 s. Nodes
+keep the system's default.
+
 ## Why p50 is 380 and not 300
 
 Median times within one cycle at 6,000/s on 102 machines, from a build that logged each message. They are those of a member in
@@ -128,6 +159,12 @@ without them and saw them return. Both passed, with worst windows of 3,877 and 7
 One double spend ended without a verdict, although the benchmark passed: no member of one side answered the cheaters. Their one
 process had reached its limit of 20,000 open files, and was writing warnings into a pipe faster than the test script read them.
 With the warnings off and nothing else changed, the next three runs worked. That the blocked pipe was the cause is inferred.
+
+Those three runs had the honest members on only 98 machines, and worst windows of 22,904, 22,385 and 23,237 ms. Before they were
+repeated, the cheaters' 29,700 open files were cut. Dropping the links among them leaves 19,899, but 99 listeners and the
+process's own 9 files would still exceed the limit by 7. So only the payer listens, and the others dial, one cheater at a time.
+They connected in 13, 18 and 16 s with no warning. The honest nodes were those of 0268746, and a list of processes during each
+run found them on all 104 machines. The payments were signed 7 s into the partition. All three runs passed at the first attempt.
 
 In the first series, one double spend came 20 s after the partition had healed, because the cheaters took 40 s to connect. It was repeated
 with the partition timed from their connection. Both runs ended with 200 and 199 endorsements.

@@ -86,6 +86,33 @@ async fn split_with_one_isolated_payee_saves_one() {
     check_double_spend([4, 1], 2, true).await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn cheaters_have_no_links_to_each_other() {
+    use std::fs;
+    use std::process::Stdio;
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let options = DevnetOptions {
+        external_members: (9..13).collect(),
+        replica_count: Some(1),
+        ..create_options(13)
+    };
+    let cluster = Cluster::start_with(&options).await;
+    let mut command = tokio::process::Command::new(crate::harness::EXECUTABLE);
+    command.args("devnet double-spend --side 0 --delay 1h --directory".split(' '));
+    command.arg(cluster.directory()).stderr(Stdio::piped()).kill_on_drop(true);
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("the cheaters are connected") {}
+
+    let entries = fs::read_dir(format!("/proc/{}/fd", child.id().unwrap())).unwrap();
+    let targets = entries.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
+    let socket_count = targets.filter(|it| it.to_string_lossy().starts_with("socket:")).count();
+    // 36 links to honest members. Links among the 4 cheaters would take 12 more sockets.
+    assert!((36..48).contains(&socket_count), "{socket_count}");
+}
+
 #[tokio::test]
 async fn demo_ends_with_the_cheater_slashed() {
     let _slot = acquire_cluster_slot().await;
