@@ -146,6 +146,13 @@ impl Leader {
             && !self.ranking.is_stalling(context, aggregator)
             && (aggregator == self.ranking.select_aggregator(context)
                 || !context.cadence.is_minor_bundle(context.now_ms(), bundle.batches.len()));
+        tracing::trace!(
+            aggregator = aggregator.0,
+            batch_count = bundle.batches.len(),
+            round_ms = context.now_ms() - received_ms,
+            sets_pace,
+            "applied a certificate"
+        );
         if sets_pace {
             context.cadence.handle_certificate(context.now_ms(), received_ms, bundle.batches.len());
             if context.cadence.detect_stall() {

@@ -156,10 +156,12 @@ impl Ranking {
     }
 
     pub fn mark_late(&mut self, context: &Context, member: MemberId) {
+        tracing::debug!(aggregator = member.0, "an aggregator is late");
         self.update_penalty(context, member).is_late = true;
     }
 
     pub fn mark_stalling(&mut self, context: &Context, member: MemberId) {
+        tracing::debug!(aggregator = member.0, "an aggregator is stalling");
         self.update_penalty(context, member).is_stalling = true;
     }
 
