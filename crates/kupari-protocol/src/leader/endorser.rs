@@ -11,7 +11,7 @@ use super::fetch_queue::FetchReason;
 use super::gate::Action;
 use super::invalid::{InvalidData, check_payer_order};
 use super::ranking::Ranking;
-use super::rules::{Verdict, judge_batch};
+use super::rules::{Verdict, is_ahead_of_cut, judge_batch};
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
 use crate::state::Record;
 
@@ -24,15 +24,20 @@ const FETCH_RETRY_MS: u64 = 1_000;
 /// Waiting this long gives a bundle the priority of one more new batch.
 const AGING_MS_PER_BATCH: u64 = 10;
 
-#[derive(Clone, Copy, PartialEq)]
 enum Progress {
-    Unexamined,
-    /// Needs a later cut than `cut_version`, which its aggregator is asked for at `fetch_ms`.
-    Behind {
-        cut_version: u64,
+    /// The cut has reached the first `reached_count` batches. If it lacks what the next one needs
+    /// at `fetch_ms`, the aggregator is asked for its cut.
+    Waiting {
+        reached_count: usize,
         fetch_ms: u64,
     },
     Answered,
+}
+
+impl Progress {
+    fn start_waiting(context: &Context) -> Self {
+        Self::Waiting { reached_count: 0, fetch_ms: context.now_ms() + FETCH_GRACE_MS }
+    }
 }
 
 struct HeldBundle {
@@ -84,7 +89,7 @@ impl Endorser {
             tree,
             byte_count,
             received_ms,
-            progress: Progress::Unexamined,
+            progress: Progress::start_waiting(context),
         });
         if self.iter_from(aggregator).count() > MAX_BUNDLES_PER_AGGREGATOR {
             self.evict_oldest(aggregator);
@@ -143,6 +148,7 @@ impl Endorser {
     ///
     /// Flooding cannot crowd out real work: each aggregator is paced, all unexpected ones together
     /// are paced like one, and among the due bundles the one with the most new batches goes first.
+    /// Every examination is paced, and none happens while a bundle is ahead of the cut.
     pub fn advance(&mut self, context: &mut Context, ranking: &Ranking) {
         let now_ms = context.now_ms();
         self.bundles.retain(|held| {
@@ -154,7 +160,7 @@ impl Endorser {
         }
         let mut best = None;
         for (index, held) in self.bundles.iter_mut().enumerate() {
-            if !held.poll_ready(context)
+            if !held.poll_ready(context, ranking)
                 || !context.is_due(self.next_turn_ms[held.aggregator.index()])
             {
                 continue;
@@ -167,17 +173,14 @@ impl Endorser {
         let Some((is_expected, _, index)) = best else { return };
         context.wake_at(0);
         let held = &mut self.bundles[index];
-        let is_first_examination = held.progress == Progress::Unexamined;
         let is_endorsed = held.examine(context).unwrap_or_else(|InvalidData(reason)| {
             context.ban(held.aggregator, reason);
             false
         });
-        if is_first_examination || is_endorsed {
-            let next_turn_ms = now_ms + context.cadence.get_interval_ms() / 3;
-            self.next_turn_ms[held.aggregator.index()] = next_turn_ms;
-            if !is_expected {
-                self.next_unexpected_turn_ms = next_turn_ms;
-            }
+        let next_turn_ms = now_ms + context.cadence.get_interval_ms() / 3;
+        self.next_turn_ms[held.aggregator.index()] = next_turn_ms;
+        if !is_expected {
+            self.next_unexpected_turn_ms = next_turn_ms;
         }
         if is_endorsed && is_expected {
             context.cadence.handle_endorsement(now_ms);
@@ -186,21 +189,30 @@ impl Endorser {
 }
 
 impl HeldBundle {
-    /// Returns whether examining the bundle could have a new result. If it is still behind, asks
-    /// its aggregator for the cut that it was checked against.
-    fn poll_ready(&mut self, context: &mut Context) -> bool {
-        match &mut self.progress {
-            Progress::Unexamined => true,
-            Progress::Behind { cut_version, .. } if *cut_version != context.cut_version() => true,
-            Progress::Behind { fetch_ms, .. } => {
-                if context.is_due(*fetch_ms) {
-                    context.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);
-                    *fetch_ms = context.schedule(FETCH_RETRY_MS);
-                }
-                false
-            }
-            Progress::Answered => false,
+    /// Returns whether the bundle is unanswered and the cut has reached all its batches. If it is
+    /// still ahead, asks its aggregator for the cut that it was checked against.
+    ///
+    /// Each call resumes at the batch that blocked the previous one, so waiting costs constant time
+    /// per call, whatever the size of the bundle and however often the cut changes.
+    fn poll_ready(&mut self, context: &mut Context, ranking: &Ranking) -> bool {
+        let Progress::Waiting { reached_count, fetch_ms } = &mut self.progress else {
+            return false;
+        };
+        let unreached = self.bundle.batches[*reached_count..].iter();
+        *reached_count += unreached.take_while(|batch| !is_ahead_of_cut(context, batch)).count();
+        if *reached_count == self.bundle.batches.len() {
+            return true;
         }
+        if context.is_due(*fetch_ms) {
+            // Anybody can send a bundle that is ahead, so only an expected aggregator goes first.
+            if ranking.is_expected(context, self.aggregator) {
+                context.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);
+            } else {
+                context.fetch_queue.push(self.aggregator, FetchReason::Unknown);
+            }
+            *fetch_ms = context.schedule(FETCH_RETRY_MS);
+        }
+        false
     }
 
     fn compute_priority(&self, context: &Context) -> u64 {
@@ -213,7 +225,7 @@ impl HeldBundle {
 
     /// Endorses the bundle, refuses it or defers it. Returns whether it endorsed.
     fn examine(&mut self, context: &mut Context) -> Result<bool, InvalidData> {
-        let previous = std::mem::replace(&mut self.progress, Progress::Answered);
+        self.progress = Progress::Answered;
         let (mut fresh, mut objections, mut is_behind) = (Vec::new(), Vec::new(), false);
         for batch in &self.bundle.batches {
             let payer = batch.header().payer;
@@ -237,11 +249,8 @@ impl HeldBundle {
             return Ok(false);
         }
         if is_behind {
-            let fetch_ms = match previous {
-                Progress::Behind { fetch_ms, .. } => fetch_ms,
-                _ => context.now_ms() + FETCH_GRACE_MS,
-            };
-            self.progress = Progress::Behind { cut_version: context.cut_version(), fetch_ms };
+            // A payer's outflow limit has fallen since the cut reached its batch.
+            self.progress = Progress::start_waiting(context);
             return Ok(false);
         }
         // The member's own aggregator has verified each signature on arrival.
@@ -259,24 +268,4 @@ impl HeldBundle {
 }
 
 #[cfg(test)]
-mod tests {
-    use kupari_types::testing::TestNetwork;
-    use kupari_types::{Cut, MemberSet};
-
-    use super::*;
-
-    #[test]
-    fn unverified_certificate_of_applied_batches_is_ignored() {
-        let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
-        let (mut context, mut endorser) = (Context::from_test_network(&network), Endorser::new(4));
-        let mut cut = Cut::new(&network.committee);
-        let bundle = Arc::new(Bundle { batches: vec![network.pay(&mut cut, payer, &[]).into()] });
-        let valid = cut.get_head(payer).unwrap().certified.certificate.clone();
-        let forged = Arc::new(Certificate { signers: MemberSet::default(), ..*valid });
-        for (certificate, is_expected) in [(valid, true), (forged, false)] {
-            assert!(endorser.handle_bundle(&context, payer, bundle.clone(), 0).is_ok());
-            let result = endorser.handle_certificate(&mut context, payer, &certificate);
-            assert!(result.is_ok_and(|certified| certified.is_some() == is_expected));
-        }
-    }
-}
+mod tests;

@@ -6,7 +6,7 @@
 //! solvent cut funded it, so a solvent cut that contains it exists (P3), and that member keeps the
 //! batch and the cut until it has applied them (P1). `docs/testing.md` numbers the promises.
 
-use kupari_types::{Batch, SignedHeader};
+use kupari_types::{Batch, Header, SignedHeader};
 
 use super::context::Context;
 
@@ -28,7 +28,15 @@ pub(super) enum Verdict {
     Invalid,
 }
 
+#[cfg(test)]
+thread_local! {
+    /// The calls of [`judge_batch`] on this thread, by which tests measure work.
+    pub(super) static JUDGED_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 pub(super) fn judge_batch(context: &Context, batch: &Batch) -> Verdict {
+    #[cfg(test)]
+    JUDGED_COUNT.set(JUDGED_COUNT.get() + 1);
     let (state, header) = (context.state(), batch.header());
     if !context.committee.contains(header.payer) {
         return Verdict::Invalid;
@@ -57,11 +65,28 @@ pub(super) fn judge_batch(context: &Context, batch: &Batch) -> Verdict {
     };
     if !state.ledger().get_account(header.payer).permits_endorsement(header) {
         Verdict::Closing
-    } else if !header.is_skip() && header.outflow > state.get_outflow_limit(header.payer) {
+    } else if is_unfunded(context, header) {
         Verdict::Behind
     } else {
         verdict
     }
+}
+
+fn is_unfunded(context: &Context, header: &Header) -> bool {
+    let state = context.state();
+    !header.is_skip() && header.outflow > state.get_outflow_limit(header.payer)
+}
+
+/// Returns, in constant time, whether a valid `batch` would be judged [`Verdict::Behind`]. Its payer
+/// must be a member. This only postpones [`judge_batch`], and never replaces it.
+pub(super) fn is_ahead_of_cut(context: &Context, batch: &Batch) -> bool {
+    let (state, header) = (context.state(), batch.header());
+    let next_index = state.cut().get_index(header.payer) + 1;
+    header.index > next_index
+        || header.index == next_index
+            && is_unfunded(context, header)
+            && state.ledger().get_account(header.payer).permits_endorsement(header)
+            && state.get_lock(header.payer).is_none_or(|lock| lock.digest() == batch.digest())
 }
 
 /// A batch that went to two aggregators reaches members that have applied it already.
