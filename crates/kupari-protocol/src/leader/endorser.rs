@@ -137,9 +137,7 @@ impl Endorser {
         }
         apply_bundle(context, &held.bundle, &held.tree, certificate)?;
         if !is_applied(context) {
-            let headers = held.bundle.batches.iter().map(|batch| batch.header());
-            let heads = headers.map(|header| (header.payer, header.index)).collect();
-            context.fetch_queue.push_front(aggregator, FetchReason::Heads(heads));
+            context.fetch_queue.push_front(aggregator, FetchReason::Heads(held.list_heads()));
         }
         Ok(Some((held.bundle, held.received_ms)))
     }
@@ -173,10 +171,11 @@ impl Endorser {
         let Some((is_expected, _, index)) = best else { return };
         context.wake_at(0);
         let held = &mut self.bundles[index];
-        let is_endorsed = held.examine(context).unwrap_or_else(|InvalidData(reason)| {
-            context.ban(held.aggregator, reason);
-            false
-        });
+        let is_endorsed =
+            held.examine(context, is_expected).unwrap_or_else(|InvalidData(reason)| {
+                context.ban(held.aggregator, reason);
+                false
+            });
         let next_turn_ms = now_ms + context.cadence.get_interval_ms() / 3;
         self.next_turn_ms[held.aggregator.index()] = next_turn_ms;
         if !is_expected {
@@ -215,6 +214,11 @@ impl HeldBundle {
         false
     }
 
+    fn list_heads(&self) -> Vec<(MemberId, u64)> {
+        let headers = self.bundle.batches.iter().map(|batch| batch.header());
+        headers.map(|header| (header.payer, header.index)).collect()
+    }
+
     fn compute_priority(&self, context: &Context) -> u64 {
         let is_new = |batch: &&Arc<Batch>| {
             !context.is_applied(batch) && context.state().get_lock(batch.header().payer).is_none()
@@ -224,7 +228,7 @@ impl HeldBundle {
     }
 
     /// Endorses the bundle, refuses it or defers it. Returns whether it endorsed.
-    fn examine(&mut self, context: &mut Context) -> Result<bool, InvalidData> {
+    fn examine(&mut self, context: &mut Context, is_expected: bool) -> Result<bool, InvalidData> {
         self.progress = Progress::Answered;
         let (mut fresh, mut objections, mut is_behind) = (Vec::new(), Vec::new(), false);
         for batch in &self.bundle.batches {
@@ -251,6 +255,12 @@ impl HeldBundle {
         if is_behind {
             // A payer's outflow limit has fallen since the cut reached its batch.
             self.progress = Progress::start_waiting(context);
+            return Ok(false);
+        }
+        // Anybody can bundle certified batches again. An honest aggregator that does so is only
+        // behind, and their heads tell it that without a signature or a round among the nodes.
+        if !is_expected && self.bundle.batches.iter().all(|batch| context.is_applied(batch)) {
+            context.send(self.aggregator, PeerMessage::Announce(self.list_heads()));
             return Ok(false);
         }
         // The member's own aggregator has verified each signature on arrival.

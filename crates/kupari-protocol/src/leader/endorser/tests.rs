@@ -2,6 +2,7 @@ use kupari_types::testing::TestNetwork;
 use kupari_types::{Cut, MemberSet};
 
 use super::*;
+use crate::Effect;
 use crate::leader::apply::apply_certified;
 use crate::leader::rules::JUDGED_COUNT;
 
@@ -100,4 +101,19 @@ fn bundles_ahead_of_the_cut_are_judged_once_and_paced() {
     assert_eq!(fixture.count_judged_batches(turn_ms), 10);
     assert_eq!(fixture.count_judged_batches(1_000), 90);
     assert!(fixture.context.state().get_lock(MemberId(20)).is_some());
+}
+
+#[test]
+fn unexpected_bundle_of_applied_batches_is_answered_with_their_heads() {
+    let mut fixture = Fixture::new();
+    let (applied, fresh) = (fixture.apply_batch(1, &[]), fixture.create_batch(2, &[]));
+    fixture.receive_bundle(20, vec![applied.clone()]);
+    fixture.receive_bundle(21, vec![applied, fresh]);
+    fixture.count_judged_batches(100);
+    assert!(matches!(
+        fixture.context.effects.as_slice(),
+        [Effect::SendPeer { to: MemberId(20), message: PeerMessage::Announce(heads) }]
+            if *heads == [(MemberId(1), 1)]
+    ));
+    assert!(fixture.context.state().get_lock(MemberId(2)).is_some());
 }
