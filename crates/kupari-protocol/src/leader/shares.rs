@@ -33,6 +33,7 @@ pub(super) struct ShareCollector {
     verified_signers: MemberSet,
     verified_sums: Vec<Endorsement>,
     faulty_count: usize,
+    has_failed_check: bool,
 }
 
 impl ShareCollector {
@@ -45,7 +46,9 @@ impl ShareCollector {
     /// Does at most one pairing check, so that bad shares cannot stall the node's other work.
     ///
     /// Finding f bad shares takes hundreds of checks, which every new aggregator would need before
-    /// its first certificate. So after a failure, the members that `is_likely_valid` go first.
+    /// its first certificate. So the first chunk is checked at once, and after a failure every
+    /// chunk: the search then runs while slower members are still syncing. And once the members
+    /// that `is_likely_valid` make a quorum, they go first.
     pub fn step(
         &mut self,
         committee: &Committee,
@@ -67,7 +70,10 @@ impl ShareCollector {
         let chunks = self.unchecked.chunks_exact(CHUNK_SIZE);
         let remainder = chunks.remainder().iter().map(|&(_, endorsement)| Some(endorsement));
         self.chunk_sums.extend(chunks.skip(self.chunk_sums.len()).map(add_shares));
-        if self.senders.len() - self.faulty_count < committee.quorum_size() {
+        let is_chunk_due =
+            !self.chunk_sums.is_empty() && (self.has_failed_check || self.verified_sums.is_empty());
+        let has_quorum = self.senders.len() - self.faulty_count >= committee.quorum_size();
+        if !has_quorum && !is_chunk_due && self.suspect_groups.is_empty() {
             return Step::Waiting;
         }
         let (sum, mut group) = match self.suspect_groups.pop() {
@@ -83,6 +89,7 @@ impl ShareCollector {
         let sum = sum.filter(|sum| {
             verifier.verify_aggregate(&signers.iter().copied().collect(), &message, sum)
         });
+        self.has_failed_check |= sum.is_none();
         match (sum, signers.as_slice()) {
             (Some(sum), _) => self.verified_sums.push(sum),
             (None, &[faulty]) => {
@@ -121,30 +128,53 @@ mod tests {
 
     use super::*;
 
-    /// Every third member sends an invalid share. One share arrives per step, the invalid ones
-    /// first. Returns the number of checks after the last share.
-    fn count_final_checks(has_hint: bool) -> usize {
-        let (network, root) = (TestNetwork::new(100, 0), Digest::default());
+    const MEMBER_COUNT: u16 = 100;
+
+    fn is_faulty(member: MemberId) -> bool {
+        member.0 % 3 == 1
+    }
+
+    /// Adds the shares of `senders` in that order, after `step_count` steps each. Returns the number
+    /// of checks before and after the last share.
+    fn count_checks(
+        senders: impl Iterator<Item = MemberId>,
+        has_hint: bool,
+        step_count: usize,
+    ) -> (usize, usize) {
+        let (network, root) = (TestNetwork::new(MEMBER_COUNT.into(), 0), Digest::default());
         let (committee, mut collector) = (&network.committee, ShareCollector::default());
-        let (faulty, honest): (Vec<_>, Vec<_>) = committee.members().partition(|it| it.0 % 3 == 1);
-        let is_likely_valid = |member| has_hint && honest.contains(&member);
+        let is_likely_valid = |member| has_hint && !is_faulty(member);
         let message = Certificate::get_endorsed_message(committee, &root);
-        for (members, signed) in [(&faulty, &root), (&honest, &message)] {
-            for &member in members {
-                collector.step(committee, &root, is_likely_valid);
-                collector.add(member, network.keys[member.index()].endorse(signed));
-            }
+        let mut early_count = 0;
+        for member in senders {
+            let steps = (0..step_count).map(|_| collector.step(committee, &root, is_likely_valid));
+            early_count += steps.filter(|step| !matches!(step, Step::Waiting)).count();
+            let signed = if is_faulty(member) { &root } else { &message };
+            collector.add(member, network.keys[member.index()].endorse(signed));
         }
         let is_certified = |_: &usize| match collector.step(committee, &root, is_likely_valid) {
             Step::Certified(certificate) => certificate.verify(committee).is_ok(),
             _ => false,
         };
-        (1..1_000).find(is_certified).expect("a certificate")
+        (early_count, (1..1_000).find(is_certified).expect("a certificate"))
+    }
+
+    #[test]
+    fn valid_shares_take_two_checks() {
+        let senders = (0..MEMBER_COUNT).map(MemberId).filter(|&it| !is_faulty(it));
+        assert_eq!(count_checks(senders, false, 1), (1, 1));
+    }
+
+    #[test]
+    fn invalid_shares_are_found_while_the_valid_ones_arrive() {
+        let mut senders = Vec::from_iter((0..MEMBER_COUNT).map(MemberId));
+        senders.sort_by_key(|&it| !is_faulty(it));
+        assert_eq!(count_checks(senders.into_iter(), false, 1).1, 1);
     }
 
     #[test]
     fn invalid_shares_of_members_outside_recent_certificates_do_not_delay_the_next() {
-        assert_eq!(count_final_checks(true), 1);
-        assert!(count_final_checks(false) > 20);
+        assert_eq!(count_checks((0..MEMBER_COUNT).map(MemberId), true, 0).1, 2);
+        assert!(count_checks((0..MEMBER_COUNT).map(MemberId), false, 0).1 > 20);
     }
 }
