@@ -142,10 +142,17 @@ impl Leader {
         let Some((bundle, received_ms)) = certified else { return Ok(()) };
         self.ranking.handle_certificate(context, aggregator, &bundle);
         // A cheater's certificates, or those for a few late payers, must not move the timers.
-        let sets_pace = self.ranking.is_expected(context, aggregator)
+        let is_selected = aggregator == self.ranking.select_aggregator(context);
+        let sets_turn = self.ranking.is_expected(context, aggregator)
             && !self.ranking.is_stalling(context, aggregator)
-            && (aggregator == self.ranking.select_aggregator(context)
+            && (is_selected
                 || !context.cadence.is_minor_bundle(context.now_ms(), bundle.batches.len()));
+        // Cheaters can keep certifying their own batches through the next aggregator. Their short
+        // rounds would shrink the timeouts, and their signers would pass for honest ones.
+        let has_honest_payer = bundle.find_batch(context.member).is_some()
+            || bundle.batches.len() > context.committee.fault_tolerance();
+        let sets_pace =
+            sets_turn && (is_selected || has_honest_payer || aggregator == context.member);
         tracing::trace!(
             aggregator = aggregator.0,
             batch_count = bundle.batches.len(),
@@ -158,8 +165,10 @@ impl Leader {
             if context.cadence.detect_stall() {
                 self.ranking.mark_stalling(context, aggregator);
             }
-            self.ranking.align_turn(context, time_ms);
             self.relay.note_signers(&certificate.signers);
+        }
+        if sets_turn {
+            self.ranking.align_turn(context, time_ms);
         }
         self.payer.handle_certificate(sets_pace);
         self.payer.handle_aggregator_progress(context, &self.ranking, aggregator);
