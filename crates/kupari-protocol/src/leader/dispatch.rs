@@ -170,7 +170,7 @@ impl Leader {
         if sets_turn {
             self.ranking.align_turn(context, time_ms);
         }
-        self.payer.handle_certificate(sets_pace);
+        self.payer.handle_certificate(aggregator, sets_pace);
         self.payer.handle_aggregator_progress(context, &self.ranking, aggregator);
         Ok(())
     }

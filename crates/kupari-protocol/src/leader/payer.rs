@@ -46,6 +46,8 @@ struct Outstanding {
     aggregator: MemberId,
     attempt_count: u32,
     retry_ms: u64,
+    /// The first attempt's `retry_ms`, without its extensions.
+    unextended_retry_ms: u64,
     /// How often the present aggregator has earned more time.
     extension_count: u32,
     has_seen_certificate: bool,
@@ -98,7 +100,9 @@ impl Payer {
     ) {
         if let Phase::Outstanding(outstanding) = &mut self.phase
             && outstanding.extension_count < MAX_EXTENSION_COUNT
-            && (outstanding.aggregator == aggregator || ranking.is_expected(context, aggregator))
+            && (outstanding.aggregator == aggregator
+                || aggregator == ranking.select_aggregator(context)
+                || outstanding.attempt_count > 1 && ranking.is_expected(context, aggregator))
         {
             outstanding.extension_count += 1;
             let retry_ms = context.now_ms() + context.cadence.get_timeout_ms();
@@ -106,10 +110,17 @@ impl Payer {
         }
     }
 
-    pub fn handle_certificate(&mut self, is_cycle_start: bool) {
+    pub fn handle_certificate(&mut self, aggregator: MemberId, is_cycle_start: bool) {
         self.is_cycle_start |= is_cycle_start;
         if let Phase::Outstanding(outstanding) = &mut self.phase {
             outstanding.has_seen_certificate = true;
+            // If this certificate lacks the batch too, its aggregator has earned no time after all.
+            if outstanding.attempt_count == 1
+                && outstanding.aggregator == aggregator
+                && outstanding.extension_count == MAX_EXTENSION_COUNT
+            {
+                outstanding.retry_ms = outstanding.unextended_retry_ms;
+            }
         }
     }
 
@@ -137,11 +148,13 @@ impl Payer {
     fn submit(&mut self, context: &mut Context, ranking: &Ranking, batch: Arc<Batch>) {
         let aggregator = ranking.select_aggregator(context);
         context.send(aggregator, PeerMessage::Submit(batch.clone()));
+        let retry_ms = context.schedule(context.cadence.get_timeout_ms());
         self.phase = Phase::Outstanding(Outstanding {
             batch,
             aggregator,
             attempt_count: 1,
-            retry_ms: context.schedule(context.cadence.get_timeout_ms()),
+            retry_ms,
+            unextended_retry_ms: retry_ms,
             extension_count: 0,
             has_seen_certificate: false,
         });

@@ -169,10 +169,10 @@ impl Ranking {
         self.get_penalty(context, member).is_stalling
     }
 
-    /// Takes the certificate of `bundle` as evidence that other payers are using `aggregator`.
+    /// Takes the certificate of `bundle` as evidence that other payers are using `aggregator`. This
+    /// member's own batch in it is no better evidence: the next aggregator may have passed it back.
     pub fn handle_certificate(&mut self, context: &Context, aggregator: MemberId, bundle: &Bundle) {
         let penalty = self.update_penalty(context, aggregator);
-        penalty.is_late &= bundle.find_batch(context.member).is_none();
         // More than f payers include an honest one, to which the rounds did not seem stretched.
         let has_honest_payer = bundle.batches.len() > context.committee.fault_tolerance();
         let is_pardonable = if penalty.is_stalling { has_honest_payer } else { penalty.is_late };
