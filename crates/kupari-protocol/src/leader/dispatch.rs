@@ -170,6 +170,9 @@ impl Leader {
         if sets_turn {
             self.ranking.align_turn(context, time_ms);
         }
+        if [aggregator, self.ranking.select_aggregator(context)].contains(&context.member) {
+            self.jobs.set_busy_until(context.cadence.get_busy_until_ms());
+        }
         self.payer.handle_certificate(aggregator, sets_pace);
         self.payer.handle_aggregator_progress(context, &self.ranking, aggregator);
         Ok(())

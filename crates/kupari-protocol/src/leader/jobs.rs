@@ -35,6 +35,8 @@ const PEER_BURST_BYTES: u64 = 1 << 20;
 const ANSWER_OVERHEAD_BYTES: usize = 8 << 10;
 /// The page checks that may be outside the node at once. It bounds their threads and memory.
 const MAX_RUNNING_CHECKS: usize = 4;
+/// At a busy aggregator, an answer costs the spare allowance this multiple of its size.
+const BUSY_COST_FACTOR: u64 = 8;
 
 type Slot = (MemberId, u8, Option<Direction>);
 
@@ -98,13 +100,15 @@ struct QueuedJob {
 ///
 /// A request runs on its peer's own allowance, or else on a spare one that all share. So flooders
 /// together cost a fixed rate and cannot hold up a peer that asks for little, while a lone peer that
-/// is catching up gets the whole spare rate.
+/// is catching up gets the whole spare rate. A busy aggregator has less to spare, because
+/// every payment waits for its thread.
 pub(super) struct JobQueue {
     jobs: VecDeque<QueuedJob>,
     /// By peer.
     allowances: Vec<RateLimit>,
     spare_allowance: RateLimit,
     running_check_count: usize,
+    busy_until_ms: u64,
 }
 
 impl JobQueue {
@@ -115,7 +119,13 @@ impl JobQueue {
             allowances: vec![share; member_count],
             spare_allowance: RateLimit::new(ANSWER_BYTES_PER_SECOND, ANSWER_BYTES_PER_SECOND),
             running_check_count: 0,
+            busy_until_ms: 0,
         }
+    }
+
+    /// Divides the spare rate by [`BUSY_COST_FACTOR`] until `until_ms`.
+    pub fn set_busy_until(&mut self, until_ms: u64) {
+        self.busy_until_ms = until_ms;
     }
 
     pub fn push(&mut self, peer: MemberId, job: Job) {
@@ -146,9 +156,14 @@ impl JobQueue {
 
     /// Charges `peer` for an answer of `byte_count` to the request that was just removed.
     fn charge_answer(&mut self, now_ms: u64, peer: MemberId, byte_count: usize) {
-        let own = &mut self.allowances[peer.index()];
-        let allowance = if own.get_ready_ms() <= now_ms { own } else { &mut self.spare_allowance };
-        allowance.charge_units(now_ms, (byte_count + ANSWER_OVERHEAD_BYTES) as u64);
+        let (own, cost) =
+            (&mut self.allowances[peer.index()], (byte_count + ANSWER_OVERHEAD_BYTES) as u64);
+        if own.get_ready_ms() <= now_ms {
+            own.charge_units(now_ms, cost);
+        } else {
+            let factor = if now_ms < self.busy_until_ms { BUSY_COST_FACTOR } else { 1 };
+            self.spare_allowance.charge_units(now_ms, factor * cost);
+        }
     }
 
     fn get_ready_ms(&self, queued: &QueuedJob) -> u64 {
@@ -204,6 +219,22 @@ mod tests {
         assert!(queue.pop_job(0).is_none() && queue.get_deadline_ms() == u64::MAX);
         queue.running_check_count -= 1;
         assert!(matches!(queue.pop_job(0), Some((_, Job::CheckReceiptPage(_)))));
+    }
+
+    #[test]
+    fn busy_aggregator_has_less_to_spare() {
+        let (mut queue, peer) = (JobQueue::new(300), MemberId(1));
+        queue.set_busy_until(1_000);
+        let mut count_answers = |now_ms| {
+            let answer_request = || {
+                queue.push(peer, create_request());
+                queue.pop_job(now_ms)?;
+                queue.charge_answer(now_ms, peer, PEER_BURST_BYTES as usize);
+                Some(())
+            };
+            std::iter::from_fn(answer_request).count()
+        };
+        assert_eq!([0, 100_000].map(&mut count_answers), [1 + 2, 1 + 16]);
     }
 
     #[test]
