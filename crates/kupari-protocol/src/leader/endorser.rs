@@ -19,7 +19,7 @@ const MAX_BUNDLES_PER_AGGREGATOR: usize = 3;
 const MAX_HELD_BYTES: usize = 8 * MAX_BUNDLE_BYTES;
 const BUNDLE_LIFETIME_MS: u64 = 20_000;
 /// A bundle that is ahead of the cut often follows a certificate that is still in transit.
-const FETCH_GRACE_MS: u64 = 20;
+pub(super) const FETCH_GRACE_MS: u64 = 20;
 const FETCH_RETRY_MS: u64 = 1_000;
 /// Waiting this long gives a bundle the priority of one more new batch.
 const AGING_MS_PER_BATCH: u64 = 10;

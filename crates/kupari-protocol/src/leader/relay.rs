@@ -3,8 +3,9 @@
 //! The aggregator compacts the bundle and splits it into erasure-coded shards. It sends everybody a
 //! small notice, and each relay one shard to forward to one group of members. A member restores the
 //! bundle from the first shards that arrive, so it never waits for a slow or withholding relay while
-//! enough others forward. If too few do, or the member is too far behind to expand a compact
-//! bundle, it fetches a whole copy from two backups in turn, and then from the aggregator.
+//! enough others forward. A member that lacks the predecessors of a few batches asks the aggregator
+//! for its cut. If too few shards arrive, or the member stays behind, it fetches a whole copy from
+//! two backups in turn, and then from the aggregator.
 //!
 //! # Why a relay can only delay
 //!

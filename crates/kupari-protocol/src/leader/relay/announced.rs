@@ -8,6 +8,8 @@ use kupari_types::{Certificate, CompactBatch, MemberId};
 use super::plan::find_backups;
 use super::shards::{ReceivedShard, ShardCollector};
 use crate::leader::context::Context;
+use crate::leader::endorser::FETCH_GRACE_MS;
+use crate::leader::fetch_queue::FetchReason;
 use crate::message::{Bundle, BundleNotice, PeerMessage};
 
 const MIN_ROUND_MS: u64 = 25;
@@ -30,6 +32,8 @@ enum Progress {
     Compact {
         batches: CompactBundle,
         cut_version: Option<u64>,
+        /// When to ask the aggregator for its cut. `u64::MAX` afterwards.
+        cut_request_ms: Option<u64>,
     },
     Fetching,
 }
@@ -52,16 +56,17 @@ pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
     encode(&batches.collect::<CompactBundle>())
 }
 
-/// Returns whether the cut has the predecessor of each of `batches`.
-fn is_expandable(context: &Context, batches: &CompactBundle) -> bool {
+/// Returns the payer and the index of each predecessor of `batches` that the cut lacks, or `None` if
+/// no valid bundle has these payers.
+fn list_missing_heads(context: &Context, batches: &CompactBundle) -> Option<Vec<(MemberId, u64)>> {
     let (cut, committee) = (context.state().cut(), &context.committee);
-    let is_reached = |(index, batch): &(u64, CompactBatch)| {
-        committee.contains(batch.payer()) && *index <= cut.get_index(batch.payer()) + 1
-    };
-    batches.len() <= committee.member_count() && batches.iter().all(is_reached)
+    let is_valid = batches.len() <= committee.member_count()
+        && batches.iter().all(|(_, batch)| committee.contains(batch.payer()));
+    let heads = batches.iter().map(|(index, batch)| (batch.payer(), index.saturating_sub(1)));
+    is_valid.then(|| heads.filter(|&(payer, index)| index > cut.get_index(payer)).collect())
 }
 
-/// Restores `batches`, which must pass [`is_expandable`]. A wrong result matches no notice.
+/// Restores `batches`, whose predecessors the cut must have. A wrong result matches no notice.
 fn expand_bundle(context: &Context, batches: &CompactBundle) -> Option<Bundle> {
     let cut = context.state().cut();
     let expand_batch = |(index, batch): &(u64, CompactBatch)| {
@@ -104,7 +109,9 @@ impl Announced {
             && collector.add_shard(shard)
         {
             self.progress = match collector.restore_payload().and_then(|it| decode(&it).ok()) {
-                Some(batches) => Progress::Compact { batches, cut_version: None },
+                Some(batches) => {
+                    Progress::Compact { batches, cut_version: None, cut_request_ms: None }
+                }
                 None => Progress::Fetching,
             };
         }
@@ -113,9 +120,11 @@ impl Announced {
     /// Returns the decoded bundle once the cut has reached it. It has not been compared with the
     /// notice yet.
     pub(super) fn take_decoded(&mut self, context: &Context) -> Option<Bundle> {
-        let Progress::Compact { batches, cut_version } = &mut self.progress else { return None };
+        let Progress::Compact { batches, cut_version, .. } = &mut self.progress else {
+            return None;
+        };
         if cut_version.replace(context.cut_version()) == Some(context.cut_version())
-            || !is_expandable(context, batches)
+            || !list_missing_heads(context, batches)?.is_empty()
         {
             return None;
         }
@@ -125,7 +134,27 @@ impl Announced {
         bundle
     }
 
+    /// A cheater can show the certificate of its previous batch to the aggregator alone. Every other
+    /// member then needs the aggregator's cut, even with a whole copy, so it asks for that at once.
+    ///
+    /// A member that lacks most predecessors is probably still receiving the previous bundle, and
+    /// an answer of that size would add to the congestion.
+    fn request_cut_if_due(&mut self, context: &mut Context) {
+        let Progress::Compact { batches, cut_request_ms, .. } = &mut self.progress else { return };
+        let due_ms = cut_request_ms.get_or_insert(context.now_ms() + FETCH_GRACE_MS);
+        if !context.is_due(*due_ms) {
+            return;
+        }
+        *due_ms = u64::MAX;
+        if let Some(heads) = list_missing_heads(context, batches)
+            && 2 * heads.len() <= batches.len()
+        {
+            context.fetch_queue.push_front(self.aggregator, FetchReason::Heads(heads));
+        }
+    }
+
     pub(super) fn send_due_fetches(&mut self, context: &mut Context) {
+        self.request_cut_if_due(context);
         while let Some((source, _)) = self.fetches.pop_if(|it| context.is_due(it.1)) {
             let is_behind = matches!(self.progress, Progress::Compact { .. });
             let is_last = self.fetches.is_empty();
