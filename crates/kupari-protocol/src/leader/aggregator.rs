@@ -237,6 +237,11 @@ impl Aggregator {
             if round.blocks_until_ms.take_if(|until_ms| context.is_due(*until_ms)).is_none() {
                 continue;
             }
+            tracing::debug!(
+                batch_count = round.bundle.batches.len(),
+                is_spoiled = round.is_spoiled,
+                "a round is late"
+            );
             self.stalled_at_version = None;
             if !round.is_spoiled {
                 continue;
@@ -271,7 +276,9 @@ impl Aggregator {
     }
 
     fn is_isolated(&self, context: &Context, payer: MemberId) -> bool {
+        // Until the ledger slashes a proven double spender, any of its batches may have a rival.
         context.now_ms() < self.isolated_until_ms[payer.index()]
+            || context.state().has_evidence_against(payer)
     }
 
     fn start_isolated_round(&mut self, context: &mut Context) {

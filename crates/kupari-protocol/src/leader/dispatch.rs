@@ -143,9 +143,10 @@ impl Leader {
         self.ranking.handle_certificate(context, aggregator, &bundle);
         // A cheater's certificates, or those for a few late payers, must not move the timers.
         let is_selected = aggregator == self.ranking.select_aggregator(context);
+        // An isolated payer's bundle has one batch, whichever aggregator sends it.
         let sets_turn = self.ranking.is_expected(context, aggregator)
             && !self.ranking.is_stalling(context, aggregator)
-            && (is_selected
+            && (is_selected && bundle.batches.len() > 1
                 || !context.cadence.is_minor_bundle(context.now_ms(), bundle.batches.len()));
         // Cheaters can keep certifying their own batches through the next aggregator. Their short
         // rounds would shrink the timeouts, and their signers would pass for honest ones.

@@ -21,6 +21,11 @@ impl MemberState {
             && !self.evidence.iter().any(is_equivalent)
     }
 
+    /// Returns whether the member holds a proof against `payer`.
+    pub(crate) fn has_evidence_against(&self, payer: MemberId) -> bool {
+        self.evidence.iter().any(|proof| get_accused_payer(proof) == payer)
+    }
+
     pub(super) fn keep_evidence(&mut self, proof: FraudProof) {
         if self.is_new_evidence(&proof) {
             self.evidence.push(proof);

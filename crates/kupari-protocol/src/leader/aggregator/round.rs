@@ -84,6 +84,11 @@ impl Round {
             }
             // Without evidence, an objection counts once an honest member must have made it.
             if conflict.is_some() || *count > context.committee.fault_tolerance() {
+                tracing::debug!(
+                    payer = payer.0,
+                    is_conflict = conflict.is_some(),
+                    "isolating a payer"
+                );
                 *until_ms = context.now_ms() + ISOLATION_MS;
                 self.is_spoiled = true;
             }
