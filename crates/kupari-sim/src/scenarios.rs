@@ -90,6 +90,14 @@ impl Simulation {
         Ok(self.groups[payer.index()].client.payments[index].request.amount)
     }
 
+    /// Has each of `payers` pay the next one now.
+    fn submit_payment_from_each(&mut self, payers: &[MemberId]) {
+        for (payer, &payee) in payers.iter().zip(payers.iter().cycle().skip(1)) {
+            let index = self.groups[payer.index()].client.add_payment(payee, 1);
+            self.submit_payments(payer.index(), &[index]);
+        }
+    }
+
     /// Has `endorsers` endorse the next batch of [`CHEATER`], and shows nobody the result.
     fn propose_next_batch(
         &mut self,

@@ -1,6 +1,6 @@
 //! Aggregators that are late, silent, selective or flooding.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use kupari_protocol::{PeerMessage, rank_aggregators};
@@ -136,8 +136,8 @@ fn list_aggregators_under_load(
     Ok(aggregators)
 }
 
-fn start_single_node_network(rotation_ms: u64) -> Outcome<Simulation> {
-    let mut config = create_config(10, 0);
+fn start_single_node_network(member_count: usize, rotation_ms: u64) -> Outcome<Simulation> {
+    let mut config = create_config(member_count, 0);
     config.tuning.rotation_ms = rotation_ms;
     config.members.iter_mut().for_each(|member| member.node_count = 1);
     start_network(config)
@@ -145,7 +145,7 @@ fn start_single_node_network(rotation_ms: u64) -> Outcome<Simulation> {
 
 #[test]
 fn payers_with_skewed_clocks_share_one_rotating_aggregator() -> Outcome {
-    let mut simulation = start_single_node_network(10_000)?;
+    let mut simulation = start_single_node_network(10, 10_000)?;
     for (host, step) in simulation.hosts.iter_mut().zip(-5..) {
         host.clock_offset_ms = step * 4_700;
     }
@@ -157,10 +157,65 @@ fn payers_with_skewed_clocks_share_one_rotating_aggregator() -> Outcome {
 
 #[test]
 fn payers_that_timed_out_return_to_the_aggregator_that_serves_the_others() -> Outcome {
-    let mut simulation = start_single_node_network(2 * START_UNIX_MS)?;
+    let mut simulation = start_single_node_network(10, 2 * START_UNIX_MS)?;
     list_aggregators_under_load(&mut simulation, 600, |payer| payer.0 % 2 == 1)?;
     list_aggregators_under_load(&mut simulation, 1_000, |_| false)?;
     let aggregators = list_aggregators_under_load(&mut simulation, 1_000, |_| false)?;
     assert_eq!(aggregators, rank_aggregators(&simulation.committee)[..1]);
+    simulation.finish()
+}
+
+#[test]
+fn proven_double_spender_spoils_no_shared_bundle() -> Outcome {
+    let mut config = create_config(10, 1);
+    config.tuning.rotation_ms = 2 * START_UNIX_MS;
+    // The ledger slashes nobody while the test runs.
+    config.parameters.block_interval_ms = 10_000;
+    let mut simulation = start_network(config)?;
+    let honest_members: Vec<_> = simulation.iter_honest_members().collect();
+    let aggregator = rank_aggregators(&simulation.committee)[0];
+    simulation.certify_publicly(&[])?;
+    let first = simulation.propose_next_batch(&[(aggregator, 1)], &[aggregator])?;
+    simulation.propose_next_batch(&[(aggregator, 2)], &honest_members)?;
+    let largest_count = Rc::new(Cell::new(0));
+    let count = largest_count.clone();
+    simulation.set_filter(move |from, _, message| {
+        if let PeerMessage::Bundle(bundle) = message
+            && from == aggregator
+            && bundle.find_batch(CHEATER).is_some()
+        {
+            count.update(|count| count.max(bundle.batches.len()));
+        }
+        true
+    });
+    for step in 0..40 {
+        simulation.submit_payment_from_each(&honest_members);
+        if step == 20 {
+            let message = PeerMessage::Submit(first.batches[0].clone());
+            simulation.send_as_member(CHEATER, &[aggregator], message);
+        }
+        simulation.run_for(10)?;
+    }
+    assert_eq!(largest_count.get(), 1);
+    Ok(())
+}
+
+/// The first aggregator ignores one payer, and takes its batches when the next one passes them back.
+#[test]
+fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {
+    let mut simulation = start_single_node_network(40, 2 * START_UNIX_MS)?;
+    let ranking = rank_aggregators(&simulation.committee);
+    let (censor, payer, ignored_count) = (ranking[0], ranking[5], Rc::new(Cell::new(0)));
+    let count = ignored_count.clone();
+    simulation.set_filter(move |from, to, message| {
+        let is_ignored = (from, to) == (payer, censor) && matches!(message, PeerMessage::Submit(_));
+        count.update(|count| count + usize::from(is_ignored));
+        !is_ignored
+    });
+    for _ in 0..400 {
+        simulation.submit_payment_from_each(&ranking);
+        simulation.run_for(10)?;
+    }
+    assert_eq!(ignored_count.get(), 3);
     simulation.finish()
 }

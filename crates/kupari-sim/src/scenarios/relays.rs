@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{Bundle, BundleNotice, ShardLayout};
+use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{Batch, MemberId, PaymentList};
 
 use super::{CHEATER, create_config, start_network};
@@ -115,5 +115,31 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
     simulation.send_as_member(CHEATER, &honest_members, create_notice(&altered));
     send_copy(&mut simulation, &altered)?;
     simulation.pay_and_wait(MemberId(1), MemberId(2))?;
+    simulation.finish()
+}
+
+#[test]
+fn certificate_shown_only_to_the_aggregator_makes_no_member_wait_for_a_copy() -> Outcome {
+    let mut simulation = start_relaying_network(1)?;
+    let honest_members: Vec<_> = simulation.iter_honest_members().collect();
+    let aggregator = rank_aggregators(&simulation.committee)[0];
+    let opening = simulation.propose_next_batch(&[], &honest_members)?;
+    simulation.reveal_certificate(&opening, &[aggregator])?;
+    let cut = simulation.checker.chains.cut().clone();
+    let fetch_count = Rc::new(Cell::new(0));
+    let count = fetch_count.clone();
+    simulation.set_filter(move |_, _, message| {
+        count.update(|count| count + usize::from(matches!(message, PeerMessage::FetchBundle(_))));
+        true
+    });
+    let hidden = simulation.create_batch(&cut, CHEATER, &[]);
+    for step in 0..40 {
+        simulation.submit_payment_from_each(&honest_members);
+        if step == 20 {
+            simulation.send_as_member(CHEATER, &[aggregator], PeerMessage::Submit(hidden.clone()));
+        }
+        simulation.run_for(10)?;
+    }
+    assert_eq!((simulation.get_certified_index(CHEATER), fetch_count.get()), (2, 0));
     simulation.finish()
 }
