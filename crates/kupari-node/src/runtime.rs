@@ -35,6 +35,8 @@ const STABLE_RUN_TIME: Duration = Duration::from_secs(60);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The descriptors for files, siblings and the ledger.
 const SPARE_DESCRIPTOR_COUNT: u64 = 256;
+/// Verifies receipts about as fast as the core stores them. Each thread keeps a few MB of heap.
+const PAGE_CHECK_THREAD_COUNT: usize = 2;
 
 /// Runs the node that `config_file` describes until SIGTERM or SIGINT.
 pub fn run_node(config_file: &Path) -> Result<()> {
@@ -47,13 +49,26 @@ pub fn run_node(config_file: &Path) -> Result<()> {
         .thread_name("api")
         .enable_all()
         .build()?;
-    let result = core_runtime.block_on(serve_until_signal(config, api_runtime.handle()));
+    // Only its blocking pool is used, whose threads exist while they have work.
+    let check_runtime = Builder::new_current_thread()
+        .max_blocking_threads(PAGE_CHECK_THREAD_COUNT)
+        .thread_name("page-check")
+        .build()?;
+    let result = core_runtime.block_on(serve_until_signal(
+        config,
+        api_runtime.handle(),
+        check_runtime.handle().clone(),
+    ));
     api_runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     core_runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
 }
 
-async fn serve_until_signal(config: Config, api_runtime: &Handle) -> Result<()> {
+async fn serve_until_signal(
+    config: Config,
+    api_runtime: &Handle,
+    check_runtime: Handle,
+) -> Result<()> {
     // Before anything slow, because an unhandled SIGHUP ends the process.
     let hangups = signal(SignalKind::hangup())?;
     // With a handler, a write past the file size limit is a storage fault instead of a crash.
@@ -85,7 +100,14 @@ async fn serve_until_signal(config: Config, api_runtime: &Handle) -> Result<()> 
         api_address = %config.api.listen_address,
         "starting"
     );
-    let host = Host { setup: setup.clone(), listener: listener.into(), ledger, routes, backend };
+    let host = Host {
+        setup: setup.clone(),
+        listener: listener.into(),
+        ledger,
+        routes,
+        backend,
+        check_runtime,
+    };
     let handle_signals = async {
         tokio::select! {
             _ = terminations.recv() => {}
@@ -113,6 +135,8 @@ struct Host {
     ledger: LedgerClient,
     routes: watch::Receiver<Routes>,
     backend: HandleBackend,
+    /// Runs the core's page checks.
+    check_runtime: Handle,
 }
 
 impl Host {

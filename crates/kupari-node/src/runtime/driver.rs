@@ -16,6 +16,7 @@ use kupari_protocol::{
 };
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::ReplicaId;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -46,6 +47,7 @@ pub(super) struct Driver {
     write_results: mpsc::UnboundedReceiver<io::Result<u64>>,
     /// The core bounds their number.
     page_checks: JoinSet<CheckedPage>,
+    check_runtime: Handle,
     transport: Transport,
     sibling_links: BTreeMap<ReplicaId, bool>,
     ledger: LedgerLink,
@@ -100,6 +102,7 @@ impl Driver {
             log,
             write_results,
             page_checks: JoinSet::new(),
+            check_runtime: host.check_runtime.clone(),
             transport,
             sibling_links,
             ledger,
@@ -261,7 +264,9 @@ impl Driver {
                 }
             }
             Effect::SubmitTransaction(transaction) => self.ledger.submit_transaction(transaction),
-            Effect::CheckPage(check) => drop(self.page_checks.spawn_blocking(|| check.run())),
+            Effect::CheckPage(check) => {
+                drop(self.page_checks.spawn_blocking_on(|| check.run(), &self.check_runtime))
+            }
             Effect::SetLeading(is_leading) => {
                 self.transport.set_leading(is_leading);
             }

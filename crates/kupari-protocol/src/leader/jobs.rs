@@ -33,7 +33,7 @@ const ANSWER_BYTES_PER_SECOND: u64 = 16 << 20;
 const PEER_BURST_BYTES: u64 = 1 << 20;
 /// An answer counts as this many bytes more, for the work that does not depend on its size.
 const ANSWER_OVERHEAD_BYTES: usize = 8 << 10;
-/// The page checks that may be outside the node at once. It bounds their threads and memory.
+/// The page checks that may be outside the node at once. It bounds their memory.
 const MAX_RUNNING_CHECKS: usize = 4;
 /// At a busy aggregator, an answer costs the spare allowance this multiple of its size.
 const BUSY_COST_FACTOR: u64 = 8;
