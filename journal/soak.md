@@ -27,4 +27,4 @@ It passed at the first attempt; `docs/one-hour.md` has the figures.
   but no heap profile confirmed it, and no run was longer.
 - **Catch-up took 228 s, against an extrapolated 115 s of CPU time.** The leader's thread got half a core, and no function had more than 7% of its profile. Index compaction, on other
   threads, took more than a quarter of the member's samples. Verifying pages on several threads is the next step, and would need the
-  deterministic core to hand out work.
+  deterministic core to hand out work. [It now does](catch-up.md).
