@@ -7,7 +7,7 @@
 //! | Never signing twice | `gate`, `rules`, `payer`, `recovery` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `peers` |
 //! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher` |
-//! | Fraud | `evidence`, `audit` |
+//! | Fraud | `evidence`, `rivals`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
 //! Each role has `handle_*` methods for its inputs and an `advance` method for its timers, and acts
@@ -39,6 +39,7 @@ mod ranking;
 mod recent;
 mod recovery;
 mod relay;
+mod rivals;
 mod rules;
 mod sealer;
 mod shares;

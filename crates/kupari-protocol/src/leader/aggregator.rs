@@ -275,10 +275,12 @@ impl Aggregator {
         }
     }
 
+    /// Returns whether the queued batch of `payer` is bundled apart.
     fn is_isolated(&self, context: &Context, payer: MemberId) -> bool {
         // Until the ledger slashes a proven double spender, any of its batches may have a rival.
         context.now_ms() < self.isolated_until_ms[payer.index()]
             || context.state().has_evidence_against(payer)
+            || context.rivals.is_suspect(self.queue[&payer].batch.header(), context.now_ms())
     }
 
     fn start_isolated_round(&mut self, context: &mut Context) {

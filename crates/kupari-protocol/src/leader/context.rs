@@ -13,6 +13,7 @@ use super::finished_ids::FinishedIds;
 use super::gate::{Action, Gate};
 use super::peers::Peers;
 use super::recent::RecentBatches;
+use super::rivals::Rivals;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
@@ -35,6 +36,7 @@ pub(super) struct Context {
     pub cadence: Cadence,
     pub peers: Peers,
     pub recent: RecentBatches,
+    pub rivals: Rivals,
     pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
     pub rng: StdRng,
@@ -61,6 +63,7 @@ impl Context {
             cadence: Cadence::new(&tuning, committee.member_count()),
             peers: Peers::new(&committee, member),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
+            rivals: Rivals::new(committee.member_count()),
             fetch_queue: FetchQueue::default(),
             // Enough for the certificates of every head, and of the bundles of several minutes.
             verifier: CertificateVerifier::new(committee.clone(), 3_500),

@@ -14,12 +14,27 @@ use crate::state::Record;
 impl Context {
     /// Records the evidence if `unverified` and `verified` prove a double spend.
     pub fn check_double_spend(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
+        self.note_rival(verified, unverified);
         if verified.header.is_double_spend_with(&unverified.header) {
             let proof = FraudProof::DoubleSpend(Box::new([verified.clone(), unverified.clone()]));
             // In this order, so that repeating a known conflict costs no signature check.
             if self.state().is_new_evidence(&proof) && unverified.verify(&self.committee) {
                 self.record(Record::Accuse(proof));
             }
+        }
+    }
+
+    /// Remembers two headers at one index, unless the payer's chain has moved past it: anybody can
+    /// replay old ones.
+    fn note_rival(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
+        let header = &verified.header;
+        if header.conflicts_with(&unverified.header)
+            && header.index == unverified.header.index
+            && header.index >= self.state().cut().get_index(header.payer)
+            && self.rivals.is_new(header)
+            && unverified.verify(&self.committee)
+        {
+            self.rivals.insert(header, self.now.monotonic_ms);
         }
     }
 

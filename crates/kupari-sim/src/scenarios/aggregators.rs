@@ -167,6 +167,16 @@ fn payers_that_timed_out_return_to_the_aggregator_that_serves_the_others() -> Ou
 
 #[test]
 fn proven_double_spender_spoils_no_shared_bundle() -> Outcome {
+    assert_batch_with_rival_is_bundled_apart(&[(MemberId(1), 2)])
+}
+
+#[test]
+fn batch_whose_rival_is_a_skip_spoils_no_shared_bundle() -> Outcome {
+    assert_batch_with_rival_is_bundled_apart(&[])
+}
+
+/// The aggregator locks one batch of [`CHEATER`], and the others lock one with `rival_payments`.
+fn assert_batch_with_rival_is_bundled_apart(rival_payments: &[(MemberId, u64)]) -> Outcome {
     let mut config = create_config(10, 1);
     config.tuning.rotation_ms = 2 * START_UNIX_MS;
     // The ledger slashes nobody while the test runs.
@@ -176,7 +186,7 @@ fn proven_double_spender_spoils_no_shared_bundle() -> Outcome {
     let aggregator = rank_aggregators(&simulation.committee)[0];
     simulation.certify_publicly(&[])?;
     let first = simulation.propose_next_batch(&[(aggregator, 1)], &[aggregator])?;
-    simulation.propose_next_batch(&[(aggregator, 2)], &honest_members)?;
+    simulation.propose_next_batch(rival_payments, &honest_members)?;
     let largest_count = Rc::new(Cell::new(0));
     let count = largest_count.clone();
     simulation.set_filter(move |from, _, message| {

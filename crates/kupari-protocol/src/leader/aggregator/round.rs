@@ -96,7 +96,10 @@ impl Round {
         // While a quorum is still possible, the round gets its usual time: otherwise one cheater
         // could double the number of bundles with evidence against an accomplice.
         let committee = &context.committee;
-        let is_hopeless = self.refusers.len() > committee.member_count() - committee.quorum_size();
+        let may_endorse = |&member: &MemberId| {
+            !self.refusers.contains(member) && context.peers.is_reachable(member, context.now_ms())
+        };
+        let is_hopeless = committee.members().filter(may_endorse).count() < committee.quorum_size();
         if let Some(blocks_until_ms) = self.blocks_until_ms.as_mut().filter(|_| self.is_spoiled) {
             let grace_ms = if is_hopeless { 0 } else { 2 * context.cadence.get_round_ms() };
             *blocks_until_ms = (*blocks_until_ms).min(self.started_ms + grace_ms);
