@@ -1,6 +1,6 @@
 # Byzantine processes and bounded cost
 
-Process runs below shared a 32-core machine with other work, at load averages of 70 to 380. They
+Up to [the full-size runs](#all-attacks-at-full-size), process runs shared a 32-core machine with other work, at load averages of 70 to 380. They
 show that the promises held and that every attack occurred. Their latencies say little.
 
 ## One corrupter for the simulator and for processes
@@ -70,3 +70,51 @@ ledger's CPU; limits per API token. The cost of the new limits on the honest pat
 ## Fuzzing
 
 All 17 fuzz tests passed with 300,000 cases per sample and seed 7. They found nothing.
+
+## Bundles ahead of the cut
+
+An endorser judged every such bundle again at each change of its cut, unpaced, and holds up to 32 MiB of them. Charging each repeat
+to the aggregator would bound that, but an honest bundle that is slightly early would then wait a third of an interval. Instead, a
+bundle waits at its first unreached batch, by a constant-time test, and is examined once, paced (`8afd27e`). The cost: a waiting
+bundle gets no refusal for its other batches. The regression test counts judged batches: 100 per change of the cut before, 0 after.
+
+## All attacks at full size
+
+300 members, 99 Byzantine, 6,000 payments/s for 40 s, on an idle 32-core VM, with a log line for each certificate. Each series had a
+fresh VM, and the first and third alternated old and new. Rankings are random, so the runs differ in which cheaters get a turn.
+
+| Series | Build | p99, ms | First window, ms | p50, ms |
+|---|---|---|---|---|
+| 1 | Before | 3,933, 4,085, 2,892 | 4,377, 2,736, 3,145 | 756-850 |
+| 1 | Changes 1 to 5 | 1,891, 3,635, 2,764 | 2,320, 3,887, 2,928 | 649-704 |
+| 2 | Changes 1 to 7 | 2,639, 2,988, 4,411 | 2,895, 3,148, 4,912 | 743-856 |
+| 3 | Before (`1aec78a`) | 4,235, 5,803, 5,150 | 4,503, 6,149, 5,486 | 755-836 |
+| 3 | All (`d63564a`) | 2,419, 1,362, 1,480 | 2,713, 1,188, 1,631 | 583-605 |
+
+Three runs each do not resolve the gain of any single change. Only the whole set lies outside the old range.
+
+| | Cause | Change |
+|---|---|---|
+| 1 | Flooders' bundles of certified batches cost each member up to 15 signatures a second | An unexpected one gets the heads instead. A flooder that adds a batch of its own still gets the paced signature |
+| 2 | The search for invalid shares began only with a quorum | It runs while slower members sync, for one more pairing check per round at the aggregator. Cheaters that send late defeat this |
+| 3 | Banned cheaters pay through the next aggregator. Its short rounds shrank the timeouts, and its signers spoiled the hint for shares and relays | Such a certificate sets no pace, and uses up no payer's extensions |
+| 4 | A censor that accepts a passed-back batch won its payer back without limit: 10 times in 4 s in the simulator | That counts as one of the two pardons, and extensions end after two certificates without the batch |
+| 5 | Serializing and sending answers to request floods led the profile of an aggregator, at 100 members | The spare rate is an eighth while it is busy. Series 1 withheld it entirely, which could starve an honest member that lags |
+| 6 | A cheater shows a certificate to few members and submits its next batch. The others could not expand the honest bundle, and waited two rounds for a copy before they asked for the cut | They ask for the cut after 20 ms |
+| 7 | Finishers submit an equivocator's split locks until it is slashed | A proven double spender is bundled apart |
+| 8 | Twins split the locks with a skip, which is no evidence, and so spoiled a round of every aggregator | Members remember rivals. A round without a possible quorum ends at once |
+
+**Wrong guesses.** We expected the floods to matter most, and then change 6. Series 2 was no better than series 1. Only then did we log
+failed rounds: its runs had 9 to 13 spoiled rounds of a full bundle, several in a row and most in the first 15 s. That is why the first
+window was slow: the cheaters are not yet slashed or known. With change 8 the runs had 2 to 7.
+
+The single attacks in [docs/byzantine.md](../docs/byzantine.md#measured-finality) ran in series 2, without change 8.
+
+**Still open.**
+
+- Cheaters that each show a rival to two honest members, and never to the aggregator, spoil one round each per turn. No attack of
+  the tool does that on purpose.
+- Rounds of 0.7 to 1 s still occur about twice per run. We did not find out why.
+- `sabotage-relaying` caused about 600 fetches a second. That fits one group of 75 members with fewer than 8 honest relays of 16,
+  which was not confirmed. Saboteurs endorse promptly, so they stay relays. More parity shards would help, and cost every uplink.
+- The changes were not measured on many machines, or at full size without attacks.
