@@ -115,3 +115,55 @@ disks, a payment's id cannot come back, so its retry must be refused and its amo
 
 Not covered: Byzantine members, more than 31 members, loss of unsynced writes, skewed clocks, and faults of the archive's volume. The runs offer
 200 to 300 payments/s, so bundles are small even as shards. camt.053 exports are only compared between nodes and over time.
+
+## The third check
+
+The earlier clients were lost, so a third model wrote a new one from the promises and `docs/`, without reading the code. It concentrates on
+what they left out, and on the paths that were being optimized: full batches, idempotency, the history's index, the feed and catch-up.
+
+A suite has eight runs and takes about three minutes on 12 shared cores. Each run has a Zipf load with some thin deposits, and overlapping faults:
+kills and pauses of nodes and of members, a leader cut off, wipes, old copies and restored backups. Most nodes have `worker_threads`, and half of the
+members archive. Then one member settles alone, running or from a stopped node's disk. All nodes restart, every id is sent again, and every node's feed is read.
+
+| Run | Members | Payments | Adds |
+|---|---|---|---|
+| Bursts | 7 | 230,000 | Up to 50,000 payments at once, from one payer or to one payee, across failovers and a kill of all processes. Overlapping bulk calls go to all of a member's nodes, with repeated and conflicting rows. The largest batch had 32,768 payments |
+| Absence | 10 | 135,000 | A payee misses 90,000 payments or more and merges a cut. Its leader and its main payer's leader are killed once it reports an incomplete feed |
+| Faults, twice | 31 with shards; 8 | 65,000; 50,000 | Partitions with and without a quorum, the ledger, all processes at once |
+| Disk loss, twice | 10; 7 | 60,000 | A busy member's disks are all wiped, or all rolled back, during a burst. In the rollback one payee was down, so some ids exist nowhere |
+| Double spend | 13 | 30,000 | Four cheaters and `devnet double-spend`, under load |
+| Twins | 10 | 15,000 | Two nodes of one member declare each other lost, and both pay across changing partitions |
+
+| Promise | Check on the clients' record |
+|---|---|
+| P1, P5 | What a payer reported signed arrives with that sequence number. After the lone settlement the ledger equals the clients' sums. |
+| P2 | Sequence numbers are unique and ordered, also a cheater's. One branch of the double spend arrives, and its payer is slashed. |
+| P3 | No balance is negative, and every sample of the ledger adds up. |
+| P4 | Nothing that was first sent without a quorum is saved before the heal. Nothing arrives that failed or that nobody sent. |
+| P6 | An id is accepted once, keeps its fields, arrives once and has one outcome. Money without an id is covered by refused retries. No honest member is slashed. |
+| API | Statuses move one way in real time. The live feed equals the stream and each node's feed. Balances match the feed at their cursor. Receipts, search and statements match the feed. Invalid rows get their codes and use no id. |
+
+The 27 checks report all 36 corruptions of a passing record, and a run fails if one of its cases did not occur.
+
+| Code | Runs | Payments | Faults | Result |
+|---|---|---|---|---|
+| `0268746` | 16 | 1,307,664 | 458 | Passed |
+| `1877e89` | 16 | 1,297,912 | 476 | Passed |
+| `98cef84` | 24 | 1,931,377 | 711 | Passed |
+| `b032106` | 16 | 1,302,036 | 463 | Passed |
+| `2d928f7` | 8 | 638,796 | 238 | Passed |
+
+Payees' clients read up to 52,468 payments in one second. The check found no defect. Earlier runs on `0268746` failed for five errors in
+the check. Nobody else has reviewed these corrections:
+
+- The last repeat of an id sometimes sent only the variant that had lost, so the sums omitted a withdrawal. It now sends every variant.
+- Two runs funded every queued payment, so that case was missing. Each run now sends one that cannot be funded.
+- It called `kupari settle` through the API of a trio's only running node, which answers 503. P5 is about a member, so all of its nodes now
+  run. A single node settles with `--config`, which is checked too.
+- It expected `malformed_body` for invalid UTF-8 in a string, and got `invalid_field`. The manual permits either.
+- It demanded one `accepted_at` per id after a loss of all disks. A retry then waits as a new payment, with `replayed` false, until the payee's
+  receipt replaces it with another `accepted_at`. Such a payment's answers before and after it has a sequence number are now compared apart in that field.
+
+Not covered: the attacks of `kupari-byzantine`, which cannot run without the benchmark's client; more than 31 members; absences longer than about half a minute;
+loss of unsynced writes; skewed clocks; TLS on the API; closing; and the second check's times, priority order, alerts and export formats. The twins need not be slashed,
+so only `double-spend` tests fraud proofs. A member that loses its disks stays down for 10 s, which avoids the split locks that [the manual](../docs/recovery.md#lost-disks) permits.
