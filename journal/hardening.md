@@ -76,7 +76,7 @@ All 17 fuzz tests passed with 300,000 cases per sample and seed 7. They found no
 An endorser judged every such bundle again at each change of its cut, unpaced, and holds up to 32 MiB of them. Charging each repeat
 to the aggregator would bound that, but an honest bundle that is slightly early would then wait a third of an interval. Instead, a
 bundle waits at its first unreached batch, by a constant-time test, and is examined once, paced (`8afd27e`). The cost: a waiting
-bundle gets no refusal for its other batches. The regression test counts judged batches: 100 per change of the cut before, 0 after.
+bundle gets no refusal for its other batches. The regression test requires that no batch is judged during 20 changes of the cut.
 
 ## All attacks at full size
 
@@ -105,8 +105,8 @@ Three runs each do not resolve the gain of any single change. Only the whole set
 | 8 | Twins split the locks with a skip, which is no evidence, and so spoiled a round of every aggregator | Members remember rivals. A round without a possible quorum ends at once |
 
 **Wrong guesses.** We expected the floods to matter most, and then change 6. Series 2 was no better than series 1. Only then did we log
-failed rounds: its runs had 9 to 13 spoiled rounds of a full bundle, several in a row and most in the first 15 s. That is why the first
-window was slow: the cheaters are not yet slashed or known. With change 8 the runs had 2 to 7.
+failed rounds: its runs had 11 to 14 spoiled rounds of a full bundle, several in a row and most in the first 15 s. That is why the first
+window was slow: the cheaters are not yet slashed or known. With change 8 the runs had 2 to 8.
 
 The single attacks in [docs/byzantine.md](../docs/byzantine.md#measured-finality) ran in series 2, without change 8.
 
