@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::Signature;
+use crate::payment::PackedPayments;
 use crate::{Batch, Cut, Digest, Header, HeaderBody, MemberId, PaymentList, SignedHeader};
 
-/// Encodes a valid batch in 135 bytes plus its payments, instead of 235.
+/// Encodes a valid batch in 134 bytes plus its packed payments, instead of 235.
 ///
 /// The digest of the totals could be derived too, but that would cost each reader 2.4 KB of
 /// hashing at 300 members.
@@ -19,7 +20,7 @@ pub struct CompactBatch {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum CompactBody {
-    Payments { remittance_root: Digest, payments: PaymentList },
+    Payments { remittance_root: Digest, payments: PackedPayments },
     Skip { nonce: [u8; 16], sequence_count: u16 },
 }
 
@@ -28,9 +29,10 @@ impl CompactBatch {
     pub fn new(batch: &Batch) -> Self {
         let Header { payer, totals_digest, sequence_count, .. } = *batch.header();
         let body = match batch.header().body {
-            HeaderBody::Payments { remittance_root, .. } => {
-                CompactBody::Payments { remittance_root, payments: batch.payments().clone() }
-            }
+            HeaderBody::Payments { remittance_root, .. } => CompactBody::Payments {
+                remittance_root,
+                payments: PackedPayments::new(batch.payments()),
+            },
             HeaderBody::Skip { nonce } => CompactBody::Skip { nonce, sequence_count },
         };
         Self { payer, signature: batch.signed().signature, totals_digest, body }
@@ -46,12 +48,13 @@ impl CompactBatch {
         let (mut sequence_count, mut outflow) = (0, cut.get_outflow(self.payer));
         let (body, payments) = match &self.body {
             CompactBody::Payments { remittance_root, payments } => {
+                let payments = payments.unpack();
                 for payment in payments.iter() {
                     sequence_count += 1;
                     outflow += u128::from(payment.amount);
                 }
                 let (payments_root, remittance_root) = (payments.compute_root(), *remittance_root);
-                (HeaderBody::Payments { payments_root, remittance_root }, payments.clone())
+                (HeaderBody::Payments { payments_root, remittance_root }, payments)
             }
             CompactBody::Skip { nonce, sequence_count: skipped_count } => {
                 sequence_count = *skipped_count;

@@ -1,10 +1,13 @@
 //! The payments of a batch, as endorsers see them.
 
+mod packed;
+
 use std::io::{self, Read};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(crate) use self::packed::PackedPayments;
 use crate::encoding::create_decode_error;
 use crate::{Digest, Domain, MemberId, MerkleProof, MerkleTree};
 
@@ -13,6 +16,8 @@ pub const MAX_BATCH_PAYMENTS: usize = 32_768;
 /// The number of payments per Merkle leaf. A larger chunk means fewer hashes for every endorser,
 /// and a longer receipt.
 pub(crate) const CHUNK_PAYMENTS: usize = 32;
+/// With fewer payments, comparing them is faster than visiting a counter for every payee.
+const MIN_COUNTING_SORT_PAYMENTS: usize = 32;
 
 /// One payment. Its sequence number is the header's `first_sequence` plus `offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,10 +61,30 @@ pub struct PaymentChunk {
 }
 
 impl Layout {
-    fn get_row_bytes(self) -> usize {
-        usize::from(self.offset_bits + self.payee_bits + self.amount_bits).div_ceil(8)
+    /// Returns the narrowest layout for `payments`.
+    #[inline]
+    fn fit(payments: impl Iterator<Item = Payment>) -> Self {
+        let (offsets, payees, amounts) =
+            payments.fold((0, 0, 0), |(offsets, payees, amounts), it| {
+                (offsets | it.offset, payees | it.payee.0, amounts | it.amount)
+            });
+        let count_bits = |bits: u64| (u64::BITS - bits.leading_zeros()) as u8;
+        Self {
+            offset_bits: count_bits(offsets.into()),
+            payee_bits: count_bits(payees.into()),
+            amount_bits: count_bits(amounts),
+        }
     }
 
+    fn get_row_bits(self) -> usize {
+        usize::from(self.offset_bits + self.payee_bits + self.amount_bits)
+    }
+
+    fn get_row_bytes(self) -> usize {
+        self.get_row_bits().div_ceil(8)
+    }
+
+    #[inline]
     fn encode_row(self, payment: Payment) -> [u8; 16] {
         let row = u128::from(payment.amount) << self.payee_bits | u128::from(payment.payee.0);
         (row << self.offset_bits | u128::from(payment.offset)).to_le_bytes()
@@ -111,10 +136,27 @@ impl PaymentList {
     /// Encodes `(payee, amount)` pairs, given in sequence order.
     pub fn new(payments: impl IntoIterator<Item = (MemberId, u64)>) -> Self {
         let payments = payments.into_iter().zip(0..);
-        let mut payments: Vec<Payment> =
-            payments.map(|((payee, amount), offset)| Payment { payee, offset, amount }).collect();
-        payments.sort_unstable();
-        Self::from_rows(&payments)
+        let payments = payments.map(|((payee, amount), offset)| Payment { payee, offset, amount });
+        Self::from_sequence_order(payments.collect())
+    }
+
+    /// Every node does this for every payment of the network, hence the counting sort.
+    fn from_sequence_order(mut payments: Vec<Payment>) -> Self {
+        if payments.len() < MIN_COUNTING_SORT_PAYMENTS {
+            payments.sort_unstable();
+            return Self::from_rows(&payments);
+        }
+        let max_payee = payments.iter().map(|payment| payment.payee.index()).max().unwrap_or(0);
+        let mut next_indexes = vec![0; max_payee + 1];
+        payments.iter().for_each(|payment| next_indexes[payment.payee.index()] += 1);
+        next_indexes.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let mut sorted = payments.clone();
+        for payment in payments {
+            let index = &mut next_indexes[payment.payee.index()];
+            sorted[*index] = payment;
+            *index += 1;
+        }
+        Self::from_rows(&sorted)
     }
 
     /// Encodes `payments` in the order given, whether or not they make a valid batch.
@@ -123,18 +165,14 @@ impl PaymentList {
     ///
     /// If there are more than `u16::MAX`.
     pub fn from_rows(payments: &[Payment]) -> Self {
-        let count_bits = |get_field: fn(&Payment) -> u64| {
-            (u64::BITS - payments.iter().map(get_field).max().unwrap_or(0).leading_zeros()) as u8
-        };
-        let layout = Layout {
-            offset_bits: count_bits(|payment| payment.offset.into()),
-            payee_bits: count_bits(|payment| payment.payee.0.into()),
-            amount_bits: count_bits(|payment| payment.amount),
-        };
-        let mut rows = Vec::with_capacity(payments.len() * layout.get_row_bytes());
-        for &payment in payments {
-            rows.extend_from_slice(&layout.encode_row(payment)[..layout.get_row_bytes()]);
+        let layout = Layout::fit(payments.iter().copied());
+        let (row_bytes, word_bytes) = (layout.get_row_bytes(), size_of::<u128>());
+        // Whole words are faster to write than rows. Each overwrites the excess of the one before.
+        let mut rows = vec![0; payments.len() * row_bytes + word_bytes];
+        for (index, &payment) in payments.iter().enumerate() {
+            rows[index * row_bytes..][..word_bytes].copy_from_slice(&layout.encode_row(payment));
         }
+        rows.truncate(payments.len() * row_bytes);
         Self { layout, count: payments.len().try_into().expect("callers bound the count"), rows }
     }
 
@@ -171,7 +209,10 @@ impl PaymentList {
     }
 
     /// Returns whether the list has `count` payments with positive amounts, in strictly increasing
-    /// order, whose offsets are a permutation of `0..count`.
+    /// order, whose offsets are a permutation of `0..count`, and is encoded as [`Self::new`] would.
+    ///
+    /// A node's siblings restore the list from [`PackedPayments`]. With any other encoding they
+    /// would get another `payments_root`, and so lock another header than their leader.
     pub(crate) fn is_complete(&self, count: usize) -> bool {
         let mut is_offset_used = vec![false; count];
         let mut previous = None;
@@ -183,7 +224,15 @@ impl PaymentList {
             }
             previous = key;
         }
-        usize::from(self.count) == count
+        usize::from(self.count) == count && self.is_canonical()
+    }
+
+    /// Returns whether the layout is the narrowest, and the unused bits of each row are zero.
+    fn is_canonical(&self) -> bool {
+        let (row_bytes, last_bits) = (self.layout.get_row_bytes(), self.layout.get_row_bits() % 8);
+        let has_zero_padding = |row: &[u8]| row[row_bytes - 1] >> last_bits == 0;
+        Layout::fit(self.iter()) == self.layout
+            && (last_bits == 0 || self.rows.chunks_exact(row_bytes).all(has_zero_padding))
     }
 
     fn split_chunks(&self) -> std::slice::Chunks<'_, u8> {
@@ -277,6 +326,17 @@ mod tests {
             let rows = [widest, narrowest].repeat(9);
             let list: PaymentList = decode(&encode(&PaymentList::from_rows(&rows))).unwrap();
             assert_eq!(list.iter().collect::<Vec<_>>(), rows);
+        }
+    }
+
+    #[test]
+    fn list_with_a_wide_layout_or_set_padding_is_incomplete() {
+        let list = PaymentList::new([(MemberId(1), 5), (MemberId(0), 1)]);
+        let wide = PaymentList { layout: Layout { amount_bits: 4, ..list.layout }, ..list.clone() };
+        let padded = PaymentList { rows: vec![list.rows[0], list.rows[1] | 0x80], ..list.clone() };
+        assert!(list.is_complete(2));
+        for other in [wide, padded] {
+            assert!(other.iter().eq(list.iter()) && !other.is_complete(2));
         }
     }
 

@@ -156,7 +156,7 @@ impl Context {
             time.filter(|_| self.state.time_ms() != self.now.unix_ms).into_iter().chain([record])
         {
             self.state.apply(&record, &mut HistorySink::Discard);
-            self.gate.push_record(record, deadline_ms);
+            self.gate.push_record(record.shorten(&self.state), deadline_ms);
         }
     }
 

@@ -75,6 +75,14 @@ impl MemberState {
                 self.deliver_incoming(receipt, history);
             }
             Record::Deliver(receipt) => self.recover_outgoing(receipt, history),
+            Record::DeliverFromHead { payer, chunks, remittances } => {
+                let head = self.cut.get_head(*payer).expect("the record names a head");
+                let Head { certified, signature } = Head::clone(head);
+                let (payee, chunks, remittances) =
+                    (self.member, chunks.clone(), remittances.clone());
+                let receipt = Receipt { certified, signature, payee, chunks, remittances };
+                self.deliver_incoming(&receipt, history);
+            }
             Record::ReportMissing(direction, range) => {
                 self.report_missing(*direction, *range, history);
             }

@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{FraudProof, LedgerView};
-use kupari_types::{Batch, Certificate, CutEntry, Head, Header, MemberId, Receipt, SignedHeader};
+use kupari_types::{
+    Batch, Certificate, CutEntry, Head, Header, MemberId, PaymentChunk, Receipt, RemittanceProof,
+    SignedHeader,
+};
 
-use super::Ticket;
 use super::logged_batch::LoggedBatch;
+use super::{MemberState, Ticket};
 use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::history::AcceptedPayment;
 use crate::message::Direction;
 
-/// One change to a [`MemberState`](super::MemberState). The leader verifies everything in a record
+/// One change to a [`MemberState`]. The leader verifies everything in a record
 /// before it creates one, and its siblings trust it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
@@ -43,6 +46,12 @@ pub(crate) enum Record {
     Advance { entries: Vec<CutEntry>, batches: Vec<(Arc<Batch>, Arc<Head>)> },
     /// Adds the next details of saved payments to the history.
     Deliver(Receipt),
+    /// A `Deliver` of payments in the head of `payer`, which is half of a receipt's bytes.
+    DeliverFromHead {
+        payer: MemberId,
+        chunks: Vec<PaymentChunk>,
+        remittances: Option<RemittanceProof>,
+    },
     /// Goes on without the details of saved payments.
     ReportMissing(Direction, MissingRange),
     /// Fills the oldest part of the hole in a payer's feed, up to `next_sequence`.
@@ -71,5 +80,21 @@ impl Record {
     /// Returns the record that locks `batches`, each of which passed `Cut::check_extension`.
     pub fn create_lock(batches: impl IntoIterator<Item = Arc<Batch>>) -> Self {
         Self::Lock(batches.into_iter().map(LoggedBatch::Whole).collect())
+    }
+
+    /// Returns the shortest record with the same effect, given the `state` that it results in.
+    pub fn shorten(self, state: &MemberState) -> Self {
+        let is_from_head = |receipt: &Receipt| {
+            state.cut.get_head(receipt.payer()).is_some_and(|head| {
+                head.signature == receipt.signature && head.certified == receipt.certified
+            })
+        };
+        match self {
+            Self::Deliver(receipt) if receipt.payee == state.member && is_from_head(&receipt) => {
+                let (payer, Receipt { chunks, remittances, .. }) = (receipt.payer(), receipt);
+                Self::DeliverFromHead { payer, chunks, remittances }
+            }
+            record => record,
+        }
     }
 }
