@@ -11,7 +11,7 @@ use super::StorageError;
 use super::file::{create_directory, describe_error, get_parent, remove_directory};
 
 /// The version of every file format in the directory.
-pub(super) const FORMAT_VERSION: u32 = 1;
+pub(super) const FORMAT_VERSION: u32 = 2;
 
 pub(super) const LOG_FILES: [&str; 2] = ["log-0", "log-1"];
 pub(super) const HISTORY_FILE: &str = "history";

@@ -59,8 +59,8 @@ fn data_of_another_network_member_or_format_is_refused_unchanged() {
         Identity { member: MemberId(4), ..IDENTITY },
         "member 3, not to member 4",
     );
-    fs::write(disk.get_path().join("format-version"), "2\n").unwrap();
-    assert_refused(&disk, IDENTITY, "format version 2");
+    fs::write(disk.get_path().join("format-version"), "99\n").unwrap();
+    assert_refused(&disk, IDENTITY, "format version 99");
     assert!(matches!(read_stored_log(disk.get_path()), Err(StorageError::UnknownFormat { .. })));
 }
 
@@ -77,5 +77,5 @@ fn unreadable_format_version_is_rewritten() {
     let path = disk.get_path().join("format-version");
     fs::write(&path, [0xff, 0]).unwrap();
     assert_eq!(&Storage::open(disk.get_path(), IDENTITY).unwrap().stored, model.get_log());
-    assert_eq!(fs::read_to_string(path).unwrap(), "1\n");
+    assert_eq!(fs::read_to_string(path).unwrap(), "2\n");
 }
