@@ -5,8 +5,9 @@ use std::io::{self, IsTerminal};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-/// The history index's library warns about its cache, which is small on purpose.
-const DEFAULT_FILTER: &str = "info,lsm_tree=error";
+/// The history index's library warns about its cache, which is small on purpose. The certificate
+/// verifier repeats, at every retry, the error that the command reports.
+const DEFAULT_FILTER: &str = "info,lsm_tree=error,rustls_platform_verifier=off";
 
 /// The logging options of every command.
 #[derive(clap::Args)]
