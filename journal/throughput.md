@@ -18,7 +18,7 @@ one run of 10 s: the CPU time of its leader's protocol thread, and the p99.
 | A batch leaves before its entry is applied, and sealing's work is kept | `0dde4c2` | | 4.3 s, 493 ms | 8.7 s, 4,493 ms (while profiled) |
 | A large history entry stays cached | `e091231` | | | 9.1 s, 5,921 ms |
 
-The last two changes show **no gain here**. The first of them shortens the time from a certificate to the next batch, which a fixed
+The last two changes show **no gain here**. The first of them is meant to shorten the time from a certificate to the next batch, which a fixed
 interval hides. The second removes decoding that took 9% of the thread, but only for a reader that keeps up. At 200,000/s the
 payer's feed has over 100,000 events a second, and one reader that asks for a page at a time falls behind.
 
