@@ -276,3 +276,40 @@ impl Relay {
         matches
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Cut;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::Effect;
+
+    #[test]
+    fn full_bundle_of_narrow_rows_is_accepted_from_an_honest_aggregator() {
+        let network = TestNetwork::new(300, 1 << 20);
+        let mut context = Context::from_test_network(&network);
+        let members: Vec<_> = network.committee.members().collect();
+        members.iter().for_each(|&member| context.peers.set_connected(member, true));
+        let mut cut = Cut::new(&network.committee);
+        // 14 + 9 + 1 bits are 3 bytes in a `PaymentList`, and 9 + 16 bits when packed.
+        let create_batch = |payer| {
+            network.pay(&mut cut, MemberId(payer), &[]);
+            let batch = network.create_batch(&cut, MemberId(payer), &[(MemberId(299), 1); 16_384]);
+            cut.check_extension(&batch).unwrap();
+            Arc::new(batch)
+        };
+        let bundle = Arc::new(Bundle { batches: (1..=84).map(create_batch).collect() });
+        assert!(bundle.estimate_size() <= MAX_BUNDLE_BYTES);
+        Relay::default().send_shards(&mut context, &bundle).expect("enough relays");
+        let notice = context.effects.iter().find_map(|effect| match effect {
+            Effect::SendPeer { message: PeerMessage::BundleNotice(notice, _), .. } => Some(notice),
+            _ => None,
+        });
+        let (notice, ranking) = (notice.unwrap().clone(), Ranking::new(&network.committee));
+        let (size, payload_bytes) = (bundle.estimate_size(), notice.layout.payload_bytes);
+        let result =
+            Relay::default().handle_notice(&mut context, &ranking, MemberId(200), notice, None);
+        assert!(result.is_ok(), "{result:?}: bundle {size} B, payload {payload_bytes} B");
+    }
+}

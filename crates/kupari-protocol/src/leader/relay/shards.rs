@@ -3,12 +3,14 @@
 use std::cell::OnceCell;
 
 use fec_rs::ReedSolomon;
-use kupari_types::{Digest, Domain, MerkleTree};
+use kupari_types::{Digest, Domain, MAX_MEMBER_COUNT, MerkleTree};
 
 use crate::message::{MAX_BUNDLE_BYTES, Shard, ShardLayout};
 
 /// Bounds the work of decoding, which grows with the cube of the count.
 const MAX_SHARD_COUNT: u8 = 64;
+/// Packed amounts have at least 16 bits, so a packed batch can exceed its estimated size by 2 KiB.
+const MAX_PAYLOAD_BYTES: usize = MAX_BUNDLE_BYTES + MAX_MEMBER_COUNT * (2 << 10);
 
 /// The verified shards of one payload.
 pub(super) struct ShardCollector {
@@ -74,7 +76,7 @@ impl ShardCollector {
     pub fn new(layout: &ShardLayout) -> Option<Self> {
         let is_valid = (1..layout.total_count).contains(&layout.data_count)
             && layout.total_count <= MAX_SHARD_COUNT
-            && (1..=MAX_BUNDLE_BYTES).contains(&(layout.payload_bytes as usize));
+            && (1..=MAX_PAYLOAD_BYTES).contains(&(layout.payload_bytes as usize));
         let shards = vec![None; layout.total_count.into()];
         is_valid.then(|| Self { layout: layout.clone(), shards })
     }
