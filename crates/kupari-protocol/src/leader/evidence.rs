@@ -24,13 +24,14 @@ impl Context {
         }
     }
 
-    /// Remembers two headers at one index, unless the payer's chain has moved past it: anybody can
-    /// replay old ones.
+    /// Remembers two headers at one index, if it is that of the payer's head or the next. Anybody
+    /// can replay old ones, and a pair far ahead would hide every rival below its index.
     fn note_rival(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
         let header = &verified.header;
+        let head_index = self.state().cut().get_index(header.payer);
         if header.conflicts_with(&unverified.header)
             && header.index == unverified.header.index
-            && header.index >= self.state().cut().get_index(header.payer)
+            && (head_index..=head_index + 1).contains(&header.index)
             && self.rivals.is_new(header)
             && unverified.verify(&self.committee)
         {
@@ -65,5 +66,37 @@ impl Context {
         if self.state().is_new_evidence(&proof) {
             self.record(Record::Accuse(proof));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{Batch, Header, MemberId, PaymentList};
+
+    use super::*;
+    use crate::leader::aggregator::Aggregator;
+    use crate::leader::ranking::Ranking;
+    use crate::leader::relay::Relay;
+
+    #[test]
+    fn rivals_far_ahead_of_the_cut_do_not_hide_later_ones() {
+        let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
+        let mut context = Context::from_test_network(&network);
+        let (mut aggregator, ranking) =
+            (Aggregator::new(&context), Ranking::new(&network.committee));
+        let cut = context.state().cut().clone();
+        let sign_skip = |index, nonce| {
+            let header = Header { index, ..cut.create_skip_header(payer, 0, [nonce; 16]) };
+            header.sign(&network.committee, network.keys[1].as_ref())
+        };
+        for nonce in [1, 2] {
+            let batch = Arc::new(Batch::new(sign_skip(u64::MAX, nonce), PaymentList::default()));
+            assert!(aggregator.handle_submit(&mut context, payer, batch).is_ok());
+        }
+        aggregator.advance(&mut context, &ranking, &Relay::default());
+        assert!(!context.peers.is_banned(payer, 0));
+        context.check_double_spend(&sign_skip(1, 1), &sign_skip(1, 2));
+        assert!(context.rivals.is_suspect(&sign_skip(1, 1).header, 0));
     }
 }
