@@ -159,7 +159,7 @@ pub struct Payment {
     /// Present only if the payment is `refused`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal_reason: Option<RefusalReason>,
-    /// When the member accepted the payment.
+    /// When the member accepted the payment, or recovered it from its payee.
     #[schema(value_type = String, format = DateTime)]
     pub accepted_at: Timestamp,
     /// What only the payer sees.

@@ -42,20 +42,23 @@ pub fn read_unpaid_ids(path: &Path) -> Result<HashSet<String>> {
 pub struct ResultFile(File);
 
 impl ResultFile {
-    /// Creates or empties the file, so that an unusable path is found before anything is paid.
+    /// Opens the file, so that an unusable path is found before anything is paid. The earlier results
+    /// stay until there are new ones, because [`read_unpaid_ids`] needs them after an interrupted run.
     pub fn create(path: &Path, input_path: &Path) -> Result<Self> {
         let get_identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
         ensure!(
             get_identity(path) != get_identity(input_path),
             "--result-file is the same as --file"
         );
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
-        let mut file = file.with_context(|| format!("cannot create {}", path.display()))?;
-        file.write_all(BYTE_ORDER_MARK.as_bytes())?;
-        Ok(Self(file))
+        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path);
+        Ok(Self(file.with_context(|| format!("cannot create {}", path.display()))?))
     }
 
-    pub fn write_rows(self, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
+    pub fn write_rows(mut self, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
+        if self.0.metadata()?.is_file() {
+            self.0.set_len(0)?;
+        }
+        self.0.write_all(BYTE_ORDER_MARK.as_bytes())?;
         let mut writer = csv::Writer::from_writer(self.0);
         writer.write_record(HEADER)?;
         for (Row { line, payment: request }, outcome) in rows.iter().zip(outcomes) {
@@ -161,5 +164,22 @@ impl fmt::Display for Summary {
             )?;
         }
         write!(formatter, "; see {}", self.result_file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_results_survive_until_the_new_ones_are_written() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let [path, input_path] = ["result.csv", "input.csv"].map(|it| directory.path().join(it));
+        std::fs::write(&path, "id,status\n".to_owned() + &"leg-1,cancelled\n".repeat(100))?;
+        let file = ResultFile::create(&path, &input_path)?;
+        assert_eq!(read_unpaid_ids(&path)?, HashSet::from(["leg-1".to_owned()]));
+        file.write_rows(&[], &[])?;
+        assert_eq!(read_text(&path)?.trim_end(), HEADER.join(","));
+        Ok(())
     }
 }
