@@ -79,3 +79,16 @@ value in a list of 2,000 took 289, 169 and 166 ns, against 375, 357 and 326 ns. 
 The search for repeated lines again found only derive lists, signatures and options. Reading found the page limit and the parsing
 of a history position and entry written twice, and `run_as_member` is now one method of the test cluster. In 185 rewritten forms of a
 payment CSV, a pain.001 file, a host list and a deposit list, no id, payee or amount was misread.
+
+## A review of the last changes
+
+A model that wrote none of them read the changes after `0268746`. It found no double spend, loss or panic, and these three defects:
+
+- **Packing could make a bundle larger than its estimate**, because packed amounts have at least 16 bits. With 84 cheaters' batches of
+  one-cent payments, an honest aggregator's notice exceeded the limit, and every member banned it. The simulator's batches are too small to
+  reach that limit. Receivers now allow for the largest excess (`full_bundle_of_narrow_rows_*`).
+- **Two skips at a huge index hid a cheater's later rivals** from the aggregators (`rivals_far_ahead_*`).
+- **An interrupted payment run emptied the earlier result file**, which is what reveals rows that a rollback forgot.
+
+The restored log's mark could also be lost in a crash between a term's first two entries. It is now part of the first
+(`restore_is_reported_after_a_crash_in_the_first_term`).
