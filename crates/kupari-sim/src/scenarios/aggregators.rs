@@ -42,13 +42,18 @@ fn second_bundle_of_a_batch_arrives_after_its_payer_has_moved_on() -> Outcome {
 
 #[test]
 fn unchecked_batch_is_not_passed_to_the_busy_aggregator() -> Outcome {
-    let mut config = create_config(19, 1);
+    let mut config = create_config(43, 1);
     config.members.iter_mut().for_each(|member| member.node_count = 1);
     let mut simulation = start_network(config)?;
     let honest_members: Vec<_> = simulation.iter_honest_members().collect();
     let (&laggard, others) = honest_members.split_last().expect("there are honest members");
     // The laggard cannot check the cheater's second batch, because it never gets the first.
+    let largest_bundle = Rc::new(Cell::new(0));
+    let largest = largest_bundle.clone();
     simulation.set_filter(move |_, to, message| {
+        if let PeerMessage::Bundle(bundle) = message {
+            largest.set(largest.get().max(bundle.batches.len()));
+        }
         to != laggard || !matches!(message, PeerMessage::CutReply(_))
     });
     let opening = simulation.propose_next_batch(&[], others)?;
@@ -57,13 +62,15 @@ fn unchecked_batch_is_not_passed_to_the_busy_aggregator() -> Outcome {
     let signed = simulation.create_batch(&cut, CHEATER, &[(laggard, 5)]).signed().clone();
     let forged = Batch::new(signed, PaymentList::new([(laggard, 6)]));
     simulation.send_as_member(CHEATER, &[laggard], PeerMessage::Submit(forged.into()));
-    for _ in 0..100 {
+    largest_bundle.set(0);
+    for _ in 0..30 {
         for &payer in others {
             let index = simulation.groups[payer.index()].client.add_payment(laggard, 1);
             simulation.submit_payments(payer.index(), &[index]);
         }
         simulation.run_for(10)?;
     }
+    assert!(largest_bundle.get() >= 16, "no aggregator was busy, so nothing was passed to one");
     simulation.finish()
 }
 

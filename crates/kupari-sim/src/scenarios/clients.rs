@@ -15,18 +15,20 @@ const MEMBER: MemberId = MemberId(1);
 #[test]
 fn retry_during_failover_finishes_once() -> Outcome {
     let (funded_units, unfunded_units) = (1, 5_000);
-    for unit_count in [funded_units, unfunded_units] {
+    // One of the two payers may be the aggregator, whose round then ends with its leader.
+    for (payer, unit_count) in [(1, funded_units), (2, funded_units), (1, unfunded_units)] {
+        let payer = MemberId(payer);
         for crash_delay_ms in 1..40 {
             let mut simulation = start_network(create_config(4, 0))?;
-            let client = &mut simulation.groups[MEMBER.index()].client;
-            let index = client.add_payment(MemberId(2), unit_count);
+            let client = &mut simulation.groups[payer.index()].client;
+            let index = client.add_payment(MemberId(3), unit_count);
             let on_insufficient_funds = FundsPolicy::Refuse;
             client.payments[index].request.options =
                 PaymentOptions { on_insufficient_funds, ..PaymentOptions::default() }.into();
-            simulation.submit_payments(MEMBER.index(), &[index]);
+            simulation.submit_payments(payer.index(), &[index]);
             simulation.run_for(crash_delay_ms)?;
-            simulation.crash_process(simulation.find_leader(MEMBER).unwrap());
-            for host in simulation.get_hosts(MEMBER) {
+            simulation.crash_process(simulation.find_leader(payer).unwrap());
+            for host in simulation.get_hosts(payer) {
                 simulation.hosts[host].disk_stalled_until_ms = simulation.queue.now_ms() + 4_000;
             }
             simulation.run_for(6_000)?;
