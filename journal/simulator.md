@@ -93,3 +93,17 @@ Byzantine run's latency was also inflated by silent attackers that spun on the C
 |---|---|---|---|---|
 | Seed 1, with `--duration 10m` | 3,600,000 of 3,600,000 | 0 | 0.8 s | 5.9 s |
 | 99 Byzantine members with every attack but `sabotage-relaying`; 13 were slashed | 3,600,000 of 3,600,000 | 0 | 1.7 s | 5.8 s |
+
+## Three scenarios that had stopped testing their guards
+
+A run of `scripts/check-guards.sh` at `9448931` noticed only 18 of 21 removed guards. The guards were intact, but their scenarios no longer
+reached them, and had kept passing.
+
+| Guard | Cause | Repair |
+|---|---|---|
+| `checked-forwarding` | With 19 members, waves had about 9 batches, too few for an aggregator to count as busy | 43 members, and an assertion on the bundle's size |
+| `inherited-pending-ids` | The payer was its own aggregator, so its round ended with its leader | Two payers |
+| `launch-deadline` | Bundles of cheaters alone no longer set the pace | A new scenario pads them with applied batches of honest members |
+
+The last also shows that "more than f batches" is no proof that a bundle served an honest payer. Cheaters can still set the pace that way, and the
+deadline is what keeps payments going. The script is too slow for CI, so run it after any change to pacing or ranking.

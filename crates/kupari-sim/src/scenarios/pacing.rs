@@ -107,13 +107,32 @@ fn forged_certificates_of_applied_batches_do_not_stop_payments() -> Outcome {
     })
 }
 
+fn create_own_bundle(simulation: &mut Simulation, payers: &[MemberId]) -> Bundle {
+    let cut = simulation.checker.chains.cut().clone();
+    Bundle { batches: payers.iter().map(|&it| simulation.create_batch(&cut, it, &[])).collect() }
+}
+
 #[test]
 fn back_to_back_certificates_of_the_cheaters_own_batches_do_not_stop_payments() -> Outcome {
-    let create_bundle = |simulation: &mut Simulation, payers: &[MemberId]| {
-        let cut = simulation.checker.chains.cut().clone();
-        Bundle {
-            batches: payers.iter().map(|&it| simulation.create_batch(&cut, it, &[])).collect(),
-        }
+    Attack::start()?.assert_payment_is_saved(create_own_bundle, Simulation::create_certificate)
+}
+
+/// With more than f batches, a bundle counts as serving an honest payer, and so sets the pace.
+#[test]
+fn certificates_that_are_padded_with_applied_batches_do_not_stop_payments() -> Outcome {
+    let attack = Attack::start()?;
+    let cut = attack.simulation.checker.chains.cut();
+    let idle_payers = &attack.honest_members[1..=CHEATER_COUNT];
+    let restore_skip = |&payer| {
+        let head = cut.get_head(payer).expect("every honest chain is open");
+        Arc::new(Batch::new(head.to_signed(), PaymentList::default()))
     };
-    Attack::start()?.assert_payment_is_saved(create_bundle, Simulation::create_certificate)
+    let padding: Vec<_> = idle_payers.iter().map(restore_skip).collect();
+    let create_bundle = |simulation: &mut Simulation, payers: &[MemberId]| {
+        let mut bundle = create_own_bundle(simulation, payers);
+        bundle.batches.extend(padding.iter().cloned());
+        bundle.batches.sort_by_key(|batch| batch.header().payer);
+        bundle
+    };
+    attack.assert_payment_is_saved(create_bundle, Simulation::create_certificate)
 }
