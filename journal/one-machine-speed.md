@@ -139,7 +139,8 @@ every wave (`2d31b81`). `094f8e6` removed it and kept an interval of 200 ms. Nei
 | Fat LTO, one codegen unit, no overflow checks in dependencies | No change in the profile, and a much slower build. Dropped |
 
 The first Byzantine runs had a p50 of 1.0 to 1.5 s because of the test tool: silent members spun on a deadline in the past, and 99 of
-them took 23 cores. After the fix (`4254ea7`) it is 0.26 s with silent members, and 0.73 s with all attacks.
+them took 23 cores. After the fix (`4254ea7`) it was 0.26 s with silent members, and 0.73 s with all attacks.
+On `d63564a` it is [0.58 to 0.61 s](../docs/byzantine.md#measured-finality) with all attacks.
 
 ## 1,000 members
 
@@ -161,14 +162,32 @@ was not tried.
 - **Sending the x coordinate of each signature's R.** Its square root is 29% of the Ed25519 time, about 2 cores, at 32 bytes per batch.
   It needs a way to build a curve point from coordinates.
 
+## `4254ea7` against `203c26d`
+
+The published p99 of 455 ms came from one run of `4254ea7`. Three runs of `203c26d` gave 582 to 628 ms with little steal time, so the two
+builds ran alternately: a fresh network, 20 s at 6,000/s and then 15 s at 100,000/s. Steal time stayed under 0.1 cores.
+
+| Run | 6,000/s: p50 / p99, ms | Cores | 100,000/s: p50 / p99, ms | Cores |
+|---|---|---|---|---|
+| Old 1 | 331 / 483 | 21.6 | 1,127 / 3,224 | 23.8 |
+| New 1 | 325 / 585 | 20.9 | 996 / 2,299 | 22.6 |
+| Old 2 | 332 / 891 | 20.3 | 689 / 1,239 | 23.3 |
+| New 2 | 324 / 561 | 20.7 | 781 / 1,214 | 22.5 |
+| Old 3 | 333 / 817 | 20.0 | 699 / 1,426 | 23.4 |
+| New 3 | 323 / 578 | 20.9 | 913 / 2,616 | 22.9 |
+
+The ranges of the p99 overlap at both rates, so these runs show neither a regression nor a gain. They do show that we were wrong to blame
+the misses at 100,000/s on a contended host alone: both builds miss on a quiet one.
+
 ## Open problems
 
-- **100,000/s has no slack.** It meets 2 s on a quiet host and misses on a contended one.
-- **Single slow cycles decide a short run's p99.** The first full bundle can take 400 ms, and now and then a wave stays incomplete
-  for 200 ms. We did not find out why.
-- **With all attacks, the first 10 s have a p99 of 4 s.** A trace from before the tool's fix shows cheaters' small bundles between the
-  honest ones, and rounds of 200 to 700 ms.
-- **1,000 nodes got slower:** 915 and 1,327 ms, against 789 ms in the first round. Their interval is now up to 267 ms; that cause is
+- **100,000/s missed 2 s in six of eight runs** of `203c26d`. The three runs of 15 s on a fresh network were the worst, at 3.4 to 7.8 s with
+  0.5 to 1.4 cores of steal time. The earlier builds had 1.5 to 1.8 s there on a quiet host, and 2.3 to 6.1 s on a contended one. That
+  case was not run alternately, so a regression in it is not excluded.
+- **Single slow cycles decide the p99,** even over 60 s: the p90 is 425 ms, and the 10 s windows have a p99 of 450 to 785 ms. In earlier
+  traces the first full bundle could take 400 ms, and now and then a wave stayed incomplete for 200 ms. We did not find out why.
+- **With all attacks, one of three runs missed 2 s,** at 2,419 ms on `d63564a`. No cheater served a whole turn in those runs.
+- **1,000 nodes got slower:** 933 and 1,349 ms, against 789 ms in the first round. Their interval is now up to 267 ms; that cause is
   a guess.
 
 [The size of the history](history-size.md) and [the soak test](soak.md) have their own entries.
