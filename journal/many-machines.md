@@ -84,11 +84,24 @@ Known weaknesses:
 Member 0 sends 16% of all payments. At 200,000/s its leader needed 180 to 240 ms from a certificate to its next batch, against
 10 to 20 ms for a small member. So it missed every other bundle, and 32,768 payments per two cycles were just enough. Its one
 protocol thread was 57% busy. A profile at 160,000/s has no single cause: HTTP and JSON 26%, accepting payments 21%, answering
-and signing within the leader's step 27%, and applying committed records 13%. The next steps would be to move JSON to other
-threads, and to write the history of one batch after the next is signed. Neither is built.
+and signing within the leader's step 27%, and applying committed records 13%. So the API moved to its own thread, and a batch
+now leaves before its entry is applied: see [throughput.md](throughput.md).
 
 The limit varies with the cluster. Earlier builds met 2 s at 160,000/s on two clusters (1,513 and 1,538) and at 300,000/s `uniform`
-on one (1,643), while cfce99b on another needed 2.2 to 2.9 s for the latter. No run compares the builds on one cluster.
+on one (1,643), while cfce99b on another needed 2.2 to 2.9 s for the latter. No run compares those builds on one cluster.
+
+These runs of 12 or 15 s at cfce99b led to that work. They are also the only ones with fewer machines or cores.
+
+| Machines | Rate | p50 | p99 |
+|---|---|---|---|
+| 148 with 2 cores | 140,000/s | 663, 708, 734 | 1,628, 1,625, 1,333 |
+| | 180,000/s | 842, 1,000, 759 | 8,973, 5,862, 4,176 |
+| | 240,000/s, `uniform` | 1,007, 923, 983 | 2,012, 1,675, 1,967 |
+| | 300,000/s, `uniform` | 1,419, 1,396, 1,222 | 2,757, 2,861, 2,224 |
+| 148, with each one's nodes pinned to 1 core | 140,000/s | 950, 680, 723 | 2,338, 2,136, 3,232 |
+| | 240,000/s, `uniform` | 1,317 | 2,421 |
+| 102 with 2 cores | 140,000/s | 1,011, 954, 1,071 | 2,350, 2,098, 2,652 |
+| | 240,000/s, `uniform` | 1,987 | 3,651 |
 
 ## Where the time goes at high rates
 
@@ -121,6 +134,34 @@ The machines' default was changed to CUBIC to see what that costs:
 CUBIC was faster in most runs without loss, and missed 2 s in one of two runs with it. These are few runs of 8 to 12 s. Nodes
 keep the system's default.
 
+## The final series
+
+The manual's rows were repeated at 203c26d, after the [work on throughput](throughput.md), and no run was discarded. The manual omits
+only two warm-up runs: 581 / 1,275 at 60,000/s on two cores, and 433 / 679 at 100,000/s on four. Each cluster's high rates ran on one network.
+
+**On two cores, the rate that passes three times did not rise.** Single runs had suggested 180,000/s, and 300,000/s `uniform`. Two
+of three runs met 2 s there, against none at cfce99b, but one failed, and so did one of three at the next lower rates. In both slow
+`uneven` runs the worst payer was member 0. During the one at 180,000/s its leader fell far enough behind to merge a peer's cut four
+times. What started either delay was not found. In the slow `uniform` runs, the worst payers were members 296 and 65.
+
+With four cores and an MTU of 60,000, `uniform` met the goal of 800,000/s, and its limit was not reached. `uneven` has its limit
+between 360,000 and 600,000/s; no rate between them ran. These are the first 6 s at 600,000/s:
+
+| | Mean host | Member 0's host |
+|---|---|---|
+| Idle cores, of 4 | 2.6 | 1.9 |
+| Cores of all nodes | 0.65 | 1.56, of which its leader 1.28 |
+| Cores of the tunnel's process | 0.26 | 0.24 |
+| Sent, received and written, MB/s | 17, 14, 17 | 68, 22, 37 |
+| Retransmitted segments | Under 0.01% | Under 0.01% |
+
+No machine was out of CPU time. Member 0 offered 96,000 payments/s, which fit into batches of 32,768 only if it gets one into a
+bundle every 340 ms. That this cap is the limit is inferred: the sample does not separate it from the leader's threads or its link.
+
+The row with destroyed machines has two runs, for lack of time. At 1ca088c its worst windows were 2,384, 2,940 and 6,923 ms. Two
+rows are worse than before, for unknown reasons. Power loss on all machines had 9,275, 9,049 and 11,005 ms at 34ecbbc, and the
+single run with 1,000 nodes had 447 / 681 at cfce99b.
+
 ## Why p50 is 380 and not 300
 
 Median times within one cycle at 6,000/s on 102 machines, from a build that logged each message. They are those of a member in
@@ -143,7 +184,7 @@ the arguments for recovery and closing.
 
 ## What the faults found
 
-No run in either series broke a promise, so there was nothing to add to the simulator. In the first, two tools failed:
+No run in any series broke a promise, so there was nothing to add to the simulator. In the first, two tools failed:
 
 - The first power loss on all machines left `devnet.json` empty everywhere, and no node was restarted. JSON and TOML files,
   the genesis file among them, were renamed into place without a sync.
@@ -154,7 +195,7 @@ Clocks that were off by up to 60 s gave a p99 of 4.4 s, because payers disagreed
 follows the ledger's clock, and skew costs nothing measurable.
 
 Two runs with destroyed machines were mistimed by the test script: one lost its machines in its last 7 s, and the next began
-without them and saw them return. Both passed, with worst windows of 3,877 and 769 ms. Two more runs replaced them in the table.
+without them and saw them return. Both passed, with worst windows of 3,877 and 769 ms. Two more runs replaced them in that series.
 
 One double spend ended without a verdict, although the benchmark passed: no member of one side answered the cheaters. Their one
 process had reached its limit of 20,000 open files, and was writing warnings into a pipe faster than the test script read them.
