@@ -181,9 +181,9 @@ the misses at 100,000/s on a contended host alone: both builds miss on a quiet o
 
 ## Open problems
 
-- **100,000/s missed 2 s in six of eight runs** of `203c26d`. The three runs of 15 s on a fresh network were the worst, at 3.4 to 7.8 s with
-  0.5 to 1.4 cores of steal time. The earlier builds had 1.5 to 1.8 s there on a quiet host, and 2.3 to 6.1 s on a contended one. That
-  case was not run alternately, so a regression in it is not excluded.
+- **100,000/s missed 2 s in eight of eleven runs.** On a fresh network `203c26d` had 3.4 to 7.8 s, which looked like a regression. Alternating
+  runs on fresh networks then gave 6,134, 1,775 and 1,912 ms for `0268746`, and 1,464, 2,000 and 3,908 ms for `34314b0`, the last with 2.7
+  cores of steal time. Both builds sometimes fall behind at this rate, and three runs do not tell them apart.
 - **Single slow cycles decide the p99,** even over 60 s: the p90 is 425 ms, and the 10 s windows have a p99 of 450 to 785 ms. In earlier
   traces the first full bundle could take 400 ms, and now and then a wave stayed incomplete for 200 ms. We did not find out why.
 - **With all attacks, one of three runs missed 2 s,** at 2,419 ms on `d63564a`. No cheater served a whole turn in those runs.

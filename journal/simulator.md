@@ -71,7 +71,7 @@ random seeds, the first eight failures within 100 seeds. Seeds refer to the comm
 
 ## The first 100,000 seeds
 
-Four of 101,200 seeds failed at `e825c96`.
+Four of 101,200 seeds failed at `e825c96`, and none at `de9836a`. Larger committees had by then passed 400 seeds with 31 members, and 12 with 300.
 
 | Seeds | Cause | Change |
 |---|---|---|
