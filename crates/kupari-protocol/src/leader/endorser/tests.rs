@@ -20,10 +20,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let network = TestNetwork::new(MEMBER_COUNT, DEPOSIT);
-        let mut context = Context::from_test_network(&network);
-        if context.state().recovery().is_some() {
-            context.record(Record::FinishLockRecovery);
-        }
+        let context = Context::from_test_network(&network);
         let (ranking, endorser) = (Ranking::new(&network.committee), Endorser::new(MEMBER_COUNT));
         Self { network, context, ranking, endorser }
     }
