@@ -117,4 +117,4 @@ The single attacks in [docs/byzantine.md](../docs/byzantine.md#measured-finality
 - Rounds of 0.7 to 1 s still occur about twice per run. We did not find out why.
 - `sabotage-relaying` caused about 600 fetches a second. That fits one group of 75 members with fewer than 8 honest relays of 16,
   which was not confirmed. Saboteurs endorse promptly, so they stay relays. More parity shards would help, and cost every uplink.
-- The changes were not measured on many machines, or at full size without attacks.
+- The attacks have not run on many machines. The figures without attacks in the manual, from `203c26d`, include these changes.

@@ -75,7 +75,7 @@ drawback but is young; the digest in the notice checks its result. None of them 
 Known weaknesses:
 
 - If 99 cheaters all withhold, a group misses its 8 shards with a probability of 5%, and its 32 of 52 with 16%. It then waits two
-  rounds for every bundle until the relays change. This is arithmetic; `sabotage-relaying` has run with 13 members only.
+  rounds for every bundle until the relays change. This is arithmetic; [one full-size run](hardening.md#all-attacks-at-full-size) of `sabotage-relaying` fits it.
 - An expected aggregator can make a relay send 64 MiB/s.
 - On one machine shards cost more than they save, so a devnet there sends directly (0550e5f).
 

@@ -34,7 +34,7 @@ On one machine with 300 members, `0268746` and `e50762e` ran alternately, for 15
 | 117 s; 8 s | 1,124; 748 | 5,113; 1,778 |
 | 3 s; 1 s | 457; 466 | 1,631; 1,213 |
 
-Only the last pair is a fair comparison. It shows that the extra thread costs nothing at 6,000/s, where a node's median memory stayed 22 MB.
+Only the last pair is a fair comparison. That one pair shows no cost of the extra thread at 6,000/s, where a node's median memory stayed 22 MB.
 
 ## Bytes per payment
 
