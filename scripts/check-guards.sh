@@ -52,7 +52,7 @@ run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" | tail
 
 leader=kupari-protocol/src/leader
 check_guard lock $leader/rules.rs \
-    'return Verdict::Conflict(Box::new(lock.signed().clone()));' 'return Verdict::Known;'
+    'return Validation::Conflict(Box::new(lock.signed().clone()));' 'return Validation::Known;'
 check_guard sync-before-signing $leader/gate.rs \
     'it.index <= index && it.round <= round' \
     'matches!(it.action, Action::Endorse { .. } | Action::Sign(_)) || it.index <= index && it.round <= round'
@@ -62,7 +62,7 @@ check_guard endorser-solvency $leader/rules.rs \
 check_guard cut-solvency $leader/apply.rs \
     'cut.get_outflow(payer) <= limit' 'true || cut.get_outflow(payer) <= limit'
 check_guard quorum kupari-types/src/committee.rs '.div_ceil(2)' '.div_ceil(2) - 1'
-check_guard vouching kupari-replication/src/replica.rs 'is_vouched: false' 'is_vouched: true'
+check_guard vouching kupari-replication/src/replica.rs 'is_voter: false' 'is_voter: true'
 check_guard skip $leader/payer.rs \
     'self.fence == Some(*state.cut().get_head_digest(member))' 'state.cut().get_index(member) > 0'
 check_guard skip-length $leader/payer.rs 'MAX_BATCH_PAYMENTS as u16' '0'
@@ -75,7 +75,7 @@ check_guard accepted-index kupari-types/src/ledger.rs 'header.index <= self.acce
 check_guard decided-reservation kupari-protocol/src/watcher/transactions.rs \
     'it.index <= state.cut().get_index(payer)' 'false'
 check_guard checked-forwarding $leader/aggregator.rs \
-    '&& matches!(judge_batch(context, &queued.batch), Verdict::Fresh | Verdict::Known)' ''
+    '&& matches!(validate_batch(context, &queued.batch), Validation::Fresh | Validation::Known)' ''
 check_guard inherited-ids kupari-protocol/src/node.rs \
     'leader.note_inherited_history(&inherited_history);' ''
 check_guard inherited-pending-ids $leader.rs '.chain(pending_ids)' ''

@@ -1,4 +1,4 @@
-//! Starts a devnet with Byzantine members, benchmarks the honest ones, and judges the result.
+//! Starts a devnet with Byzantine members, benchmarks the honest ones, and checks the result.
 
 use std::path::PathBuf;
 use std::time::Duration;

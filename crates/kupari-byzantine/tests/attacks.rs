@@ -47,7 +47,7 @@ fn payments_continue_among_byzantine_payers_endorsers_and_peers() {
 }
 
 #[test]
-fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_cheaters_flood() {
+fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_byzantine_members_flood() {
     let report = run_experiment(
         "--members 19 --duration 35s --attacks flood \
          --first-aggregators forge-certificates,censor,withhold,stall",

@@ -98,9 +98,9 @@ impl Account {
         if node_set == self.node_set {
             return Ok(false);
         }
-        let expected = self.node_set.epoch + 1;
-        if node_set.epoch != expected {
-            return Err(ExecutionError::WrongEpoch { found: node_set.epoch, expected });
+        let expected = self.node_set.version + 1;
+        if node_set.version != expected {
+            return Err(ExecutionError::WrongNodeSetVersion { found: node_set.version, expected });
         }
         self.node_set = node_set;
         Ok(true)

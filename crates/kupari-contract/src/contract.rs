@@ -14,7 +14,7 @@ use kupari_types::{CertificateVerifier, Committee, Cut, CutError, Digest, Member
 use crate::account::{Account, Flows};
 use crate::{AuthenticatedTransaction, checkpoint};
 
-/// The reporter gets one part in this many of a slashed bond. A cheater can report itself through
+/// The reporter gets one part in this many of a slashed bond. A Byzantine member can report itself through
 /// an accomplice, so most of the bond must go to nobody.
 const REWARD_DIVISOR: u64 = 10;
 const VERIFIED_CERTIFICATE_CAPACITY: usize = 8_192;
@@ -35,8 +35,8 @@ pub enum ExecutionError {
     ZeroDeposit,
     #[error("deposit id was already used with an amount of {earlier_amount} minor units")]
     DepositIdConflict { earlier_amount: u64 },
-    #[error("node set has epoch {found}, but the next epoch is {expected}")]
-    WrongEpoch { found: u64, expected: u64 },
+    #[error("node set has version {found}, but the next version is {expected}")]
+    WrongNodeSetVersion { found: u64, expected: u64 },
 }
 
 /// Everything that the ledger must keep. Its size does not depend on the number of payments.

@@ -1,4 +1,4 @@
-//! Judges a [`History`] against the promises. It is a pure function, and trusts no node's state.
+//! Checks a [`History`] against the promises. It is a pure function, and trusts no node's state.
 
 #[cfg(test)]
 mod tests;

@@ -17,7 +17,7 @@ use crate::{
 };
 
 const MEMBER_COUNT: u16 = 4;
-const CHEATER: u16 = 3;
+const BYZANTINE: u16 = 3;
 const DEPOSIT: u64 = 100_000_000;
 const TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,7 +27,7 @@ pub fn create_demo(directory: &Path, launcher: Launcher) -> anyhow::Result<Devne
     let options = DevnetOptions {
         deposit: DEPOSIT,
         block_interval: Duration::from_millis(500),
-        external_members: vec![CHEATER],
+        external_members: vec![BYZANTINE],
         ..DevnetOptions::new(MEMBER_COUNT.into())
     };
     Devnet::create(directory, &options, launcher)
@@ -70,7 +70,7 @@ impl Demo<'_> {
             "   {MEMBER_COUNT} members have deposited {} each. A payment is final when {quorum_size} endorse it.",
             format_decimal(DEPOSIT)
         );
-        narrate!(self, "   member-{CHEATER} is a cheater, played by this program.");
+        narrate!(self, "   member-{BYZANTINE} is a cheater, played by this program.");
         Ok(())
     }
 
@@ -144,12 +144,12 @@ impl Demo<'_> {
         narrate!(self, "   The network is split: member-0 and member-1 cannot reach member-2.");
         narrate!(
             self,
-            "   member-{CHEATER} signs its whole deposit over to one payee on each side."
+            "   member-{BYZANTINE} signs its whole deposit over to one payee on each side."
         );
         let signer_counts = coalition.double_spend(&branches).await?;
-        wait_until("the first branch arrives", async || self.find_reference(1, CHEATER).await)
+        wait_until("the first branch arrives", async || self.find_reference(1, BYZANTINE).await)
             .await?;
-        ensure!(self.find_reference(2, CHEATER).await?.is_none(), "both payments are saved");
+        ensure!(self.find_reference(2, BYZANTINE).await?.is_none(), "both payments are saved");
         narrate!(
             self,
             "   The payment to member-1 gets {} endorsements, and is saved.",
@@ -157,7 +157,8 @@ impl Demo<'_> {
         );
         narrate!(self, "   The payment to member-2 gets {}, and is not.", signer_counts[1]);
         self.devnet.heal()?;
-        let is_slashed = |it: &AccountList| it.data[usize::from(CHEATER)].status == Status::Slashed;
+        let is_slashed =
+            |it: &AccountList| it.data[usize::from(BYZANTINE)].status == Status::Slashed;
         let accounts = self.wait_for_accounts("the cheater is slashed", is_slashed).await?;
         let reporter = accounts.data.iter().find(|account| account.rewarded_minor > 0);
         let reporter = reporter.context("nobody was rewarded")?;
@@ -168,7 +169,7 @@ impl Demo<'_> {
         );
         narrate!(
             self,
-            "   which slashes the bond of member-{CHEATER} and pays a reward of {}.",
+            "   which slashes the bond of member-{BYZANTINE} and pays a reward of {}.",
             format_decimal(reporter.rewarded_minor)
         );
         Ok(())
@@ -177,12 +178,12 @@ impl Demo<'_> {
     async fn settle_payments(&self) -> anyhow::Result<()> {
         narrate!(self, "\n5. Settle");
         let mut balances = Vec::new();
-        for member in 0..CHEATER {
+        for member in 0..BYZANTINE {
             balances.push(
                 self.create_client(member).call(|node| node.get_balance()).await?.saved_minor,
             );
         }
-        // The cheater has spent its deposit, once.
+        // The Byzantine member has spent its deposit, once.
         balances.push(0);
         self.create_client(1).call(|node| node.request_settlement()).await?;
         let is_settled =

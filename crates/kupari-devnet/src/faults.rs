@@ -86,11 +86,11 @@ impl Action {
                 let mut nodes = devnet.resolve_targets(nodes)?;
                 devnet.kill(&nodes)?;
                 let view = devnet.ledger().get_view().await?;
-                let is_solo = |node: &mut NodeId| {
-                    let solo = view.accounts[usize::from(node.member)].node_set.solo;
-                    solo.is_some_and(|solo| solo.replica == node.replica)
+                let is_sole_writer = |node: &mut NodeId| {
+                    let sole_writer = view.accounts[usize::from(node.member)].node_set.sole_writer;
+                    sole_writer.is_some_and(|sole_writer| sole_writer.replica == node.replica)
                 };
-                for node in nodes.extract_if(.., is_solo) {
+                for node in nodes.extract_if(.., is_sole_writer) {
                     tracing::info!(%node, "keeping the disk of a node that writes alone");
                 }
                 devnet.wipe(&nodes)

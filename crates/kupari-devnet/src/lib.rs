@@ -2,10 +2,10 @@
 //!
 //! A [`Devnet`] runs the ledger and every node as separate processes. [`run_bench`] offers it a
 //! [`Workload`] while it applies [`Fault`]s, and records a [`History`](history::History), which
-//! [`check_history`] judges. `docs/devnet.md` is the manual.
+//! [`check_history`] checks. `docs/devnet.md` is the manual.
 
 mod bench;
-mod cheater;
+mod byzantine_member;
 mod checker;
 mod demo;
 mod disk_usage;
@@ -23,7 +23,7 @@ pub use bench::{
     BenchOptions, CallMode, Load, RemoteReport, WorkerReport, run_bench, run_scenario, run_worker,
 };
 pub use bench::{SoakOptions, SoakReport, run_soak};
-pub use cheater::{Answers, Branch, Coalition};
+pub use byzantine_member::{Answers, Branch, Coalition};
 pub use checker::{Verdict, ViolationKind, Violations, check_history};
 pub use demo::{create_demo, run_demo};
 pub use faults::{Action, Fault, generate_faults, read_faults};

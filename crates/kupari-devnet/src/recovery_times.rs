@@ -120,7 +120,7 @@ async fn apply_outage(
     sleep(MARGIN).await;
     let timeline = match outage {
         Outage::Leader => {
-            // A trio does not use the ledger.
+            // A three-node member does not use the ledger.
             if nodes.len() < 3 {
                 let height = devnet.ledger().get_view().await?.height;
                 devnet.ledger().wait_for_view(Some(height)).await?;

@@ -285,12 +285,12 @@ pub struct MemberStatus {
     pub unrecovered: Vec<MissingRange>,
 }
 
-/// Selects queued and pending payments by their tickets, which count acceptances.
+/// Selects queued and pending payments by their queue indexes, which count acceptances.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ListQuery {
-    /// Selects the tickets below this one if `is_descending`, and otherwise the rest.
-    pub boundary_ticket: u64,
-    /// Whether the latest ticket comes first.
+    /// Selects the queue indexes below this one if `is_descending`, and otherwise the rest.
+    pub boundary_queue_index: u64,
+    /// Whether the latest queue index comes first.
     pub is_descending: bool,
     /// The largest number of payments. With 0, the query is also answered during recovery.
     pub limit: u32,
@@ -299,7 +299,7 @@ pub struct ListQuery {
 /// What a reader of the history needs from the state, all as of one instant.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Listing {
-    /// The selected payments with their tickets.
+    /// The selected payments with their queue indexes.
     pub unfinished: Vec<(u64, PaymentView)>,
     /// The end of the history.
     pub history_end: HistoryPosition,

@@ -3,11 +3,11 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | A payment, in order | `clients`, `sealer`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
+//! | A payment, in order | `clients`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
 //! | Never signing twice | `gate`, `rules`, `payer`, `recovery` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `peers` |
 //! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher` |
-//! | Fraud | `evidence`, `rivals`, `audit` |
+//! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
 //! Each role has `handle_*` methods for its inputs and an `advance` method for its timers, and acts
@@ -17,9 +17,11 @@ mod aggregator;
 mod apply;
 mod audit;
 mod backfill;
+mod batch_builder;
 mod cadence;
 mod catch_up;
 mod clients;
+mod conflicts;
 mod context;
 mod dispatch;
 mod endorser;
@@ -39,9 +41,7 @@ mod ranking;
 mod recent;
 mod recovery;
 mod relay;
-mod rivals;
 mod rules;
-mod sealer;
 mod shares;
 mod status;
 

@@ -88,9 +88,9 @@ pub enum PeerMessage {
     },
     /// Asks for an endorsement of a bundle that comes through relays. A relay also gets its task.
     BundleNotice(Arc<BundleNotice>, Option<Box<RelayTask>>),
-    /// A copy of a bundle. It means nothing without a notice, and its sender vouches for nothing.
+    /// A copy of a bundle. It means nothing without a notice, and its sender is not trusted.
     RelayedBundle(Arc<Bundle>),
-    /// A part of an announced bundle. Its sender vouches for nothing either.
+    /// A part of an announced bundle. Its sender is not trusted either.
     Shard(Shard),
     /// Asks for a `RelayedBundle` with this [`Bundle::compute_digest`].
     FetchBundle(Digest),

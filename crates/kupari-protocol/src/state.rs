@@ -7,8 +7,8 @@ mod evidence;
 mod locks;
 mod logged_batch;
 mod outbox;
+mod queued_ids;
 mod record;
-mod ticket_index;
 
 use std::io;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use kupari_types::{Batch, Committee, Cut, MemberId};
 pub(crate) use apply::HistorySink;
 pub(crate) use coverage::Coverage;
 pub(crate) use locks::LockSlot;
-pub(crate) use outbox::{Outbox, PendingBatch, Stage, Ticket};
+pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
 
 use crate::api::{BalanceAlert, MissingRange, PaymentRequest};
@@ -34,7 +34,7 @@ use crate::message::Direction;
 pub(crate) enum Recovery {
     /// Learn from a quorum what it may have endorsed. Until then it signs nothing.
     Locks,
-    /// Get a new skip certified. Until then it endorses, but accepts and seals no payment.
+    /// Get a new skip certified. Until then it endorses, but accepts and batches no payment.
     Skip,
 }
 
@@ -159,7 +159,7 @@ impl MemberState {
     /// Returns whether a certified header follows the last change to the queue, so that the chain
     /// would reveal a rollback of that change.
     pub fn is_chain_current(&self) -> bool {
-        self.outbox.pending().is_none() && !self.outbox.has_unsealed_change()
+        self.outbox.pending().is_none() && !self.outbox.has_unanchored_change()
     }
 
     /// Iterates over the fraud proofs on which the ledger has not acted yet.
@@ -205,7 +205,7 @@ impl MemberState {
 
     /// Returns whether `request` may be in a batch whose ids the member has lost, and can still get
     /// back: a saved one, or a forgotten one that recovery adopted. Such a payment must neither be
-    /// sealed nor fail.
+    /// batched nor fail.
     pub(crate) fn is_held_for_recovery(&self, request: &PaymentRequest) -> bool {
         let pending_header = self.outbox.pending().map(|pending| &pending.header);
         let forgotten = self.get_lock(self.member).filter(|it| Some(it.header()) != pending_header);

@@ -14,7 +14,7 @@ pub struct Tuning {
     pub history_page_bytes: u64,
     /// The memory for other members' applied batches. A peer that is further behind gets a cut.
     pub recent_bytes: usize,
-    /// The largest batch that this member seals, at most [`MAX_BATCH_PAYMENTS`].
+    /// The largest batch that this member builds, at most [`MAX_BATCH_PAYMENTS`].
     pub max_batch_payments: usize,
     /// The number of queued payments beyond which new ones are turned away.
     pub max_queued_payments: usize,
@@ -36,7 +36,7 @@ pub struct Tuning {
     /// How long the event feed waits for a payer's details before it goes on without them.
     pub details_timeout_ms: u64,
     /// How long a member that sent invalid data is ignored. Longer than an aggregator's turn, so
-    /// that a cheater can waste its time only once.
+    /// that a Byzantine member can waste its time only once.
     pub ban_ms: u64,
 }
 

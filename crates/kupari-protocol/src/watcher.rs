@@ -224,7 +224,7 @@ impl Watcher {
             && self.tasks[Reason::Challenge as usize].is_none()
             && !is_covered(&expected, view)
         {
-            // A cheater that posts a stale checkpoint in every block gets two answers per window.
+            // A Byzantine member that posts a stale checkpoint in every block gets two answers per window.
             let start_height = view.height.max(self.next_challenge_height);
             self.next_challenge_height =
                 start_height.saturating_add(MIN_BLOCKS_BETWEEN_CHALLENGES.max(window / 2));

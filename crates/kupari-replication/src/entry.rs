@@ -18,9 +18,9 @@ use bytes::Bytes;
     BorshDeserialize,
 )]
 pub struct Term {
-    /// The epoch of the node set that the candidate knew. A node that takes over through the
+    /// The version of the node set that the candidate knew. A node that takes over through the
     /// ledger outranks every earlier leader, even one whose term it has forgotten.
-    pub epoch: u64,
+    pub node_set_version: u64,
     /// Greater than every number that the candidate saw, and at least its Unix time.
     pub number: u64,
     /// Random. Restored disks can make a number repeat, but never a whole term.
@@ -62,7 +62,7 @@ pub struct Entry {
 pub enum Payload {
     /// The first entry of every term.
     BeginTerm {
-        /// No running node could vouch for the log, so it may lack committed entries.
+        /// No running node was a voter, so it may lack committed entries.
         is_recovery: bool,
         /// The log before this entry is one that [`Replica::note_restored_log`](crate::Replica::note_restored_log)
         /// marked. It is part of the entry so that no later crash or election can lose the fact.

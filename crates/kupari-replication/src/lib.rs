@@ -6,14 +6,14 @@
 //!
 //! # Safety
 //!
-//! A process is **vouched** while it holds every committed entry that its node ever acknowledged,
-//! and no promise that its node has forgotten can still elect anybody. A process starts unvouched.
+//! A process is a **voter** while it holds every committed entry that its node ever acknowledged,
+//! and no promise that its node has forgotten can still elect anybody. A process starts as a **learner**.
 //!
-//! 1. Only vouched nodes count toward a commit, a round or an ordinary election, so Raft's
+//! 1. Only voters count toward a commit, a round or an ordinary election, so Raft's
 //!    argument applies to them unchanged.
-//! 2. A leader sends entries to an unvouched node, and vouches for it, only after every other node
+//! 2. A leader sends entries to a learner, and promotes it, only after every other node
 //!    has confirmed the leader's term since that process started (`replica/leader.rs`).
-//! 3. With too few vouched nodes, every node must vote and the best log wins. That log has each
+//! 3. With too few voters, every node must vote and the best log wins. That log has each
 //!    committed entry that any disk still holds. No disk may hold it, so the term is flagged as a
 //!    recovery (`replica/election.rs`).
 //! 4. Both nodes of a pair acknowledge each write, unless the ledger names one process that may

@@ -25,7 +25,7 @@ pub(crate) struct NodeState {
     /// The highest term that it follows, leads or voted for. This is the term of the body.
     pub promised: Term,
     pub last: Position,
-    pub is_vouched: bool,
+    pub is_voter: bool,
     /// It has read the node set from the ledger since it started.
     pub has_read_ledger: bool,
 }
@@ -55,8 +55,8 @@ pub(crate) struct Append {
     pub round: u64,
     /// The number of mismatches that the leader has acted on. Identifies obsolete ones.
     pub rewind_count: u64,
-    /// The follower is vouched once it durably matches the leader's log up to this index.
-    pub vouch_index: Option<u64>,
+    /// The follower is promoted once it durably matches the leader's log up to this index.
+    pub promotion_index: Option<u64>,
     /// The follower needs a snapshot unless it matches the leader's log up to this index.
     pub required_index: u64,
 }

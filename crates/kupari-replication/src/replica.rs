@@ -80,7 +80,7 @@ pub struct Replica {
     boot_id: u64,
     log: Log,
     role: Role,
-    is_vouched: bool,
+    is_voter: bool,
     /// The end of the stored log, if a restore or a repair produced that log.
     restored_position: Option<Position>,
     /// This process accepts nothing from a lower term.
@@ -100,7 +100,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Starts an unvouched node from its disk. Everything in `stored` must be durable.
+    /// Starts a learner from its disk. Everything in `stored` must be durable.
     pub fn new(config: Config, stored: StoredLog, now: Time) -> Self {
         let mut rng = StdRng::seed_from_u64(config.seed);
         let log = Log::new(stored);
@@ -112,7 +112,7 @@ impl Replica {
             clock: Clock::new(now, 2 * config.timeouts.heartbeat_ms),
             log,
             role: Role::Leaderless { since_ms: 0 },
-            is_vouched: false,
+            is_voter: false,
             restored_position: None,
             promised: last.term,
             highest_term: last.term,
@@ -150,7 +150,7 @@ impl Replica {
             sibling.pre_vote = None;
         }
 
-        // The body is judged under the sender's node set or a later one.
+        // The body is validated under the sender's node set or a later one.
         self.adopt_node_set(node_set);
         self.observe_term(sender.promised);
         if is_new_boot {
@@ -279,9 +279,9 @@ impl Replica {
         self.outputs.push_back(Output::Write(write));
     }
 
-    /// Returns the number of vouched nodes that must acknowledge a write or a round.
+    /// Returns the number of voters that must acknowledge a write or a round.
     fn get_quorum_size(&self) -> usize {
-        if self.takeover.is_solo { 1 } else { self.config.replicas.len() / 2 + 1 }
+        if self.takeover.is_sole_writer { 1 } else { self.config.replicas.len() / 2 + 1 }
     }
 
     /// Returns whether a write is overdue while a sibling could replace this node.
@@ -301,8 +301,8 @@ impl Replica {
         self.next_broadcast_ms = 0;
     }
 
-    fn become_vouched(&mut self) {
-        self.is_vouched = true;
+    fn become_voter(&mut self) {
+        self.is_voter = true;
         self.takeover.may_rebind = true;
     }
 
@@ -329,7 +329,7 @@ impl Replica {
             boot_id: self.boot_id,
             promised: self.promised,
             last: self.log.get_last_position(),
-            is_vouched: self.is_vouched,
+            is_voter: self.is_voter,
             has_read_ledger: self.takeover.has_read_ledger,
         }
     }

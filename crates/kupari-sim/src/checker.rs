@@ -122,15 +122,16 @@ impl Checker {
             violation!(NodeContract, "member {endorser} endorsed a bundle that nobody sent")
         })?;
         for (Header { payer, index, .. }, digest) in &proposal.headers {
-            let rivals = self.endorsements.entry((*payer, *index)).or_default();
+            let conflicts = self.endorsements.entry((*payer, *index)).or_default();
             require!(
-                !is_intact || rivals.iter().all(|it| it.0 == *digest || !it.1.contains(endorser)),
+                !is_intact
+                    || conflicts.iter().all(|it| it.0 == *digest || !it.1.contains(endorser)),
                 ConflictingEndorsements,
                 "member {endorser} endorsed two headers of payer {payer} at index {index}"
             );
-            match rivals.iter_mut().find(|(other, _)| other == digest) {
+            match conflicts.iter_mut().find(|(other, _)| other == digest) {
                 Some((_, endorsers)) => drop(endorsers.insert(endorser)),
-                None => rivals.push((*digest, MemberSet::from_iter([endorser]))),
+                None => conflicts.push((*digest, MemberSet::from_iter([endorser]))),
             }
         }
         if proposal.honest_endorsers.insert(endorser)

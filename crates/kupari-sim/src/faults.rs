@@ -153,7 +153,7 @@ impl Simulation {
                 self.lose_random_disks(&[host], "fault: disk loss")
             }
             FaultKind::LoseAllDisks if self.checker.permit_rollback(member) => {
-                // A subset tests the pair whose solo node alone is rolled back.
+                // A subset tests the pair whose sole writer alone is rolled back.
                 let hosts = if self.rng.random_bool(0.7) { &siblings[..] } else { &[host] };
                 self.lose_random_disks(hosts, "fault: member rollback")
             }
@@ -239,10 +239,10 @@ impl Simulation {
     fn is_disk_redundant(&self, host_id: HostId) -> bool {
         let host = &self.hosts[host_id];
         let mut siblings = self.groups[host.group].hosts.iter().filter(|&&it| it != host_id);
-        let solo = self.ledger.view().get_account(host.member).node_set.solo;
+        let sole_writer = self.ledger.view().get_account(host.member).node_set.sole_writer;
         siblings.clone().count() > 0
             && siblings.all(|&sibling| !self.hosts[sibling].has_lost_writes)
-            && solo.is_none_or(|solo| solo.replica != host.replica)
+            && sole_writer.is_none_or(|sole_writer| sole_writer.replica != host.replica)
     }
 
     fn lose_random_disks(&mut self, hosts: &[HostId], name: &'static str) -> &'static str {

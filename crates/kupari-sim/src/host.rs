@@ -39,7 +39,7 @@ pub(crate) struct Host {
     pub replica: ReplicaId,
     pub disk: Disk,
     pub backups: Vec<DiskImage>,
-    /// The disk may lack writes that it acknowledged, and no sibling has vouched for it since.
+    /// The disk may lack writes that it acknowledged, and no sibling has promoted it since.
     pub has_lost_writes: bool,
     /// The node does not start, even when a fault that crashed it ends.
     pub is_stopped: bool,

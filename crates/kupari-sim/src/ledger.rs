@@ -55,12 +55,12 @@ impl Simulation {
             tracing::info!(?status.outcome, "executed a transaction");
             let is_honest = self.ledger.honest_submissions.remove(&status.id);
             if let TransactionOutcome::Rejected { reason, .. } = status.outcome {
-                require!(!is_honest, SoloSettlement, "an honest submission failed: {reason}");
+                require!(!is_honest, LoneSettlement, "an honest submission failed: {reason}");
             }
         }
         self.checker.check_ledger(&executed.view, self.ledger.server.contract().accepted_cut())?;
         let host = self.rng.random_range(0..self.hosts.len());
-        self.check_solo_settlement(host)?;
+        self.check_lone_settlement(host)?;
         (0..self.hosts.len()).for_each(|host| self.send_ledger_view(host));
         Ok(())
     }
@@ -111,7 +111,7 @@ impl Simulation {
             }
             Ok(_) | Err(AdmissionError::QuotaExceeded | AdmissionError::StaleReference { .. }) => {}
             Err(error) if is_honest => {
-                return Err(violation!(SoloSettlement, "an honest submission is invalid: {error}"));
+                return Err(violation!(LoneSettlement, "an honest submission is invalid: {error}"));
             }
             Err(_) => {}
         }

@@ -44,7 +44,7 @@ impl Simulation {
                 if self.count_byzantine_payments() == earlier_count {
                     return Err(violation);
                 }
-                // A cheater that is still paying keeps the newest payments unsettled at every
+                // A Byzantine member that is still paying keeps the newest payments unsettled at every
                 // moment. Honest payers' payments are due now, and the rest once it stops.
                 for &member in &honest_members {
                     self.check_finished(member)?;
@@ -195,7 +195,7 @@ impl Simulation {
     fn check_payer_is_settled(&self, member: MemberId, payer: MemberId) -> Outcome {
         let (group, chains) = (&self.groups[member.index()], &self.checker.chains);
         let cut = self.get_state(member).cut();
-        // With split locks, the cheaters' endorsements can certify one header that nobody applies.
+        // With split locks, the Byzantine members' endorsements can certify one header that nobody applies.
         let has_hidden_head = self.are_locks_split(payer)
             && cut.get_index(payer) + 1 == chains.cut().get_index(payer);
         require!(
@@ -229,7 +229,7 @@ impl Simulation {
             let process = self.hosts[host].process.as_mut().expect("all nodes run");
             let status = process.node.get_status();
             require!(
-                status.replication.is_vouched,
+                status.replication.is_voter,
                 Progress,
                 "node {name} has not rejoined: {status:?}"
             );

@@ -20,7 +20,7 @@ pub enum Check {
     /// P4, P6: a status moves one way and agrees with the payer's chain.
     Status,
     /// P5: the ledger accepts the checkpoint of any single honest disk.
-    SoloSettlement,
+    LoneSettlement,
     /// P6: an id is paid at most once.
     DuplicatePayment,
     /// P6: an honest member never signs two conflicting payment headers, and is never slashed.

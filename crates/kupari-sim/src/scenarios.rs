@@ -2,7 +2,7 @@
 //! check of the random runs applies to them too.
 
 mod aggregators;
-mod cheaters;
+mod byzantine_members;
 mod clients;
 mod decoders;
 mod pacing;
@@ -22,14 +22,14 @@ use crate::host::HostId;
 use crate::report::{Outcome, require};
 use crate::simulation::Simulation;
 
-const CHEATER: MemberId = MemberId(0);
+const BYZANTINE: MemberId = MemberId(0);
 const DEPOSIT: u64 = 1_000 * AMOUNT_UNIT;
 const TIMEOUT_MS: u64 = 120_000;
 
-/// Returns a configuration whose first `cheater_count` members do only what the script says.
-fn create_config(member_count: usize, cheater_count: usize) -> Config {
+/// Returns a configuration whose first `byzantine_count` members do only what the script says.
+fn create_config(member_count: usize, byzantine_count: usize) -> Config {
     let mut config = Config::create_fault_free(1, member_count);
-    for member in &mut config.members[..cheater_count] {
+    for member in &mut config.members[..byzantine_count] {
         (member.node_count, member.behaviors) = (1, vec![Behavior::Silence]);
     }
     config
@@ -98,14 +98,14 @@ impl Simulation {
         }
     }
 
-    /// Has `endorsers` endorse the next batch of [`CHEATER`], and shows nobody the result.
+    /// Has `endorsers` endorse the next batch of [`BYZANTINE`], and shows nobody the result.
     fn propose_next_batch(
         &mut self,
         payments: &[(MemberId, u64)],
         endorsers: &[MemberId],
     ) -> Outcome<Arc<Bundle>> {
-        let batch = self.create_batch(&self.checker.chains.cut().clone(), CHEATER, payments);
-        let bundle = self.propose_bundle(CHEATER, vec![batch], endorsers);
+        let batch = self.create_batch(&self.checker.chains.cut().clone(), BYZANTINE, payments);
+        let bundle = self.propose_bundle(BYZANTINE, vec![batch], endorsers);
         self.run_for(300)?;
         Ok(bundle)
     }
@@ -117,11 +117,11 @@ impl Simulation {
 
     fn reveal_certificate(&mut self, bundle: &Bundle, recipients: &[MemberId]) -> Outcome {
         let message = PeerMessage::Certified(Box::new(self.get_certified_header(bundle)));
-        self.send_as_member(CHEATER, recipients, message);
+        self.send_as_member(BYZANTINE, recipients, message);
         self.run_for(300)
     }
 
-    /// Has every honest member endorse and apply the next batch of [`CHEATER`].
+    /// Has every honest member endorse and apply the next batch of [`BYZANTINE`].
     fn certify_publicly(&mut self, payments: &[(MemberId, u64)]) -> Outcome {
         let honest_members: Vec<_> = self.iter_honest_members().collect();
         let bundle = self.propose_next_batch(payments, &honest_members)?;

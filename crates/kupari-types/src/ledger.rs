@@ -24,14 +24,14 @@ pub type ReplicaId = u8;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeSet {
     /// The number of changes so far.
-    pub epoch: u64,
+    pub version: u64,
     /// The process that may write alone, or `None` if writes need both nodes.
-    pub solo: Option<SoloNode>,
+    pub sole_writer: Option<SoleWriter>,
 }
 
 /// One run of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SoloNode {
+pub struct SoleWriter {
     /// The node.
     pub replica: ReplicaId,
     /// Random, drawn when the process started.
@@ -150,7 +150,7 @@ impl LedgerView {
     pub fn reverts(&self, other: &Self) -> bool {
         let list_counters = |it: &AccountView| {
             let flags = [it.is_slashed, it.closing_height.is_some()].map(u128::from);
-            let indexes = [it.accepted_index, it.settled_next_sequence, it.node_set.epoch];
+            let indexes = [it.accepted_index, it.settled_next_sequence, it.node_set.version];
             let amounts = [it.deposited, it.released, it.withdrawn];
             amounts.into_iter().chain(indexes.map(u128::from)).chain(flags)
         };
@@ -194,7 +194,7 @@ pub enum Transaction {
         /// The sender's locks on closing payers, in payer order. They raise the reserves.
         locks: Vec<SignedHeader>,
     },
-    /// Slashes a cheater.
+    /// Slashes a Byzantine member.
     SubmitFraudProof(FraudProof),
     /// Adds to the sender's deposit.
     Deposit {
@@ -205,7 +205,7 @@ pub enum Transaction {
     },
     /// Starts closing the sender's account.
     CloseAccount,
-    /// Replaces the sender's node set if `node_set.epoch` is the current epoch plus one.
+    /// Replaces the sender's node set if `node_set.version` is the current version plus one.
     Reconfigure {
         /// The new value.
         node_set: NodeSet,

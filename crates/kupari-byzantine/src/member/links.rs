@@ -125,7 +125,7 @@ impl Links {
             behaviors: &self.behaviors,
             coalition: &self.coalition,
             observations: &self.observations,
-            // A ban is local to one victim, so every aggregator must find each cheater again.
+            // A ban is local to one victim, so every aggregator must find each Byzantine member again.
             detectable_probability: 1.0,
             max_cancelling_root_byte: u8::MAX,
             shift_endorsement: &shift_endorsement,

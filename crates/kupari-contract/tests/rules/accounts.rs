@@ -2,7 +2,7 @@
 
 use kupari_contract::AdmissionError;
 use kupari_types::ledger::api::Outcome;
-use kupari_types::ledger::{NodeSet, SignedTransaction, SoloNode, Transaction};
+use kupari_types::ledger::{NodeSet, SignedTransaction, SoleWriter, Transaction};
 use kupari_types::{Digest, MemberId};
 
 use crate::fixture::*;
@@ -25,13 +25,15 @@ fn deposit_is_idempotent_per_member() {
 #[test]
 fn only_one_of_two_racing_node_sets_is_installed() {
     let mut fixture = Fixture::new(4);
-    let create_node_set =
-        |epoch, replica| NodeSet { epoch, solo: Some(SoloNode { replica, boot_id: 7 }) };
+    let create_node_set = |version, replica| NodeSet {
+        version,
+        sole_writer: Some(SoleWriter { replica, boot_id: 7 }),
+    };
     let reconfigure =
-        |epoch, replica| Transaction::Reconfigure { node_set: create_node_set(epoch, replica) };
+        |version, replica| Transaction::Reconfigure { node_set: create_node_set(version, replica) };
     fixture.submit_transaction(PAYER, reconfigure(1, 0)).unwrap();
-    fixture.assert_rejected(PAYER, reconfigure(1, 1), "next epoch is 2");
-    fixture.assert_rejected(PAYER, reconfigure(3, 1), "next epoch is 2");
+    fixture.assert_rejected(PAYER, reconfigure(1, 1), "next version is 2");
+    fixture.assert_rejected(PAYER, reconfigure(3, 1), "next version is 2");
     fixture.assert_redundant(PAYER, reconfigure(1, 0));
     assert_eq!(fixture.get_account(PAYER).node_set, create_node_set(1, 0));
     fixture.assert_applied(PAYER, reconfigure(2, 1));

@@ -52,7 +52,7 @@ enum Step {
     },
     ProduceBlocks(u64),
     Restart,
-    /// More than f cheaters certify any payment after any earlier cut.
+    /// More than f Byzantine members certify any payment after any earlier cut.
     CertifyFork {
         cut: Index,
         payer: MemberId,
@@ -71,7 +71,7 @@ fn generate_payee() -> impl Strategy<Value = MemberId> {
     (0..=MEMBER_COUNT).prop_map(MemberId)
 }
 
-/// Returns the steps that at most f cheaters can cause.
+/// Returns the steps that at most f Byzantine members can cause.
 fn generate_tolerated_step() -> impl Strategy<Value = Step> {
     prop_oneof![
         8 => (generate_member(), generate_payee(), 1..=100u64, 0..20usize).prop_map(
@@ -225,7 +225,7 @@ proptest! {
     })]
 
     #[test]
-    fn funds_are_conserved_with_any_number_of_cheaters(
+    fn funds_are_conserved_with_any_number_of_byzantine_members(
         steps in prop::collection::vec(generate_any_step(), 0..80),
     ) {
         let mut model = Model::run_steps(steps);

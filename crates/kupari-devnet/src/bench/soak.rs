@@ -49,7 +49,7 @@ pub async fn run_soak(
         let read_stale_cut = async {
             // The survivor is left with at least `absence` of payments to settle.
             sleep_until(session.start + options.return_duration).await;
-            survivor::read_cut(devnet, plan.cheater).await
+            survivor::read_cut(devnet, plan.byzantine).await
         };
         let scenario =
             async { tokio::join!(apply_outages(session, monitor, options, &plan), read_stale_cut) };

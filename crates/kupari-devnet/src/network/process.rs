@@ -76,7 +76,7 @@ impl Process {
     pub(super) fn spawn(&self, launcher: &Launcher) -> anyhow::Result<Child> {
         let executable = &launcher.executable;
         let lock_path = self.directory.join(LOCK_FILE);
-        // The previous pid is erased first, so that the new lock never vouches for it.
+        // The previous pid is erased first, so that the new lock is never attributed to it.
         fs::write(&lock_path, "")?;
         let log = File::options().create(true).append(true).open(self.get_log_file())?;
         let mut command = Command::new(executable);

@@ -140,8 +140,8 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
     Some(NodeStatus {
         leading: status.is_leading,
         leader: status.leader,
-        vouched: status.replication.is_vouched,
-        single_node: status.replication.is_solo,
+        vouched: status.replication.is_voter,
+        single_node: status.replication.is_sole_writer,
         in_sync_count: status.replication.in_sync_count,
         siblings: links
             .map(|(&replica, &connected)| SiblingStatus { replica, connected })

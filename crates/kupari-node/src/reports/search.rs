@@ -32,7 +32,7 @@ const LOOKUP_BUFFER_BYTES: u64 = 2 << 10;
 pub struct SearchCursor {
     is_descending: bool,
     /// The boundary among the unfinished payments, or `None` once they are all examined.
-    ticket: Option<u64>,
+    queue_index: Option<u64>,
     /// The boundary in the history: the offset of an entry, and an index among its payments.
     row: (u64, u32),
     /// The end of the history that is searched.
@@ -45,7 +45,7 @@ impl SearchCursor {
         let is_descending = order == Order::Newest;
         let boundary = if is_descending { u64::MAX } else { 0 };
         let history_end = HistoryPosition::default();
-        Self { is_descending, ticket: Some(boundary), row: (boundary, 0), history_end }
+        Self { is_descending, queue_index: Some(boundary), row: (boundary, 0), history_end }
     }
 
     /// Returns the order of the search.
@@ -100,7 +100,7 @@ pub struct Search {
 impl Search {
     /// Starts a page of up to `limit` payments.
     pub fn new(filter: Filter, mut cursor: SearchCursor, limit: usize) -> Self {
-        cursor.ticket = cursor.ticket.filter(|_| filter.admits_unfinished());
+        cursor.queue_index = cursor.queue_index.filter(|_| filter.admits_unfinished());
         Self {
             rows: Vec::new(),
             filter,
@@ -113,13 +113,13 @@ impl Search {
 
     /// Returns what the next step needs from the core.
     pub fn get_list_query(&self) -> ListQuery {
-        let limit = match self.cursor.ticket {
+        let limit = match self.cursor.queue_index {
             None => 0,
             Some(_) if self.step_count == 0 => MAX_LIST_LIMIT.min(self.limit as u32 + 1),
             Some(_) => MAX_LIST_LIMIT,
         };
-        let boundary_ticket = self.cursor.ticket.unwrap_or(0);
-        ListQuery { boundary_ticket, is_descending: self.cursor.is_descending, limit }
+        let boundary_queue_index = self.cursor.queue_index.unwrap_or(0);
+        ListQuery { boundary_queue_index, is_descending: self.cursor.is_descending, limit }
     }
 
     /// Examines the payments of `listing` and, when it is their turn, those of the history. Blocks.
@@ -145,7 +145,7 @@ impl Search {
                     if self.cursor.history_end.offset == 0 {
                         self.cursor.history_end = history_end;
                     }
-                    self.cursor.ticket = None;
+                    self.cursor.queue_index = None;
                     self.scan_history(reports, &settled_next_sequences)?
                 }
                 flow => flow,
@@ -177,9 +177,9 @@ impl Search {
 
     fn scan_unfinished(&mut self, payments: Vec<(u64, PaymentView)>) -> ControlFlow<()> {
         self.budget.add_cost(payments.len());
-        for (ticket, payment) in payments {
+        for (queue_index, payment) in payments {
             self.examine_row(payment.into())?;
-            self.cursor.ticket = Some(ticket + u64::from(!self.cursor.is_descending));
+            self.cursor.queue_index = Some(queue_index + u64::from(!self.cursor.is_descending));
         }
         Continue(())
     }

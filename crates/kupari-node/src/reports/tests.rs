@@ -106,7 +106,10 @@ fn payment_that_finishes_between_pages_is_not_left_out() {
                 fixture.append_entry(HistoryBody::Failed(payment, Failure::Expired), Vec::new());
             }
         }
-        assert!((0..40).all(|ticket| ids.contains(&format!("queued {ticket}"))), "{ids:?}");
+        assert!(
+            (0..40).all(|queue_index| ids.contains(&format!("queued {queue_index}"))),
+            "{ids:?}"
+        );
     }
 }
 

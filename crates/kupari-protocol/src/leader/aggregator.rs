@@ -17,7 +17,7 @@ use super::fetch_queue::FetchReason;
 use super::invalid::InvalidData;
 use super::ranking::Ranking;
 use super::relay::Relay;
-use super::rules::{Verdict, judge_batch};
+use super::rules::{Validation, validate_batch};
 use super::shares::Step;
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
 
@@ -86,10 +86,10 @@ impl Aggregator {
             return Ok(());
         }
         let (payer, index) = (batch.header().payer, batch.header().index);
-        match judge_batch(context, &batch) {
-            Verdict::Invalid => return Err(InvalidData("invalid batch")),
-            Verdict::Conflict(other) => context.check_double_spend(&other, batch.signed()),
-            Verdict::Behind if from != context.member => {
+        match validate_batch(context, &batch) {
+            Validation::Invalid => return Err(InvalidData("invalid batch")),
+            Validation::Conflict(other) => context.check_double_spend(&other, batch.signed()),
+            Validation::Behind if from != context.member => {
                 context.fetch_queue.push(from, FetchReason::Unknown)
             }
             _ => {}
@@ -185,21 +185,27 @@ impl Aggregator {
     /// that one down, and so make more payers late. A censored payer loses only the timeout.
     fn defer_to_selected(&mut self, context: &mut Context, ranking: &Ranking) -> bool {
         let selected = ranking.select_aggregator(context);
-        if selected == context.member || context.is_due(context.cadence.get_busy_until_ms()) {
+        if selected == context.member || context.poll_deadline(context.cadence.get_busy_until_ms())
+        {
             return false;
         }
         self.queue.retain(|_, queued| !context.is_applied(&queued.batch));
         for queued in self.queue.values_mut() {
             // A batch that is ahead of the cut is unchecked, and could get this member banned.
             if queued.may_forward
-                && matches!(judge_batch(context, &queued.batch), Verdict::Fresh | Verdict::Known)
+                && matches!(
+                    validate_batch(context, &queued.batch),
+                    Validation::Fresh | Validation::Known
+                )
             {
                 queued.may_forward = false;
                 context.send(selected, PeerMessage::Submit(queued.batch.clone()));
             }
         }
         let oldest_ms = self.queue.values().map(|queued| queued.received_ms).min();
-        oldest_ms.is_none_or(|time_ms| !context.is_due(time_ms + context.cadence.get_timeout_ms()))
+        oldest_ms.is_none_or(|time_ms| {
+            !context.poll_deadline(time_ms + context.cadence.get_timeout_ms())
+        })
     }
 
     fn collect_shares(&mut self, context: &mut Context, ranking: &Ranking, relay: &Relay) {
@@ -230,20 +236,21 @@ impl Aggregator {
         }
     }
 
-    /// Lets the next bundle go ahead of rounds that are late. The batches of a spoiled round are
+    /// Lets the next bundle go ahead of rounds that are late. The batches of a refused round are
     /// bundled again at once. Those of a round that timed out come back if their payers retry here.
     fn expire_rounds(&mut self, context: &mut Context) {
         for round in &mut self.rounds {
-            if round.blocks_until_ms.take_if(|until_ms| context.is_due(*until_ms)).is_none() {
+            if round.blocks_until_ms.take_if(|until_ms| context.poll_deadline(*until_ms)).is_none()
+            {
                 continue;
             }
             tracing::debug!(
                 batch_count = round.bundle.batches.len(),
-                is_spoiled = round.is_spoiled,
+                is_refused = round.is_refused,
                 "a round is late"
             );
             self.stalled_at_version = None;
-            if !round.is_spoiled {
+            if !round.is_refused {
                 continue;
             }
             for batch in round.bundle.batches.iter().cloned() {
@@ -261,7 +268,7 @@ impl Aggregator {
         let launch_ms = context.cadence.get_launch_time_ms(self.queue.len(), self.last_arrival_ms);
         let deadline_ms =
             *self.launch_deadline_ms.get_or_insert(context.cadence.get_launch_deadline_ms());
-        if !context.is_due(self.next_bundle_ms.max(launch_ms.min(deadline_ms))) {
+        if !context.poll_deadline(self.next_bundle_ms.max(launch_ms.min(deadline_ms))) {
             return;
         }
         self.launch_deadline_ms = None;
@@ -277,15 +284,15 @@ impl Aggregator {
 
     /// Returns whether the queued batch of `payer` is bundled apart.
     fn is_isolated(&self, context: &Context, payer: MemberId) -> bool {
-        // Until the ledger slashes a proven double spender, any of its batches may have a rival.
+        // Until the ledger slashes a proven double spender, any of its batches may have a conflicting header.
         context.now_ms() < self.isolated_until_ms[payer.index()]
             || context.state().has_evidence_against(payer)
-            || context.rivals.is_suspect(self.queue[&payer].batch.header(), context.now_ms())
+            || context.conflicts.is_suspect(self.queue[&payer].batch.header(), context.now_ms())
     }
 
     fn start_isolated_round(&mut self, context: &mut Context) {
         if self.queue.keys().any(|&payer| self.is_isolated(context, payer))
-            && context.is_due(self.next_isolated_bundle_ms)
+            && context.poll_deadline(self.next_isolated_bundle_ms)
         {
             self.next_isolated_bundle_ms = context.schedule(context.cadence.get_timeout_ms());
             let batches = self.take_batches(context, true, 1);
@@ -303,12 +310,12 @@ impl Aggregator {
         limit: usize,
     ) -> Vec<Arc<Batch>> {
         let mut ready = Vec::new();
-        self.queue.retain(|&payer, queued| match judge_batch(context, &queued.batch) {
-            Verdict::Fresh | Verdict::Known if !context.is_applied(&queued.batch) => {
+        self.queue.retain(|&payer, queued| match validate_batch(context, &queued.batch) {
+            Validation::Fresh | Validation::Known if !context.is_applied(&queued.batch) => {
                 ready.push((queued.received_ms, payer));
                 true
             }
-            Verdict::Behind => context.now_ms() < queued.received_ms + SUBMISSION_LIFETIME_MS,
+            Validation::Behind => context.now_ms() < queued.received_ms + SUBMISSION_LIFETIME_MS,
             _ => false,
         });
         ready.retain(|&(_, payer)| self.is_isolated(context, payer) == is_isolated);

@@ -75,7 +75,7 @@ pub(super) fn apply_update(context: &mut Context, update: CutUpdate) -> Result<(
     apply_certified(context, entries, batches)
 }
 
-/// Returns whether `head` is later than the member's head of that payer, or a rival of it.
+/// Returns whether `head` is later than the member's head of that payer, or a header that conflicts with it.
 fn is_unknown(context: &Context, head: &Head) -> bool {
     let own_head = context.state().cut().get_head(head.header().payer);
     own_head.is_none_or(|own| {
@@ -104,9 +104,9 @@ pub(super) fn apply_certified(
         return Err(InvalidData("invalid payer signature"));
     }
     entries.retain(|entry| {
-        !context.check_rival_head(&entry.head) && !context.check_shrunk_totals(entry)
+        !context.check_conflicting_head(&entry.head) && !context.check_shrunk_totals(entry)
     });
-    batches.retain(|(_, head)| !context.check_rival_head(head));
+    batches.retain(|(_, head)| !context.check_conflicting_head(head));
 
     for _ in 0..MAX_SOLVENCY_PASSES {
         let mut cut = context.state().cut().clone();

@@ -1,7 +1,7 @@
 //! Finds the double spends that a merged cut would hide.
 //!
 //! A lock is normally compared with the certified header that replaces it. A merge can jump past
-//! the lock's index instead, so a cheater that keeps paying during a partition would erase the
+//! the lock's index instead, so a Byzantine member that keeps paying during a partition would erase the
 //! evidence. The member therefore shows such *overtaken* locks to every peer in turn. The payees
 //! of the certified batch keep its signed header for good, and the others for a while.
 
@@ -32,7 +32,7 @@ pub(super) struct Auditor {
 
 impl Auditor {
     /// Makes two passes over all members. The second reaches a payee that was away during the first,
-    /// or whose history still lacked the batch because the cheater withheld its remittance.
+    /// or whose history still lacked the batch because the Byzantine member withheld its remittance.
     pub fn advance(&mut self, context: &mut Context) {
         if self.headers.is_empty() && self.checked_version != Some(context.cut_version()) {
             self.checked_version = Some(context.cut_version());
@@ -43,7 +43,7 @@ impl Auditor {
         }
         if self.headers.is_empty()
             || !context.has_quorum_connected()
-            || !context.is_due(self.next_send_ms)
+            || !context.poll_deadline(self.next_send_ms)
         {
             return;
         }

@@ -109,7 +109,7 @@ impl Backfill {
         self.fetches
             .retain(|&(direction, peer), _| state.get_uncovered_amount(direction, peer) > 0);
         self.send_queries(context);
-        if context.is_due(self.next_hole_scan_ms) {
+        if context.poll_deadline(self.next_hole_scan_ms) {
             self.next_hole_scan_ms = context.schedule(context.tuning.details_timeout_ms / 4);
             self.hole_queries = MemberSet::default();
             context.committee.members().for_each(|payer| self.query_hole(context, payer));
@@ -120,9 +120,9 @@ impl Backfill {
     fn send_queries(&mut self, context: &mut Context) {
         let (mut due, mut active_count) = (Vec::new(), 0);
         for (&key, fetch) in &mut self.fetches {
-            if context.is_due(fetch.query_ms) {
+            if context.poll_deadline(fetch.query_ms) {
                 due.push((key, fetch));
-            } else if !context.is_due(fetch.active_until_ms) {
+            } else if !context.poll_deadline(fetch.active_until_ms) {
                 active_count += 1;
             }
         }
@@ -290,8 +290,8 @@ fn finish_outgoing(context: &mut Context, payee: MemberId, end_sequence: u64) {
     let queue = state.outbox().queue().iter();
     let suspects = queue
         .filter(|(_, it)| it.request.payee == payee && state.is_possible_duplicate(&it.request));
-    for ticket in suspects.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
-        context.record(Record::Fail(ticket, Failure::PossibleDuplicate));
+    for queue_index in suspects.map(|(&queue_index, _)| queue_index).collect::<Vec<_>>() {
+        context.record(Record::Fail(queue_index, Failure::PossibleDuplicate));
     }
     context.is_queue_unblocked = true;
     context.wake_at(0);

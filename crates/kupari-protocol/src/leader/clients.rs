@@ -226,7 +226,7 @@ impl Clients {
         committed: &mut Committed<'_>,
         mut call: Call,
     ) -> io::Result<()> {
-        let is_due = context.is_due(call.wait_until_ms);
+        let is_due = context.poll_deadline(call.wait_until_ms);
         let response = match &mut call.work {
             Work::Submit(submit) => (is_due || submit.is_finished(committed.state))
                 .then(|| submit.create_response(context, committed))
@@ -261,7 +261,7 @@ impl Clients {
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
         while let Some(oldest) = self.gated.first_entry()
-            && context.is_due(oldest.get().received_ms + COMMIT_TIMEOUT_MS)
+            && context.poll_deadline(oldest.get().received_ms + COMMIT_TIMEOUT_MS)
         {
             let call = oldest.remove();
             self.payment_count -= call.get_payment_count();
@@ -269,7 +269,8 @@ impl Clients {
             context.respond(call.origin, Err(RequestError::NotReady(reason.to_owned())));
         }
         let history_end = committed.history.get_end();
-        if self.examined_history_end != history_end || context.is_due(self.next_deadline_ms) {
+        if self.examined_history_end != history_end || context.poll_deadline(self.next_deadline_ms)
+        {
             (self.examined_history_end, self.next_deadline_ms) = (history_end, u64::MAX);
             for call in std::mem::take(&mut self.waiting) {
                 self.answer_or_wait(context, committed, call)?;
@@ -289,9 +290,9 @@ impl Clients {
 /// Cancels a queued payment, unless the chain may contain it after a restore.
 fn cancel_payment(context: &mut Context, id: &str) {
     let state = context.state();
-    if let Some((payment, Stage::Queued(ticket))) = state.outbox().find(id)
+    if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && !state.is_held_for_recovery(&payment.request)
     {
-        context.record(Record::Fail(ticket, Failure::Cancelled));
+        context.record(Record::Fail(queue_index, Failure::Cancelled));
     }
 }

@@ -7,13 +7,13 @@ use kupari_types::{Batch, CertificateVerifier, Committee, MemberId, Time};
 use rand::rngs::StdRng;
 
 use super::cadence::Cadence;
+use super::conflicts::Conflicts;
 use super::feed::IncomingBatch;
 use super::fetch_queue::FetchQueue;
 use super::finished_ids::FinishedIds;
 use super::gate::{Action, Gate};
 use super::peers::Peers;
 use super::recent::RecentBatches;
-use super::rivals::Rivals;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
@@ -36,7 +36,7 @@ pub(super) struct Context {
     pub cadence: Cadence,
     pub peers: Peers,
     pub recent: RecentBatches,
-    pub rivals: Rivals,
+    pub conflicts: Conflicts,
     pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
     pub rng: StdRng,
@@ -49,7 +49,7 @@ pub(super) struct Context {
     pub incoming_batches: Vec<IncomingBatch>,
     /// Payers whose heads moved without their batches, until the feed takes them.
     pub merged_payers: Vec<MemberId>,
-    /// Set when recovery releases queued payments that it held, until the sealer takes note.
+    /// Set when recovery releases queued payments that it held, until the batch builder takes note.
     pub is_queue_unblocked: bool,
     /// Grows whenever the cut or the ledger view changes.
     cut_version: u64,
@@ -63,7 +63,7 @@ impl Context {
             cadence: Cadence::new(&tuning, committee.member_count()),
             peers: Peers::new(&committee, member),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
-            rivals: Rivals::new(committee.member_count()),
+            conflicts: Conflicts::new(committee.member_count()),
             fetch_queue: FetchQueue::default(),
             // Enough for the certificates of every head, and of the bundles of several minutes.
             verifier: CertificateVerifier::new(committee.clone(), 3_500),
@@ -99,7 +99,7 @@ impl Context {
     }
 
     /// Returns whether `deadline_ms` has passed. If not, the leader is advanced again by then.
-    pub fn is_due(&mut self, deadline_ms: u64) -> bool {
+    pub fn poll_deadline(&mut self, deadline_ms: u64) -> bool {
         let is_due = deadline_ms <= self.now_ms();
         if !is_due {
             self.wake_at(deadline_ms);
@@ -141,8 +141,8 @@ impl Context {
             self.cut_version += 1;
         }
         match &record {
-            Record::Fail(ticket, _) => {
-                let id = self.state.outbox().queue()[ticket].id();
+            Record::Fail(queue_index, _) => {
+                let id = self.state.outbox().queue()[queue_index].id();
                 self.finished_ids.insert(&self.gate, id);
             }
             Record::Deliver(receipt) if receipt.payee != self.member => {

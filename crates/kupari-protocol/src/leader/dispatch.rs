@@ -141,14 +141,14 @@ impl Leader {
         let certified = self.endorser.handle_certificate(context, aggregator, certificate)?;
         let Some((bundle, received_ms)) = certified else { return Ok(()) };
         self.ranking.handle_certificate(context, aggregator, &bundle);
-        // A cheater's certificates, or those for a few late payers, must not move the timers.
+        // A Byzantine member's certificates, or those for a few late payers, must not move the timers.
         let is_selected = aggregator == self.ranking.select_aggregator(context);
         // An isolated payer's bundle has one batch, whichever aggregator sends it.
         let sets_turn = self.ranking.is_expected(context, aggregator)
             && !self.ranking.is_stalling(context, aggregator)
             && (is_selected && bundle.batches.len() > 1
                 || !context.cadence.is_minor_bundle(context.now_ms(), bundle.batches.len()));
-        // Cheaters can keep certifying their own batches through the next aggregator. Their short
+        // Byzantine members can keep certifying their own batches through the next aggregator. Their short
         // rounds would shrink the timeouts, and their signers would pass for honest ones.
         let has_honest_payer = bundle.find_batch(context.member).is_some()
             || bundle.batches.len() > context.committee.fault_tolerance();

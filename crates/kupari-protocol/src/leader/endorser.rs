@@ -11,7 +11,7 @@ use super::fetch_queue::FetchReason;
 use super::gate::Action;
 use super::invalid::{InvalidData, check_payer_order};
 use super::ranking::Ranking;
-use super::rules::{Verdict, is_ahead_of_cut, judge_batch};
+use super::rules::{Validation, is_ahead_of_cut, validate_batch};
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
 use crate::state::Record;
 
@@ -159,12 +159,12 @@ impl Endorser {
         let mut best = None;
         for (index, held) in self.bundles.iter_mut().enumerate() {
             if !held.poll_ready(context, ranking)
-                || !context.is_due(self.next_turn_ms[held.aggregator.index()])
+                || !context.poll_deadline(self.next_turn_ms[held.aggregator.index()])
             {
                 continue;
             }
             let is_expected = ranking.is_expected(context, held.aggregator);
-            if is_expected || context.is_due(self.next_unexpected_turn_ms) {
+            if is_expected || context.poll_deadline(self.next_unexpected_turn_ms) {
                 best = best.max(Some((is_expected, held.compute_priority(context), index)));
             }
         }
@@ -202,7 +202,7 @@ impl HeldBundle {
         if *reached_count == self.bundle.batches.len() {
             return true;
         }
-        if context.is_due(*fetch_ms) {
+        if context.poll_deadline(*fetch_ms) {
             // Anybody can send a bundle that is ahead, so only an expected aggregator goes first.
             if ranking.is_expected(context, self.aggregator) {
                 context.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);
@@ -233,18 +233,18 @@ impl HeldBundle {
         let (mut fresh, mut objections, mut is_behind) = (Vec::new(), Vec::new(), false);
         for batch in &self.bundle.batches {
             let payer = batch.header().payer;
-            match judge_batch(context, batch) {
-                Verdict::Fresh => fresh.push(batch.clone()),
-                Verdict::Known => {}
-                Verdict::Behind => is_behind = true,
-                Verdict::Conflict(other) => {
+            match validate_batch(context, batch) {
+                Validation::Fresh => fresh.push(batch.clone()),
+                Validation::Known => {}
+                Validation::Behind => is_behind = true,
+                Validation::Conflict(other) => {
                     context.check_double_spend(&other, batch.signed());
                     objections.push(Objection { payer, conflict: Some(*other) });
                 }
-                Verdict::Stale | Verdict::Closing => {
+                Validation::Stale | Validation::Closing => {
                     objections.push(Objection { payer, conflict: None });
                 }
-                Verdict::Invalid => return Err(InvalidData("invalid batch in a bundle")),
+                Validation::Invalid => return Err(InvalidData("invalid batch in a bundle")),
             }
         }
         let root = self.tree.root();

@@ -14,33 +14,33 @@ use crate::state::Record;
 impl Context {
     /// Records the evidence if `unverified` and `verified` prove a double spend.
     pub fn check_double_spend(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
-        self.note_rival(verified, unverified);
+        self.note_conflict(verified, unverified);
         if verified.header.is_double_spend_with(&unverified.header) {
             let proof = FraudProof::DoubleSpend(Box::new([verified.clone(), unverified.clone()]));
             // In this order, so that repeating a known conflict costs no signature check.
             if self.state().is_new_evidence(&proof) && unverified.verify(&self.committee) {
-                self.record(Record::Accuse(proof));
+                self.record(Record::KeepEvidence(proof));
             }
         }
     }
 
     /// Remembers two headers at one index, if it is that of the payer's head or the next. Anybody
-    /// can replay old ones, and a pair far ahead would hide every rival below its index.
-    fn note_rival(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
+    /// can replay old ones, and a pair far ahead would hide every conflicting header below its index.
+    fn note_conflict(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
         let header = &verified.header;
         let head_index = self.state().cut().get_index(header.payer);
         if header.conflicts_with(&unverified.header)
             && header.index == unverified.header.index
             && (head_index..=head_index + 1).contains(&header.index)
-            && self.rivals.is_new(header)
+            && self.conflicts.is_new(header)
             && unverified.verify(&self.committee)
         {
-            self.rivals.insert(header, self.now.monotonic_ms);
+            self.conflicts.insert(header, self.now.monotonic_ms);
         }
     }
 
     /// Returns whether the verified `head` conflicts with the member's own, and records the evidence.
-    pub fn check_rival_head(&mut self, head: &Arc<Head>) -> bool {
+    pub fn check_conflicting_head(&mut self, head: &Arc<Head>) -> bool {
         let own_head = self.state().cut().get_head(head.header().payer);
         let Some(own_head) = own_head.filter(|own| own.header().conflicts_with(head.header()))
         else {
@@ -64,7 +64,7 @@ impl Context {
 
     fn record_evidence(&mut self, proof: FraudProof) {
         if self.state().is_new_evidence(&proof) {
-            self.record(Record::Accuse(proof));
+            self.record(Record::KeepEvidence(proof));
         }
     }
 }
@@ -80,7 +80,7 @@ mod tests {
     use crate::leader::relay::Relay;
 
     #[test]
-    fn rivals_far_ahead_of_the_cut_do_not_hide_later_ones() {
+    fn conflicts_far_ahead_of_the_cut_do_not_hide_later_ones() {
         let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
         let mut context = Context::from_test_network(&network);
         let (mut aggregator, ranking) =
@@ -97,6 +97,6 @@ mod tests {
         aggregator.advance(&mut context, &ranking, &Relay::default());
         assert!(!context.peers.is_banned(payer, 0));
         context.check_double_spend(&sign_skip(1, 1), &sign_skip(1, 2));
-        assert!(context.rivals.is_suspect(&sign_skip(1, 1).header, 0));
+        assert!(context.conflicts.is_suspect(&sign_skip(1, 1).header, 0));
     }
 }

@@ -99,7 +99,7 @@ impl Feed {
     pub fn advance(&mut self, context: &mut Context, backfill: &mut Backfill) {
         if let Some((version, deadline_ms)) = self.idle
             && version == context.cut_version()
-            && !context.is_due(deadline_ms)
+            && !context.poll_deadline(deadline_ms)
         {
             return;
         }
@@ -147,7 +147,7 @@ impl Inbox {
             return !self.early.is_empty();
         }
         let stalled_since_ms = backfill.require_incoming(context, payer);
-        if context.is_due(stalled_since_ms + context.tuning.details_timeout_ms) {
+        if context.poll_deadline(stalled_since_ms + context.tuning.details_timeout_ms) {
             self.report_gap(context, payer);
         }
         true
@@ -167,7 +167,7 @@ impl Inbox {
             }
         }
         for (&index, early) in &mut self.early {
-            if context.is_due(early.fetch_ms) {
+            if context.poll_deadline(early.fetch_ms) {
                 early.fetch_ms = u64::MAX;
                 context.fetch_queue.push(payer, FetchReason::Heads(vec![(payer, index)]));
             }
@@ -185,7 +185,8 @@ impl Inbox {
             let is_ready = is_covered
                 || next.total_before == coverage.total
                     && (next.receipt.remittances.is_some()
-                        || context.is_due(waiting_since_ms + context.tuning.details_timeout_ms));
+                        || context
+                            .poll_deadline(waiting_since_ms + context.tuning.details_timeout_ms));
             let Some(next) = self.undelivered.pop_front_if(|_| is_ready) else { return };
             self.undelivered_bytes -= next.byte_count;
             if !is_covered {

@@ -34,7 +34,7 @@ impl Finisher {
     }
 
     pub fn advance(&mut self, context: &mut Context, ranking: &Ranking) {
-        if !context.is_due(self.next_scan_ms) {
+        if !context.poll_deadline(self.next_scan_ms) {
             return;
         }
         self.next_scan_ms = context.schedule(context.tuning.finish_delay_ms / 2);

@@ -1,6 +1,6 @@
 //! Verifies receipt pages, which is half of the work of a catch-up, outside the node's steps.
 //!
-//! A check reads nothing but its page and the committee. So its verdict holds on any thread, after
+//! A check reads nothing but its page and the committee. So its validation holds on any thread, after
 //! any delay and for any later leader. Everything that depends on the member's state is decided when
 //! `backfill` applies the page, and only this module can create the [`VerifiedPage`] that it takes.
 
@@ -98,7 +98,7 @@ impl fmt::Debug for PageCheck {
 }
 
 impl CheckedPage {
-    /// Returns the sender of the page, and the verdict.
+    /// Returns the sender of the page, and the validation.
     pub(super) fn into_parts(self) -> (MemberId, Result<VerifiedPage, InvalidData>) {
         (self.peer, self.result)
     }

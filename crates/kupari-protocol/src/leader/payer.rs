@@ -2,7 +2,7 @@
 //!
 //! # Why an honest member never signs two payment headers at one index
 //!
-//! A leader seals payments only while it is *fenced*: a skip with a nonce that it drew itself has
+//! A leader batches payments only while it is *fenced*: a skip with a nonce that it drew itself has
 //! been certified, and every later header is its own. Two leaders cannot both be fenced at one
 //! head, so at most one payment header per index ever exists, on any disk or backup, committed or
 //! not. Whoever finds that header may sign it again: the bytes are the same.
@@ -11,11 +11,11 @@
 //! its recovery, and skips are not evidence. That skip uses up the largest batch's worth of
 //! sequence numbers, so no later header overlaps the forgotten one. After a failover without
 //! recovery nothing signed is forgotten, and the skip uses none. A backup may still hold a batch
-//! that was sealed at that skip's index and never signed; lock recovery finds the skip first.
+//! that was built at that skip's index and never signed; lock recovery finds the skip first.
 //!
 //! # Why the chain reveals a rollback
 //!
-//! Every change to the queue is followed by a header: a skip, if no payment can be sealed. A disk
+//! Every change to the queue is followed by a header: a skip, if no payment can be batched. A disk
 //! that lacks the change also lacks that header, so recovery finds the chain ahead of it.
 
 use std::sync::Arc;
@@ -24,10 +24,10 @@ use kupari_types::ledger::AccountStatus;
 use kupari_types::{Batch, Digest, MAX_BATCH_PAYMENTS, MemberId, SignedHeader};
 use rand::RngExt;
 
+use super::batch_builder::BatchBuilder;
 use super::context::Context;
 use super::gate::Action;
 use super::ranking::Ranking;
-use super::sealer::Sealer;
 use crate::message::PeerMessage;
 use crate::state::{Record, Recovery};
 
@@ -71,7 +71,7 @@ pub(super) struct Payer {
     fence: Option<Digest>,
     /// Whether that skip has been certified.
     is_skip_certified: bool,
-    sealer: Sealer,
+    batch_builder: BatchBuilder,
     /// Whether a certificate arrived in this step, so that a new batch would share its sync.
     is_cycle_start: bool,
 }
@@ -135,7 +135,7 @@ impl Payer {
         let Some(pending) = pending.filter(|pending| pending.header == signed.header) else {
             return;
         };
-        let (list, remittances) = self.sealer.take_parts(pending);
+        let (list, remittances) = self.batch_builder.take_parts(pending);
         let index = signed.header.index;
         self.submit(context, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {
@@ -165,7 +165,7 @@ impl Payer {
             return;
         }
         if std::mem::take(&mut context.is_queue_unblocked) {
-            self.sealer.reset();
+            self.batch_builder.reset();
         }
         let head_index = context.state().cut().get_index(context.member);
         match &self.phase {
@@ -182,15 +182,15 @@ impl Payer {
         }
         self.is_cycle_start = false;
         if self.is_stranded(context) {
-            // A closed account seals no payment again, so it needs no fence, and sealing only
+            // A closed account batches no payment again, so it needs no fence, and batching only
             // refuses what is queued.
             if context.state().recovery().is_some() {
                 context.record(Record::FinishRecovery);
             }
-            self.sealer.seal_payments(context);
+            self.batch_builder.build_batch(context);
         }
         if context.state().recovery().is_none() {
-            self.sealer.expire_payments(context);
+            self.batch_builder.expire_payments(context);
         }
     }
 
@@ -211,7 +211,7 @@ impl Payer {
             && pending_header.as_ref() != Some(lock.header())
         {
             if pending_header.is_some() {
-                context.record(Record::Unseal);
+                context.record(Record::RequeueBatch);
             }
             self.fence = None;
             return self.submit(context, ranking, lock);
@@ -219,9 +219,9 @@ impl Payer {
         if pending_header.is_none() {
             self.is_skip_certified = self.fence == Some(*state.cut().get_head_digest(member));
             if !self.is_skip_certified {
-                seal_skip(context);
-                self.sealer.reset();
-            } else if !self.seal_queue(context) {
+                build_skip(context);
+                self.batch_builder.reset();
+            } else if !self.build_from_queue(context) {
                 return;
             }
             let pending = context.state().outbox().pending();
@@ -233,17 +233,19 @@ impl Payer {
         }
     }
 
-    /// Seals payments, or else a skip if the queue has changed. Returns whether it sealed a header.
-    fn seal_queue(&mut self, context: &mut Context) -> bool {
+    /// Batches payments, or else a skip if the queue has changed. Returns whether it built a header.
+    fn build_from_queue(&mut self, context: &mut Context) -> bool {
         if context.state().recovery().is_some() {
             context.record(Record::FinishRecovery);
         }
         let is_idle = context.state().outbox().queue().is_empty() && !is_skip_required(context);
-        if is_idle || !(self.is_cycle_start || context.is_due(context.cadence.get_seal_time_ms())) {
+        if is_idle
+            || !(self.is_cycle_start || context.poll_deadline(context.cadence.get_build_time_ms()))
+        {
             return false;
         }
-        if !self.sealer.seal_payments(context) && is_skip_required(context) {
-            seal_skip(context);
+        if !self.batch_builder.build_batch(context) && is_skip_required(context) {
+            build_skip(context);
         }
         context.state().outbox().pending().is_some()
     }
@@ -260,7 +262,7 @@ impl Payer {
         if outstanding.aggregator == context.member
             || ranking.is_usable(context, outstanding.aggregator)
         {
-            if !context.is_due(outstanding.retry_ms) {
+            if !context.poll_deadline(outstanding.retry_ms) {
                 return;
             }
             ranking.mark_late(context, outstanding.aggregator);
@@ -286,18 +288,18 @@ impl Payer {
 /// nothing from a restored queue, so it needs no skip.
 fn is_skip_required(context: &Context) -> bool {
     let state = context.state();
-    state.outbox().has_unsealed_change()
+    state.outbox().has_unanchored_change()
         && state.ledger().get_account(context.member).status == AccountStatus::Active
 }
 
-fn seal_skip(context: &mut Context) {
+fn build_skip(context: &mut Context) {
     let nonce = context.rng.random();
     let state = context.state();
     let may_have_forgotten =
         state.recovery().is_some() && state.cut().get_index(context.member) > 0;
     let sequence_count = if may_have_forgotten { MAX_BATCH_PAYMENTS as u16 } else { 0 };
     let header = state.cut().create_skip_header(context.member, sequence_count, nonce);
-    context.record(Record::Seal { header, salt_seed: [0; 16], tickets: Vec::new() });
+    context.record(Record::BuildBatch { header, salt_seed: [0; 16], queue_indexes: Vec::new() });
 }
 
 /// A batch that was signed just before the account began closing is endorsed only once the ledger

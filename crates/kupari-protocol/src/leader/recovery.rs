@@ -3,7 +3,7 @@
 //! Whatever the member endorsed and forgot matters only if it is, or becomes, certified. A header
 //! that has a certificate is locked or applied at q members. Among any q - 1 other members, at
 //! least one is such a member and honest, counting this one toward f. So after it has merged the
-//! cuts and adopted the locks of q - 1 others, the member endorses no rival of a certified header.
+//! cuts and adopted the locks of q - 1 others, the member endorses no header that conflicts with a certified header.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -96,7 +96,7 @@ impl LockRecovery {
 
     /// Returns whether the recovery has finished.
     pub fn advance(&mut self, context: &mut Context) -> bool {
-        if context.is_due(self.next_query_ms) {
+        if context.poll_deadline(self.next_query_ms) {
             self.send_queries(context);
         }
         let report_count = self.reporters.len();
@@ -104,7 +104,7 @@ impl LockRecovery {
             return false;
         }
         let finish_ms = *self.finish_ms.get_or_insert(context.now_ms() + GRACE_MS);
-        if report_count < context.committee.member_count() && !context.is_due(finish_ms) {
+        if report_count < context.committee.member_count() && !context.poll_deadline(finish_ms) {
             return false;
         }
         let mut own_batches: Vec<_> = std::mem::take(&mut self.own_batches).into_values().collect();

@@ -11,7 +11,7 @@ use kupari_types::{Batch, Header, SignedHeader};
 use super::context::Context;
 
 /// What a member may do with a batch whose signature is yet to be checked.
-pub(super) enum Verdict {
+pub(super) enum Validation {
     /// Lock it, then endorse it.
     Fresh,
     /// Endorse it: it is locked or certified already.
@@ -20,7 +20,7 @@ pub(super) enum Verdict {
     Behind,
     /// Refuse: the payer signed this other header at the same index.
     Conflict(Box<SignedHeader>),
-    /// Refuse: the head is at or past its index, and the member's record does not vouch for it.
+    /// Refuse: the head is at or past its index, and the member's record does not confirm it.
     Stale,
     /// Refuse: the payer's account is closing, and the ledger has not reserved funds for it.
     Closing,
@@ -30,45 +30,45 @@ pub(super) enum Verdict {
 
 #[cfg(test)]
 thread_local! {
-    /// The calls of [`judge_batch`] on this thread, by which tests measure work.
-    pub(super) static JUDGED_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+    /// The calls of [`validate_batch`] on this thread, by which tests measure work.
+    pub(super) static VALIDATED_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
 }
 
-pub(super) fn judge_batch(context: &Context, batch: &Batch) -> Verdict {
+pub(super) fn validate_batch(context: &Context, batch: &Batch) -> Validation {
     #[cfg(test)]
-    JUDGED_COUNT.set(JUDGED_COUNT.get() + 1);
+    VALIDATED_COUNT.set(VALIDATED_COUNT.get() + 1);
     let (state, header) = (context.state(), batch.header());
     if !context.committee.contains(header.payer) {
-        return Verdict::Invalid;
+        return Validation::Invalid;
     }
     let head_index = state.cut().get_index(header.payer);
     if header.index <= head_index {
-        return judge_applied_batch(context, batch);
+        return validate_applied_batch(context, batch);
     }
     if header.index > head_index + 1 {
-        return Verdict::Behind;
+        return Validation::Behind;
     }
     let slot = state.get_lock_slot(header.payer);
-    let verdict = match (&slot.batch, &slot.contested_by) {
+    let validation = match (&slot.batch, &slot.contested_by) {
         (Some(lock), _) if lock.digest() != batch.digest() => {
-            return Verdict::Conflict(Box::new(lock.signed().clone()));
+            return Validation::Conflict(Box::new(lock.signed().clone()));
         }
-        (Some(_), Some(other)) => return Verdict::Conflict(Box::new(other.clone())),
+        (Some(_), Some(other)) => return Validation::Conflict(Box::new(other.clone())),
         // The digest covers only the header. An aggregator that took other payments for the locked
         // ones would send them to members without the lock, and be banned by them.
-        (Some(lock), None) if lock.payments() != batch.payments() => return Verdict::Invalid,
-        (Some(_), None) => Verdict::Known,
+        (Some(lock), None) if lock.payments() != batch.payments() => return Validation::Invalid,
+        (Some(_), None) => Validation::Known,
         (None, _) => match state.cut().check_extension(batch) {
-            Ok(()) => Verdict::Fresh,
-            Err(_) => return Verdict::Invalid,
+            Ok(()) => Validation::Fresh,
+            Err(_) => return Validation::Invalid,
         },
     };
     if !state.ledger().get_account(header.payer).permits_endorsement(header) {
-        Verdict::Closing
+        Validation::Closing
     } else if is_unfunded(context, header) {
-        Verdict::Behind
+        Validation::Behind
     } else {
-        verdict
+        validation
     }
 }
 
@@ -77,8 +77,8 @@ fn is_unfunded(context: &Context, header: &Header) -> bool {
     !header.is_skip() && header.outflow > state.get_outflow_limit(header.payer)
 }
 
-/// Returns, in constant time, whether a valid `batch` would be judged [`Verdict::Behind`]. Its payer
-/// must be a member. This only postpones [`judge_batch`], and never replaces it.
+/// Returns, in constant time, whether a valid `batch` would be validated as [`Validation::Behind`]. Its payer
+/// must be a member. This only postpones [`validate_batch`], and never replaces it.
 pub(super) fn is_ahead_of_cut(context: &Context, batch: &Batch) -> bool {
     let (state, header) = (context.state(), batch.header());
     let next_index = state.cut().get_index(header.payer) + 1;
@@ -90,17 +90,17 @@ pub(super) fn is_ahead_of_cut(context: &Context, batch: &Batch) -> bool {
 }
 
 /// A batch that went to two aggregators reaches members that have applied it already.
-fn judge_applied_batch(context: &Context, batch: &Batch) -> Verdict {
+fn validate_applied_batch(context: &Context, batch: &Batch) -> Validation {
     let header = batch.header();
     let head = context.state().cut().get_head(header.payer);
     let certified = head
         .filter(|head| head.header().index == header.index)
         .or_else(|| context.recent.get(header.payer, header.index).map(|applied| &applied.head));
     match certified {
-        Some(head) if head.header() != header => Verdict::Conflict(Box::new(head.to_signed())),
+        Some(head) if head.header() != header => Validation::Conflict(Box::new(head.to_signed())),
         Some(_) if header.index > context.state().get_lock_slot(header.payer).floor => {
-            Verdict::Known
+            Validation::Known
         }
-        _ => Verdict::Stale,
+        _ => Validation::Stale,
     }
 }

@@ -45,11 +45,13 @@ impl MemberState {
             Record::Accept(payments) => {
                 payments.iter().for_each(|payment| self.outbox.accept(payment.clone()));
             }
-            Record::Fail(ticket, failure) => self.fail_payment(*ticket, *failure, history),
-            Record::Seal { header, salt_seed, tickets } => {
-                self.outbox.seal(header.clone(), *salt_seed, tickets);
+            Record::Fail(queue_index, failure) => {
+                self.fail_payment(*queue_index, *failure, history)
             }
-            Record::Unseal => self.outbox.unseal(),
+            Record::BuildBatch { header, salt_seed, queue_indexes } => {
+                self.outbox.start_batch(header.clone(), *salt_seed, queue_indexes);
+            }
+            Record::RequeueBatch => self.outbox.requeue_batch(),
             Record::Lock(batches) => {
                 for batch in batches.iter().map(|logged| logged.to_batch(&self.cut)) {
                     let slot = &mut self.locks[batch.header().payer.index()];
@@ -96,7 +98,7 @@ impl MemberState {
             Record::FinishAudit(payers) => {
                 payers.iter().for_each(|payer| self.locks[payer.index()].overtaken = None);
             }
-            Record::Accuse(proof) => self.keep_evidence(proof.clone()),
+            Record::KeepEvidence(proof) => self.keep_evidence(proof.clone()),
             Record::ObserveLedger(view) => {
                 self.ledger = view.clone();
                 self.remove_resolved_evidence();
@@ -111,7 +113,9 @@ impl MemberState {
             Record::FinishRecovery => self.recovery = None,
             Record::SetBalanceAlert(alert) => self.set_balance_alert(*alert),
             Record::ReportRollback => self.report_rollback(history),
-            Record::Confirm(tickets) => tickets.iter().for_each(|&it| self.outbox.confirm(it)),
+            Record::Confirm(queue_indexes) => {
+                queue_indexes.iter().for_each(|&it| self.outbox.confirm(it))
+            }
         }
         self.update_balance_alert(history);
     }
@@ -128,9 +132,9 @@ impl MemberState {
     }
 
     /// Every other failure tells the client that the payment was never paid, which is unknown for a
-    /// possible duplicate. One can expire or be cancelled before the sealer has examined it.
-    fn fail_payment(&mut self, ticket: u64, failure: Failure, history: &mut HistorySink<'_>) {
-        let payment = self.outbox.remove(ticket);
+    /// possible duplicate. One can expire or be cancelled before the batch builder has examined it.
+    fn fail_payment(&mut self, queue_index: u64, failure: Failure, history: &mut HistorySink<'_>) {
+        let payment = self.outbox.remove(queue_index);
         let is_possible_duplicate = self.is_possible_duplicate(&payment.request);
         let failure = if is_possible_duplicate { Failure::PossibleDuplicate } else { failure };
         history.push(self.time_ms, || HistoryBody::Failed(Arc::unwrap_or_clone(payment), failure));
@@ -174,7 +178,7 @@ impl MemberState {
         let Some(batch) = self.outbox.take_certified(header) else {
             // The chain is ahead of the disks. If it contains the pending payments, `outgoing` now
             // lags the cut, which holds them in the queue until their payees return their ids.
-            self.outbox.unseal();
+            self.outbox.requeue_batch();
             return self.report_rollback(history);
         };
         for (_, payment) in &batch.payments {
@@ -214,10 +218,10 @@ impl MemberState {
             certified_total,
         );
         for remittance in receipt.iter_transfers().filter_map(|transfer| transfer.remittance) {
-            if let Some((payment, Stage::Queued(ticket))) = self.outbox.find(&remittance.id)
+            if let Some((payment, Stage::Queued(queue_index))) = self.outbox.find(&remittance.id)
                 && payment.request.payee == receipt.payee
             {
-                self.outbox.remove(ticket);
+                self.outbox.remove(queue_index);
             }
         }
         history.push(self.time_ms, || HistoryBody::Recovered(receipt.clone()));

@@ -12,18 +12,18 @@ use super::MemberState;
 impl MemberState {
     /// Returns whether `proof` would add to what the member holds and the ledger has done.
     pub(crate) fn is_new_evidence(&self, proof: &FraudProof) -> bool {
-        let payer = get_accused_payer(proof);
+        let payer = get_offending_payer(proof);
         let is_equivalent = |other: &FraudProof| {
-            get_accused_payer(other) == payer && discriminant(other) == discriminant(proof)
+            get_offending_payer(other) == payer && discriminant(other) == discriminant(proof)
         };
-        let accuses_endorsers = matches!(proof, FraudProof::ConflictingCertificates(_));
-        (accuses_endorsers || !self.ledger.get_account(payer).is_slashed)
+        let implicates_endorsers = matches!(proof, FraudProof::ConflictingCertificates(_));
+        (implicates_endorsers || !self.ledger.get_account(payer).is_slashed)
             && !self.evidence.iter().any(is_equivalent)
     }
 
     /// Returns whether the member holds a proof against `payer`.
     pub(crate) fn has_evidence_against(&self, payer: MemberId) -> bool {
-        self.evidence.iter().any(|proof| get_accused_payer(proof) == payer)
+        self.evidence.iter().any(|proof| get_offending_payer(proof) == payer)
     }
 
     pub(super) fn keep_evidence(&mut self, proof: FraudProof) {
@@ -41,14 +41,14 @@ impl MemberState {
     }
 
     /// Drops the proofs against payers that the latest ledger block shows as slashed. A proof of
-    /// conflicting certificates stays, because it also accuses endorsers.
+    /// conflicting certificates stays, because it also implicates endorsers.
     pub(super) fn remove_resolved_evidence(&mut self) {
         let evidence = std::mem::take(&mut self.evidence);
         evidence.into_iter().for_each(|proof| self.keep_evidence(proof));
     }
 }
 
-fn get_accused_payer(proof: &FraudProof) -> MemberId {
+fn get_offending_payer(proof: &FraudProof) -> MemberId {
     match proof {
         FraudProof::DoubleSpend(headers) => headers[0].header.payer,
         FraudProof::ShrunkTotals(entries) => entries[0].payer(),

@@ -6,57 +6,59 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Header;
 
-use super::ticket_index::TicketIndex;
+use super::queued_ids::QueuedIds;
 use crate::api::PaymentRequest;
 use crate::history::AcceptedPayment;
 
 /// The position of a payment in the order of acceptance.
-pub(crate) type Ticket = u64;
+pub(crate) type QueueIndex = u64;
 
 /// The one batch that the member may have signed and that is not certified yet.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PendingBatch {
     pub header: Header,
     pub salt_seed: [u8; 16],
-    /// In sequence order, which is also ticket order.
-    pub payments: Vec<(Ticket, Arc<AcceptedPayment>)>,
+    /// In sequence order, which is also queue index order.
+    pub payments: Vec<(QueueIndex, Arc<AcceptedPayment>)>,
 }
 
 /// Where an unfinished payment is.
 pub(crate) enum Stage {
-    Queued(Ticket),
+    Queued(QueueIndex),
     Pending { sequence: u64 },
 }
 
 /// The queued payments and the pending batch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[borsh(init = index_tickets)]
+#[borsh(init = index_queue)]
 pub(crate) struct Outbox {
-    queue: BTreeMap<Ticket, Arc<AcceptedPayment>>,
+    queue: BTreeMap<QueueIndex, Arc<AcceptedPayment>>,
     queued_amount: u128,
     queued_text_bytes: usize,
     pending: Option<PendingBatch>,
     /// Covers both the queue and the pending batch.
     #[borsh(skip)]
-    tickets_by_id: TicketIndex,
-    next_ticket: Ticket,
+    queue_indexes_by_id: QueuedIds,
+    next_queue_index: QueueIndex,
     /// The payments from before a rollback that no client has submitted again. A lost write may
     /// have cancelled or refused any of them.
-    unconfirmed: BTreeSet<Ticket>,
-    /// Whether a payment was accepted or failed after the last header was sealed. Until the next
+    unconfirmed: BTreeSet<QueueIndex>,
+    /// Whether a payment was accepted or failed after the last header was built. Until the next
     /// header, the chain would not reveal a rollback of that change.
-    has_unsealed_change: bool,
+    has_unanchored_change: bool,
 }
 
 impl Outbox {
-    fn index_tickets(&mut self) {
+    fn index_queue(&mut self) {
         let pending = self.pending.iter().flat_map(|batch| &batch.payments);
-        for (&ticket, payment) in pending.map(|(ticket, it)| (ticket, it)).chain(&self.queue) {
-            self.tickets_by_id.insert(ticket, payment.clone());
+        for (&queue_index, payment) in
+            pending.map(|(queue_index, it)| (queue_index, it)).chain(&self.queue)
+        {
+            self.queue_indexes_by_id.insert(queue_index, payment.clone());
         }
     }
 
-    pub fn queue(&self) -> &BTreeMap<Ticket, Arc<AcceptedPayment>> {
+    pub fn queue(&self) -> &BTreeMap<QueueIndex, Arc<AcceptedPayment>> {
         &self.queue
     }
 
@@ -72,32 +74,35 @@ impl Outbox {
         self.pending.as_ref()
     }
 
-    pub fn is_unconfirmed(&self, ticket: Ticket) -> bool {
-        self.unconfirmed.contains(&ticket)
+    pub fn is_unconfirmed(&self, queue_index: QueueIndex) -> bool {
+        self.unconfirmed.contains(&queue_index)
     }
 
-    pub fn has_unsealed_change(&self) -> bool {
-        self.has_unsealed_change
+    pub fn has_unanchored_change(&self) -> bool {
+        self.has_unanchored_change
     }
 
-    /// Returns the ticket of the unconfirmed payment that equals `request`.
-    pub fn find_unconfirmed(&self, request: &PaymentRequest) -> Option<Ticket> {
-        let ticket = self.tickets_by_id.get(&request.remittance.id)?;
-        (self.is_unconfirmed(ticket) && self.queue.get(&ticket)?.request == *request)
-            .then_some(ticket)
+    /// Returns the queue index of the unconfirmed payment that equals `request`.
+    pub fn find_unconfirmed(&self, request: &PaymentRequest) -> Option<QueueIndex> {
+        let queue_index = self.queue_indexes_by_id.get(&request.remittance.id)?;
+        (self.is_unconfirmed(queue_index) && self.queue.get(&queue_index)?.request == *request)
+            .then_some(queue_index)
     }
 
     pub fn contains(&self, id: &str) -> bool {
-        self.tickets_by_id.get(id).is_some()
+        self.queue_indexes_by_id.get(id).is_some()
     }
 
     pub fn find(&self, id: &str) -> Option<(&AcceptedPayment, Stage)> {
-        let ticket = self.tickets_by_id.get(id)?;
-        if let Some(payment) = self.queue.get(&ticket) {
-            return Some((payment, Stage::Queued(ticket)));
+        let queue_index = self.queue_indexes_by_id.get(id)?;
+        if let Some(payment) = self.queue.get(&queue_index) {
+            return Some((payment, Stage::Queued(queue_index)));
         }
         let pending = self.pending.as_ref()?;
-        let offset = pending.payments.binary_search_by_key(&ticket, |(ticket, _)| *ticket).ok()?;
+        let offset = pending
+            .payments
+            .binary_search_by_key(&queue_index, |(queue_index, _)| *queue_index)
+            .ok()?;
         let sequence = pending.header.first_sequence + offset as u64;
         Some((&pending.payments[offset].1, Stage::Pending { sequence }))
     }
@@ -106,10 +111,10 @@ impl Outbox {
     /// `is_descending`, from below `boundary` downward.
     pub fn list_payments(
         &self,
-        boundary: Ticket,
+        boundary: QueueIndex,
         is_descending: bool,
         limit: usize,
-    ) -> Vec<(Ticket, &AcceptedPayment)> {
+    ) -> Vec<(QueueIndex, &AcceptedPayment)> {
         let pending = self.pending.as_ref().map_or(&[][..], |batch| &batch.payments);
         let (below, above) = pending.split_at(pending.partition_point(|it| it.0 < boundary));
         let (pending, queued): (Vec<_>, Vec<_>) = if is_descending {
@@ -118,69 +123,81 @@ impl Outbox {
         } else {
             (above.iter().take(limit).collect(), self.queue.range(boundary..).take(limit).collect())
         };
-        let payments = pending.into_iter().map(|(ticket, payment)| (ticket, payment)).chain(queued);
-        let mut payments: Vec<_> = payments.map(|(&ticket, it)| (ticket, it.as_ref())).collect();
-        payments.sort_by_key(|&(ticket, _)| ticket.abs_diff(boundary));
+        let payments =
+            pending.into_iter().map(|(queue_index, payment)| (queue_index, payment)).chain(queued);
+        let mut payments: Vec<_> =
+            payments.map(|(&queue_index, it)| (queue_index, it.as_ref())).collect();
+        payments.sort_by_key(|&(queue_index, _)| queue_index.abs_diff(boundary));
         payments.truncate(limit);
         payments
     }
 
     pub(super) fn accept(&mut self, payment: Arc<AcceptedPayment>) {
-        self.tickets_by_id.insert(self.next_ticket, payment.clone());
-        self.enqueue(self.next_ticket, payment);
-        self.next_ticket += 1;
-        self.has_unsealed_change = true;
+        self.queue_indexes_by_id.insert(self.next_queue_index, payment.clone());
+        self.enqueue(self.next_queue_index, payment);
+        self.next_queue_index += 1;
+        self.has_unanchored_change = true;
     }
 
     /// Makes every unfinished payment unconfirmed. A pending one is held only if it is requeued.
     pub(super) fn require_confirmation(&mut self) {
-        self.unconfirmed = self.tickets_by_id.iter_tickets().collect();
+        self.unconfirmed = self.queue_indexes_by_id.iter_queue_indexes().collect();
     }
 
-    pub(super) fn confirm(&mut self, ticket: Ticket) {
-        self.unconfirmed.remove(&ticket);
+    pub(super) fn confirm(&mut self, queue_index: QueueIndex) {
+        self.unconfirmed.remove(&queue_index);
     }
 
-    fn enqueue(&mut self, ticket: Ticket, payment: Arc<AcceptedPayment>) {
+    fn enqueue(&mut self, queue_index: QueueIndex, payment: Arc<AcceptedPayment>) {
         self.queued_amount += u128::from(payment.request.amount);
         self.queued_text_bytes += payment.request.count_text_bytes();
-        self.queue.insert(ticket, payment);
+        self.queue.insert(queue_index, payment);
     }
 
-    fn dequeue(&mut self, ticket: Ticket) -> Arc<AcceptedPayment> {
-        let payment = self.queue.remove(&ticket).expect("records name only queued tickets");
+    fn dequeue(&mut self, queue_index: QueueIndex) -> Arc<AcceptedPayment> {
+        let payment = self.queue.remove(&queue_index).expect("records name only queued tickets");
         self.queued_amount -= u128::from(payment.request.amount);
         self.queued_text_bytes -= payment.request.count_text_bytes();
         payment
     }
 
-    pub(super) fn remove(&mut self, ticket: Ticket) -> Arc<AcceptedPayment> {
-        let payment = self.dequeue(ticket);
-        self.tickets_by_id.remove(ticket, &payment);
-        self.unconfirmed.remove(&ticket);
-        self.has_unsealed_change = true;
+    pub(super) fn remove(&mut self, queue_index: QueueIndex) -> Arc<AcceptedPayment> {
+        let payment = self.dequeue(queue_index);
+        self.queue_indexes_by_id.remove(queue_index, &payment);
+        self.unconfirmed.remove(&queue_index);
+        self.has_unanchored_change = true;
         payment
     }
 
-    pub(super) fn seal(&mut self, header: Header, salt_seed: [u8; 16], tickets: &[Ticket]) {
+    pub(super) fn start_batch(
+        &mut self,
+        header: Header,
+        salt_seed: [u8; 16],
+        queue_indexes: &[QueueIndex],
+    ) {
         assert!(self.pending.is_none(), "a member has at most one uncertified batch");
-        let payments = tickets.iter().map(|&ticket| (ticket, self.dequeue(ticket))).collect();
+        let payments = queue_indexes
+            .iter()
+            .map(|&queue_index| (queue_index, self.dequeue(queue_index)))
+            .collect();
         self.pending = Some(PendingBatch { header, salt_seed, payments });
-        self.has_unsealed_change = false;
+        self.has_unanchored_change = false;
     }
 
-    pub(super) fn unseal(&mut self) {
-        for (ticket, payment) in self.pending.take().into_iter().flat_map(|batch| batch.payments) {
-            self.enqueue(ticket, payment);
+    pub(super) fn requeue_batch(&mut self) {
+        for (queue_index, payment) in
+            self.pending.take().into_iter().flat_map(|batch| batch.payments)
+        {
+            self.enqueue(queue_index, payment);
         }
     }
 
     /// Removes the pending batch if it is `certified`.
     pub(super) fn take_certified(&mut self, certified: &Header) -> Option<PendingBatch> {
         let batch = self.pending.take_if(|batch| batch.header == *certified)?;
-        for (ticket, payment) in &batch.payments {
-            self.unconfirmed.remove(ticket);
-            self.tickets_by_id.remove(*ticket, payment);
+        for (queue_index, payment) in &batch.payments {
+            self.unconfirmed.remove(queue_index);
+            self.queue_indexes_by_id.remove(*queue_index, payment);
         }
         Some(batch)
     }

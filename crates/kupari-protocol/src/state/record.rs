@@ -10,7 +10,7 @@ use kupari_types::{
 };
 
 use super::logged_batch::LoggedBatch;
-use super::{MemberState, Ticket};
+use super::{MemberState, QueueIndex};
 use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::history::AcceptedPayment;
 use crate::message::Direction;
@@ -24,11 +24,11 @@ pub(crate) enum Record {
     /// Queues payments whose ids are new. The leader's two states and its history share them.
     Accept(Vec<Arc<AcceptedPayment>>),
     /// Removes a queued payment for good.
-    Fail(Ticket, Failure),
-    /// Makes `header`, with the queued payments `tickets`, the pending batch.
-    Seal { header: Header, salt_seed: [u8; 16], tickets: Vec<Ticket> },
+    Fail(QueueIndex, Failure),
+    /// Makes `header`, with the queued payments `queue_indexes`, the pending batch.
+    BuildBatch { header: Header, salt_seed: [u8; 16], queue_indexes: Vec<QueueIndex> },
     /// Requeues a restored pending batch, because the member signed another header at its index.
-    Unseal,
+    RequeueBatch,
     /// Locks batches that extend their payers' heads.
     Lock(Vec<LoggedBatch>),
     /// Notes that the member may have endorsed this header instead of its lock, and forgotten.
@@ -59,7 +59,7 @@ pub(crate) enum Record {
     /// Drops the overtaken locks on these payers, which every peer has been shown.
     FinishAudit(Vec<MemberId>),
     /// Keeps a fraud proof until the ledger acts on it.
-    Accuse(FraudProof),
+    KeepEvidence(FraudProof),
     /// Takes a later ledger block.
     ObserveLedger(Arc<LedgerView>),
     /// Ends [`Recovery::Locks`](super::Recovery::Locks).
@@ -73,7 +73,7 @@ pub(crate) enum Record {
     /// Notes that the log came from a backup or a repair, and so may lack committed writes.
     ReportRollback,
     /// Releases unconfirmed payments, which a client has submitted again.
-    Confirm(Vec<Ticket>),
+    Confirm(Vec<QueueIndex>),
 }
 
 impl Record {

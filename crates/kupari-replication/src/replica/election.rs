@@ -48,23 +48,23 @@ struct Outcome {
 
 /// Applies the election rule to `votes` from a member with `node_count` nodes, two or three.
 fn decide_election(votes: &Votes, node_count: usize) -> Option<Outcome> {
-    let vouched_count = votes.values().filter(|state| state.is_vouched).count();
+    let voter_count = votes.values().filter(|state| state.is_voter).count();
     let has_all_votes = votes.len() == node_count;
-    // Two vouched nodes intersect every write quorum. So does one node of a pair, unless the other
-    // took over in an earlier run. The ledger would show that, and the first would be unvouched.
-    let is_vouched_election = vouched_count >= 2
+    // Two voters intersect every write quorum. So does one node of a pair, unless the other
+    // took over in an earlier run. The ledger would show that, and the first would be a learner.
+    let is_ordinary_election = voter_count >= 2
         || (node_count == 2
             && has_all_votes
-            && vouched_count == 1
-            && votes.values().all(|state| state.is_vouched || state.has_read_ledger));
-    if !is_vouched_election && !has_all_votes {
+            && voter_count == 1
+            && votes.values().all(|state| state.is_voter || state.has_read_ledger));
+    if !is_ordinary_election && !has_all_votes {
         return None;
     }
     let (&winner, _) = votes
         .iter()
-        .filter(|(_, state)| state.is_vouched || !is_vouched_election)
+        .filter(|(_, state)| state.is_voter || !is_ordinary_election)
         .max_by_key(|&(&replica, state)| (state.last, Reverse(replica)))?;
-    Some(Outcome { winner, is_recovery: !is_vouched_election })
+    Some(Outcome { winner, is_recovery: !is_ordinary_election })
 }
 
 impl Replica {
@@ -91,7 +91,7 @@ impl Replica {
 
     pub(super) fn handle_vote_request(&mut self, from: ReplicaId, term: Term) {
         let is_available = match &self.role {
-            Role::Leaderless { .. } => !self.takeover.is_solo,
+            Role::Leaderless { .. } => !self.takeover.is_sole_writer,
             Role::Candidate(candidacy) => term > candidacy.term,
             Role::Follower { .. } | Role::Leader(_) => false,
         };
@@ -131,7 +131,7 @@ impl Replica {
         }
         if self.get_quorum_size() == 1 {
             let term = self.create_term();
-            return self.become_leader(term, !self.is_vouched, &Votes::new());
+            return self.become_leader(term, !self.is_voter, &Votes::new());
         }
         if let Role::Candidate(candidacy) = &self.role
             && self.clock.has_elapsed(candidacy.started_ms, self.config.timeouts.election_ms)
@@ -162,10 +162,10 @@ impl Replica {
         let awaited = pre_votes.iter().map(|(&replica, state)| (replica, state.boot_id)).collect();
         pre_votes.insert(self.config.replica, self.get_node_state());
         let outcome = decide_election(&pre_votes, self.config.replicas.len())?;
-        // A pair with one vouched node avoids the recovery if the other reads the ledger in time.
+        // A pair with one voter avoids the recovery if the other reads the ledger in time.
         let awaits_ledger = outcome.is_recovery
             && self.is_pair()
-            && pre_votes.values().any(|state| state.is_vouched)
+            && pre_votes.values().any(|state| state.is_voter)
             && !self.clock.has_elapsed(since_ms, self.config.timeouts.fallback_ms);
         (outcome.winner == self.config.replica && !awaits_ledger).then(|| Candidacy {
             term: self.create_term(),
@@ -177,7 +177,10 @@ impl Replica {
 
     fn create_term(&mut self) -> Term {
         self.highest_term = Term {
-            epoch: self.highest_term.epoch.max(self.takeover.node_set.epoch),
+            node_set_version: self
+                .highest_term
+                .node_set_version
+                .max(self.takeover.node_set.version),
             number: (self.highest_term.number + 1).max(self.clock.get_unix_ms()),
             nonce: self.rng.next_u64(),
         };

@@ -17,8 +17,8 @@ pub(super) struct FollowerState {
     acknowledged_index: u64,
     round: u64,
     required_index: u64,
-    /// The leader's offer to vouch, valid under the current node set only.
-    pub vouch_index: Option<u64>,
+    /// The leader's offer of promotion, valid under the current node set only.
+    pub promotion_index: Option<u64>,
     mismatch: Option<Mismatch>,
     is_ack_due: bool,
 }
@@ -58,11 +58,11 @@ impl Replica {
     /// Empties the log of a follower whose state machine cannot use the leader's snapshot.
     ///
     /// The node continues under a new boot id, as if it had restarted with an empty disk, so that
-    /// no earlier offer to vouch applies to it.
+    /// no earlier offer of promotion applies to it.
     pub fn reset(&mut self) {
         self.boot_id = self.rng.next_u64();
-        self.is_vouched = false;
-        self.takeover.is_solo = false;
+        self.is_voter = false;
+        self.takeover.is_sole_writer = false;
         self.takeover.may_rebind = false;
         self.follower = FollowerState::default();
         self.become_leaderless();
@@ -77,7 +77,7 @@ impl Replica {
         node_set: NodeSet,
         append: Append,
     ) {
-        if term < self.promised || self.takeover.is_solo {
+        if term < self.promised || self.takeover.is_sole_writer {
             return self.send(leader, Body::Refusal);
         }
         self.promise_term(term);
@@ -89,8 +89,8 @@ impl Replica {
         follower.is_ack_due |= append.entries.is_empty() || append.round > follower.round;
         follower.round = follower.round.max(append.round);
         follower.required_index = append.required_index;
-        if node_set.epoch == self.takeover.node_set.epoch {
-            follower.vouch_index = follower.vouch_index.or(append.vouch_index);
+        if node_set.version == self.takeover.node_set.version {
+            follower.promotion_index = follower.promotion_index.or(append.promotion_index);
         }
 
         let last_index = append.previous.index + append.entries.len() as u64;
@@ -110,9 +110,10 @@ impl Replica {
             return self.become_leaderless();
         }
         let durable_index = self.follower.matched_index.min(self.log.get_durable_index());
-        if !self.is_vouched && self.follower.vouch_index.is_some_and(|index| durable_index >= index)
+        if !self.is_voter
+            && self.follower.promotion_index.is_some_and(|index| durable_index >= index)
         {
-            self.become_vouched();
+            self.become_voter();
             self.follower.is_ack_due = true;
         }
         let follower = &mut self.follower;

@@ -1,4 +1,4 @@
-//! Leading a term: replicating, committing, confirming rounds and vouching.
+//! Leading a term: replicating, committing, confirming rounds and promotion.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +18,8 @@ pub(super) struct Leadership {
     pub followers: BTreeMap<ReplicaId, Progress>,
     /// The last time at which enough admitted followers for a quorum were answering.
     quorum_heard_ms: u64,
-    /// The last time at which this node could commit alone or a vouched follower answered.
-    pub vouched_heard_ms: u64,
+    /// The last time at which this node could commit alone or a voter answered.
+    pub voter_heard_ms: u64,
 }
 
 impl Replica {
@@ -62,20 +62,20 @@ impl Replica {
 
     pub(super) fn become_leader(&mut self, term: Term, is_recovery: bool, votes: &Votes) {
         self.promise_term(term);
-        self.become_vouched();
+        self.become_voter();
         let previous_index = self.log.get_last_index();
         let begin_index = previous_index + 1;
         let is_restored = self.restored_position == Some(self.log.get_last_position());
         self.log.push(Entry { term, payload: Payload::BeginTerm { is_recovery, is_restored } });
 
-        // Voters are admitted at once. An unvouched one is among them only if all nodes voted, which
+        // Voters are admitted at once. A learner is among them only if all nodes voted, which
         // is the confirmation that its admission needs.
         let round = self.request_round();
         let followers = self.siblings.iter().map(|(&replica, sibling)| {
             let is_admitted =
                 votes.get(&replica).is_some_and(|vote| sibling.boot_id == Some(vote.boot_id));
             let admission = match is_admitted {
-                true => Admission::Granted { vouch_index: begin_index },
+                true => Admission::Granted { promotion_index: begin_index },
                 false => Admission::Pending { round },
             };
             (replica, Progress::new(admission, previous_index))
@@ -84,7 +84,7 @@ impl Replica {
             begin_index,
             followers: followers.collect(),
             quorum_heard_ms: self.clock.get_ms(),
-            vouched_heard_ms: self.clock.get_ms(),
+            voter_heard_ms: self.clock.get_ms(),
         });
     }
 
@@ -103,8 +103,8 @@ impl Replica {
             return;
         }
         progress.record_ack(&self.log, state, ack, self.clock.get_ms());
-        if state.is_vouched {
-            leadership.vouched_heard_ms = self.clock.get_ms();
+        if state.is_voter {
+            leadership.voter_heard_ms = self.clock.get_ms();
         }
         self.update_quorum_progress();
     }
@@ -124,9 +124,9 @@ impl Replica {
             values.sort_unstable();
             values[values.len() - quorum_size]
         };
-        let round = find_quorum_value(self.requested_round, |progress| progress.vouched_round);
+        let round = find_quorum_value(self.requested_round, |progress| progress.voter_round);
         let index =
-            find_quorum_value(self.log.get_durable_index(), |progress| progress.vouched_index);
+            find_quorum_value(self.log.get_durable_index(), |progress| progress.voter_index);
         self.confirmed_round = self.confirmed_round.max(round);
         // As in Raft, copies of an entry from an earlier term do not make it committed.
         if index >= leadership.begin_index {
@@ -141,15 +141,15 @@ impl Replica {
         }
         for follower in self.siblings.keys().copied().collect::<Vec<_>>() {
             self.admit_follower(follower);
-            self.end_solo(follower);
+            self.stop_writing_alone(follower);
             self.send_appends(follower, is_broadcast_due);
         }
     }
 
     /// Admits `follower` if that has become safe.
     ///
-    /// An earlier run of an unvouched follower may have voted for a later term, or committed
-    /// entries in one. In a trio, the third node led that term or is its candidate, and cannot
+    /// An earlier run of a learner may have voted for a later term, or committed
+    /// entries in one. In a three-node member, the third node led that term or is its candidate, and cannot
     /// confirm a round that began after the follower's restart. In a pair, the earlier run took
     /// over, and the follower's reading of the ledger has deposed this node.
     fn admit_follower(&mut self, follower: ReplicaId) {
@@ -162,13 +162,13 @@ impl Replica {
             return;
         };
         let is_term_confirmed = if is_pair {
-            state.has_read_ledger || self.takeover.is_solo
+            state.has_read_ledger || self.takeover.is_sole_writer
         } else {
             followers
                 .iter()
-                .all(|(&other, progress)| other == follower || progress.vouched_round >= round)
+                .all(|(&other, progress)| other == follower || progress.voter_round >= round)
         };
-        let is_admitted = state.is_vouched || is_term_confirmed;
+        let is_admitted = state.is_voter || is_term_confirmed;
         if is_admitted && let Some(progress) = followers.get_mut(&follower) {
             progress.grant_admission(self.log.get_last_index());
         }
@@ -182,7 +182,8 @@ impl Replica {
             let Some(mut append) = progress.create_append(&self.log, self.requested_round) else {
                 break;
             };
-            append.vouch_index = progress.get_vouch_index().filter(|_| !self.takeover.is_solo);
+            append.promotion_index =
+                progress.get_promotion_index().filter(|_| !self.takeover.is_sole_writer);
             self.send(follower, Body::Append(append));
         }
     }

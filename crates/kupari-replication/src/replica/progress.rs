@@ -13,8 +13,8 @@ const MAX_IN_FLIGHT_BYTES: u64 = 4 << 20;
 pub(super) enum Admission {
     /// Not until every other node has confirmed `round`. The follower gets heartbeats only.
     Pending { round: u64 },
-    /// Yes. The entries up to `vouch_index` include all that an earlier run of it acknowledged.
-    Granted { vouch_index: u64 },
+    /// Yes. The entries up to `promotion_index` include all that an earlier run of it acknowledged.
+    Granted { promotion_index: u64 },
 }
 
 #[derive(Debug)]
@@ -31,10 +31,10 @@ pub(super) struct Progress {
     pub is_heartbeat_due: bool,
     /// The highest durable index that the follower reported.
     pub durable_index: u64,
-    /// The highest durable index that the follower reported while vouched.
-    pub vouched_index: u64,
-    /// The highest round that the follower confirmed while vouched.
-    pub vouched_round: u64,
+    /// The highest durable index that the follower reported while a voter.
+    pub voter_index: u64,
+    /// The highest round that the follower confirmed while a voter.
+    pub voter_round: u64,
     /// The follower's state in its latest acknowledgement, and the time of that.
     pub last_ack: Option<(NodeState, u64)>,
 }
@@ -51,40 +51,40 @@ impl Progress {
             sent_round: 0,
             is_heartbeat_due: false,
             durable_index: 0,
-            vouched_index: 0,
-            vouched_round: 0,
+            voter_index: 0,
+            voter_round: 0,
             last_ack: None,
         }
     }
 
-    pub fn get_vouch_index(&self) -> Option<u64> {
+    pub fn get_promotion_index(&self) -> Option<u64> {
         match self.admission {
             Admission::Pending { .. } => None,
-            Admission::Granted { vouch_index } => Some(vouch_index),
+            Admission::Granted { promotion_index } => Some(promotion_index),
         }
     }
 
-    pub fn grant_admission(&mut self, vouch_index: u64) {
-        self.admission = Admission::Granted { vouch_index };
+    pub fn grant_admission(&mut self, promotion_index: u64) {
+        self.admission = Admission::Granted { promotion_index };
         self.is_heartbeat_due = true;
     }
 
     pub fn is_admitted(&self) -> bool {
-        self.get_vouch_index().is_some()
+        self.get_promotion_index().is_some()
     }
 
-    /// Returns whether the follower is vouched and has caught up in this term.
+    /// Returns whether the follower is a voter and has caught up in this term.
     pub fn is_in_sync(&self) -> bool {
         !self.needs_snapshot
-            && self.get_vouch_index().is_some_and(|index| self.vouched_index >= index)
+            && self.get_promotion_index().is_some_and(|index| self.voter_index >= index)
     }
 
     pub fn record_ack(&mut self, log: &Log, state: NodeState, ack: Ack, now_ms: u64) {
         self.last_ack = Some((state, now_ms));
         self.durable_index = self.durable_index.max(ack.durable_index);
-        if state.is_vouched {
-            self.vouched_index = self.vouched_index.max(ack.durable_index);
-            self.vouched_round = self.vouched_round.max(ack.round);
+        if state.is_voter {
+            self.voter_index = self.voter_index.max(ack.durable_index);
+            self.voter_round = self.voter_round.max(ack.round);
         }
         if self.needs_snapshot && ack.matched_index >= get_required_index(log) {
             self.rewind(ack.matched_index);
@@ -127,7 +127,7 @@ impl Progress {
     }
 
     /// Returns the next message, if there are entries or a `round` to send or a heartbeat is due.
-    /// The caller fills in `vouch_index`.
+    /// The caller fills in `promotion_index`.
     pub fn create_append(&mut self, log: &Log, round: u64) -> Option<Append> {
         // If the entries to send were freed, the follower reports a mismatch with the base.
         self.sent_index = self.sent_index.max(log.get_base_index());
@@ -150,7 +150,7 @@ impl Progress {
             committed_index: log.get_committed_index(),
             round,
             rewind_count: self.rewind_count,
-            vouch_index: None,
+            promotion_index: None,
             required_index: if offers_snapshot { get_required_index(log) } else { 0 },
         })
     }

@@ -6,12 +6,12 @@ use super::{Replica, Role, Sibling};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     /// This node counts toward commits and ordinary elections.
-    pub is_vouched: bool,
+    pub is_voter: bool,
     /// This node commits alone, so new writes are on one disk only.
-    pub is_solo: bool,
+    pub is_sole_writer: bool,
     /// Why there is no leader, why nothing commits, or why this node does not count yet.
     pub waiting_on: Option<String>,
-    /// The number of vouched, current nodes that this node knows of. A follower knows only of
+    /// The number of current voters that this node knows of. A follower knows only of
     /// itself and the leader.
     pub in_sync_count: usize,
 }
@@ -23,12 +23,12 @@ impl Replica {
             Role::Leader(_) => {
                 1 + self.iter_answering().filter(|progress| progress.is_in_sync()).count()
             }
-            Role::Follower { .. } => 1 + usize::from(self.is_vouched && !self.needs_snapshot()),
-            Role::Leaderless { .. } | Role::Candidate(_) => usize::from(self.is_vouched),
+            Role::Follower { .. } => 1 + usize::from(self.is_voter && !self.needs_snapshot()),
+            Role::Leaderless { .. } | Role::Candidate(_) => usize::from(self.is_voter),
         };
         Status {
-            is_vouched: self.is_vouched,
-            is_solo: self.get_quorum_size() == 1,
+            is_voter: self.is_voter,
+            is_sole_writer: self.get_quorum_size() == 1,
             waiting_on: self.describe_wait(in_sync_count),
             in_sync_count,
         }
@@ -44,7 +44,7 @@ impl Replica {
             Role::Follower { leader, .. } if self.needs_snapshot() => {
                 Some(format!("a snapshot from node {leader}"))
             }
-            Role::Follower { .. } if self.is_vouched => None,
+            Role::Follower { .. } if self.is_voter => None,
             Role::Follower { leader, .. } => Some(format!("node {leader} to vouch for this node")),
             _ => Some(self.describe_missing_quorum()),
         }
@@ -57,8 +57,13 @@ impl Replica {
                 self.config.replicas
             );
         }
-        if let Some(node_set) = self.choose_node_set().filter(|node_set| node_set.solo.is_some()) {
-            return format!("the ledger to let this node write alone in epoch {}", node_set.epoch);
+        if let Some(node_set) =
+            self.choose_node_set().filter(|node_set| node_set.sole_writer.is_some())
+        {
+            return format!(
+                "the ledger to let this node write alone in epoch {}",
+                node_set.version
+            );
         }
         match self.list_siblings(|sibling| !self.is_reachable(sibling)) {
             Some(nodes) => format!("{nodes} to become reachable or be declared lost"),

@@ -1,12 +1,12 @@
 //! Letting one node of a pair write alone, with the ledger as the arbiter.
 //!
 //! Writes that both nodes acknowledge are safe under any node set. A process writes alone from the
-//! moment that it sees itself named in the set until it offers to vouch for its sibling, and never
-//! again in that epoch. So a node that is vouched under the ledger's current set holds every
+//! moment that it sees itself named in the set until it offers to promote its sibling, and never
+//! again in that version. So a node that is a voter under the ledger's current set holds every
 //! committed entry, and the compare-and-swap succeeds only under the current set.
 
 use kupari_types::Time;
-use kupari_types::ledger::{NodeSet, ReplicaId, SoloNode};
+use kupari_types::ledger::{NodeSet, ReplicaId, SoleWriter};
 
 use super::{Output, Replica, Role};
 
@@ -20,8 +20,8 @@ pub(super) struct Takeover {
     pub node_set: NodeSet,
     pub has_read_ledger: bool,
     /// This process may commit without its sibling.
-    pub is_solo: bool,
-    /// The log came from this node's disk or was vouched for. It is not a partial copy that this
+    pub is_sole_writer: bool,
+    /// The log came from this node's disk or has been promoted. It is not a partial copy that this
     /// process received after starting empty.
     pub may_rebind: bool,
     /// The change that was requested since the last block.
@@ -31,7 +31,13 @@ pub(super) struct Takeover {
 impl Takeover {
     pub fn new(may_rebind: bool) -> Self {
         let node_set = NodeSet::default();
-        Self { node_set, has_read_ledger: false, is_solo: false, may_rebind, requested: None }
+        Self {
+            node_set,
+            has_read_ledger: false,
+            is_sole_writer: false,
+            may_rebind,
+            requested: None,
+        }
     }
 }
 
@@ -49,41 +55,41 @@ impl Replica {
         self.config.replicas.len() == 2
     }
 
-    fn get_own_solo_node(&self) -> SoloNode {
-        SoloNode { replica: self.config.replica, boot_id: self.boot_id }
+    fn get_own_sole_writer(&self) -> SoleWriter {
+        SoleWriter { replica: self.config.replica, boot_id: self.boot_id }
     }
 
     pub(super) fn adopt_node_set(&mut self, node_set: NodeSet) {
-        if !self.is_pair() || node_set.epoch <= self.takeover.node_set.epoch {
+        if !self.is_pair() || node_set.version <= self.takeover.node_set.version {
             return;
         }
         self.takeover.node_set = node_set;
-        self.takeover.is_solo = node_set.solo == Some(self.get_own_solo_node());
-        self.follower.vouch_index = None;
-        if node_set.solo.is_some() {
-            self.is_vouched &= self.takeover.is_solo;
-            // The solo node starts a term of the new epoch, which outranks all of its sibling's.
+        self.takeover.is_sole_writer = node_set.sole_writer == Some(self.get_own_sole_writer());
+        self.follower.promotion_index = None;
+        if node_set.sole_writer.is_some() {
+            self.is_voter &= self.takeover.is_sole_writer;
+            // The sole writer starts a term of the new version, which outranks all of its sibling's.
             self.become_leaderless();
         }
     }
 
     /// Makes writes wait for `follower` again if it has nearly caught up.
-    pub(super) fn end_solo(&mut self, follower: ReplicaId) {
+    pub(super) fn stop_writing_alone(&mut self, follower: ReplicaId) {
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.followers.get_mut(&follower) else { return };
-        if !self.takeover.is_solo {
+        if !self.takeover.is_sole_writer {
             return;
         }
-        leadership.vouched_heard_ms = self.clock.get_ms();
+        leadership.voter_heard_ms = self.clock.get_ms();
         let last_index = self.log.get_last_index();
         let is_caught_up = progress
-            .get_vouch_index()
+            .get_promotion_index()
             .is_some_and(|index| progress.durable_index >= index)
             && !progress.needs_snapshot
             && progress.durable_index >= self.log.get_base_index()
             && self.log.measure_bytes(progress.durable_index, last_index) <= MAX_REJOIN_LAG_BYTES;
         if is_caught_up {
-            self.takeover.is_solo = false;
+            self.takeover.is_sole_writer = false;
             progress.grant_admission(last_index);
         }
     }
@@ -98,30 +104,34 @@ impl Replica {
 
     /// Returns the change of the node set that this node needs now.
     pub(super) fn choose_node_set(&self) -> Option<NodeSet> {
-        if !self.is_pair() || self.takeover.is_solo {
+        if !self.is_pair() || self.takeover.is_sole_writer {
             return None;
         }
         let sibling = self.siblings.values().next()?;
-        let NodeSet { epoch, solo } = self.takeover.node_set;
+        let NodeSet { version, sole_writer } = self.takeover.node_set;
         let fallback_ms = self.config.timeouts.fallback_ms;
 
-        let is_takeover_needed = if self.is_vouched {
+        let is_takeover_needed = if self.is_voter {
             let is_catch_up_slow = matches!(&self.role, Role::Leader(leadership)
-                if self.clock.has_elapsed(leadership.vouched_heard_ms, fallback_ms));
+                if self.clock.has_elapsed(leadership.voter_heard_ms, fallback_ms));
             !self.is_reachable(sibling) || is_catch_up_slow
         } else {
             // This node wrote alone in an earlier run, so only its disk can be complete. The disk
             // may be old too, so the term that follows is a recovery. A log without an entry of this
-            // epoch may predate the takeover, and lack writes that the sibling still has.
-            solo.is_some_and(|solo| solo.replica == self.config.replica)
+            // version may predate the takeover, and lack writes that the sibling still has.
+            sole_writer.is_some_and(|sole_writer| sole_writer.replica == self.config.replica)
                 && self.takeover.may_rebind
-                && self.log.get_last_position().term.epoch >= epoch
+                && self.log.get_last_position().term.node_set_version >= version
                 && self.clock.has_elapsed(sibling.heard_ms, fallback_ms)
         };
         if is_takeover_needed {
-            return Some(NodeSet { epoch: epoch + 1, solo: Some(self.get_own_solo_node()) });
+            return Some(NodeSet {
+                version: version + 1,
+                sole_writer: Some(self.get_own_sole_writer()),
+            });
         }
         let has_rejoined = self.iter_answering().any(|progress| progress.is_in_sync());
-        (solo.is_some() && has_rejoined).then_some(NodeSet { epoch: epoch + 1, solo: None })
+        (sole_writer.is_some() && has_rejoined)
+            .then_some(NodeSet { version: version + 1, sole_writer: None })
     }
 }

@@ -1,12 +1,12 @@
-//! Exhaustive checks of abstract models of vouching, takeover and the skip.
+//! Exhaustive checks of abstract models of promotion, takeover and the skip.
 //!
 //! Each model takes the guard to leave out. With every guard in place no state may violate its
 //! invariant, and without any one of them the checker must find a state that does.
 
+mod promotion;
 mod replication;
 mod skip;
 mod takeover;
-mod vouching;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -1,4 +1,4 @@
-//! Elections, commits, vouching and restarts, for a pair or a trio.
+//! Elections, commits, promotion and restarts, for a pair or a three-node member.
 //!
 //! A term has one entry, so a log is a set of terms. An entry counts as committed from the first
 //! moment at which its leader could commit it.
@@ -15,36 +15,36 @@ use crate::takeover::{Ledger, LedgerAction, View};
 /// A rule of the protocol that a test can leave out.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Guard {
-    /// A restarted node is not vouched.
-    UnvouchedAfterRestart,
-    /// An election without enough vouched nodes needs all nodes.
+    /// A restarted node is not a voter.
+    LearnerAfterRestart,
+    /// An election without enough voters needs all nodes.
     RecoveryNeedsAllNodes,
     /// Such an election is flagged as a recovery.
     RecoveryIsFlagged,
     /// A vote counts only from a process that ran when the candidacy began.
     VotersFixedAtStart,
-    /// A trio's leader vouches only after the third node has confirmed its term.
+    /// A three-node member's leader promotes only after the third node has confirmed its term.
     ThirdNodeConfirms,
     /// That confirmation is later than the follower's restart.
     ConfirmationAfterRestart,
-    /// The confirming node is vouched.
-    ConfirmerIsVouched,
-    /// A follower copies the leader's log before it is vouched.
-    CatchUpBeforeVouching,
-    /// In a pair, an unvouched node reads the ledger before its sibling vouches for it.
-    LedgerReadBeforeVouching,
+    /// The confirming node is a voter.
+    ConfirmerIsVoter,
+    /// A follower copies the leader's log before it is promoted.
+    CatchUpBeforePromotion,
+    /// In a pair, a learner reads the ledger before its sibling promotes it.
+    LedgerReadBeforePromotion,
     /// It does so too before its vote makes an election an ordinary one.
     LedgerReadBeforeElection,
-    /// Only a vouched node, or the one that the ledger names, asks to write alone.
-    TakeoverNeedsVouching,
-    /// The ledger accepts a change only from the current epoch.
+    /// Only a voter, or the one that the ledger names, asks to write alone.
+    TakeoverNeedsPromotion,
+    /// The ledger accepts a change only from the current version.
     CompareAndSwap,
-    /// A node that sees itself excluded is no longer vouched.
-    ExclusionUnvouches,
+    /// A node that sees itself excluded is no longer a voter.
+    ExclusionDemotes,
     /// The permission to write alone is for one process, not for later runs of its node.
-    SoloBoundToBoot,
-    /// The solo node stops writing alone before it vouches for its sibling.
-    SoloEndsBeforeVouching,
+    SoleWriterBoundToBoot,
+    /// The sole writer stops writing alone before it promotes its sibling.
+    SoleWriterEndsBeforePromotion,
 }
 
 const MAX_TERMS: usize = 4;
@@ -56,16 +56,16 @@ fn contains(bits: Bits, index: usize) -> bool {
     bits & (1 << index) != 0
 }
 
-/// Orders terms: the epoch, then one more than the term's index. Clocks are taken to be right.
+/// Orders terms: the version, then one more than the term's index. Clocks are taken to be right.
 type Rank = (u8, u8);
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub enum Role {
     #[default]
     Follower,
-    /// `asked` excludes nodes that restarted since. A vote is (vouched, read the ledger, last term).
+    /// `asked` excludes nodes that restarted since. A vote is (is a voter, read the ledger, last term).
     Candidate { rank: Rank, asked: Bits, votes: [Option<(bool, bool, Rank)>; 3] },
-    /// `admitted` holds the followers whose current process the leader may vouch for.
+    /// `admitted` holds the followers whose current process the leader may promote.
     Leader { term: usize, admitted: Bits, has_ack: bool },
 }
 
@@ -73,7 +73,7 @@ pub enum Role {
 pub struct Node {
     pub log: Bits,
     promised: Rank,
-    pub is_vouched: bool,
+    pub is_voter: bool,
     pub role: Role,
     pub view: View,
 }
@@ -81,7 +81,7 @@ pub struct Node {
 /// The history of one term, which only the invariant reads.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct TermRecord {
-    epoch: u8,
+    version: u8,
     log: Bits,
     is_recovery: bool,
     is_committed: bool,
@@ -121,13 +121,13 @@ pub struct ReplicationModel {
     pub node_count: usize,
     pub max_terms: usize,
     pub max_restarts: u8,
-    pub max_epoch: u8,
+    pub max_version: u8,
     pub removed_guard: Option<Guard>,
 }
 
 impl State {
     fn get_rank(&self, term: usize) -> Rank {
-        (self.terms[term].epoch, term as u8 + 1)
+        (self.terms[term].version, term as u8 + 1)
     }
 
     fn get_last_rank(&self, log: Bits) -> Rank {
@@ -170,11 +170,11 @@ impl ReplicationModel {
         let term = state.term_count;
         (term < self.max_terms).then_some(())?;
         state.term_count += 1;
-        // Pre-votes tell the candidate the epochs that its siblings have promised.
+        // Pre-votes tell the candidate the versions that its siblings have promised.
         let node = state.nodes[candidate];
-        let reachable = state.nodes.iter().filter(|_| !node.view.is_solo).chain([&node]);
-        state.terms[term].epoch =
-            reachable.map(|node| node.promised.0).max()?.max(node.view.node_set.epoch);
+        let reachable = state.nodes.iter().filter(|_| !node.view.is_sole_writer).chain([&node]);
+        state.terms[term].version =
+            reachable.map(|node| node.promised.0).max()?.max(node.view.node_set.version);
         state.nodes[candidate].role =
             Role::Candidate { rank: state.get_rank(term), asked: 0b111, votes: [None; 3] };
         Some(())
@@ -183,12 +183,12 @@ impl ReplicationModel {
     fn cast_vote(&self, state: &mut State, voter: usize, candidate: usize) -> Option<()> {
         self.exchange_node_sets(state, voter, candidate);
         let node = state.nodes[voter];
-        let vote = (node.is_vouched, node.view.has_read_ledger, state.get_last_rank(node.log));
+        let vote = (node.is_voter, node.view.has_read_ledger, state.get_last_rank(node.log));
         let Role::Candidate { rank, asked, votes } = &mut state.nodes[candidate].role else {
             return Some(());
         };
         let is_asked = contains(*asked, voter) || !self.has_guard(Guard::VotersFixedAtStart);
-        (is_asked && *rank > node.promised && votes[voter].is_none() && !node.view.is_solo)
+        (is_asked && *rank > node.promised && votes[voter].is_none() && !node.view.is_sole_writer)
             .then_some(())?;
         votes[voter] = Some(vote);
         state.nodes[voter] = Node { promised: *rank, role: Role::Follower, ..node };
@@ -199,26 +199,27 @@ impl ReplicationModel {
         let node = state.nodes[candidate];
         let Role::Candidate { rank, asked, mut votes } = node.role else { return None };
         let last = state.get_last_rank(node.log);
-        votes[candidate] = Some((node.is_vouched, node.view.has_read_ledger, last));
+        votes[candidate] = Some((node.is_voter, node.view.has_read_ledger, last));
         let votes = || votes.iter().flatten();
         let has_all_votes = votes().count() == self.node_count;
-        let vouched_count = votes().filter(|vote| vote.0).count();
+        let voter_count = votes().filter(|vote| vote.0).count();
         let is_pair_checked = self.node_count == 2
             && has_all_votes
             && votes()
                 .all(|vote| vote.0 || vote.1 || !self.has_guard(Guard::LedgerReadBeforeElection));
-        let is_recovery = vouched_count < if is_pair_checked || node.view.is_solo { 1 } else { 2 };
+        let is_recovery =
+            voter_count < if is_pair_checked || node.view.is_sole_writer { 1 } else { 2 };
         let is_elected = if is_recovery {
             let is_majority_enough =
                 !self.has_guard(Guard::RecoveryNeedsAllNodes) && votes().count() >= 2;
-            (has_all_votes || node.view.is_solo || is_majority_enough)
+            (has_all_votes || node.view.is_sole_writer || is_majority_enough)
                 && votes().all(|vote| vote.2 <= last)
         } else {
-            node.is_vouched && votes().all(|vote| !vote.0 || vote.2 <= last)
+            node.is_voter && votes().all(|vote| !vote.0 || vote.2 <= last)
         };
         (is_elected && rank > node.promised).then_some(())?;
 
-        if is_recovery && node.view.is_solo {
+        if is_recovery && node.view.is_sole_writer {
             // The sibling is outside the node set, so its disk is no longer part of any quorum.
             state.terms.iter_mut().for_each(|record| record.holders &= 1 << candidate);
         }
@@ -227,7 +228,7 @@ impl ReplicationModel {
         state.terms[term] = TermRecord {
             log,
             is_recovery: is_recovery && self.has_guard(Guard::RecoveryIsFlagged),
-            is_committed: node.view.is_solo,
+            is_committed: node.view.is_sole_writer,
             holders: 1 << candidate,
             ..state.terms[term]
         };
@@ -237,7 +238,7 @@ impl ReplicationModel {
             false => 0,
         };
         let role = Role::Leader { term, admitted, has_ack: false };
-        state.nodes[candidate] = Node { log, promised: rank, is_vouched: true, role, ..node };
+        state.nodes[candidate] = Node { log, promised: rank, is_voter: true, role, ..node };
         Some(())
     }
 
@@ -246,15 +247,15 @@ impl ReplicationModel {
         let Role::Leader { term, .. } = state.nodes[leader].role else { return None };
         let rank = state.get_rank(term);
         let node = &mut state.nodes[follower];
-        (rank >= node.promised && !node.view.is_solo).then_some(())?;
+        (rank >= node.promised && !node.view.is_sole_writer).then_some(())?;
         (node.promised, node.role) = (rank, Role::Follower);
         Some(term)
     }
 
-    /// Lets `follower` confirm a round, on which the admission of the trio's third node depends.
+    /// Lets `follower` confirm a round, on which the admission of the three-node member's third node depends.
     fn confirm_round(&self, state: &mut State, follower: usize, leader: usize) -> Option<()> {
         self.follow_leader(state, follower, leader)?;
-        (state.nodes[follower].is_vouched || !self.has_guard(Guard::ConfirmerIsVouched))
+        (state.nodes[follower].is_voter || !self.has_guard(Guard::ConfirmerIsVoter))
             .then_some(())?;
         if let Role::Leader { admitted, .. } = &mut state.nodes[leader].role {
             *admitted |= 1 << (3 - follower - leader);
@@ -270,16 +271,17 @@ impl ReplicationModel {
         let is_term_confirmed = match self.node_count {
             2 => {
                 node.view.has_read_ledger
-                    || leader_node.view.is_solo
-                    || !self.has_guard(Guard::LedgerReadBeforeVouching)
+                    || leader_node.view.is_sole_writer
+                    || !self.has_guard(Guard::LedgerReadBeforePromotion)
             }
             _ => !self.has_guard(Guard::ThirdNodeConfirms),
         };
-        (node.is_vouched || contains(admitted, follower) || is_term_confirmed).then_some(())?;
+        (node.is_voter || contains(admitted, follower) || is_term_confirmed).then_some(())?;
 
-        state.nodes[leader].view.is_solo &= !self.has_guard(Guard::SoloEndsBeforeVouching);
-        state.nodes[follower].is_vouched = true;
-        if node.is_vouched || self.has_guard(Guard::CatchUpBeforeVouching) {
+        state.nodes[leader].view.is_sole_writer &=
+            !self.has_guard(Guard::SoleWriterEndsBeforePromotion);
+        state.nodes[follower].is_voter = true;
+        if node.is_voter || self.has_guard(Guard::CatchUpBeforePromotion) {
             state.nodes[follower].log = leader_node.log;
             state.terms[term].holders |= 1 << follower;
             state.terms[term].is_committed = true;
@@ -306,7 +308,7 @@ impl ReplicationModel {
         state.nodes[index] = Node {
             log,
             promised: state.get_last_rank(log),
-            is_vouched: !self.has_guard(Guard::UnvouchedAfterRestart),
+            is_voter: !self.has_guard(Guard::LearnerAfterRestart),
             role: Role::Follower,
             view: node.view.restart(),
         };
@@ -331,7 +333,7 @@ impl Model for ReplicationModel {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
-        state.nodes[..self.node_count].iter_mut().for_each(|node| node.is_vouched = true);
+        state.nodes[..self.node_count].iter_mut().for_each(|node| node.is_voter = true);
         vec![state]
     }
 

@@ -46,7 +46,7 @@ struct Disk {
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
 struct State {
-    /// Every header that was ever sealed. The first is the certified skip that opens the chain.
+    /// Every header that was ever built. The first is the certified skip that opens the chain.
     headers: Vec<Header>,
     /// The highest header that each other member has endorsed, sorted because they are alike.
     locks: [HeaderId; 3],
@@ -64,7 +64,7 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     /// Adds a header to the leader's log, uncommitted.
-    Seal,
+    Build,
     /// Commits the pending header, then signs it.
     Sign,
     Endorse {
@@ -77,7 +77,7 @@ enum Action {
     CollectReports {
         silent_endorser: usize,
     },
-    /// Elects a vouched leader, whose log may lack an uncommitted header.
+    /// Elects a voter as leader, whose log may lack an uncommitted header.
     FailOver {
         drops_pending: bool,
     },
@@ -127,7 +127,7 @@ impl SkipModel {
         header == 0 || state.headers[header].endorsement_count >= self.honest_endorser_count
     }
 
-    fn seal_header(&self, state: &mut State) -> Option<()> {
+    fn build_header(&self, state: &mut State) -> Option<()> {
         (state.disk.pending.is_none()
             && !state.awaits_reports
             && state.headers.len() < MAX_HEADERS)
@@ -202,7 +202,7 @@ impl Model for SkipModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::Seal, Action::Sign, Action::BackUp, Action::Restore]);
+        actions.extend([Action::Build, Action::Sign, Action::BackUp, Action::Restore]);
         actions.extend([false, true].map(|drops_pending| Action::FailOver { drops_pending }));
         actions.extend((0..3).map(|silent_endorser| Action::CollectReports { silent_endorser }));
         for header in (0..state.headers.len()).filter(|&header| state.headers[header].is_signed) {
@@ -216,7 +216,7 @@ impl Model for SkipModel {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         match action {
-            Action::Seal => self.seal_header(&mut next)?,
+            Action::Build => self.build_header(&mut next)?,
             Action::Sign => next.headers[state.disk.pending?].is_signed |= !state.awaits_reports,
             Action::Endorse { endorser, header } => {
                 (state.headers[header].index > state.headers[state.locks[endorser]].index)

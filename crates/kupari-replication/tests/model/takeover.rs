@@ -5,9 +5,9 @@ use crate::{assert_safe, assert_unsafe};
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub struct NodeSet {
-    pub epoch: u8,
+    pub version: u8,
     /// A node and its boot id.
-    solo: Option<(usize, u8)>,
+    sole_writer: Option<(usize, u8)>,
 }
 
 /// What one process knows about the node set.
@@ -16,7 +16,7 @@ pub struct View {
     boot_id: u8,
     pub node_set: NodeSet,
     pub has_read_ledger: bool,
-    pub is_solo: bool,
+    pub is_sole_writer: bool,
 }
 
 impl View {
@@ -35,14 +35,14 @@ pub struct Ledger {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LedgerAction {
     Read(usize),
-    RequestSolo(usize),
+    RequestSoleWriter(usize),
     RequestBoth(usize),
     IncludeRequest(usize),
 }
 
 impl LedgerAction {
     pub fn list_actions(node: usize) -> [Self; 4] {
-        [Self::Read, Self::RequestSolo, Self::RequestBoth, Self::IncludeRequest]
+        [Self::Read, Self::RequestSoleWriter, Self::RequestBoth, Self::IncludeRequest]
             .map(|create| create(node))
     }
 }
@@ -56,22 +56,22 @@ impl ReplicationModel {
 
     fn adopt_node_set(&self, state: &mut State, index: usize, node_set: NodeSet) {
         let node = &mut state.nodes[index];
-        if node_set.epoch <= node.view.node_set.epoch {
+        if node_set.version <= node.view.node_set.version {
             return;
         }
         node.view.node_set = node_set;
-        node.view.is_solo = node_set.solo.is_some_and(|(solo, boot_id)| {
-            solo == index
-                && (boot_id == node.view.boot_id || !self.has_guard(Guard::SoloBoundToBoot))
+        node.view.is_sole_writer = node_set.sole_writer.is_some_and(|(sole_writer, boot_id)| {
+            sole_writer == index
+                && (boot_id == node.view.boot_id || !self.has_guard(Guard::SoleWriterBoundToBoot))
         });
-        if node_set.solo.is_some() {
-            node.is_vouched &= node.view.is_solo || !self.has_guard(Guard::ExclusionUnvouches);
+        if node_set.sole_writer.is_some() {
+            node.is_voter &= node.view.is_sole_writer || !self.has_guard(Guard::ExclusionDemotes);
             node.role = Role::Follower;
         }
     }
 
     pub fn apply_ledger_action(&self, state: &mut State, action: LedgerAction) -> Option<()> {
-        let (index, solo) = match action {
+        let (index, sole_writer) = match action {
             LedgerAction::Read(index) => {
                 state.nodes[index].view.has_read_ledger = true;
                 self.adopt_node_set(state, index, state.ledger.node_set);
@@ -79,41 +79,46 @@ impl ReplicationModel {
             }
             LedgerAction::IncludeRequest(index) => {
                 let request = state.ledger.requests[index].take()?;
-                let epoch = state.ledger.node_set.epoch + 1;
-                if epoch <= self.max_epoch {
-                    state.ledger.node_set = NodeSet { epoch, ..request };
-                    // The other request is now for a past epoch.
+                let version = state.ledger.node_set.version + 1;
+                if version <= self.max_version {
+                    state.ledger.node_set = NodeSet { version, ..request };
+                    // The other request is now for a past version.
                     state.ledger.requests[1 - index]
                         .take_if(|_| self.has_guard(Guard::CompareAndSwap));
                 }
                 return Some(());
             }
-            LedgerAction::RequestSolo(index) => {
+            LedgerAction::RequestSoleWriter(index) => {
                 let node = state.nodes[index];
-                let may_rebind =
-                    node.log != 0 && node.view.node_set.solo.is_some_and(|(solo, _)| solo == index);
+                let may_rebind = node.log != 0
+                    && node
+                        .view
+                        .node_set
+                        .sole_writer
+                        .is_some_and(|(sole_writer, _)| sole_writer == index);
                 let is_allowed =
-                    node.is_vouched || may_rebind || !self.has_guard(Guard::TakeoverNeedsVouching);
-                (is_allowed && !node.view.is_solo)
+                    node.is_voter || may_rebind || !self.has_guard(Guard::TakeoverNeedsPromotion);
+                (is_allowed && !node.view.is_sole_writer)
                     .then_some((index, Some((index, node.view.boot_id))))?
             }
             LedgerAction::RequestBoth(index) => {
                 let node = state.nodes[index];
                 let has_rejoined = matches!(node.role, Role::Leader { has_ack: true, .. });
-                (has_rejoined && node.view.node_set.solo.is_some()).then_some((index, None))?
+                (has_rejoined && node.view.node_set.sole_writer.is_some())
+                    .then_some((index, None))?
             }
         };
-        let epoch = state.nodes[index].view.node_set.epoch + 1;
+        let version = state.nodes[index].view.node_set.version + 1;
         // A request that the ledger is bound to refuse has no effect.
         let is_obsolete =
-            epoch <= state.ledger.node_set.epoch && self.has_guard(Guard::CompareAndSwap);
-        (epoch <= self.max_epoch && !is_obsolete)
-            .then(|| state.ledger.requests[index] = Some(NodeSet { epoch, solo }))
+            version <= state.ledger.node_set.version && self.has_guard(Guard::CompareAndSwap);
+        (version <= self.max_version && !is_obsolete)
+            .then(|| state.ledger.requests[index] = Some(NodeSet { version, sole_writer }))
     }
 }
 
 fn create_pair(removed_guard: Option<Guard>) -> ReplicationModel {
-    ReplicationModel { node_count: 2, max_terms: 3, max_restarts: 2, max_epoch: 2, removed_guard }
+    ReplicationModel { node_count: 2, max_terms: 3, max_restarts: 2, max_version: 2, removed_guard }
 }
 
 #[test]
@@ -122,8 +127,8 @@ fn pair_is_safe() {
 }
 
 #[test]
-fn finds_bug_without_ledger_read_before_vouching() {
-    assert_unsafe(create_pair(Some(Guard::LedgerReadBeforeVouching)));
+fn finds_bug_without_ledger_read_before_promotion() {
+    assert_unsafe(create_pair(Some(Guard::LedgerReadBeforePromotion)));
 }
 
 #[test]
@@ -132,8 +137,8 @@ fn finds_bug_without_ledger_read_before_election() {
 }
 
 #[test]
-fn finds_bug_without_takeover_needs_vouching() {
-    assert_unsafe(create_pair(Some(Guard::TakeoverNeedsVouching)));
+fn finds_bug_without_takeover_needs_promotion() {
+    assert_unsafe(create_pair(Some(Guard::TakeoverNeedsPromotion)));
 }
 
 #[test]
@@ -142,16 +147,16 @@ fn finds_bug_without_compare_and_swap() {
 }
 
 #[test]
-fn finds_bug_without_exclusion_unvouches() {
-    assert_unsafe(create_pair(Some(Guard::ExclusionUnvouches)));
+fn finds_bug_without_exclusion_demotes() {
+    assert_unsafe(create_pair(Some(Guard::ExclusionDemotes)));
 }
 
 #[test]
-fn finds_bug_without_solo_bound_to_boot() {
-    assert_unsafe(create_pair(Some(Guard::SoloBoundToBoot)));
+fn finds_bug_without_sole_writer_bound_to_boot() {
+    assert_unsafe(create_pair(Some(Guard::SoleWriterBoundToBoot)));
 }
 
 #[test]
-fn finds_bug_without_solo_ends_before_vouching() {
-    assert_unsafe(create_pair(Some(Guard::SoloEndsBeforeVouching)));
+fn finds_bug_without_sole_writer_ends_before_promotion() {
+    assert_unsafe(create_pair(Some(Guard::SoleWriterEndsBeforePromotion)));
 }

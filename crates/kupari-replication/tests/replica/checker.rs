@@ -124,7 +124,7 @@ impl Checker {
 
     /// Records that `node`, the only member of the node set, recovers alone. Its disk is then the
     /// only one that counts, and no copy on its excluded sibling can prevent a loss.
-    pub fn record_solo_recovery(&mut self, node: usize) {
+    pub fn record_sole_writer_recovery(&mut self, node: usize) {
         for commit in &mut self.commits {
             commit.holders.retain(|&holder| holder == node);
         }

@@ -223,7 +223,7 @@ impl Cluster {
         self.wait_until(timeout_ms, |cluster| cluster.find_ready_leader() == Some(node));
     }
 
-    /// Waits until all running nodes are vouched and have applied a leader's log. Returns it.
+    /// Waits until all running nodes are voters and have applied a leader's log. Returns it.
     #[track_caller]
     pub fn wait_for_sync(&mut self, timeout_ms: u64) -> usize {
         self.wait_until(timeout_ms, |cluster| {
@@ -231,7 +231,7 @@ impl Cluster {
             let get_applied = |node: usize| cluster.nodes[node].process.as_ref().unwrap().applied;
             cluster.get_replica(leader).get_status().in_sync_count == cluster.iter_running().count()
                 && cluster.iter_running().all(|node| {
-                    cluster.get_replica(node).get_status().is_vouched
+                    cluster.get_replica(node).get_status().is_voter
                         && get_applied(node) == get_applied(leader)
                 })
         });
@@ -242,9 +242,12 @@ impl Cluster {
         self.now_ms += STEP_MS;
         if self.now_ms.is_multiple_of(BLOCK_MS) && !self.ledger.is_down {
             self.ledger.height += 1;
-            let next_epoch = self.ledger.node_set.epoch + 1;
-            let accepted =
-                self.ledger.transactions.drain(..).find(|node_set| node_set.epoch == next_epoch);
+            let next_version = self.ledger.node_set.version + 1;
+            let accepted = self
+                .ledger
+                .transactions
+                .drain(..)
+                .find(|node_set| node_set.version == next_version);
             self.ledger.node_set = accepted.unwrap_or(self.ledger.node_set);
         }
         let is_waiting =
@@ -387,19 +390,23 @@ impl Cluster {
         if committed.is_none() && !is_new_term {
             return;
         }
-        let is_solo = process.replica.get_status().is_solo;
+        let is_sole_writer = process.replica.get_status().is_sole_writer;
         let last_entry = process.replica.get_entry(process.replica.get_last_index());
-        if is_solo
+        if is_sole_writer
             && last_entry.is_some_and(|entry| {
                 matches!(entry.payload, Payload::BeginTerm { is_recovery: true, .. })
             })
         {
-            self.checker.record_solo_recovery(node);
+            self.checker.record_sole_writer_recovery(node);
         }
         let Some(position) = committed else { return };
-        let is_named =
-            self.ledger.node_set.solo.is_some_and(|solo| usize::from(solo.replica) == node);
-        let quorum_size = if self.replicas.len() == 1 || (is_solo && is_named) { 1 } else { 2 };
+        let is_named = self
+            .ledger
+            .node_set
+            .sole_writer
+            .is_some_and(|sole_writer| usize::from(sole_writer.replica) == node);
+        let quorum_size =
+            if self.replicas.len() == 1 || (is_sole_writer && is_named) { 1 } else { 2 };
         let disks: Vec<_> = self.nodes.iter().map(|node| get_last_position(&node.disk)).collect();
         self.checker.check_commit(position, quorum_size, &disks);
         for process in self.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {

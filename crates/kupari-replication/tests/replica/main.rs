@@ -8,4 +8,4 @@ mod pair;
 mod random_faults;
 mod single;
 mod snapshots;
-mod trio;
+mod three_nodes;

@@ -17,14 +17,14 @@ fn start_after_takeover() -> Cluster {
 #[test]
 fn survivor_takes_over_in_one_block_and_readmits_its_sibling() {
     let mut cluster = start_after_takeover();
-    assert!(cluster.get_replica(1).get_status().is_solo);
+    assert!(cluster.get_replica(1).get_status().is_sole_writer);
     let position = cluster.commit(1, 1);
 
     cluster.restart_with_disk(0, StoredLog::default());
     assert_eq!(cluster.wait_for_sync(1_000), 1);
-    assert!(!cluster.get_replica(1).get_status().is_solo);
+    assert!(!cluster.get_replica(1).get_status().is_sole_writer);
     cluster.run_for(BLOCK_MS);
-    assert_eq!(cluster.ledger.node_set, NodeSet { epoch: 2, solo: None });
+    assert_eq!(cluster.ledger.node_set, NodeSet { version: 2, sole_writer: None });
     assert!(cluster.checker.is_committed(position));
     assert_eq!(cluster.checker.recovery_count, 1);
 }
@@ -34,10 +34,10 @@ fn partition_lets_exactly_one_node_continue() {
     let mut cluster = Cluster::start(2);
     cluster.isolate(0);
     cluster.run_for(3 * BLOCK_MS);
-    assert_eq!(cluster.ledger.node_set.epoch, 1);
-    let solo = usize::from(cluster.ledger.node_set.solo.unwrap().replica);
-    assert_eq!(cluster.iter_leaders().collect::<Vec<_>>(), [solo]);
-    assert!(!cluster.get_replica(1 - solo).get_status().is_vouched);
+    assert_eq!(cluster.ledger.node_set.version, 1);
+    let sole_writer = usize::from(cluster.ledger.node_set.sole_writer.unwrap().replica);
+    assert_eq!(cluster.iter_leaders().collect::<Vec<_>>(), [sole_writer]);
+    assert!(!cluster.get_replica(1 - sole_writer).get_status().is_voter);
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn quick_restart_of_either_node_needs_neither_a_block_nor_a_recovery() {
         cluster.restart(node);
         cluster.wait_for_sync(700);
     }
-    assert_eq!((cluster.checker.recovery_count, cluster.ledger.node_set.epoch), (1, 0));
+    assert_eq!((cluster.checker.recovery_count, cluster.ledger.node_set.version), (1, 0));
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn restart_while_the_ledger_is_down_falls_back_to_a_recovery() {
 }
 
 #[test]
-fn deposed_leader_does_not_vouch_for_the_node_that_took_over() {
+fn deposed_leader_does_not_promote_the_node_that_took_over() {
     let mut cluster = Cluster::start(2);
     let backup = cluster.nodes[1].disk.clone();
     cluster.nodes[0].is_paused = true;
@@ -99,7 +99,7 @@ fn deposed_leader_does_not_vouch_for_the_node_that_took_over() {
 }
 
 #[test]
-fn sibling_that_dies_while_rejoining_costs_a_new_epoch() {
+fn sibling_that_dies_while_rejoining_costs_a_new_version() {
     let mut cluster = start_after_takeover();
     cluster.nodes[1].is_ledger_cut = true;
     cluster.restart(0);
@@ -111,7 +111,7 @@ fn sibling_that_dies_while_rejoining_costs_a_new_epoch() {
 
     cluster.nodes[1].is_ledger_cut = false;
     cluster.wait_for_leader(1, BLOCK_MS + 100);
-    assert_eq!(cluster.ledger.node_set.epoch, 2);
+    assert_eq!(cluster.ledger.node_set.version, 2);
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn rejoined_sibling_takes_over_before_the_ledger_names_both() {
 }
 
 #[test]
-fn solo_node_restarts_alone_with_a_recovery() {
+fn sole_writer_restarts_alone_with_a_recovery() {
     let mut cluster = start_after_takeover();
     let position = cluster.commit(1, 1);
     cluster.restart(1);
@@ -138,19 +138,19 @@ fn solo_node_restarts_alone_with_a_recovery() {
 }
 
 #[test]
-fn neither_an_empty_solo_node_nor_the_excluded_node_starts_alone() {
+fn neither_an_empty_sole_writer_nor_the_excluded_node_starts_alone() {
     for node in [0, 1] {
         let mut cluster = start_after_takeover();
         cluster.crash(1);
         let disk = if node == 1 { StoredLog::default() } else { cluster.nodes[0].disk.clone() };
         cluster.restart_with_disk(node, disk);
         cluster.run_for(30_000);
-        assert_eq!((cluster.iter_leaders().count(), cluster.ledger.node_set.epoch), (0, 1));
+        assert_eq!((cluster.iter_leaders().count(), cluster.ledger.node_set.version), (0, 1));
     }
 }
 
 #[test]
-fn solo_node_does_not_rebind_with_a_disk_from_before_the_takeover() {
+fn sole_writer_does_not_rebind_with_a_disk_from_before_the_takeover() {
     let mut cluster = Cluster::start(2);
     let old_disk = cluster.nodes[1].disk.clone();
     cluster.commit(0, 1);
@@ -158,11 +158,11 @@ fn solo_node_does_not_rebind_with_a_disk_from_before_the_takeover() {
     cluster.wait_for_leader(1, 3_000 + 2 * BLOCK_MS);
     cluster.restart_with_disk(1, old_disk);
     cluster.run_for(30_000);
-    assert_eq!((cluster.iter_leaders().count(), cluster.ledger.node_set.epoch), (0, 1));
+    assert_eq!((cluster.iter_leaders().count(), cluster.ledger.node_set.version), (0, 1));
 }
 
 #[test]
-fn solo_node_does_not_rebind_with_a_partial_copy_of_its_siblings_log() {
+fn sole_writer_does_not_rebind_with_a_partial_copy_of_its_siblings_log() {
     let mut cluster = start_after_takeover();
     cluster.nodes[1].is_ledger_cut = true;
     cluster.restart(0);
@@ -194,7 +194,7 @@ fn leader_takes_over_while_its_sibling_catches_up_slowly() {
 }
 
 #[test]
-fn node_with_unsynced_solo_writes_does_not_take_the_node_set_from_their_only_disk() {
+fn node_with_unsynced_sole_writer_writes_does_not_take_the_node_set_from_their_only_disk() {
     let mut cluster = start_after_takeover();
     cluster.commit(1, 1);
     cluster.restart(0);
@@ -208,5 +208,5 @@ fn node_with_unsynced_solo_writes_does_not_take_the_node_set_from_their_only_dis
     cluster.crash(1);
     cluster.close_links(1);
     cluster.run_for(2 * BLOCK_MS);
-    assert_eq!(cluster.ledger.node_set.solo.map(|solo| solo.replica), Some(1));
+    assert_eq!(cluster.ledger.node_set.sole_writer.map(|sole_writer| sole_writer.replica), Some(1));
 }

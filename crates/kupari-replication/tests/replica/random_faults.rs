@@ -46,7 +46,7 @@ fn run_seed(node_count: usize, disk_faults: DiskFaults, seed: u64) -> Cluster {
     cluster.run_for(10_000);
     let leader = cluster.wait_for_sync(10_000);
     cluster.commit(leader, 1);
-    assert_eq!(cluster.ledger.node_set.solo, None);
+    assert_eq!(cluster.ledger.node_set.sole_writer, None);
     cluster
 }
 
@@ -126,11 +126,11 @@ fn get_seeds() -> Range<u64> {
 struct Totals {
     committed_count: u64,
     lost_count: usize,
-    vouched_term_count: usize,
+    ordinary_term_count: usize,
     recovery_count: usize,
     install_count: u64,
     reset_count: u64,
-    epoch_count: u64,
+    version_count: u64,
 }
 
 fn run_seeds(node_count: usize, disk_faults: DiskFaults, seeds: Range<u64>) -> Totals {
@@ -140,25 +140,25 @@ fn run_seeds(node_count: usize, disk_faults: DiskFaults, seeds: Range<u64>) -> T
             .unwrap_or_else(|_| panic!("replay with KUPARI_SEEDS={seed}..{}", seed + 1));
         totals.committed_count += cluster.checker.get_committed_index();
         totals.lost_count += cluster.checker.lost_count;
-        totals.vouched_term_count += cluster.checker.term_count - cluster.checker.recovery_count;
+        totals.ordinary_term_count += cluster.checker.term_count - cluster.checker.recovery_count;
         totals.recovery_count += cluster.checker.recovery_count;
         totals.install_count += cluster.install_count;
         totals.reset_count += cluster.reset_count;
-        totals.epoch_count += cluster.ledger.node_set.epoch;
+        totals.version_count += cluster.ledger.node_set.version;
     }
     println!("{totals:?}");
     totals
 }
 
 #[test]
-fn trio_loses_nothing_while_only_one_node_loses_disks() {
+fn three_node_member_loses_nothing_while_only_one_node_loses_disks() {
     let totals = run_seeds(3, DiskFaults::OneNode, get_seeds());
     assert_eq!(totals.lost_count, 0);
-    assert!(totals.vouched_term_count > 0 && totals.install_count > 0, "{totals:?}");
+    assert!(totals.ordinary_term_count > 0 && totals.install_count > 0, "{totals:?}");
 }
 
 #[test]
-fn trio_flags_every_loss_when_any_node_loses_disks() {
+fn three_node_member_flags_every_loss_when_any_node_loses_disks() {
     let totals = run_seeds(3, DiskFaults::AnyNode, get_seeds());
     assert!(totals.lost_count > 0 && totals.reset_count > 0, "{totals:?}");
 }
@@ -167,7 +167,7 @@ fn trio_flags_every_loss_when_any_node_loses_disks() {
 fn pair_flags_every_loss_when_any_node_loses_disks() {
     let totals = run_seeds(2, DiskFaults::AnyNode, get_seeds());
     assert!(
-        totals.lost_count > 0 && totals.epoch_count > 0 && totals.install_count > 0,
+        totals.lost_count > 0 && totals.version_count > 0 && totals.install_count > 0,
         "{totals:?}"
     );
 }
@@ -175,7 +175,7 @@ fn pair_flags_every_loss_when_any_node_loses_disks() {
 #[test]
 fn single_node_flags_every_loss() {
     let totals = run_seeds(1, DiskFaults::AnyNode, get_seeds());
-    assert!(totals.lost_count > 0 && totals.vouched_term_count == 0, "{totals:?}");
+    assert!(totals.lost_count > 0 && totals.ordinary_term_count == 0, "{totals:?}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::cluster::Cluster;
 #[test]
 fn commits_only_what_is_durable_and_confirms_rounds_without_the_disk() {
     let mut cluster = Cluster::start(1);
-    assert!(cluster.get_replica(0).get_status().is_solo);
+    assert!(cluster.get_replica(0).get_status().is_sole_writer);
     cluster.nodes[0].is_disk_stalled = true;
     let position = cluster.append(0, 1);
     cluster.run_for(30_000);

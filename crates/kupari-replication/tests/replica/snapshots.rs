@@ -5,7 +5,7 @@ use kupari_replication::StoredLog;
 use crate::checker::get_last_position;
 use crate::cluster::{Cluster, LARGE_ENTRY_BYTES};
 
-/// Returns a trio in which node 2 waits for a snapshot, and its request for one is held.
+/// Returns a three-node member in which node 2 waits for a snapshot, and its request for one is held.
 fn start_with_lagging_follower() -> Cluster {
     let mut cluster = Cluster::start(3);
     cluster.isolate(2);

@@ -126,7 +126,7 @@ impl Simulation {
 
     fn equivocate(&mut self, payer: MemberId) -> &'static str {
         let amount = self.get_balance(payer);
-        // A skip is not evidence, so with one as the rival the payer is not slashed.
+        // A skip is not evidence, so with one as the conflicting header the payer is not slashed.
         for amount in [amount, if self.rng.random() { amount } else { 0 }] {
             let batch = self.create_random_batch(payer, amount);
             let aggregator = self.checker.byzantine.iter().choose(&mut self.rng).unwrap_or(payer);

@@ -60,7 +60,7 @@ pub struct Corrupter<'a, R> {
     pub observations: &'a Observations,
     /// The probability of a corruption that its victim can prove, which gets the sender banned.
     pub detectable_probability: f64,
-    /// Shares cancel for the roots whose first byte is at most this, so that cheaters agree on them.
+    /// Shares cancel for the roots whose first byte is at most this, so that Byzantine members agree on them.
     pub max_cancelling_root_byte: u8,
     /// Returns a well-formed but invalid share. The offsets 1 and -1 cancel in a sum.
     pub shift_endorsement: &'a dyn Fn(&Endorsement, i64) -> Endorsement,
@@ -155,8 +155,8 @@ impl<R: Rng> Corrupter<'_, R> {
             }
             (Behavior::FalseRefusals, PeerMessage::Endorse { root, .. }) => {
                 let batch = self.observations.find_bundled_batch(root)?;
-                let rival = self.observations.batches.choose(self.rng).filter(|_| is_due);
-                let conflict = rival.map(|rival| rival.signed().clone());
+                let conflicting = self.observations.batches.choose(self.rng).filter(|_| is_due);
+                let conflict = conflicting.map(|conflicting| conflicting.signed().clone());
                 let objections = vec![Objection { payer: batch.header().payer, conflict }];
                 *message = PeerMessage::Refuse { root: *root, objections };
             }

@@ -61,10 +61,10 @@ impl Simulation {
     fn check_durability(&self, signer: HostId, header: &Header) -> Outcome {
         let Host { member, replica, .. } = self.hosts[signer];
         let hosts = self.iter_group_hosts(signer);
-        let solo = self.ledger.view().get_account(member).node_set.solo;
-        let is_solo = solo.is_some_and(|solo| solo.replica == replica);
-        let required_count = if is_solo { 1 } else { hosts.clone().count() / 2 + 1 };
-        // The log has a sealed header whole. A lock omits some fields, but has the payer's signature.
+        let sole_writer = self.ledger.view().get_account(member).node_set.sole_writer;
+        let is_sole_writer = sole_writer.is_some_and(|sole_writer| sole_writer.replica == replica);
+        let required_count = if is_sole_writer { 1 } else { hosts.clone().count() / 2 + 1 };
+        // The log has a built header whole. A lock omits some fields, but has the payer's signature.
         let signed =
             header.clone().sign(&self.committee, RecordingSigner::new(header.payer).as_ref());
         let patterns = [&encode(header)[..], &signed.signature.0];
@@ -90,7 +90,7 @@ impl Simulation {
         let host = &mut self.hosts[host_id];
         let (member, process) = (host.member, host.process.as_mut().expect("it has just run"));
         let status = process.node.get_status();
-        host.has_lost_writes &= !status.replication.is_vouched;
+        host.has_lost_writes &= !status.replication.is_voter;
         if !self.checker.is_honest(member) {
             return Ok(());
         }
@@ -122,24 +122,24 @@ impl Simulation {
     }
 
     /// Checks that a copy of the ledger accepts the cut on the disk of `host`, however old it is.
-    pub fn check_solo_settlement(&mut self, host: HostId) -> Outcome {
+    pub fn check_lone_settlement(&mut self, host: HostId) -> Outcome {
         let Host { member, disk, .. } = &self.hosts[host];
         if !self.checker.is_honest(*member) {
             return Ok(());
         }
         let state = MemberState::from_stored_log(&self.committee, *member, &disk.durable.log)
-            .map_err(|error| violation!(SoloSettlement, "unreadable log of {member}: {error}"))?;
+            .map_err(|error| violation!(LoneSettlement, "unreadable log of {member}: {error}"))?;
         let entries = self.committee.members().filter_map(|it| state.cut().get_entry(it)).collect();
         let checkpoint = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
         let signed = self.sign_transaction(*member, checkpoint);
         let transaction = AuthenticatedTransaction::new(&self.committee, signed)
-            .map_err(|error| violation!(SoloSettlement, "checkpoint of {member}: {error}"))?;
+            .map_err(|error| violation!(LoneSettlement, "checkpoint of {member}: {error}"))?;
         let contract_state = self.ledger.server.contract().state().clone();
         let mut contract = Contract::from_state(self.committee.clone(), contract_state);
         let outcome = contract.execute_block(0, vec![transaction]).statuses.remove(0).outcome;
         require!(
             !matches!(outcome, TransactionOutcome::Rejected { .. }),
-            SoloSettlement,
+            LoneSettlement,
             "checkpoint of member {member}: {outcome:?}"
         );
         Ok(())

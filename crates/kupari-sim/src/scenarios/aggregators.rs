@@ -6,7 +6,7 @@ use std::rc::Rc;
 use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{Batch, MemberId, PaymentList};
 
-use super::{CHEATER, create_config, start_network};
+use super::{BYZANTINE, create_config, start_network};
 use crate::byzantine::Behavior;
 use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation, create_committee};
@@ -25,14 +25,14 @@ fn second_bundle_of_a_batch_arrives_after_its_payer_has_moved_on() -> Outcome {
         let mut seen = simulation.adversary.observations.batches.iter();
         let old = seen.find(|it| (it.header().payer, it.header().index) == (payer, 2)).cloned();
         let cut = simulation.checker.chains.cut().clone();
-        let new = simulation.create_batch(&cut, CHEATER, &[(payee, 1)]);
+        let new = simulation.create_batch(&cut, BYZANTINE, &[(payee, 1)]);
         let honest_members: Vec<_> = simulation.iter_honest_members().collect();
         let both =
-            simulation.propose_bundle(CHEATER, vec![new.clone(), old.unwrap()], &honest_members);
+            simulation.propose_bundle(BYZANTINE, vec![new.clone(), old.unwrap()], &honest_members);
         simulation.run_for(500)?;
         assert_eq!(simulation.create_certificate(&both).is_some(), is_endorsed_again);
         // Either way the batch that shared the bundle is not lost.
-        let alone = simulation.propose_bundle(CHEATER, vec![new], &honest_members);
+        let alone = simulation.propose_bundle(BYZANTINE, vec![new], &honest_members);
         simulation.run_for(500)?;
         simulation.reveal_certificate(&alone, &honest_members)?;
         simulation.finish()?;
@@ -47,7 +47,7 @@ fn unchecked_batch_is_not_passed_to_the_busy_aggregator() -> Outcome {
     let mut simulation = start_network(config)?;
     let honest_members: Vec<_> = simulation.iter_honest_members().collect();
     let (&laggard, others) = honest_members.split_last().expect("there are honest members");
-    // The laggard cannot check the cheater's second batch, because it never gets the first.
+    // The laggard cannot check the Byzantine member's second batch, because it never gets the first.
     let largest_bundle = Rc::new(Cell::new(0));
     let largest = largest_bundle.clone();
     simulation.set_filter(move |_, to, message| {
@@ -59,9 +59,9 @@ fn unchecked_batch_is_not_passed_to_the_busy_aggregator() -> Outcome {
     let opening = simulation.propose_next_batch(&[], others)?;
     simulation.reveal_certificate(&opening, others)?;
     let cut = simulation.checker.chains.cut().clone();
-    let signed = simulation.create_batch(&cut, CHEATER, &[(laggard, 5)]).signed().clone();
+    let signed = simulation.create_batch(&cut, BYZANTINE, &[(laggard, 5)]).signed().clone();
     let forged = Batch::new(signed, PaymentList::new([(laggard, 6)]));
-    simulation.send_as_member(CHEATER, &[laggard], PeerMessage::Submit(forged.into()));
+    simulation.send_as_member(BYZANTINE, &[laggard], PeerMessage::Submit(forged.into()));
     largest_bundle.set(0);
     for _ in 0..30 {
         for &payer in others {
@@ -82,13 +82,13 @@ fn locked_header_with_other_payments_does_not_get_an_honest_aggregator_banned() 
     let locked = simulation.propose_next_batch(&[(aggregator, 5)], &[aggregator])?;
     let forged =
         Batch::new(locked.batches[0].signed().clone(), PaymentList::new([(aggregator, 6)]));
-    simulation.send_as_member(CHEATER, &[aggregator], PeerMessage::Submit(forged.into()));
+    simulation.send_as_member(BYZANTINE, &[aggregator], PeerMessage::Submit(forged.into()));
     simulation.finish()
 }
 
 #[test]
-fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_cheaters_flood() -> Outcome
-{
+fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_byzantine_members_flood()
+-> Outcome {
     let mut config = create_config(19, 0);
     // The ranking never rotates.
     config.tuning.rotation_ms = 2 * START_UNIX_MS;
@@ -173,17 +173,19 @@ fn payers_that_timed_out_return_to_the_aggregator_that_serves_the_others() -> Ou
 }
 
 #[test]
-fn proven_double_spender_spoils_no_shared_bundle() -> Outcome {
-    assert_batch_with_rival_is_bundled_apart(&[(MemberId(1), 2)])
+fn proven_double_spender_aborts_no_shared_bundle() -> Outcome {
+    assert_batch_with_conflicting_header_is_bundled_apart(&[(MemberId(1), 2)])
 }
 
 #[test]
-fn batch_whose_rival_is_a_skip_spoils_no_shared_bundle() -> Outcome {
-    assert_batch_with_rival_is_bundled_apart(&[])
+fn batch_whose_conflicting_header_is_a_skip_aborts_no_shared_bundle() -> Outcome {
+    assert_batch_with_conflicting_header_is_bundled_apart(&[])
 }
 
-/// The aggregator locks one batch of [`CHEATER`], and the others lock one with `rival_payments`.
-fn assert_batch_with_rival_is_bundled_apart(rival_payments: &[(MemberId, u64)]) -> Outcome {
+/// The aggregator locks one batch of [`BYZANTINE`], and the others lock one with `conflicting header_payments`.
+fn assert_batch_with_conflicting_header_is_bundled_apart(
+    conflicting_payments: &[(MemberId, u64)],
+) -> Outcome {
     let mut config = create_config(10, 1);
     config.tuning.rotation_ms = 2 * START_UNIX_MS;
     // The ledger slashes nobody while the test runs.
@@ -193,13 +195,13 @@ fn assert_batch_with_rival_is_bundled_apart(rival_payments: &[(MemberId, u64)]) 
     let aggregator = rank_aggregators(&simulation.committee)[0];
     simulation.certify_publicly(&[])?;
     let first = simulation.propose_next_batch(&[(aggregator, 1)], &[aggregator])?;
-    simulation.propose_next_batch(rival_payments, &honest_members)?;
+    simulation.propose_next_batch(conflicting_payments, &honest_members)?;
     let largest_count = Rc::new(Cell::new(0));
     let count = largest_count.clone();
     simulation.set_filter(move |from, _, message| {
         if let PeerMessage::Bundle(bundle) = message
             && from == aggregator
-            && bundle.find_batch(CHEATER).is_some()
+            && bundle.find_batch(BYZANTINE).is_some()
         {
             count.update(|count| count.max(bundle.batches.len()));
         }
@@ -209,7 +211,7 @@ fn assert_batch_with_rival_is_bundled_apart(rival_payments: &[(MemberId, u64)]) 
         simulation.submit_payment_from_each(&honest_members);
         if step == 20 {
             let message = PeerMessage::Submit(first.batches[0].clone());
-            simulation.send_as_member(CHEATER, &[aggregator], message);
+            simulation.send_as_member(BYZANTINE, &[aggregator], message);
         }
         simulation.run_for(10)?;
     }

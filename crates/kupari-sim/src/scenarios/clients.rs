@@ -5,7 +5,7 @@ use kupari_protocol::api::{FundsPolicy, PaymentOptions};
 use kupari_protocol::message::{Direction, ReceiptPage, ReceiptQuery};
 use kupari_types::{Head, MemberId, Receipt};
 
-use super::{CHEATER, create_config, start_network};
+use super::{BYZANTINE, create_config, start_network};
 use crate::report::Outcome;
 
 const MEMBER: MemberId = MemberId(1);
@@ -58,9 +58,9 @@ fn receipt_that_the_payer_leaves_out_is_within_the_missing_range() -> Outcome {
     simulation.run_for(5_000)?;
     let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
     let page = ReceiptPage { query, receipts: receipts.split_off(1), next_sequence: 3 };
-    simulation.send_as_member(CHEATER, &[MEMBER], PeerMessage::ReceiptPage(page));
+    simulation.send_as_member(BYZANTINE, &[MEMBER], PeerMessage::ReceiptPage(page));
     simulation.run_for(5_000)?;
-    assert_eq!(simulation.groups[MEMBER.index()].client.feed.get_received_total(CHEATER), 7);
+    assert_eq!(simulation.groups[MEMBER.index()].client.feed.get_received_total(BYZANTINE), 7);
     simulation.finish()?;
     assert_eq!(simulation.report.counts["range missing"], 1);
     Ok(())

@@ -1,4 +1,4 @@
-//! Cheaters that use certificates to keep postponing the next wave of batches.
+//! Byzantine members that use certificates to keep postponing the next wave of batches.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,15 +15,15 @@ use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation, create_committee};
 
 const MEMBER_COUNT: usize = 49;
-const CHEATER_COUNT: usize = 16;
+const BYZANTINE_COUNT: usize = 16;
 const STEP_MS: u64 = 15;
 const STEP_COUNT: u64 = 120;
 
-/// A network whose first aggregator is honest, and is followed in the ranking by the cheaters.
+/// A network whose first aggregator is honest, and is followed in the ranking by the Byzantine members.
 struct Attack {
     simulation: Simulation,
     honest_members: Vec<MemberId>,
-    cheaters: Vec<MemberId>,
+    byzantine_members: Vec<MemberId>,
 }
 
 impl Attack {
@@ -32,20 +32,21 @@ impl Attack {
         // The ranking never rotates.
         config.tuning.rotation_ms = 2 * START_UNIX_MS;
         config.members.iter_mut().for_each(|member| member.node_count = 1);
-        let cheaters = rank_aggregators(&create_committee(&config))[1..=CHEATER_COUNT].to_vec();
-        for cheater in &cheaters {
-            config.members[cheater.index()].behaviors = vec![Behavior::Silence];
+        let byzantine_members =
+            rank_aggregators(&create_committee(&config))[1..=BYZANTINE_COUNT].to_vec();
+        for byzantine in &byzantine_members {
+            config.members[byzantine.index()].behaviors = vec![Behavior::Silence];
         }
         let simulation = start_network(config)?;
         Ok(Self {
             honest_members: simulation.iter_honest_members().collect(),
             simulation,
-            cheaters,
+            byzantine_members,
         })
     }
 
     fn send_message(&mut self, message: PeerMessage) {
-        self.simulation.send_as_member(self.cheaters[0], &self.honest_members, message);
+        self.simulation.send_as_member(self.byzantine_members[0], &self.honest_members, message);
     }
 
     /// Keeps two bundles in flight, so that certificates follow each other within half a round, and
@@ -56,9 +57,9 @@ impl Attack {
         create_certificate: impl Fn(&Simulation, &Bundle) -> Option<Arc<Certificate>>,
     ) -> Outcome {
         let (payer, payee) = (self.honest_members[0].index(), self.honest_members[1]);
-        let mut cheaters = self.cheaters.clone();
-        cheaters.sort_unstable();
-        let mut payer_groups = cheaters.chunks(CHEATER_COUNT / 2).cycle();
+        let mut byzantine_members = self.byzantine_members.clone();
+        byzantine_members.sort_unstable();
+        let mut payer_groups = byzantine_members.chunks(BYZANTINE_COUNT / 2).cycle();
         let (mut bundles, mut certificate_count) = (VecDeque::new(), 0);
         for step in 0..STEP_COUNT {
             if bundles.len() == 2
@@ -113,7 +114,8 @@ fn create_own_bundle(simulation: &mut Simulation, payers: &[MemberId]) -> Bundle
 }
 
 #[test]
-fn back_to_back_certificates_of_the_cheaters_own_batches_do_not_stop_payments() -> Outcome {
+fn back_to_back_certificates_of_the_byzantine_members_own_batches_do_not_stop_payments() -> Outcome
+{
     Attack::start()?.assert_payment_is_saved(create_own_bundle, Simulation::create_certificate)
 }
 
@@ -122,7 +124,7 @@ fn back_to_back_certificates_of_the_cheaters_own_batches_do_not_stop_payments() 
 fn certificates_that_are_padded_with_applied_batches_do_not_stop_payments() -> Outcome {
     let attack = Attack::start()?;
     let cut = attack.simulation.checker.chains.cut();
-    let idle_payers = &attack.honest_members[1..=CHEATER_COUNT];
+    let idle_payers = &attack.honest_members[1..=BYZANTINE_COUNT];
     let restore_skip = |&payer| {
         let head = cut.get_head(payer).expect("every honest chain is open");
         Arc::new(Batch::new(head.to_signed(), PaymentList::default()))

@@ -8,7 +8,7 @@ use kupari_protocol::message::{Bundle, BundleNotice, ShardLayout};
 use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{Batch, MemberId, PaymentList};
 
-use super::{CHEATER, create_config, start_network};
+use super::{BYZANTINE, create_config, start_network};
 use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation};
 
@@ -18,8 +18,8 @@ const DATA_COUNT: usize = 3;
 const TOTAL_COUNT: usize = 6;
 
 /// Starts a network that relays every bundle, and whose aggregator never changes.
-fn start_relaying_network(cheater_count: usize) -> Outcome<Simulation> {
-    let mut config = create_config(MEMBER_COUNT, cheater_count);
+fn start_relaying_network(byzantine_count: usize) -> Outcome<Simulation> {
+    let mut config = create_config(MEMBER_COUNT, byzantine_count);
     (config.tuning.max_direct_bytes, config.tuning.rotation_ms) = (0, 2 * START_UNIX_MS);
     config.members.iter_mut().for_each(|member| member.node_count = 1);
     start_network(config)
@@ -90,7 +90,7 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
     simulation.certify_publicly(&[])?;
     let honest_members: Vec<_> = simulation.iter_honest_members().collect();
     let cut = simulation.checker.chains.cut().clone();
-    let batch = simulation.create_batch(&cut, CHEATER, &[(MemberId(1), 5)]);
+    let batch = simulation.create_batch(&cut, BYZANTINE, &[(MemberId(1), 5)]);
     // The root covers only the headers, so both bundles have the same one.
     let altered = Batch::new(batch.signed().clone(), PaymentList::new([(MemberId(1), 6)]));
     let [valid, altered] = [batch, altered.into()].map(|it| Arc::new(Bundle { batches: vec![it] }));
@@ -102,17 +102,17 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
     };
     let send_copy = |simulation: &mut Simulation, bundle: &Arc<Bundle>| {
         let copy = PeerMessage::RelayedBundle(bundle.clone());
-        simulation.send_as_member(CHEATER, &honest_members, copy);
+        simulation.send_as_member(BYZANTINE, &honest_members, copy);
         simulation.run_for(1_000)
     };
 
-    simulation.send_as_member(CHEATER, &honest_members, create_notice(&valid));
+    simulation.send_as_member(BYZANTINE, &honest_members, create_notice(&valid));
     send_copy(&mut simulation, &altered)?;
     assert!(simulation.checker.get_honest_endorsers(&root).is_empty());
     send_copy(&mut simulation, &valid)?;
     assert_eq!(simulation.checker.get_honest_endorsers(&root).len(), honest_members.len());
 
-    simulation.send_as_member(CHEATER, &honest_members, create_notice(&altered));
+    simulation.send_as_member(BYZANTINE, &honest_members, create_notice(&altered));
     send_copy(&mut simulation, &altered)?;
     simulation.pay_and_wait(MemberId(1), MemberId(2))?;
     simulation.finish()
@@ -132,14 +132,18 @@ fn certificate_shown_only_to_the_aggregator_makes_no_member_wait_for_a_copy() ->
         count.update(|count| count + usize::from(matches!(message, PeerMessage::FetchBundle(_))));
         true
     });
-    let hidden = simulation.create_batch(&cut, CHEATER, &[]);
+    let hidden = simulation.create_batch(&cut, BYZANTINE, &[]);
     for step in 0..40 {
         simulation.submit_payment_from_each(&honest_members);
         if step == 20 {
-            simulation.send_as_member(CHEATER, &[aggregator], PeerMessage::Submit(hidden.clone()));
+            simulation.send_as_member(
+                BYZANTINE,
+                &[aggregator],
+                PeerMessage::Submit(hidden.clone()),
+            );
         }
         simulation.run_for(10)?;
     }
-    assert_eq!((simulation.get_certified_index(CHEATER), fetch_count.get()), (2, 0));
+    assert_eq!((simulation.get_certified_index(BYZANTINE), fetch_count.get()), (2, 0));
     simulation.finish()
 }

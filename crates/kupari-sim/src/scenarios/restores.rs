@@ -7,7 +7,7 @@ use kupari_protocol::api::{Failure, PaymentStatus};
 use kupari_types::ledger::{FraudProof, Transaction};
 use kupari_types::{Batch, MemberId};
 
-use super::{CHEATER, create_config, start_network};
+use super::{BYZANTINE, create_config, start_network};
 use crate::disk::DiskImage;
 use crate::host::HostId;
 use crate::report::Outcome;
@@ -17,16 +17,16 @@ const PAYER: MemberId = MemberId(1);
 const PAYEE: MemberId = MemberId(2);
 
 impl Simulation {
-    /// Lets the batches of [`PAYER`] reach only the cheater.
+    /// Lets the batches of [`PAYER`] reach only the Byzantine member.
     fn divert_batches(&mut self) {
         self.set_filter(|from, to, message| {
             let has_batch = matches!(message, PeerMessage::Submit(_) | PeerMessage::Bundle(_));
-            from != PAYER || to == CHEATER || !has_batch
+            from != PAYER || to == BYZANTINE || !has_batch
         });
     }
 
-    /// Has [`PAYER`] sign a payment header that only the cheater sees, then restores `backup`.
-    /// The header's index must go to a skip, so that the cheater has no evidence.
+    /// Has [`PAYER`] sign a payment header that only the Byzantine member sees, then restores `backup`.
+    /// The header's index must go to a skip, so that the Byzantine member has no evidence.
     fn hide_header_and_restore(&mut self, host: HostId, backup: DiskImage) -> Outcome {
         self.divert_batches();
         self.groups[PAYER.index()].client.add_payment(PAYEE, 1);
@@ -49,7 +49,7 @@ impl Simulation {
         for batch in self.adversary.observations.batches.clone() {
             let headers = Box::new([hidden.signed().clone(), batch.signed().clone()]);
             self.submit_as_member(
-                CHEATER,
+                BYZANTINE,
                 Transaction::SubmitFraudProof(FraudProof::DoubleSpend(headers)),
             );
             self.run_for(100)?;
@@ -59,15 +59,15 @@ impl Simulation {
 }
 
 #[test]
-fn solo_node_restored_after_signing_a_hidden_header_is_not_slashed() -> Outcome {
+fn sole_writer_restored_after_signing_a_hidden_header_is_not_slashed() -> Outcome {
     let mut config = create_config(7, 1);
     config.members[PAYER.index()].node_count = 2;
     let mut simulation = start_network(config)?;
-    let [solo, sibling] = simulation.get_hosts(PAYER)[..] else { unreachable!() };
+    let [sole_writer, sibling] = simulation.get_hosts(PAYER)[..] else { unreachable!() };
     simulation.crash_process(sibling);
     simulation.pay_and_wait(PAYER, PAYEE)?;
-    let backup = simulation.hosts[solo].disk.durable.clone();
-    simulation.hide_header_and_restore(solo, backup)
+    let backup = simulation.hosts[sole_writer].disk.durable.clone();
+    simulation.hide_header_and_restore(sole_writer, backup)
 }
 
 #[test]

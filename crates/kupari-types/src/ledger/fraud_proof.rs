@@ -80,7 +80,7 @@ impl FraudProof {
             Self::ShrunkTotals(entries) => MemberSet::from_iter([entries[0].payer()]),
             Self::ConflictingCertificates([left, right]) => {
                 // At different indexes the endorsers are not provably at fault: an honest one may
-                // lock a header, then apply a rival's certificate and endorse the rival's successor.
+                // lock a header, then apply a conflicting header's certificate and endorse the conflicting header's successor.
                 let is_same_index = left.header().index == right.header().index;
                 let endorsers = left.certified.certificate.signers.iter().filter(|&member| {
                     is_same_index && right.certified.certificate.signers.contains(member)

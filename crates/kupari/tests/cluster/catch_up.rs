@@ -3,9 +3,9 @@
 use kupari_client::api::MemberStatus;
 
 use crate::harness::{Cluster, wait_until};
-use crate::scenario::{MEMBER, create_uniform_options, test_pair_and_trio};
+use crate::scenario::{MEMBER, create_uniform_options, test_two_and_three_nodes};
 
-test_pair_and_trio!(
+test_two_and_three_nodes!(
     returning_member_merges_a_cut_and_fills_its_feed_in_order,
     returning_member_pays_while_an_offline_payer_delays_its_feed,
 );

@@ -12,37 +12,37 @@ use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId};
 
 use crate::harness::{Cluster, DEPOSIT, TIMEOUT, wait_until};
 use crate::retrying_load::RetryingLoad;
-use crate::scenario::{MEMBER, create_uniform_options, test_pair_and_trio};
+use crate::scenario::{MEMBER, create_uniform_options, test_two_and_three_nodes};
 
-test_pair_and_trio!(
+test_two_and_three_nodes!(
     certificate_shown_only_to_its_payee_settles_after_the_endorsers_restart,
     header_with_too_few_locks_for_a_quorum_is_finished_after_recovery,
     skip_over_a_privately_certified_header_is_never_certified,
-    batch_in_a_second_late_bundle_is_endorsed_but_its_rival_is_not,
+    batch_in_a_second_late_bundle_is_endorsed_but_its_conflicting_header_is_not,
     backup_with_a_pending_skip_gets_nobody_slashed,
 );
 
-/// The cheater among 4 members.
-const CHEATER: u16 = 3;
+/// The Byzantine member among 4 members.
+const BYZANTINE: u16 = 3;
 const HONEST_MEMBERS: [u16; 3] = [0, 1, 2];
-/// Leaves each honest member with the cheater alone, so that none can finish or announce a batch.
+/// Leaves each honest member with the Byzantine member alone, so that none can finish or announce a batch.
 const ISOLATED_SIDES: [&[u16]; 3] = [&[0], &[1], &[2]];
 const CAPTURED_ID: &str = "captured";
 /// Larger than any amount of the load.
 const CAPTURED_AMOUNT: u64 = 77;
 
-/// Starts a cluster whose last member is the cheater.
-async fn start_with_cheater(member_count: u16, replica_count: u8) -> (Cluster, Coalition) {
+/// Starts a cluster whose last member is the Byzantine member.
+async fn start_with_byzantine_member(member_count: u16, replica_count: u8) -> (Cluster, Coalition) {
     let options = DevnetOptions {
         external_members: vec![member_count - 1],
         ..create_uniform_options(member_count.into(), replica_count)
     };
     let cluster = Cluster::start_with(&options).await;
-    let cheater = Coalition::start(&cluster).await.unwrap();
-    (cluster, cheater)
+    let byzantine = Coalition::start(&cluster).await.unwrap();
+    (cluster, byzantine)
 }
 
-/// Partitions the members, and waits until each reaches only its side and the cheater.
+/// Partitions the members, and waits until each reaches only its side and the Byzantine member.
 async fn isolate_members(cluster: &Cluster, sides: &[&[u16]]) {
     cluster.partition_members(sides);
     for side in sides {
@@ -55,11 +55,11 @@ async fn isolate_members(cluster: &Cluster, sides: &[&[u16]]) {
 }
 
 /// Isolates `sides`, so that the member reaches no quorum, and has it sign a payment. Returns the
-/// batch as the cheater got it, once the load has queued more payments behind it.
+/// batch as the Byzantine member got it, once the load has queued more payments behind it.
 async fn capture_payment(
     cluster: &Cluster,
     load: &RetryingLoad<'_>,
-    cheater: &Coalition,
+    byzantine: &Coalition,
     sides: &[&[u16]],
 ) -> Arc<Batch> {
     let pause = load.drain(MEMBER).await;
@@ -68,26 +68,26 @@ async fn capture_payment(
     let client = cluster.create_client(MEMBER);
     client.call(|node| node.submit_payment(&request, Duration::ZERO)).await.unwrap();
     let is_payment = |it: &Arc<Batch>| it.payments().iter().any(|it| it.amount == CAPTURED_AMOUNT);
-    let probe = async || cheater.list_batches(MEMBER).into_iter().find(is_payment);
+    let probe = async || byzantine.list_batches(MEMBER).into_iter().find(is_payment);
     let batch = wait_until("the cheater holds the signed batch", probe).await;
     drop(pause);
     cluster.wait_for_member_status(MEMBER, "has a queue", |it| it.queued_count > 0).await;
     batch
 }
 
-async fn wait_for_cheater_payment(cluster: &Cluster, payee: u16) {
+async fn wait_for_byzantine_payment(cluster: &Cluster, payee: u16) {
     wait_until("the cheater's payment arrives", async || {
         let mut payments = cluster.list_received(payee).await.into_iter();
-        payments.find(|payment| payment.payer == cluster.get_name(CHEATER))
+        payments.find(|payment| payment.payer == cluster.get_name(BYZANTINE))
     })
     .await;
 }
 
-/// Asserts that exactly `members` refused, each naming `rival` as the conflict.
-fn assert_refused_for(answers: &Answers, members: &[u16], rival: &Batch) {
+/// Asserts that exactly `members` refused, each naming `conflicting` as the conflict.
+fn assert_refused_for(answers: &Answers, members: &[u16], conflicting: &Batch) {
     assert_eq!(answers.objections.keys().copied().collect::<Vec<_>>(), members);
     for objections in answers.objections.values() {
-        assert_eq!(objections[0].conflict.as_ref(), Some(rival.signed()));
+        assert_eq!(objections[0].conflict.as_ref(), Some(conflicting.signed()));
     }
 }
 
@@ -95,56 +95,56 @@ fn assert_refused_for(answers: &Answers, members: &[u16], rival: &Batch) {
 async fn certificate_shown_only_to_its_payee_settles_after_the_endorsers_restart(
     replica_count: u8,
 ) {
-    let (cluster, mut cheater) = start_with_cheater(4, replica_count).await;
+    let (cluster, mut byzantine) = start_with_byzantine_member(4, replica_count).await;
     let scenario = async |load: &RetryingLoad| {
         let pause = load.drain(2).await;
         isolate_members(&cluster, &ISOLATED_SIDES).await;
         drop(pause);
-        let batch = cheater.sign_payment(2, 500).await.unwrap();
-        let answers = cheater.collect_answers(vec![batch], &[0, 1]).await.unwrap();
+        let batch = byzantine.sign_payment(2, 500).await.unwrap();
+        let answers = byzantine.collect_answers(vec![batch], &[0, 1]).await.unwrap();
         answers.certificate.verify(cluster.committee()).unwrap();
-        cheater.send_certificate(&answers, &[2]).await.unwrap();
-        wait_for_cheater_payment(&cluster, 2).await;
-        load.expect_cheater_payment(2, 500);
-        drop(cheater);
+        byzantine.send_certificate(&answers, &[2]).await.unwrap();
+        wait_for_byzantine_payment(&cluster, 2).await;
+        load.expect_byzantine_payment(2, 500);
+        drop(byzantine);
 
         cluster.kill_all().unwrap();
         cluster.wipe(&cluster.list_member_nodes(2)).unwrap();
         cluster.up().await.unwrap();
-        cluster.settle_balance(2, CHEATER, (DEPOSIT - 500).into()).await;
+        cluster.settle_balance(2, BYZANTINE, (DEPOSIT - 500).into()).await;
     };
     cluster.run_under_retrying_load(scenario).await;
 }
 
-/// Only for a pair: no node of a trio writes alone. The next test rolls back a whole trio.
+/// Only for a pair: no node of a three-node member writes alone. The next test rolls back a whole three-node member.
 #[tokio::test]
 async fn lone_node_that_forgets_a_hidden_header_is_not_slashed() {
-    let (cluster, mut cheater) = start_with_cheater(4, 2).await;
+    let (cluster, mut byzantine) = start_with_byzantine_member(4, 2).await;
     let scenario = async |load: &RetryingLoad| {
         let node = cluster.wait_until_in_sync(MEMBER).await;
         cluster.kill(&cluster.list_siblings(node)).unwrap();
         cluster.pay("alone", MEMBER, 1, 5).await;
-        // A batch that was sealed before the takeover is saved ahead of the new term's skip.
+        // A batch that was built before the takeover is saved ahead of the new term's skip.
         cluster.wait_until_ready(&[node], TIMEOUT).await.unwrap();
-        assert_eq!(cluster.get_node_set(MEMBER).await.solo.unwrap().replica, node.replica);
+        assert_eq!(cluster.get_node_set(MEMBER).await.sole_writer.unwrap().replica, node.replica);
         cluster.copy_disks(&[node]);
         cluster.wait_for_payments(MEMBER).await;
-        forget_hidden_header(&cluster, load, &mut cheater, &[node]).await;
+        forget_hidden_header(&cluster, load, &mut byzantine, &[node]).await;
     };
     cluster.run_under_retrying_load(scenario).await;
-    cluster.assert_no_double_spend(&cheater).await;
+    cluster.assert_no_double_spend(&byzantine).await;
 }
 
 async fn backup_with_a_pending_skip_gets_nobody_slashed(replica_count: u8) {
-    let (cluster, mut cheater) = start_with_cheater(4, replica_count).await;
+    let (cluster, mut byzantine) = start_with_byzantine_member(4, replica_count).await;
     let nodes = cluster.list_member_nodes(MEMBER);
     let scenario = async |load: &RetryingLoad| {
         let pause = load.drain(MEMBER).await;
         isolate_members(&cluster, &[&[0], &[1, 2]]).await;
-        let last_index = cheater.list_batches(MEMBER).pop().unwrap().header().index;
+        let last_index = byzantine.list_batches(MEMBER).pop().unwrap().header().index;
         cluster.restart(&[cluster.wait_until_in_sync(MEMBER).await]).await.unwrap();
         let is_new_skip = |it: &Arc<Batch>| it.header().is_skip() && it.header().index > last_index;
-        let probe = async || cheater.list_batches(MEMBER).pop().filter(is_new_skip);
+        let probe = async || byzantine.list_batches(MEMBER).pop().filter(is_new_skip);
         let skip = wait_until("the new leader signs its skip", probe).await;
         drop(pause);
         cluster.wait_until_in_sync(MEMBER).await;
@@ -152,22 +152,22 @@ async fn backup_with_a_pending_skip_gets_nobody_slashed(replica_count: u8) {
         cluster.copy_disks(&nodes);
         cluster.heal().unwrap();
         cluster.wait_for_payments(MEMBER).await;
-        let hidden = forget_hidden_header(&cluster, load, &mut cheater, &nodes).await;
+        let hidden = forget_hidden_header(&cluster, load, &mut byzantine, &nodes).await;
         assert!(hidden.header().index > skip.header().index);
     };
     cluster.run_under_retrying_load(scenario).await;
-    cluster.assert_no_double_spend(&cheater).await;
+    cluster.assert_no_double_spend(&byzantine).await;
 }
 
-/// Lets the member sign a header that only the cheater sees, rolls `nodes` back, and pays on. The
-/// cheater then uses the header in every way that it can. Returns it.
+/// Lets the member sign a header that only the Byzantine member sees, rolls `nodes` back, and pays on. The
+/// Byzantine member then uses the header in every way that it can. Returns it.
 async fn forget_hidden_header(
     cluster: &Cluster,
     load: &RetryingLoad<'_>,
-    cheater: &mut Coalition,
+    byzantine: &mut Coalition,
     nodes: &[NodeId],
 ) -> Arc<Batch> {
-    let hidden = capture_payment(cluster, load, cheater, &[&[0], &[1, 2]]).await;
+    let hidden = capture_payment(cluster, load, byzantine, &[&[0], &[1, 2]]).await;
     cluster.roll_back_disks(nodes);
     cluster.heal().unwrap();
     cluster.restart_and_wait(nodes).await;
@@ -176,15 +176,15 @@ async fn forget_hidden_header(
         payment.sequence.unwrap() >= hidden.header().first_sequence + MAX_BATCH_PAYMENTS as u64
     );
 
-    let answers = cheater.collect_answers(vec![hidden.clone()], &HONEST_MEMBERS).await.unwrap();
+    let answers = byzantine.collect_answers(vec![hidden.clone()], &HONEST_MEMBERS).await.unwrap();
     assert_eq!(answers.certificate.signers.len(), 1);
-    let mut rivals = cheater.list_batches(MEMBER);
-    rivals.retain(|batch| batch.header().conflicts_with(hidden.header()));
-    assert_eq!(rivals.iter().map(|batch| batch.header().is_skip()).collect::<Vec<_>>(), [true]);
-    let headers = Box::new([hidden.signed().clone(), rivals[0].signed().clone()]);
+    let mut conflicts = byzantine.list_batches(MEMBER);
+    conflicts.retain(|batch| batch.header().conflicts_with(hidden.header()));
+    assert_eq!(conflicts.iter().map(|batch| batch.header().is_skip()).collect::<Vec<_>>(), [true]);
+    let headers = Box::new([hidden.signed().clone(), conflicts[0].signed().clone()]);
     let transaction = Transaction::SubmitFraudProof(FraudProof::DoubleSpend(headers));
-    let keys = cluster.read_keys(CHEATER).unwrap();
-    let sender = Sender::Member(MemberId(CHEATER), &keys);
+    let keys = cluster.read_keys(BYZANTINE).unwrap();
+    let sender = Sender::Member(MemberId(BYZANTINE), &keys);
     let error = cluster.ledger().execute_transaction(sender, &transaction, TIMEOUT).await;
     assert!(error.as_ref().is_err_and(|error| !error.is_retryable()), "{error:?}");
 
@@ -195,14 +195,14 @@ async fn forget_hidden_header(
 
 /// With 7 members the quorum is 5. Three locks certify nothing, and block every other header.
 async fn header_with_too_few_locks_for_a_quorum_is_finished_after_recovery(replica_count: u8) {
-    let (cluster, mut cheater) = start_with_cheater(7, replica_count).await;
+    let (cluster, mut byzantine) = start_with_byzantine_member(7, replica_count).await;
     let nodes = cluster.list_member_nodes(MEMBER);
     let scenario = async |load: &RetryingLoad| {
         let sides: [&[u16]; 5] = [&[0, 1], &[2], &[3], &[4], &[5]];
-        let batch = capture_payment(&cluster, load, &cheater, &sides).await;
-        let answers = cheater.collect_answers(vec![batch.clone()], &[1, 2, 3]).await.unwrap();
+        let batch = capture_payment(&cluster, load, &byzantine, &sides).await;
+        let answers = byzantine.collect_answers(vec![batch.clone()], &[1, 2, 3]).await.unwrap();
         assert!(answers.objections.is_empty());
-        drop(cheater);
+        drop(byzantine);
         cluster.wipe(&nodes).unwrap();
         cluster.restart(&nodes).await.unwrap();
         cluster.wait_for_reason(nodes[0], "a quorum").await;
@@ -217,14 +217,14 @@ async fn header_with_too_few_locks_for_a_quorum_is_finished_after_recovery(repli
 }
 
 async fn skip_over_a_privately_certified_header_is_never_certified(replica_count: u8) {
-    let (cluster, mut cheater) = start_with_cheater(4, replica_count).await;
+    let (cluster, mut byzantine) = start_with_byzantine_member(4, replica_count).await;
     let scenario = async |load: &RetryingLoad| {
         isolate_members(&cluster, &ISOLATED_SIDES).await;
-        let batch = cheater.sign_payment(2, 500).await.unwrap();
-        let hidden = cheater.collect_answers(vec![batch.clone()], &[0, 1]).await.unwrap();
+        let batch = byzantine.sign_payment(2, 500).await.unwrap();
+        let hidden = byzantine.collect_answers(vec![batch.clone()], &[0, 1]).await.unwrap();
         hidden.certificate.verify(cluster.committee()).unwrap();
-        let skip = cheater.sign_skip(MAX_BATCH_PAYMENTS as u16);
-        let answers = cheater.collect_answers(vec![skip.clone()], &HONEST_MEMBERS).await.unwrap();
+        let skip = byzantine.sign_skip(MAX_BATCH_PAYMENTS as u16);
+        let answers = byzantine.collect_answers(vec![skip.clone()], &HONEST_MEMBERS).await.unwrap();
         assert_refused_for(&answers, &[0, 1], &batch);
 
         // One more endorsement would certify the skip. One endorser restarts; the other forgets all.
@@ -234,17 +234,17 @@ async fn skip_over_a_privately_certified_header_is_never_certified(replica_count
         cluster.wipe(&cluster.list_member_nodes(MEMBER)).unwrap();
         drop(pause);
         cluster.restart_and_wait(&cluster.list_member_nodes(MEMBER)).await;
-        let answers = cheater.collect_answers(vec![skip], &[0, 1]).await.unwrap();
+        let answers = byzantine.collect_answers(vec![skip], &[0, 1]).await.unwrap();
         assert_eq!(answers.certificate.signers.len(), 1);
 
-        cheater.send_certificate(&hidden, &[2]).await.unwrap();
-        load.expect_cheater_payment(2, 500);
-        cluster.settle_balance(2, CHEATER, (DEPOSIT - 500).into()).await;
+        byzantine.send_certificate(&hidden, &[2]).await.unwrap();
+        load.expect_byzantine_payment(2, 500);
+        cluster.settle_balance(2, BYZANTINE, (DEPOSIT - 500).into()).await;
     };
     cluster.run_under_retrying_load(scenario).await;
 }
 
-/// Only for a trio. The next test is the nearest case for a pair, which has no majority.
+/// Only for a three-node member. The next test is the nearest case for a pair, which has no majority.
 #[tokio::test]
 async fn old_disk_and_lagging_node_do_not_form_a_majority() {
     let cluster = Cluster::start_uniform(3).await;
@@ -275,12 +275,15 @@ async fn excluded_node_of_a_pair_does_not_replace_the_node_that_wrote_alone() {
         cluster.wait_for_payments(MEMBER).await;
         let node = cluster.wait_until_in_sync(MEMBER).await;
         cluster.partition_from_siblings(node);
-        wait_until("one node writes alone", async || cluster.get_node_set(MEMBER).await.solo).await;
-        let solo = cluster.wait_for_payments(MEMBER).await;
-        cluster.kill(&[solo]).unwrap();
+        wait_until("one node writes alone", async || {
+            cluster.get_node_set(MEMBER).await.sole_writer
+        })
+        .await;
+        let sole_writer = cluster.wait_for_payments(MEMBER).await;
+        cluster.kill(&[sole_writer]).unwrap();
         cluster.heal().unwrap();
-        assert_nodes_wait_for(&cluster, solo).await;
-        cluster.restart(&[solo]).await.unwrap();
+        assert_nodes_wait_for(&cluster, sole_writer).await;
+        cluster.restart(&[sole_writer]).await.unwrap();
         cluster.wait_for_payments(MEMBER).await;
     };
     cluster.run_under_load(scenario).await;
@@ -300,34 +303,36 @@ async fn assert_nodes_wait_for(cluster: &Cluster, leader: NodeId) {
     }
 }
 
-/// The cheater is the second aggregator, and sends its bundle after the payer has moved on.
-async fn batch_in_a_second_late_bundle_is_endorsed_but_its_rival_is_not(replica_count: u8) {
-    let (cluster, mut cheater) = start_with_cheater(4, replica_count).await;
+/// The Byzantine member is the second aggregator, and sends its bundle after the payer has moved on.
+async fn batch_in_a_second_late_bundle_is_endorsed_but_its_conflicting_header_is_not(
+    replica_count: u8,
+) {
+    let (cluster, mut byzantine) = start_with_byzantine_member(4, replica_count).await;
     let scenario = async || {
         cluster.wait_for_payments(MEMBER).await;
-        let late = cheater.list_batches(MEMBER).pop().unwrap();
+        let late = byzantine.list_batches(MEMBER).pop().unwrap();
         cluster.wait_for_payments(MEMBER).await;
-        assert!(cheater.list_batches(MEMBER).pop().unwrap().header().index > late.header().index);
-        let own = cheater.sign_payment(1, 500).await.unwrap();
+        assert!(byzantine.list_batches(MEMBER).pop().unwrap().header().index > late.header().index);
+        let own = byzantine.sign_payment(1, 500).await.unwrap();
         let bundle = vec![late, own.clone()];
-        let answers = cheater.collect_answers(bundle.clone(), &HONEST_MEMBERS).await.unwrap();
+        let answers = byzantine.collect_answers(bundle.clone(), &HONEST_MEMBERS).await.unwrap();
         answers.certificate.verify(cluster.committee()).unwrap();
 
         // A new leader has no record of the late batch. It refuses that batch only.
         let leader = cluster.wait_until_in_sync(MEMBER).await;
         cluster.restart(&[leader]).await.unwrap();
         cluster.wait_for_payments(MEMBER).await;
-        let refusal = cheater.collect_answers(bundle, &[MEMBER]).await.unwrap();
+        let refusal = byzantine.collect_answers(bundle, &[MEMBER]).await.unwrap();
         let payers: Vec<_> = refusal.objections[&MEMBER].iter().map(|it| it.payer.0).collect();
         assert_eq!(payers, [MEMBER]);
-        let answers = cheater.collect_answers(vec![own.clone()], &HONEST_MEMBERS).await.unwrap();
-        cheater.send_certificate(&answers, &HONEST_MEMBERS).await.unwrap();
-        wait_for_cheater_payment(&cluster, 1).await;
+        let answers = byzantine.collect_answers(vec![own.clone()], &HONEST_MEMBERS).await.unwrap();
+        byzantine.send_certificate(&answers, &HONEST_MEMBERS).await.unwrap();
+        wait_for_byzantine_payment(&cluster, 1).await;
 
-        let rival = cheater.sign_payment(2, 500).await.unwrap();
-        let answers = cheater.collect_answers(vec![rival], &HONEST_MEMBERS).await.unwrap();
+        let conflicting = byzantine.sign_payment(2, 500).await.unwrap();
+        let answers = byzantine.collect_answers(vec![conflicting], &HONEST_MEMBERS).await.unwrap();
         assert_refused_for(&answers, &HONEST_MEMBERS, &own);
     };
     cluster.run_under_load(scenario).await;
-    cluster.assert_no_double_spend(&cheater).await;
+    cluster.assert_no_double_spend(&byzantine).await;
 }

@@ -1,4 +1,4 @@
-//! A cheater sends conflicting payments to the two sides of a partition.
+//! A Byzantine member sends conflicting payments to the two sides of a partition.
 
 use kupari_devnet::{Branch, Coalition, DevnetOptions, Target};
 use kupari_types::ledger::api::Status;
@@ -12,15 +12,15 @@ const INFLOW: u64 = 700;
 /// Splits the honest members into sides of `side_sizes`. The other `colluder_count` members reach
 /// both sides and endorse both payments; the first of them is the payer.
 async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_saved: bool) {
-    let cheater = side_sizes[0] + side_sizes[1];
-    let member_count = cheater + colluder_count;
-    let external_members = (cheater..member_count).collect();
+    let byzantine = side_sizes[0] + side_sizes[1];
+    let member_count = byzantine + colluder_count;
+    let external_members = (byzantine..member_count).collect();
     let options = DevnetOptions { external_members, ..create_options(member_count.into()) };
     let cluster = Cluster::start_with(&options).await;
     let mut coalition = Coalition::start(&cluster).await.unwrap();
-    cluster.pay("to-the-cheater", 1, cheater, INFLOW).await;
+    cluster.pay("to-the-cheater", 1, byzantine, INFLOW).await;
 
-    let audiences = [0..side_sizes[0], side_sizes[0]..cheater];
+    let audiences = [0..side_sizes[0], side_sizes[0]..byzantine];
     let sides = audiences.clone().map(|members| members.map(Target::Member).collect());
     cluster.partition(&sides).unwrap();
     let branches =
@@ -35,7 +35,7 @@ async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_
     cluster.heal().unwrap();
     let get_accounts = async || cluster.ledger().get_accounts().await.unwrap().data;
     let is_slashed = async || {
-        (get_accounts().await[usize::from(cheater)].status == Status::Slashed).then_some(())
+        (get_accounts().await[usize::from(byzantine)].status == Status::Slashed).then_some(())
     };
     wait_until("the cheater is slashed", is_slashed).await;
 
@@ -45,7 +45,7 @@ async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_
     let paid = if is_first_saved { DEPOSIT } else { 0 };
     let mut expected = vec![DEPOSIT; member_count.into()];
     (expected[0], expected[1]) = (DEPOSIT + paid + 1, DEPOSIT - INFLOW - 1);
-    expected[usize::from(cheater)] = DEPOSIT + INFLOW - paid;
+    expected[usize::from(byzantine)] = DEPOSIT + INFLOW - paid;
     cluster.create_client(1).call(|node| node.request_settlement()).await.unwrap();
     let accounts = wait_until("every saved payment settles", async || {
         let accounts = get_accounts().await;
@@ -56,8 +56,8 @@ async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_
             .then_some(accounts)
     })
     .await;
-    assert!(accounts[..cheater.into()].iter().all(|account| account.status == Status::Active));
-    assert_eq!(accounts[usize::from(cheater)].bond_minor, 0);
+    assert!(accounts[..byzantine.into()].iter().all(|account| account.status == Status::Active));
+    assert_eq!(accounts[usize::from(byzantine)].bond_minor, 0);
     let client = cluster.create_client(0);
     let count_conflicts =
         async || client.nodes()[0].get_status().await.ok()?.node.filter(|it| it.conflict_count > 0);
@@ -88,7 +88,7 @@ async fn split_with_one_isolated_payee_saves_one() {
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
-async fn cheaters_have_no_links_to_each_other() {
+async fn byzantine_members_have_no_links_to_each_other() {
     use std::fs;
     use std::process::Stdio;
     use tokio::io::{AsyncBufReadExt, BufReader};
@@ -109,12 +109,12 @@ async fn cheaters_have_no_links_to_each_other() {
     let entries = fs::read_dir(format!("/proc/{}/fd", child.id().unwrap())).unwrap();
     let targets = entries.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
     let socket_count = targets.filter(|it| it.to_string_lossy().starts_with("socket:")).count();
-    // 36 links to honest members. Links among the 4 cheaters would take 12 more sockets.
+    // 36 links to honest members. Links among the 4 Byzantine members would take 12 more sockets.
     assert!((36..48).contains(&socket_count), "{socket_count}");
 }
 
 #[tokio::test]
-async fn demo_ends_with_the_cheater_slashed() {
+async fn demo_ends_with_the_byzantine_member_slashed() {
     let _slot = acquire_cluster_slot().await;
     let output = expect_success(run_kupari(["demo"]).await);
     assert!(output.contains("member-3  slashed"), "{output}");

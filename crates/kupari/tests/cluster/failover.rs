@@ -1,4 +1,4 @@
-//! One node of a member fails under load, and its siblings vouch for what it held.
+//! One node of a member fails under load, and its siblings keep what it held.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -12,17 +12,18 @@ use kupari_protocol::message::Bundle;
 
 use crate::harness::{Cluster, DEPOSIT, TIMEOUT, wait_until};
 use crate::scenario::{
-    FOREIGN_ID_PREFIX, MEMBER, create_uniform_options, read_feed, select_saved, test_pair_and_trio,
+    FOREIGN_ID_PREFIX, MEMBER, create_uniform_options, read_feed, select_saved,
+    test_two_and_three_nodes,
 };
 
-test_pair_and_trio!(
+test_two_and_three_nodes!(
     killed_leader_rejoins_with_an_intact_old_or_empty_disk,
     paused_leader_neither_signs_nor_acknowledges,
     leader_without_siblings_is_replaced_or_named_by_the_ledger,
     id_sent_to_all_nodes_during_failover_pays_once,
 );
 #[cfg(target_os = "linux")]
-test_pair_and_trio!(leader_is_replaced_by_a_new_machine);
+test_two_and_three_nodes!(leader_is_replaced_by_a_new_machine);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Disk {
@@ -54,7 +55,7 @@ async fn killed_leader_rejoins_with_an_intact_old_or_empty_disk(replica_count: u
             assert_write_quorum(&cluster, successor).await;
             let events = read_feed(&cluster.create_client(MEMBER), None).await;
             cluster.restart(&[node]).await.unwrap();
-            assert_solo_clears(&cluster).await;
+            assert_sole_writer_clears(&cluster).await;
             // Followers forward every call, so only a leader shows what its own disk holds.
             transfer_leadership(&cluster, node).await;
             for node in cluster.list_member_nodes(MEMBER) {
@@ -67,26 +68,27 @@ async fn killed_leader_rejoins_with_an_intact_old_or_empty_disk(replica_count: u
     cluster.assert_feeds_agree().await;
 }
 
-/// Asserts that a pair's `leader` writes alone, as the ledger says, and that a trio's does not.
+/// Asserts that a pair's `leader` writes alone, as the ledger says, and that a three-node member's does not.
 async fn assert_write_quorum(cluster: &Cluster, leader: NodeId) {
     let is_pair = cluster.list_siblings(leader).len() == 1;
-    let solo = cluster.get_node_set(MEMBER).await.solo.map(|solo| solo.replica);
-    assert_eq!(solo, is_pair.then_some(leader.replica));
+    let sole_writer =
+        cluster.get_node_set(MEMBER).await.sole_writer.map(|sole_writer| sole_writer.replica);
+    assert_eq!(sole_writer, is_pair.then_some(leader.replica));
     let status = cluster.create_node_client(leader).get_status().await.unwrap();
     assert_eq!(status.node.unwrap().single_node, is_pair);
     assert_eq!(status.warnings.iter().any(|it| it.contains("one node")), is_pair);
 }
 
 /// Asserts that, once all nodes are in sync, neither the ledger nor the status names a single node.
-async fn assert_solo_clears(cluster: &Cluster) {
+async fn assert_sole_writer_clears(cluster: &Cluster) {
     let leader = cluster.wait_until_in_sync(MEMBER).await;
-    assert_eq!(cluster.get_node_set(MEMBER).await.solo, None);
+    assert_eq!(cluster.get_node_set(MEMBER).await.sole_writer, None);
     let status = cluster.create_node_client(leader).get_status().await.unwrap();
     assert!(!status.node.unwrap().single_node);
     assert!(!status.warnings.iter().any(|it| it.contains("one node")), "{:?}", status.warnings);
 }
 
-/// Only for a pair: a trio's node rejoins in one step, without the ledger. Here the ledger is down,
+/// Only for a pair: a three-node member's node rejoins in one step, without the ledger. Here the ledger is down,
 /// so writes wait for the returning node again while the node set still excludes it.
 #[tokio::test]
 async fn either_node_of_a_pair_is_wiped_during_a_rejoin() {
@@ -94,8 +96,8 @@ async fn either_node_of_a_pair_is_wiped_during_a_rejoin() {
     let scenario = async || {
         for is_leader_wiped in [false, true] {
             cluster.partition_from_siblings(cluster.wait_until_in_sync(MEMBER).await);
-            let get_solo = async || cluster.get_node_set(MEMBER).await.solo;
-            wait_until("one node writes alone", get_solo).await;
+            let get_sole_writer = async || cluster.get_node_set(MEMBER).await.sole_writer;
+            wait_until("one node writes alone", get_sole_writer).await;
             let leader = cluster.wait_for_payments(MEMBER).await;
             assert_write_quorum(&cluster, leader).await;
             cluster.kill_ledger().unwrap();
@@ -117,7 +119,7 @@ async fn either_node_of_a_pair_is_wiped_during_a_rejoin() {
             cluster.wipe(&[wiped]).unwrap();
             cluster.restart(&[wiped]).await.unwrap();
             cluster.wait_for_payments(MEMBER).await;
-            assert_solo_clears(&cluster).await;
+            assert_sole_writer_clears(&cluster).await;
         }
     };
     cluster.run_under_load(scenario).await;
@@ -150,7 +152,7 @@ async fn leader_is_replaced_by_a_new_machine(replica_count: u8) {
         }
         cluster.wait_for_payments(MEMBER).await;
         cluster.restart(&[node]).await.unwrap();
-        assert_solo_clears(&cluster).await;
+        assert_sole_writer_clears(&cluster).await;
         transfer_leadership(&cluster, node).await;
         cluster.wait_for_payments(MEMBER).await;
     };
@@ -188,13 +190,13 @@ async fn assert_cursors_and_ids(cluster: &Cluster, node: NodeId, events: &[Event
     cluster.assert_retries_are_replayed(&client, &select_saved(events)).await;
 }
 
-/// The resumed node finds a client's payment and a cheater's bundle in its sockets, and can learn
+/// The resumed node finds a client's payment and a Byzantine member's bundle in its sockets, and can learn
 /// of its successor from nobody.
 async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
     let options = create_uniform_options(4, replica_count);
     let cluster =
         Cluster::start_with(&DevnetOptions { external_members: vec![3], ..options }).await;
-    let mut cheater = Coalition::start(&cluster).await.unwrap();
+    let mut byzantine = Coalition::start(&cluster).await.unwrap();
     let scenario = async || {
         cluster.wait_for_payments(MEMBER).await;
         let node = cluster.wait_until_in_sync(MEMBER).await;
@@ -206,10 +208,10 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
         cluster.partition(&[vec![Target::Node(node), Target::Member(3)], siblings]).unwrap();
         assert_ne!(cluster.wait_for_payments(MEMBER).await, node);
 
-        let bundle = Bundle { batches: vec![cheater.sign_skip(0)] };
+        let bundle = Bundle { batches: vec![byzantine.sign_skip(0)] };
         let root = bundle.build_tree().root();
-        cheater.send_message(MEMBER, PeerMessage::Bundle(bundle.into())).await.unwrap();
-        cheater.send_message(MEMBER, PeerMessage::Probe).await.unwrap();
+        byzantine.send_message(MEMBER, PeerMessage::Bundle(bundle.into())).await.unwrap();
+        byzantine.send_message(MEMBER, PeerMessage::Probe).await.unwrap();
         cluster.kill_ledger().unwrap();
         let (client, payment) =
             (cluster.create_node_client(node), cluster.create_payment("x", 1, 7));
@@ -221,7 +223,7 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
         assert!(result.as_ref().is_err_and(|error| error.is_retryable()), "{result:?}");
         cluster.wait_for_status(node, "steps down", |status| !is_leading(status)).await;
 
-        let answers = cheater.take_answers();
+        let answers = byzantine.take_answers();
         let is_probe_reply = |it: &(_, _)| matches!(it.1, PeerMessage::ProbeReply { .. });
         assert!(answers.iter().any(is_probe_reply), "the node did not act as a leader");
         let is_endorsement =
@@ -235,7 +237,7 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
     // The checker would report the payment "x" as unsent, had it arrived.
     cluster.run_under_load(scenario).await;
     assert_eq!(cluster.count_recoveries(MEMBER).await, 0);
-    cluster.assert_no_double_spend(&cheater).await;
+    cluster.assert_no_double_spend(&byzantine).await;
 }
 
 /// Both sides of the split still reach their clients, all other members and, later, the ledger.
@@ -266,7 +268,7 @@ async fn leader_without_siblings_is_replaced_or_named_by_the_ledger(replica_coun
         assert!(result.as_ref().is_err_and(|error| error.is_retryable()), "{result:?}");
         assert!(client.get_balance().await.is_err());
         cluster.heal().unwrap();
-        assert_solo_clears(&cluster).await;
+        assert_sole_writer_clears(&cluster).await;
         cluster.wait_for_payments(MEMBER).await;
     };
     cluster.run_under_load(scenario).await;

@@ -120,7 +120,7 @@ async fn each_secret_is_only_in_the_directories_of_its_users() {
         assert_eq!(find_secret(&root, seed.trim()), expected);
     };
     check_key(&[LEDGER_HOST], "ledger/ledger.key");
-    // The cheater, member 3, is played on the ledger's host.
+    // The Byzantine member, member 3, is played on the ledger's host.
     for (member, owners) in (0..).zip([&HOSTS[1..3], &HOSTS[3..], &HOSTS[1..3], &HOSTS[..1]]) {
         check_key(owners, &format!("member-{member}/member.key"));
         let expected = [list_paths(owners, "devnet.json"), vec!["load/devnet.json".into()]];

@@ -1,4 +1,4 @@
-//! The ledger process, settlement and closing. A test plays a cheater with the member's key file.
+//! The ledger process, settlement and closing. A test plays a Byzantine member with the member's key file.
 
 mod accounts;
 mod closing;

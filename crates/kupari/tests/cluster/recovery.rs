@@ -1,4 +1,4 @@
-//! No node of a member can vouch for its disks, so the member recovers from the other members.
+//! No node of a member is a voter, so the member recovers from the other members.
 
 use std::time::Duration;
 
@@ -10,10 +10,10 @@ use kupari_devnet::{DevnetOptions, NodeId};
 use crate::harness::{Cluster, TIMEOUT, wait_until};
 use crate::retrying_load::RetryingLoad;
 use crate::scenario::{
-    MEMBER, create_retry, create_uniform_options, read_feed, test_pair_and_trio,
+    MEMBER, create_retry, create_uniform_options, read_feed, test_two_and_three_nodes,
 };
 
-test_pair_and_trio!(
+test_two_and_three_nodes!(
     member_restarts_and_crashes_again_during_recovery,
     member_continues_without_a_node_that_is_declared_lost,
     restored_queue_is_not_paid_again_when_every_disk_is_rolled_back,

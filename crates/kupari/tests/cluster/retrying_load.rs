@@ -28,8 +28,8 @@ const MAX_AMOUNT: u64 = 50;
 pub struct RetryingLoad<'a> {
     cluster: &'a Cluster,
     payers: Vec<Payer>,
-    /// The payee and amount of a saved payment from the cheater.
-    cheater_payment: Cell<Option<(u16, u64)>>,
+    /// The payee and amount of a saved payment from the Byzantine member.
+    byzantine_payment: Cell<Option<(u16, u64)>>,
 }
 
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl Cluster {
     pub async fn run_under_retrying_load(&self, scenario: impl AsyncFnOnce(&RetryingLoad)) {
         let payers = self.list_honest_members().into_iter();
         let payers = payers.map(|member| Payer { member, ..Payer::default() }).collect();
-        let load = RetryingLoad { cluster: self, payers, cheater_payment: Cell::new(None) };
+        let load = RetryingLoad { cluster: self, payers, byzantine_payment: Cell::new(None) };
         let run_scenario = async {
             load.wait_for_progress().await;
             scenario(&load).await;
@@ -75,7 +75,7 @@ impl Cluster {
                 self.assert_retries_are_replayed(&client, payments).await;
             }
         }
-        self.assert_honest_feeds_agree(load.cheater_payment.get()).await;
+        self.assert_honest_feeds_agree(load.byzantine_payment.get()).await;
         load.assert_balances_settle().await;
     }
 }
@@ -103,9 +103,9 @@ impl RetryingLoad<'_> {
         PauseGuard(&payer.is_paused)
     }
 
-    /// Makes the final check require that `payee` holds `amount` from the cheater.
-    pub fn expect_cheater_payment(&self, payee: u16, amount: u64) {
-        self.cheater_payment.set(Some((payee, amount)));
+    /// Makes the final check require that `payee` holds `amount` from the Byzantine member.
+    pub fn expect_byzantine_payment(&self, payee: u16, amount: u64) {
+        self.byzantine_payment.set(Some((payee, amount)));
     }
 
     /// Waits until each member has saved a payment that was created after this call.

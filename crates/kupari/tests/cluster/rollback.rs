@@ -13,9 +13,9 @@ use kupari_protocol::MemberState;
 use crate::harness::{
     Cluster, DEPOSIT, TIMEOUT, expect_failure, expect_success, run_kupari, wait_until,
 };
-use crate::scenario::{MEMBER, read_feed, test_pair_and_trio};
+use crate::scenario::{MEMBER, read_feed, test_two_and_three_nodes};
 
-test_pair_and_trio!(
+test_two_and_three_nodes!(
     payment_cancelled_after_a_disk_copy_is_not_paid,
     payment_cancelled_without_a_quorum_is_not_paid_after_a_restore,
     restart_of_every_node_holds_no_payment,

@@ -24,8 +24,8 @@ const RATE: u32 = 150;
 /// Only a limit: the load ends with the scenario.
 const LOAD_DURATION: Duration = Duration::from_secs(600);
 
-/// Defines the tests `name::pair` and `name::trio`, which call `name` with the number of nodes.
-macro_rules! test_pair_and_trio {
+/// Defines the tests `name::pair` and `name::three-node member`, which call `name` with the number of nodes.
+macro_rules! test_two_and_three_nodes {
     ($($name:ident),+ $(,)?) => {$(
         mod $name {
             #[tokio::test]
@@ -34,13 +34,13 @@ macro_rules! test_pair_and_trio {
             }
 
             #[tokio::test]
-            async fn trio() {
+            async fn three_nodes() {
                 super::$name(3).await;
             }
         }
     )+};
 }
-pub(crate) use test_pair_and_trio;
+pub(crate) use test_two_and_three_nodes;
 
 /// Returns the options for `member_count` members with `replica_count` nodes each.
 pub fn create_uniform_options(member_count: usize, replica_count: u8) -> DevnetOptions {
@@ -116,14 +116,14 @@ impl Cluster {
             let leader = self.find_leader(member).await?;
             let status = self.create_node_client(leader).get_status().await.ok()?;
             let node = status.node.filter(|it| it.leading && !it.single_node)?;
-            let is_promoted = self.get_node_set(member).await.solo.is_none();
+            let is_promoted = self.get_node_set(member).await.sole_writer.is_none();
             (node.in_sync_count == node_count && is_promoted).then_some(leader)
         })
         .await
     }
 
     /// Waits until the load has two more batches of `member` saved, of which the second must have
-    /// been sealed after this call. Returns the leader.
+    /// been built after this call. Returns the leader.
     pub async fn wait_for_payments(&self, member: u16) -> NodeId {
         let mut next_sequence = 0;
         for _ in 0..3 {
@@ -180,7 +180,7 @@ impl Cluster {
         self.list_member_nodes(node.member).into_iter().filter(|&it| it != node).collect()
     }
 
-    /// Cuts the links between `sides`. A member on no side, such as a cheater, reaches all.
+    /// Cuts the links between `sides`. A member on no side, such as a Byzantine member, reaches all.
     pub fn partition_members(&self, sides: &[&[u16]]) {
         let convert = |side: &&[u16]| side.iter().copied().map(Target::Member).collect();
         self.partition(&sides.iter().map(convert).collect::<Vec<_>>()).unwrap();
@@ -226,15 +226,15 @@ impl Cluster {
         }
     }
 
-    /// Asserts that no two headers of [`MEMBER`] that `cheater` has seen are evidence of fraud, and
+    /// Asserts that no two headers of [`MEMBER`] that `Byzantine member` has seen are evidence of fraud, and
     /// that the member's account is intact.
-    pub async fn assert_no_double_spend(&self, cheater: &Coalition) {
-        let batches = cheater.list_batches(MEMBER);
+    pub async fn assert_no_double_spend(&self, byzantine: &Coalition) {
+        let batches = byzantine.list_batches(MEMBER);
         assert!(batches.len() > 1);
         for (index, batch) in batches.iter().enumerate() {
-            let is_rival =
+            let is_conflicting =
                 |other: &&Arc<Batch>| other.header().is_double_spend_with(batch.header());
-            assert_eq!(batches[..index].iter().find(is_rival), None);
+            assert_eq!(batches[..index].iter().find(is_conflicting), None);
         }
         let view = self.ledger().get_view().await.unwrap();
         assert!(!view.accounts[usize::from(MEMBER)].is_slashed);
@@ -246,22 +246,22 @@ impl Cluster {
         self.assert_honest_feeds_agree(None).await;
     }
 
-    /// Like [`Cluster::assert_feeds_agree`], where a cheater may have paid `(payee, amount)`. That
+    /// Like [`Cluster::assert_feeds_agree`], where a Byzantine member may have paid `(payee, amount)`. That
     /// must be in the payee's balance, and need not be in its feed.
-    pub async fn assert_honest_feeds_agree(&self, cheater_payment: Option<(u16, u64)>) {
-        let is_cheater =
+    pub async fn assert_honest_feeds_agree(&self, byzantine_payment: Option<(u16, u64)>) {
+        let is_byzantine =
             |name: &str| self.is_external(self.committee().find_member(name).unwrap().0);
         let (mut sent, mut received, mut failed) = (Vec::new(), Vec::new(), Vec::new());
         let mut balances = BTreeMap::<String, [i128; 2]>::new();
         for member in self.list_honest_members() {
-            let cheater_amount = cheater_payment.filter(|it| it.0 == member).map(|it| it.1);
+            let byzantine_amount = byzantine_payment.filter(|it| it.0 == member).map(|it| it.1);
             let is_complete = |it: &MemberStatus| {
-                let has_feeds = it.incomplete_feed_count <= cheater_amount.is_some().into();
+                let has_feeds = it.incomplete_feed_count <= byzantine_amount.is_some().into();
                 it.accepting && has_feeds && it.unrecovered.is_empty()
             };
             self.wait_for_member_status(member, "has its whole history", is_complete).await;
             let (client, name) = (self.create_client(member), self.get_name(member).to_owned());
-            let mut expected = i128::from(DEPOSIT + cheater_amount.unwrap_or(0));
+            let mut expected = i128::from(DEPOSIT + byzantine_amount.unwrap_or(0));
             for event in read_feed(&client, None).await {
                 match event.data {
                     EventData::Saved(it) => {
@@ -269,8 +269,8 @@ impl Cluster {
                         let details = (it.sequence, it.amount_minor, Some(it.reference));
                         sent.push(((it.payer, Some(it.id)), it.payee, details));
                     }
-                    EventData::Received(it) if is_cheater(&it.payer) => {}
-                    EventData::MissingRange(range) if is_cheater(&range.payer) => {}
+                    EventData::Received(it) if is_byzantine(&it.payer) => {}
+                    EventData::MissingRange(range) if is_byzantine(&range.payer) => {}
                     EventData::Received(it) => {
                         expected += i128::from(it.amount_minor);
                         let details = (Some(it.sequence), it.amount_minor, it.reference);

@@ -39,7 +39,7 @@ async fn members_return_and_one_node_settles_for_all() {
     }
     assert!(report.returns[0].missed_count > 100);
     let survivor = report.survivor.as_ref().unwrap();
-    assert!(survivor.is_stale_checkpoint_applied && survivor.is_cheater_closed);
+    assert!(survivor.is_stale_checkpoint_applied && survivor.is_byzantine_closed);
     assert!((1_000..1_500).contains(&survivor.payment_count));
     let read_output = |name| std::fs::read_to_string(output_directory.join(name)).unwrap();
     assert_eq!(read_output("report.txt"), report.to_string());

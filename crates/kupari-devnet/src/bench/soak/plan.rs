@@ -44,8 +44,8 @@ pub struct Plan {
     pub offline_members: Vec<u16>,
     /// The busiest payee, the busiest payer, and a payer of median rank with the fewest nodes.
     pub returning_members: Vec<u16>,
-    /// The node whose cut the cheater uses. Its member is the busiest payer that stays online.
-    pub cheater: NodeId,
+    /// The node whose cut the Byzantine member uses. Its member is the busiest payer that stays online.
+    pub byzantine: NodeId,
     /// The last node of a member with the most nodes, which waits longest for its turn to settle.
     pub survivor: NodeId,
 }
@@ -82,14 +82,14 @@ impl Plan {
             returning_members.len()
         );
 
-        let cheater = NodeId::new(members.remove(0), 0);
+        let byzantine = NodeId::new(members.remove(0), 0);
         let offline_members: Vec<u16> = (1..=offline_count)
             .map(|number| members[number * members.len() / offline_count - 1])
             .collect();
         members.retain(|member| !offline_members.contains(member));
         let survivor = members.into_iter().max_by_key(get_replica_count).context("no survivor")?;
         let survivor = NodeId::new(survivor, get_replica_count(&survivor) - 1);
-        let plan = Self { offline_members, returning_members, cheater, survivor };
+        let plan = Self { offline_members, returning_members, byzantine, survivor };
         plan.reassign_payers(options, member_count, &mut workload);
         Ok((plan, workload))
     }
@@ -113,7 +113,7 @@ impl Plan {
                 start_us..convert_to_us(options.warmup + options.absence);
         }
         // The last two distinct payers that are never absent. One of them is not the payee.
-        let mut substitutes = [self.cheater.member, self.survivor.member];
+        let mut substitutes = [self.byzantine.member, self.survivor.member];
         for payment in &mut workload.payments {
             let outage = &outages[usize::from(payment.payer)];
             if outage.contains(&payment.offset_us) {
@@ -127,12 +127,12 @@ impl Plan {
 
 impl fmt::Display for Plan {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { offline_members, returning_members, cheater, survivor } = self;
+        let Self { offline_members, returning_members, byzantine, survivor } = self;
         write!(
             formatter,
             "offline {offline_members:?}, returning {returning_members:?} (the busiest payee \
              first), cheater {}, survivor {survivor}",
-            cheater.member
+            byzantine.member
         )
     }
 }
@@ -155,7 +155,7 @@ mod tests {
     fn absent_members_are_paid_but_do_not_pay() {
         let (plan, workload) = Plan::create(&OPTIONS, &[3, 2].repeat(150)).unwrap();
         let mut members = plan.list_absent_members();
-        members.extend([plan.cheater.member, plan.survivor.member]);
+        members.extend([plan.byzantine.member, plan.survivor.member]);
         members.sort_unstable();
         members.dedup();
         assert_eq!((members.len(), plan.survivor.replica), (25, 2));

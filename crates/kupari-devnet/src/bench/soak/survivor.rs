@@ -1,4 +1,4 @@
-//! The end of a soak test: one node settles unattended, while a cheater attacks the ledger.
+//! The end of a soak test: one node settles unattended, while a Byzantine member attacks the ledger.
 
 use std::fmt;
 use std::sync::Arc;
@@ -40,16 +40,16 @@ pub struct Checkpoint {
     pub inclusion_block_count: u64,
 }
 
-/// What the cheater and the survivor achieved.
+/// What the Byzantine member and the survivor achieved.
 #[derive(Clone, Debug, Serialize)]
 pub struct SurvivorReport {
     /// The ledger's reason for rejecting the forged checkpoint.
     pub forgery_rejection: String,
     /// Whether the stale checkpoint was newer than the last automatic one, and so took effect.
     pub is_stale_checkpoint_applied: bool,
-    /// Whether the cheater's closing window ended, so that the ledger released its funds.
-    pub is_cheater_closed: bool,
-    /// From the cheater's close to the survivor's checkpoint, including the wait for its turn.
+    /// Whether the Byzantine member's closing window ended, so that the ledger released its funds.
+    pub is_byzantine_closed: bool,
+    /// From the Byzantine member's close to the survivor's checkpoint, including the wait for its turn.
     pub answer_block_count: u64,
     /// The survivor's checkpoint.
     pub checkpoint: Checkpoint,
@@ -106,7 +106,7 @@ pub(super) async fn wait_for_checkpoint(devnet: &Devnet, after_height: u64) -> C
     }
 }
 
-/// Kills every node but the survivor. The cheater then submits a forged checkpoint, one of
+/// Kills every node but the survivor. The Byzantine member then submits a forged checkpoint, one of
 /// `stale_cut`, and a close. Returns when the survivor's answer has matured.
 pub(super) async fn attack_survivor(
     devnet: &Devnet,
@@ -124,9 +124,10 @@ pub(super) async fn attack_survivor(
     devnet.kill(&nodes)?;
     tracing::info!("killed every node but {}; the cheater attacks", plan.survivor);
 
-    let (cheater, keys) = (MemberId(plan.cheater.member), devnet.read_keys(plan.cheater.member)?);
+    let (byzantine, keys) =
+        (MemberId(plan.byzantine.member), devnet.read_keys(plan.byzantine.member)?);
     let forged =
-        forge_checkpoint(committee, read_cut(devnet, plan.cheater).await?, cheater, &keys)?;
+        forge_checkpoint(committee, read_cut(devnet, plan.byzantine).await?, byzantine, &keys)?;
     let entries = committee.members().filter_map(|payer| stale_cut.get_entry(payer)).collect();
     let stale = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
     let is_stale_checkpoint_applied = {
@@ -134,7 +135,9 @@ pub(super) async fn attack_survivor(
         committee.members().any(|it| stale_cut.get_index(it) > view.get_account(it).accepted_index)
     };
     let execute = async |transaction: &Transaction| {
-        ledger.execute_transaction(Sender::Member(cheater, &keys), transaction, step_timeout).await
+        ledger
+            .execute_transaction(Sender::Member(byzantine, &keys), transaction, step_timeout)
+            .await
     };
     let mut earlier_view = ledger.get_view().await?;
     let (forged_result, stale_result, close_result) =
@@ -161,8 +164,8 @@ pub(super) async fn attack_survivor(
     // The latest view before the answer matures shows which payments earlier checkpoints had.
     let maturity_height = checkpoint.height + parameters.challenge_window_blocks;
     let closing_height = close_height + parameters.closing_window_blocks;
-    let is_cheater_closed = closing_height <= maturity_height + MAX_STEP_BLOCKS;
-    let end_height = maturity_height.max(if is_cheater_closed { closing_height } else { 0 });
+    let is_byzantine_closed = closing_height <= maturity_height + MAX_STEP_BLOCKS;
+    let end_height = maturity_height.max(if is_byzantine_closed { closing_height } else { 0 });
     let mut view = ledger.get_view().await?;
     while view.height < end_height {
         let next_view = timeout(step_timeout, ledger.wait_for_view(Some(view.height))).await;
@@ -181,23 +184,23 @@ pub(super) async fn attack_survivor(
     Ok(SurvivorReport {
         forgery_rejection,
         is_stale_checkpoint_applied,
-        is_cheater_closed,
+        is_byzantine_closed,
         answer_block_count: checkpoint.height.saturating_sub(close_height),
         checkpoint,
         payment_count: count_saved_payments(history, get_first_sequence),
     })
 }
 
-/// Returns a checkpoint with one more payment of `cheater` than `cut`. Its certificate names
-/// every member as a signer, but has only the cheater's endorsement.
+/// Returns a checkpoint with one more payment of `Byzantine member` than `cut`. Its certificate names
+/// every member as a signer, but has only the Byzantine member's endorsement.
 fn forge_checkpoint(
     committee: &Committee,
     mut cut: Cut,
-    cheater: MemberId,
+    byzantine: MemberId,
     keys: &SecretKeys,
 ) -> anyhow::Result<Transaction> {
     let payments = PaymentList::new([(committee.ledger_payee(), 1)]);
-    let header = cut.create_payment_header(cheater, &payments, *committee.network_id());
+    let header = cut.create_payment_header(byzantine, &payments, *committee.network_id());
     let header = header.context("cannot create the forged header")?;
     let batch = Arc::new(Batch::new(header.sign(committee, keys), payments));
     let tree = Bundle { batches: vec![batch.clone()] }.build_tree();
@@ -209,7 +212,7 @@ fn forge_checkpoint(
         aggregate: aggregate.context("the cheater's endorsement is malformed")?,
     });
     cut.apply_batch(&batch, Arc::new(Head::new(&batch, &certificate, &tree, 0)));
-    let entries = cut.get_entry(cheater).into_iter().collect();
+    let entries = cut.get_entry(byzantine).into_iter().collect();
     Ok(Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
 }
 
@@ -241,7 +244,7 @@ impl fmt::Display for SurvivorReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { forgery_rejection, answer_block_count, checkpoint, payment_count, .. } = self;
         let stale = if self.is_stale_checkpoint_applied { "applied" } else { "redundant" };
-        let window = if self.is_cheater_closed { "ended" } else { "outlasts the run" };
+        let window = if self.is_byzantine_closed { "ended" } else { "outlasts the run" };
         writeln!(
             formatter,
             "cheater     forged checkpoint rejected ({forgery_rejection}); stale checkpoint \

@@ -210,9 +210,9 @@ impl Fixture {
     pub fn queue_payments(&mut self, count: u64) {
         let status =
             PaymentStatus::Queued { waiting_on: WaitingOn::Funds, expires_at_ms: 0, shortfall: 1 };
-        for ticket in 0..count {
+        for queue_index in 0..count {
             let row = self.create_row(Direction::Outgoing, MemberId(2), status);
-            let remittance = Remittance::new(format!("queued {ticket}"), String::new());
+            let remittance = Remittance::new(format!("queued {queue_index}"), String::new());
             let (payee, amount, accepted_at_ms) = (row.counterparty, row.amount, row.time_ms);
             let view = PaymentView {
                 remittance,
@@ -222,7 +222,7 @@ impl Fixture {
                 accepted_at_ms,
                 status,
             };
-            self.unfinished.push((2 * ticket, view));
+            self.unfinished.push((2 * queue_index, view));
         }
     }
 
@@ -243,8 +243,8 @@ impl Fixture {
     ) -> Result<(Vec<Row<'static>>, Option<SearchCursor>), ReportError> {
         loop {
             let (query, mut unfinished) = (search.get_list_query(), self.unfinished.clone());
-            unfinished.retain(|it| (it.0 < query.boundary_ticket) == query.is_descending);
-            unfinished.sort_by_key(|it| it.0.abs_diff(query.boundary_ticket));
+            unfinished.retain(|it| (it.0 < query.boundary_queue_index) == query.is_descending);
+            unfinished.sort_by_key(|it| it.0.abs_diff(query.boundary_queue_index));
             unfinished.truncate(query.limit as usize);
             let listing = Listing { unfinished, ..self.create_listing() };
             if let Progress::Complete(cursor) = search.advance(reports, listing)? {

@@ -11,7 +11,7 @@ use crate::leader::invalid::{InvalidData, check_payer_order};
 use crate::leader::shares::ShareCollector;
 use crate::message::{Bundle, Objection};
 
-/// How long a payer whose batch spoiled a bundle is bundled apart.
+/// How long a payer whose batch aborted a bundle is bundled apart.
 const ISOLATION_MS: u64 = 60_000;
 
 pub(super) struct Round {
@@ -24,7 +24,7 @@ pub(super) struct Round {
     refusers: MemberSet,
     objection_counts: BTreeMap<MemberId, usize>,
     /// Whether a payer in the bundle has been isolated since it was sent.
-    pub is_spoiled: bool,
+    pub is_refused: bool,
 }
 
 impl Round {
@@ -43,7 +43,7 @@ impl Round {
             shares,
             refusers: MemberSet::default(),
             objection_counts: BTreeMap::new(),
-            is_spoiled: false,
+            is_refused: false,
         }
     }
 
@@ -67,7 +67,7 @@ impl Round {
             *count += 1;
             let until_ms = &mut isolated_until_ms[payer.index()];
             if context.is_applied(batch) || context.now_ms() < *until_ms {
-                self.is_spoiled = true;
+                self.is_refused = true;
                 continue;
             }
             if let Some(conflict) = &conflict {
@@ -90,17 +90,17 @@ impl Round {
                     "isolating a payer"
                 );
                 *until_ms = context.now_ms() + ISOLATION_MS;
-                self.is_spoiled = true;
+                self.is_refused = true;
             }
         }
-        // While a quorum is still possible, the round gets its usual time: otherwise one cheater
+        // While a quorum is still possible, the round gets its usual time: otherwise one Byzantine member
         // could double the number of bundles with evidence against an accomplice.
         let committee = &context.committee;
         let may_endorse = |&member: &MemberId| {
             !self.refusers.contains(member) && context.peers.is_reachable(member, context.now_ms())
         };
         let is_hopeless = committee.members().filter(may_endorse).count() < committee.quorum_size();
-        if let Some(blocks_until_ms) = self.blocks_until_ms.as_mut().filter(|_| self.is_spoiled) {
+        if let Some(blocks_until_ms) = self.blocks_until_ms.as_mut().filter(|_| self.is_refused) {
             let grace_ms = if is_hopeless { 0 } else { 2 * context.cadence.get_round_ms() };
             *blocks_until_ms = (*blocks_until_ms).min(self.started_ms + grace_ms);
         }

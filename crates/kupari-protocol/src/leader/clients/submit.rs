@@ -46,7 +46,7 @@ impl Submit {
         let room = context.tuning.max_queued_payments.saturating_sub(outbox.queue().len());
         let mut text_bytes = outbox.queued_text_bytes();
         let (mut accepted, mut accepted_ids) = (Vec::new(), HashSet::with_capacity(payments.len()));
-        let mut confirmed_tickets = Vec::new();
+        let mut confirmed_queue_indexes = Vec::new();
         let mut outcomes = Vec::with_capacity(payments.len());
         for payment in &payments {
             let (id, request) = (payment.id(), &payment.request);
@@ -64,7 +64,7 @@ impl Submit {
                 continue;
             }
             if is_replay {
-                confirmed_tickets.extend(outbox.find_unconfirmed(request));
+                confirmed_queue_indexes.extend(outbox.find_unconfirmed(request));
             } else {
                 text_bytes += request.count_text_bytes();
                 accepted_ids.insert(id);
@@ -72,8 +72,8 @@ impl Submit {
             }
             outcomes.push(Ok(is_replay));
         }
-        if !confirmed_tickets.is_empty() {
-            context.record_lazily(Record::Confirm(confirmed_tickets));
+        if !confirmed_queue_indexes.is_empty() {
+            context.record_lazily(Record::Confirm(confirmed_queue_indexes));
             context.is_queue_unblocked = true;
         }
         match accepted.len() {

@@ -15,7 +15,7 @@ use crate::history::query::{OwnPayment, find_payments};
 use crate::leader::Committed;
 use crate::leader::context::Context;
 use crate::message::Direction;
-use crate::state::{MemberState, Stage, Ticket};
+use crate::state::{MemberState, QueueIndex, Stage};
 
 pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balance {
     let (state, ledger) = (committed.state, committed.state.ledger());
@@ -47,10 +47,11 @@ pub(super) fn create_listing(
     let (state, accounts) = (committed.state, &committed.state.ledger().accounts);
     let lookup = PaymentLookup::from_parts(context, state, HashMap::new());
     let limit = query.limit.min(MAX_LIST_LIMIT) as usize;
-    let payments = state.outbox().list_payments(query.boundary_ticket, query.is_descending, limit);
+    let payments =
+        state.outbox().list_payments(query.boundary_queue_index, query.is_descending, limit);
     let unfinished = payments
         .into_iter()
-        .filter_map(|(ticket, payment)| Some((ticket, lookup.find(payment.id())?.view)));
+        .filter_map(|(queue_index, payment)| Some((queue_index, lookup.find(payment.id())?.view)));
     let list_totals = |direction, count| {
         let counterparties = (0..).map(MemberId).take(count);
         counterparties.map(|it| state.get_coverage(direction, it).total).collect()
@@ -105,18 +106,22 @@ impl<'a> PaymentLookup<'a> {
         };
         let status = match stage {
             Stage::Pending { sequence } => PaymentStatus::Pending { sequence },
-            Stage::Queued(ticket) => self.create_queued_status(ticket, payment),
+            Stage::Queued(queue_index) => self.create_queued_status(queue_index, payment),
         };
         Some(OwnPayment::new(payment, status))
     }
 
-    fn create_queued_status(&self, ticket: Ticket, payment: &AcceptedPayment) -> PaymentStatus {
+    fn create_queued_status(
+        &self,
+        queue_index: QueueIndex,
+        payment: &AcceptedPayment,
+    ) -> PaymentStatus {
         let request = &payment.request;
         let available = self.state.get_available_balance().try_into().unwrap_or(u64::MAX);
         let shortfall = request.amount.saturating_sub(available);
         let waiting_on = if self.state.is_held_for_recovery(request) {
             WaitingOn::Recovery
-        } else if self.state.outbox().is_unconfirmed(ticket) {
+        } else if self.state.outbox().is_unconfirmed(queue_index) {
             WaitingOn::Confirmation
         } else if request.options.process_after_ms.is_some_and(|due_ms| due_ms > self.unix_ms) {
             WaitingOn::ProcessAfter

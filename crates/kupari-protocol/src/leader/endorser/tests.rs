@@ -4,7 +4,7 @@ use kupari_types::{Cut, MemberSet};
 use super::*;
 use crate::Effect;
 use crate::leader::apply::apply_certified;
-use crate::leader::rules::JUDGED_COUNT;
+use crate::leader::rules::VALIDATED_COUNT;
 
 const MEMBER_COUNT: usize = 31;
 const DEPOSIT: u64 = 1_000;
@@ -47,14 +47,14 @@ impl Fixture {
         assert!(result.is_ok());
     }
 
-    /// Advances the endorser once per millisecond. Returns the number of batches that it judged.
-    fn count_judged_batches(&mut self, duration_ms: u64) -> usize {
-        JUDGED_COUNT.set(0);
+    /// Advances the endorser once per millisecond. Returns the number of batches that it validated.
+    fn count_validated_batches(&mut self, duration_ms: u64) -> usize {
+        VALIDATED_COUNT.set(0);
         for _ in 0..duration_ms {
             self.context.now.monotonic_ms += 1;
             self.endorser.advance(&mut self.context, &self.ranking);
         }
-        JUDGED_COUNT.get()
+        VALIDATED_COUNT.get()
     }
 }
 
@@ -74,7 +74,7 @@ fn unverified_certificate_of_applied_batches_is_ignored() {
 }
 
 #[test]
-fn bundles_ahead_of_the_cut_are_judged_once_and_paced() {
+fn bundles_ahead_of_the_cut_are_validated_once_and_paced() {
     let mut fixture = Fixture::new();
     for payer in [1, 2, 20] {
         fixture.apply_batch(payer, &[]);
@@ -90,13 +90,13 @@ fn bundles_ahead_of_the_cut_are_judged_once_and_paced() {
     }
     for _ in 0..20 {
         fixture.apply_batch(1, &[]);
-        assert_eq!(fixture.count_judged_batches(100), 0);
+        assert_eq!(fixture.count_validated_batches(100), 0);
     }
     fixture.apply_batch(21, &[]);
     fixture.apply_batch(2, &[(MemberId(20), 1)]);
     let turn_ms = fixture.context.cadence.get_interval_ms() / 3;
-    assert_eq!(fixture.count_judged_batches(turn_ms), 10);
-    assert_eq!(fixture.count_judged_batches(1_000), 90);
+    assert_eq!(fixture.count_validated_batches(turn_ms), 10);
+    assert_eq!(fixture.count_validated_batches(1_000), 90);
     assert!(fixture.context.state().get_lock(MemberId(20)).is_some());
 }
 
@@ -106,7 +106,7 @@ fn unexpected_bundle_of_applied_batches_is_answered_with_their_heads() {
     let (applied, fresh) = (fixture.apply_batch(1, &[]), fixture.create_batch(2, &[]));
     fixture.receive_bundle(20, vec![applied.clone()]);
     fixture.receive_bundle(21, vec![applied, fresh]);
-    fixture.count_judged_batches(100);
+    fixture.count_validated_batches(100);
     assert!(matches!(
         fixture.context.effects.as_slice(),
         [Effect::SendPeer { to: MemberId(20), message: PeerMessage::Announce(heads) }]

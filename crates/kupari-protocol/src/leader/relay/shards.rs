@@ -18,7 +18,7 @@ pub(super) struct ShardCollector {
     shards: Vec<Option<Vec<u8>>>,
 }
 
-/// A shard that is hashed at most once. Cheaters can send any number of short notices with its root,
+/// A shard that is hashed at most once. Byzantine members can send any number of short notices with its root,
 /// and only the notices are charged as work.
 pub(super) struct ReceivedShard {
     shard: Shard,

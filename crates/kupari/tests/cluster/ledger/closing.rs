@@ -6,7 +6,7 @@ use kupari_types::{Batch, Head, Receipt};
 use super::*;
 use crate::harness::DEPOSIT;
 
-const CHEATER: u16 = 0;
+const BYZANTINE: u16 = 0;
 const ENDORSERS: [u16; 3] = [1, 2, 3];
 const PAYEE: u16 = 4;
 const BYSTANDER: u16 = 5;
@@ -26,37 +26,37 @@ struct HiddenPayment {
 }
 
 /// Gets real nodes to endorse a payment that is one vote short of the quorum, and adds the
-/// accomplice's vote in private. The endorsers are then restarted, and the cheater closes.
+/// accomplice's vote in private. The endorsers are then restarted, and the Byzantine member closes.
 async fn hide_payment_and_close(cluster: &Cluster) -> HiddenPayment {
-    cluster.pay("earlier", CHEATER, PAYEE, EARLIER_AMOUNT).await;
-    cluster.pay("inflow", ENDORSERS[0], CHEATER, INFLOW).await;
-    let probe = async || (cluster.list_received(CHEATER).await.len() == 1).then_some(());
+    cluster.pay("earlier", BYZANTINE, PAYEE, EARLIER_AMOUNT).await;
+    cluster.pay("inflow", ENDORSERS[0], BYZANTINE, INFLOW).await;
+    let probe = async || (cluster.list_received(BYZANTINE).await.len() == 1).then_some(());
     wait_until("the cheater has its inflow", probe).await;
     kill_members(cluster, [PAYEE, BYSTANDER, ACCOMPLICE]);
     let (client, payment) =
-        (cluster.create_client(CHEATER), cluster.create_payment("hidden", PAYEE, HIDDEN_AMOUNT));
+        (cluster.create_client(BYZANTINE), cluster.create_payment("hidden", PAYEE, HIDDEN_AMOUNT));
     client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
     let find_lock = |member| {
         let state = read_state(cluster, NodeId::new(member, 0));
-        let batch = state.get_lock(MemberId(CHEATER))?.clone();
+        let batch = state.get_lock(MemberId(BYZANTINE))?.clone();
         (batch.header().outflow > HIDDEN_AMOUNT.into()).then(|| (state.cut().clone(), batch))
     };
     let probe = async || ENDORSERS.into_iter().map(find_lock).collect::<Option<Vec<_>>>()?.pop();
     let (cut, batch) = wait_until("every endorser has locked the payment", probe).await;
-    kill_members(cluster, [CHEATER]);
+    kill_members(cluster, [BYZANTINE]);
     // BLS is deterministic, so an endorser's key gives the endorsement that its lock permits.
     let signers: Vec<_> =
-        [CHEATER, ACCOMPLICE].into_iter().chain(ENDORSERS).map(MemberId).collect();
+        [BYZANTINE, ACCOMPLICE].into_iter().chain(ENDORSERS).map(MemberId).collect();
     let head = load_network(cluster).certify(&batch, &signers);
     cluster.restart(&kill_members(cluster, ENDORSERS)).await.unwrap();
-    execute_transaction(cluster, CHEATER, &Transaction::CloseAccount).await.unwrap();
+    execute_transaction(cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();
     HiddenPayment { cut, batch, head }
 }
 
 async fn assert_payee_is_paid(cluster: &Cluster) {
     wait_for_settled_balance(cluster, PAYEE, PAYEE_BALANCE).await;
     let view = cluster.ledger().get_view().await.unwrap();
-    let account = view.get_account(MemberId(CHEATER));
+    let account = view.get_account(MemberId(BYZANTINE));
     assert_eq!((account.withdrawn, account.settled), (RELEASABLE.into(), 0));
     assert_eq!(view.get_account(MemberId(ACCOMPLICE)).settled, DEPOSIT.into());
 }
@@ -79,10 +79,10 @@ async fn moved_total_old_fork_and_decoy_do_not_rob_the_offline_payee() {
         Header { index: header.index + 1_000, outflow: 1, ..header.clone() },
     ];
     let transactions = false_locks.map(|header| create_lock_transaction(&cluster, header));
-    let account = act_until_closed(&cluster, CHEATER, &transactions).await;
+    let account = act_until_closed(&cluster, BYZANTINE, &transactions).await;
     assert!(account.is_reserved(header) && account.withdrawn <= RELEASABLE.into(), "{account:?}");
 
-    // The payee returns after the window, with the receipt that the cheater showed it.
+    // The payee returns after the window, with the receipt that the Byzantine member showed it.
     let returning = [PAYEE, BYSTANDER].map(|it| cluster.list_member_nodes(it)).concat();
     cluster.restart_and_wait(&returning).await;
     let receipt =
@@ -108,13 +108,14 @@ async fn unfunded_header_and_late_inflow_do_not_keep_the_hidden_payment_out() {
     let cluster =
         Cluster::start_with(&DevnetOptions { challenge_window, ..create_closing_options(7) }).await;
     let HiddenPayment { mut cut, batch, head } = hide_payment_and_close(&cluster).await;
-    wait_for_account(&cluster, CHEATER, "paid its late inflow", |it| it.withdrawn > 0).await;
+    wait_for_account(&cluster, BYZANTINE, "paid its late inflow", |it| it.withdrawn > 0).await;
     let account =
-        wait_for_account(&cluster, CHEATER, "reserved", |it| it.is_reserved(batch.header())).await;
+        wait_for_account(&cluster, BYZANTINE, "reserved", |it| it.is_reserved(batch.header()))
+            .await;
     assert_eq!(account.withdrawn, RELEASABLE.into());
 
     let unfunded = Header { outflow: u128::MAX, ..batch.header().clone() };
-    execute_transaction(&cluster, CHEATER, &create_lock_transaction(&cluster, unfunded))
+    execute_transaction(&cluster, BYZANTINE, &create_lock_transaction(&cluster, unfunded))
         .await
         .unwrap();
     cut.apply_batch(&batch, head);

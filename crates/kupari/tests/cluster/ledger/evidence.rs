@@ -8,11 +8,11 @@ use super::*;
 use crate::harness::DEPOSIT;
 
 const WITNESS: NodeId = NodeId { member: 0, replica: 0 };
-const CHEATER: u16 = 3;
+const BYZANTINE: u16 = 3;
 
 /// Shows `WITNESS` a double spend while the ledger is down. Only the ledger runs afterwards.
 async fn store_evidence() -> Cluster {
-    let options = DevnetOptions { external_members: vec![CHEATER], ..create_options(4) };
+    let options = DevnetOptions { external_members: vec![BYZANTINE], ..create_options(4) };
     let cluster = Cluster::start_with(&options).await;
     let mut coalition = Coalition::start(&cluster).await.unwrap();
     cluster.kill_ledger().unwrap();
@@ -29,11 +29,11 @@ async fn store_evidence() -> Cluster {
     cluster
 }
 
-/// Returns whether the cheater is slashed, and the witness's reward.
+/// Returns whether the Byzantine member is slashed, and the witness's reward.
 async fn get_verdict(cluster: &Cluster) -> (bool, u128) {
     let view = cluster.ledger().get_view().await.unwrap();
     let reward = view.get_account(MemberId(WITNESS.member)).rewarded;
-    (view.get_account(MemberId(CHEATER)).is_slashed, reward)
+    (view.get_account(MemberId(BYZANTINE)).is_slashed, reward)
 }
 
 #[tokio::test]
@@ -58,7 +58,7 @@ async fn exported_evidence_lets_an_outsider_slash() {
 async fn stopped_node_challenges_with_stored_evidence_and_is_rewarded_once() {
     let cluster = store_evidence().await;
     let config = get_config_file(&cluster, WITNESS);
-    let bond = cluster.committee().genesis().members[usize::from(CHEATER)].bond_minor;
+    let bond = cluster.committee().genesis().members[usize::from(BYZANTINE)].bond_minor;
     for _ in 0..2 {
         let report = run_json_command(&["challenge", "--config", &config]).await;
         assert_eq!(report["slashed"][0], "member-3");

@@ -8,7 +8,7 @@ use crate::harness::DEPOSIT;
 
 const MEMBER_COUNT: u16 = 7;
 const SURVIVOR: u16 = 1;
-const CHEATER: u16 = 2;
+const BYZANTINE: u16 = 2;
 const PAYMENTS_PER_CALL: u64 = 20;
 
 /// Makes every member pay the others as fast as its calls return. Never finishes.
@@ -48,7 +48,7 @@ async fn kill_others_under_load(
     };
     let kill_others = async {
         wait_for_received(50).await;
-        let stale = read_state(cluster, NodeId::new(CHEATER, 0)).cut().clone();
+        let stale = read_state(cluster, NodeId::new(BYZANTINE, 0)).cut().clone();
         let count = cluster.list_received(SURVIVOR).await.len() + 500;
         tokio::join!(wait_for_received(count), tokio::time::sleep(min_duration));
         kill_members(cluster, (0..cluster.member_count() as u16).filter(|&it| it != SURVIVOR));
@@ -101,7 +101,7 @@ async fn survivor_of_300_members_at_peak_load_defeats_the_same_attacks() {
     attack_survivor(&cluster, load, Duration::from_secs(30)).await;
 }
 
-/// Kills the other members under `load`. The cheater then submits a forged checkpoint and a stale
+/// Kills the other members under `load`. The Byzantine member then submits a forged checkpoint and a stale
 /// one, and closes its account.
 async fn attack_survivor(
     cluster: &Cluster,
@@ -111,34 +111,35 @@ async fn attack_survivor(
     let start = std::time::Instant::now();
     let (stale, received_sums) = kill_others_under_load(cluster, load, min_duration).await;
     println!("killed the other members after {:?}", start.elapsed());
-    let cheater = MemberId(CHEATER);
+    let byzantine = MemberId(BYZANTINE);
 
     let mut forged = stale.clone();
     let network = load_network(cluster);
-    let batch = network.create_batch(&stale, cheater, &[(MemberId(3), DEPOSIT / 2)]);
-    forged.apply_batch(&batch, network.certify(&batch, &[cheater, MemberId(3)]));
-    let result = execute_transaction(cluster, CHEATER, &create_checkpoint(cluster, &forged)).await;
+    let batch = network.create_batch(&stale, byzantine, &[(MemberId(3), DEPOSIT / 2)]);
+    forged.apply_batch(&batch, network.certify(&batch, &[byzantine, MemberId(3)]));
+    let result =
+        execute_transaction(cluster, BYZANTINE, &create_checkpoint(cluster, &forged)).await;
     assert!(matches!(result, Err(LedgerError::Rejected { .. })), "{result:?}");
 
     // Nobody tells the survivor to answer.
     let stale_checkpoint = create_checkpoint(cluster, &stale);
-    let stale_height = execute_transaction(cluster, CHEATER, &stale_checkpoint).await.unwrap();
+    let stale_height = execute_transaction(cluster, BYZANTINE, &stale_checkpoint).await.unwrap();
     let view =
         wait_for_view(cluster, "the survivor answers", |it| it.checkpoint_height > stale_height)
             .await;
     println!("the survivor answered in {} blocks", view.checkpoint_height - stale_height);
 
-    execute_transaction(cluster, CHEATER, &Transaction::CloseAccount).await.unwrap();
-    let CutEntry { head, .. } = stale.get_entry(cheater).unwrap();
+    execute_transaction(cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();
+    let CutEntry { head, .. } = stale.get_entry(byzantine).unwrap();
     let fork = create_lock_transaction(cluster, Header { outflow: 1, ..head.header().clone() });
-    let account = act_until_closed(cluster, CHEATER, &[stale_checkpoint, fork]).await;
+    let account = act_until_closed(cluster, BYZANTINE, &[stale_checkpoint, fork]).await;
 
     let cut = read_state(cluster, NodeId::new(SURVIVOR, 0)).cut().clone();
     let payers = cluster.committee().members();
     let sequence_count: u64 = payers.map(|payer| cut.get_next_sequence(payer) - 1).sum();
     println!("the survivor's cut has {sequence_count} sequence numbers");
-    assert!(cut.get_outflow(cheater) > stale.get_outflow(cheater));
-    assert_eq!(account.accepted_outflow, cut.get_outflow(cheater));
+    assert!(cut.get_outflow(byzantine) > stale.get_outflow(byzantine));
+    assert_eq!(account.accepted_outflow, cut.get_outflow(byzantine));
     assert_settled(cluster, &cut, &received_sums).await;
     let client = cluster.create_client(SURVIVOR);
     let balance = client.call(|node| node.get_balance()).await.unwrap();
@@ -151,7 +152,7 @@ async fn one_stopped_node_settles_from_its_data_directory() {
     let (stale, received_sums) =
         kill_others_under_load(&cluster, generate_load(&cluster), Duration::ZERO).await;
     kill_members(&cluster, [SURVIVOR]);
-    execute_transaction(&cluster, CHEATER, &create_checkpoint(&cluster, &stale)).await.unwrap();
+    execute_transaction(&cluster, BYZANTINE, &create_checkpoint(&cluster, &stale)).await.unwrap();
     let node = NodeId::new(SURVIVOR, 1);
     for command in ["challenge", "settle"] {
         let output =
@@ -174,6 +175,6 @@ async fn one_restarted_node_answers_a_close_without_its_siblings() {
     let node = NodeId::new(SURVIVOR, 1);
     let cut = read_state(&cluster, node).cut().clone();
     cluster.restart(&[node]).await.unwrap();
-    execute_transaction(&cluster, CHEATER, &Transaction::CloseAccount).await.unwrap();
+    execute_transaction(&cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();
     assert_settled(&cluster, &cut, &received_sums).await;
 }

@@ -148,7 +148,7 @@ fn old_disk_and_lagging_node_do_not_form_a_majority() {
 }
 
 #[test]
-fn deposed_leader_neither_truncates_nor_vouches_for_a_restarted_node() {
+fn deposed_leader_neither_truncates_nor_promotes_a_restarted_node() {
     for has_empty_disk in [false, true] {
         let mut cluster = Cluster::start(3);
         cluster.isolate(0);
@@ -167,7 +167,7 @@ fn deposed_leader_neither_truncates_nor_vouches_for_a_restarted_node() {
         cluster.nodes[0].is_paused = false;
         cluster.run_for(10_000);
         assert_eq!(cluster.nodes[2].disk, disk);
-        assert!(!cluster.get_replica(2).get_status().is_vouched);
+        assert!(!cluster.get_replica(2).get_status().is_voter);
 
         cluster.cut_links.clear();
         cluster.restart(1);
@@ -177,7 +177,7 @@ fn deposed_leader_neither_truncates_nor_vouches_for_a_restarted_node() {
 }
 
 #[test]
-fn delayed_vote_and_a_later_boots_vote_do_not_vouch_for_that_boot() {
+fn delayed_vote_and_a_later_boots_vote_do_not_promote_that_boot() {
     let mut cluster = Cluster::start(3);
     (0..3).for_each(|node| cluster.isolate(node));
     cluster.run_for(3_000);
@@ -198,7 +198,7 @@ fn delayed_vote_and_a_later_boots_vote_do_not_vouch_for_that_boot() {
     cluster.deliver_packet(2, 0, delayed_vote);
     assert!(cluster.get_replica(0).get_leading_term().is_some());
     cluster.run_for(5_000);
-    assert!(!cluster.get_replica(1).get_status().is_vouched);
+    assert!(!cluster.get_replica(1).get_status().is_voter);
 
     cluster.restart(2);
     cluster.wait_for_sync(1_000);

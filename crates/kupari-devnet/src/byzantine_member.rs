@@ -275,8 +275,9 @@ async fn connect_member(
 ) -> anyhow::Result<Transport> {
     let mut unlinked_members = BTreeSet::from_iter(honest_members.iter().copied());
     let mut routes = setup.load_routes()?;
-    let cheaters = setup.committee.members().filter(|it| !unlinked_members.contains(&it.0));
-    routes.deny_list.0.extend(cheaters.map(|member| (member, None)));
+    let byzantine_members =
+        setup.committee.members().filter(|it| !unlinked_members.contains(&it.0));
+    routes.deny_list.0.extend(byzantine_members.map(|member| (member, None)));
     let local = transport::NodeId { member: setup.member, replica: 0 };
     let mut transport =
         Transport::start(setup.committee.clone(), local, &setup.keys, listener, routes)?;

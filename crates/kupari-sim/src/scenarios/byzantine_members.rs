@@ -4,13 +4,13 @@ use kupari_protocol::PeerMessage;
 use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{CutEntry, Head, Header, MemberId, PaymentList, SignedHeader, Totals};
 
-use super::{CHEATER, DEPOSIT, create_config, start_network};
+use super::{BYZANTINE, DEPOSIT, create_config, start_network};
 use crate::Config;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 
 const PAYEE: MemberId = MemberId(1);
-/// With the cheater, a quorum of four members.
+/// With the Byzantine member, a quorum of four members.
 const ENDORSERS: [MemberId; 2] = [MemberId(2), MemberId(3)];
 const HONEST_MEMBERS: [MemberId; 3] = [PAYEE, ENDORSERS[0], ENDORSERS[1]];
 const AMOUNT: u64 = 700;
@@ -24,30 +24,30 @@ fn create_config_without_finishers() -> Config {
 
 #[test]
 fn double_spend_across_a_split_is_certified_at_most_once_and_slashed() -> Outcome {
-    for (member_count, cheater_count) in [(4, 1), (5, 1), (7, 2)] {
-        for split_index in 1..member_count - cheater_count {
-            let mut simulation = start_network(create_config(member_count, cheater_count))?;
+    for (member_count, byzantine_count) in [(4, 1), (5, 1), (7, 2)] {
+        for split_index in 1..member_count - byzantine_count {
+            let mut simulation = start_network(create_config(member_count, byzantine_count))?;
             simulation.certify_publicly(&[])?;
             let honest_members: Vec<_> = simulation.iter_honest_members().collect();
             let boundary = honest_members[split_index];
             simulation.set_filter(move |from, to, _| {
-                from == CHEATER || (from < boundary) == (to < boundary)
+                from == BYZANTINE || (from < boundary) == (to < boundary)
             });
             let cut = simulation.checker.chains.cut().clone();
             let (left, right) = honest_members.split_at(split_index);
             let bundles = [left, right].map(|side| {
-                let batch = simulation.create_batch(&cut, CHEATER, &[(side[0], DEPOSIT)]);
-                simulation.propose_bundle(CHEATER, vec![batch], side)
+                let batch = simulation.create_batch(&cut, BYZANTINE, &[(side[0], DEPOSIT)]);
+                simulation.propose_bundle(BYZANTINE, vec![batch], side)
             });
             simulation.run_for(500)?;
             // Each side also sees the other's header.
             for bundle in &bundles {
-                simulation.propose_bundle(CHEATER, bundle.batches.clone(), &honest_members);
+                simulation.propose_bundle(BYZANTINE, bundle.batches.clone(), &honest_members);
                 simulation.run_for(500)?;
             }
             assert!(bundles.iter().any(|it| simulation.create_certificate(it).is_none()));
             simulation.finish()?;
-            assert!(simulation.ledger.view().get_account(CHEATER).is_slashed);
+            assert!(simulation.ledger.view().get_account(BYZANTINE).is_slashed);
         }
     }
     Ok(())
@@ -59,16 +59,16 @@ fn double_spender_that_keeps_paying_until_its_batch_is_no_longer_retained_is_sla
     (config.tuning.recent_bytes, config.tuning.details_timeout_ms) = (0, 5_000);
     let mut simulation = start_network(config)?;
     simulation.certify_publicly(&[])?;
-    simulation.set_filter(|from, to, _| from == CHEATER || (from == PAYEE) == (to == PAYEE));
+    simulation.set_filter(|from, to, _| from == BYZANTINE || (from == PAYEE) == (to == PAYEE));
     simulation.propose_next_batch(&[(PAYEE, AMOUNT)], &[PAYEE])?;
-    assert!(simulation.get_lock(PAYEE, CHEATER).is_some());
+    assert!(simulation.get_lock(PAYEE, BYZANTINE).is_some());
     for _ in 0..3 {
         let bundle = simulation.propose_next_batch(&[(ENDORSERS[0], 1)], &ENDORSERS)?;
         simulation.reveal_certificate(&bundle, &ENDORSERS)?;
     }
     // Without resubmissions, only the audit can bring the two headers together.
     simulation.set_filter(|_, _, message| !matches!(message, PeerMessage::Submit(_)));
-    simulation.wait_for("the slashing", |it| it.ledger.view().get_account(CHEATER).is_slashed)
+    simulation.wait_for("the slashing", |it| it.ledger.view().get_account(BYZANTINE).is_slashed)
 }
 
 #[test]
@@ -76,15 +76,15 @@ fn certified_skip_frees_the_reservation_at_its_index() -> Outcome {
     let mut simulation = start_network(create_config(4, 1))?;
     simulation.certify_publicly(&[])?;
     let cut = simulation.checker.chains.cut().clone();
-    let locks = vec![simulation.create_batch(&cut, CHEATER, &[(PAYEE, AMOUNT)]).signed().clone()];
+    let locks = vec![simulation.create_batch(&cut, BYZANTINE, &[(PAYEE, AMOUNT)]).signed().clone()];
     let host = simulation.find_leader(PAYEE).expect("the payee has a leader");
     let node = &simulation.hosts[host].process.as_ref().expect("it runs").node;
-    let entries = Vec::from_iter(node.get_committed_state().cut().get_entry(CHEATER));
-    simulation.submit_as_member(CHEATER, Transaction::CloseAccount);
+    let entries = Vec::from_iter(node.get_committed_state().cut().get_entry(BYZANTINE));
+    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
     simulation.run_for(2_000)?;
-    simulation.submit_as_member(CHEATER, Transaction::SubmitCheckpoint { entries, locks });
+    simulation.submit_as_member(BYZANTINE, Transaction::SubmitCheckpoint { entries, locks });
     let is_reserved =
-        |it: &Simulation| !it.ledger.view().get_account(CHEATER).reservations.is_empty();
+        |it: &Simulation| !it.ledger.view().get_account(BYZANTINE).reservations.is_empty();
     simulation.wait_for("the reservation", is_reserved)?;
     simulation.run_for(30_000)?;
     simulation.certify_publicly(&[])?;
@@ -106,7 +106,7 @@ fn overdraft_is_not_endorsed() -> Outcome {
 fn certificate_shown_only_to_the_payee_settles_after_all_endorsers_restart() -> Outcome {
     let mut simulation = start_network(create_config(4, 1))?;
     simulation.certify_publicly(&[])?;
-    simulation.set_filter(|from, _, _| from == CHEATER);
+    simulation.set_filter(|from, _, _| from == BYZANTINE);
     let bundle = simulation.propose_next_batch(&[(PAYEE, AMOUNT)], &HONEST_MEMBERS)?;
     simulation.reveal_certificate(&bundle, &[PAYEE])?;
     for endorser in ENDORSERS {
@@ -114,7 +114,7 @@ fn certificate_shown_only_to_the_payee_settles_after_all_endorsers_restart() -> 
         simulation.start_member(endorser)?;
     }
     simulation.wait_for_settled_balance(PAYEE, DEPOSIT + AMOUNT)?;
-    assert!(ENDORSERS.iter().all(|&it| simulation.get_lock(it, CHEATER).is_some()));
+    assert!(ENDORSERS.iter().all(|&it| simulation.get_lock(it, BYZANTINE).is_some()));
     simulation.finish()
 }
 
@@ -122,10 +122,10 @@ fn certificate_shown_only_to_the_payee_settles_after_all_endorsers_restart() -> 
 fn skip_of_a_pretended_recovery_is_never_certified_over_a_hidden_certificate() -> Outcome {
     let mut simulation = start_network(create_config_without_finishers())?;
     simulation.certify_publicly(&[])?;
-    let skip = simulation.create_batch(&simulation.checker.chains.cut().clone(), CHEATER, &[]);
+    let skip = simulation.create_batch(&simulation.checker.chains.cut().clone(), BYZANTINE, &[]);
     let hidden = simulation.propose_next_batch(&[(PAYEE, AMOUNT)], &ENDORSERS)?;
     for restarted in HONEST_MEMBERS {
-        let bundle = simulation.propose_bundle(CHEATER, vec![skip.clone()], &HONEST_MEMBERS);
+        let bundle = simulation.propose_bundle(BYZANTINE, vec![skip.clone()], &HONEST_MEMBERS);
         simulation.run_for(1_000)?;
         assert_eq!(simulation.create_certificate(&bundle), None);
         simulation.crash_member(restarted);
@@ -141,22 +141,23 @@ fn skip_of_a_pretended_recovery_is_never_certified_over_a_hidden_certificate() -
 fn closing_payers_certificate_that_only_the_ledger_saw_reaches_the_payees_feed() -> Outcome {
     let mut simulation = start_network(create_config(4, 1))?;
     simulation.certify_publicly(&[])?;
-    simulation.set_filter(|from, _, _| from == CHEATER);
+    simulation.set_filter(|from, _, _| from == BYZANTINE);
     let bundle = simulation.propose_next_batch(&[(PAYEE, AMOUNT)], &ENDORSERS)?;
     let (certified, signature) =
         (simulation.get_certified_header(&bundle), bundle.batches[0].signed().signature);
-    let totals = simulation.checker.chains.cut().get_totals(CHEATER).clone().into();
+    let totals = simulation.checker.chains.cut().get_totals(BYZANTINE).clone().into();
     let entries = vec![CutEntry { head: Head { certified, signature }.into(), totals }];
-    simulation.submit_as_member(CHEATER, Transaction::SubmitCheckpoint { entries, locks: vec![] });
-    simulation.submit_as_member(CHEATER, Transaction::CloseAccount);
+    simulation
+        .submit_as_member(BYZANTINE, Transaction::SubmitCheckpoint { entries, locks: vec![] });
+    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
     simulation.wait_for_settled_balance(PAYEE, DEPOSIT + AMOUNT)?;
     simulation.network.filter = None;
     simulation.wait_for("the event", |simulation| {
-        simulation.groups[PAYEE.index()].client.feed.get_received_total(CHEATER) == AMOUNT
+        simulation.groups[PAYEE.index()].client.feed.get_received_total(BYZANTINE) == AMOUNT
     })
 }
 
-/// The cheater pays the offline payee `amount` with a hidden certificate, and closes. It posts
+/// The Byzantine member pays the offline payee `amount` with a hidden certificate, and closes. It posts
 /// `create_lock(hidden header)` to the ledger in every block, the window's last included, and
 /// shows it to the endorsers. The certificate surfaces only after the release.
 fn run_closing_attack(
@@ -169,16 +170,16 @@ fn run_closing_attack(
     let hidden = simulation.propose_next_batch(&[(PAYEE, amount)], &ENDORSERS)?;
     let lock = create_lock(&mut simulation, hidden.batches[0].header().clone());
     let decoy = simulation.sign_batch(lock.header.clone(), PaymentList::default());
-    simulation.submit_as_member(CHEATER, Transaction::CloseAccount);
-    while simulation.ledger.view().get_account(CHEATER).status != AccountStatus::Closed {
+    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
+    while simulation.ledger.view().get_account(BYZANTINE).status != AccountStatus::Closed {
         let locks = vec![lock.clone()];
         simulation
-            .submit_as_member(CHEATER, Transaction::SubmitCheckpoint { entries: vec![], locks });
+            .submit_as_member(BYZANTINE, Transaction::SubmitCheckpoint { entries: vec![], locks });
         simulation.run_for(simulation.config.parameters.block_interval_ms)?;
     }
     simulation.run_for(20_000)?;
     simulation.reveal_certificate(&hidden, &ENDORSERS[..1])?;
-    simulation.propose_bundle(CHEATER, vec![decoy], &ENDORSERS);
+    simulation.propose_bundle(BYZANTINE, vec![decoy], &ENDORSERS);
     simulation.wait_for_settled_balance(PAYEE, expected)?;
     simulation.finish()
 }
@@ -230,7 +231,7 @@ fn closing_payer_cannot_claim_late_inflow_that_funds_a_hidden_certificate() -> O
     config.parameters.settlement_interval_ms = 100_000;
     let mut simulation = start_network(config)?;
     simulation.certify_publicly(&[])?;
-    let inflow = simulation.pay_and_wait(ENDORSERS[0], CHEATER)?;
+    let inflow = simulation.pay_and_wait(ENDORSERS[0], BYZANTINE)?;
     run_closing_attack(simulation, DEPOSIT + inflow, |simulation, hidden| {
         sign_header(simulation, Header { outflow: 1, ..hidden })
     })
@@ -243,14 +244,14 @@ fn payer_with_split_locks_keeps_them_and_leaves_by_the_ledger() -> Outcome {
     // A skip is not evidence, so this split blocks the chain without a slash.
     let payment = simulation.propose_next_batch(&[(PAYEE, AMOUNT)], &[PAYEE])?;
     let skip = simulation.propose_next_batch(&[], &ENDORSERS[..1])?;
-    for (holder, held, rival) in [(PAYEE, &payment, &skip), (ENDORSERS[0], &skip, &payment)] {
-        simulation.propose_bundle(CHEATER, rival.batches.clone(), &[holder]);
+    for (holder, held, conflicting) in [(PAYEE, &payment, &skip), (ENDORSERS[0], &skip, &payment)] {
+        simulation.propose_bundle(BYZANTINE, conflicting.batches.clone(), &[holder]);
         simulation.run_for(300)?;
-        assert_eq!(simulation.get_lock(holder, CHEATER).as_ref(), held.batches.first());
+        assert_eq!(simulation.get_lock(holder, BYZANTINE).as_ref(), held.batches.first());
     }
-    simulation.submit_as_member(CHEATER, Transaction::CloseAccount);
+    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
     simulation.wait_for("the release of the funds beyond the reserve", |simulation| {
-        simulation.ledger.view().get_account(CHEATER).released == u128::from(DEPOSIT - AMOUNT)
+        simulation.ledger.view().get_account(BYZANTINE).released == u128::from(DEPOSIT - AMOUNT)
     })?;
     simulation.finish()
 }
@@ -263,12 +264,12 @@ fn conflict_has_one_outcome_before_and_after_pruning_and_settlement() -> Outcome
         let mut simulation = start_network(config)?;
         simulation.certify_publicly(&[])?;
         let cut = simulation.checker.chains.cut().clone();
-        let rival = simulation.create_batch(&cut, CHEATER, &[(ENDORSERS[0], AMOUNT)]);
+        let conflicting = simulation.create_batch(&cut, BYZANTINE, &[(ENDORSERS[0], AMOUNT)]);
         simulation.certify_publicly(&[(PAYEE, AMOUNT)])?;
         simulation.certify_publicly(&[(PAYEE, AMOUNT)])?;
-        // One member sees the rival before the first settlement, and the others after later ones.
+        // One member sees the conflicting header before the first settlement, and the others after later ones.
         for &member in HONEST_MEMBERS.iter().cycle().skip(rotation).take(HONEST_MEMBERS.len()) {
-            let bundle = simulation.propose_bundle(CHEATER, vec![rival.clone()], &[member]);
+            let bundle = simulation.propose_bundle(BYZANTINE, vec![conflicting.clone()], &[member]);
             simulation.run_for(simulation.config.parameters.settlement_interval_ms + 5_000)?;
             assert!(simulation.create_certificate(&bundle).is_none());
         }
