@@ -3,19 +3,22 @@
 //! The leader executes every [`Request`]; another node forwards it. A [`Response`] reflects only
 //! committed state, and is never older than a response that was returned before the request.
 
+mod balance;
 mod event;
+mod listing;
 mod payment;
+mod status;
+mod view;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{MemberId, Receipt, Remittance};
+use kupari_types::{MemberId, Receipt};
 
-pub use self::event::{
-    BalanceAlert, BalanceCrossing, Cursor, Event, EventBody, EventStart, MissingRange, Rollback,
-};
-pub use self::payment::{
-    FundsPolicy, PaymentError, PaymentOptions, PaymentRequest, Priority, SparseOptions,
-};
-use crate::history::HistoryPosition;
+pub use self::balance::*;
+pub use self::event::*;
+pub use self::listing::*;
+pub use self::payment::*;
+pub use self::status::*;
+pub use self::view::*;
 
 /// The largest number of payments in one [`Request::Submit`].
 pub const MAX_SUBMIT_PAYMENTS: usize = 10_000;
@@ -159,154 +162,4 @@ pub struct Submission {
     pub payment: PaymentView,
     /// Whether the id had been accepted before.
     pub is_replay: bool,
-}
-
-/// One of the member's own payments.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PaymentView {
-    /// The id and reference.
-    pub remittance: Remittance,
-    /// The payee.
-    pub payee: MemberId,
-    /// Minor units.
-    pub amount: u64,
-    /// The options of the request. The defaults, if they were lost with the member's disks.
-    pub options: SparseOptions,
-    /// When the member accepted the payment, or recovered it from its payee.
-    pub accepted_at_ms: u64,
-    /// The progress of the payment.
-    pub status: PaymentStatus,
-}
-
-/// The progress of a payment. It moves only forward, and fails only from `Queued`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[allow(missing_docs, reason = "the fields are self-describing")]
-pub enum PaymentStatus {
-    /// Durable, without a sequence number. `shortfall` is the amount less the available balance.
-    Queued { waiting_on: WaitingOn, expires_at_ms: u64, shortfall: u64 },
-    /// In a batch that is signed and waits for a quorum.
-    Pending { sequence: u64 },
-    /// Certified, and so final.
-    Saved { sequence: u64 },
-    /// Included in the ledger's matured cut.
-    Settled { sequence: u64 },
-    /// Never to be paid.
-    Failed(Failure),
-}
-
-/// Why a payment is still queued.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum WaitingOn {
-    /// The amount exceeds the available balance.
-    Funds,
-    /// The member's previous batch is not certified yet.
-    EarlierPayment,
-    /// The member lost its disks, and the payee has not yet said which payments it received.
-    Recovery,
-    /// The payment's `process_after_ms` is in the future.
-    ProcessAfter,
-    /// The payment predates a [`Rollback`], and no client has submitted it again.
-    Confirmation,
-}
-
-/// Why a payment will never be paid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Failure {
-    /// A client cancelled it.
-    Cancelled,
-    /// It was still queued at its expiry time.
-    Expired,
-    /// Refused under [`FundsPolicy::Refuse`].
-    InsufficientFunds,
-    /// Refused because the member's account is closing or closed.
-    AccountClosed,
-    /// Refused because the total paid to this payee would exceed `u64::MAX`.
-    TotalOverflow,
-    /// Not signed again after a restore, because the chain holds a payment to this payee whose id
-    /// nobody could provide, and it may be this one.
-    PossibleDuplicate,
-}
-
-/// The member's funds, in minor units.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Balance {
-    /// `saved - pending_out`.
-    pub available: u128,
-    /// The sum of the pending payments.
-    pub pending_out: u128,
-    /// The sum of the queued payments.
-    pub queued: u128,
-    /// Deposits plus saved inflow, minus saved outflow and releases.
-    pub saved: u128,
-    /// The balance in the ledger's matured cut.
-    pub settled: u128,
-    /// The bond.
-    pub bond: u64,
-    /// `available - queued`, or 0 if the ledger would not pay out a withdrawal.
-    pub withdrawable: u128,
-    /// The saved incoming payments that are not in the feed yet.
-    pub unreported: u128,
-    /// The latest ledger block that the member has seen.
-    pub ledger_height: u64,
-    /// The end of the feed.
-    pub cursor: Cursor,
-    /// The leader's Unix time.
-    pub time_ms: u64,
-    /// The low-balance alert, and whether the balance is low.
-    pub alert: Option<(BalanceAlert, bool)>,
-}
-
-/// The leader's view of the member.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MemberStatus {
-    /// Why the member cannot pay, or `None` if it can.
-    pub waiting_on: Option<String>,
-    /// Whether the member accepts payments into its queue. It may do so while it cannot pay.
-    pub is_accepting: bool,
-    /// Whether the member endorses bundles.
-    pub is_endorsing: bool,
-    /// The number of connected members, including this one.
-    pub connected_member_count: u16,
-    /// The member to which the next batch goes.
-    pub aggregator: MemberId,
-    /// The sequence number after the member's last saved one.
-    pub next_sequence: u64,
-    /// The number of queued payments.
-    pub queued_count: u32,
-    /// The number of pending payments.
-    pub pending_count: u32,
-    /// When the oldest queued payment was accepted.
-    pub oldest_queued_ms: Option<u64>,
-    /// When the oldest pending payment was accepted.
-    pub oldest_pending_ms: Option<u64>,
-    /// The number of payers whose saved payments are not all in the event feed yet.
-    pub incomplete_feed_count: u16,
-    /// Outgoing payments that the member lost with its disks and has not got back.
-    pub unrecovered: Vec<MissingRange>,
-}
-
-/// Selects queued and pending payments by their queue indexes, which count acceptances.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ListQuery {
-    /// Selects the queue indexes below this one if `is_descending`, and otherwise the rest.
-    pub boundary_queue_index: u64,
-    /// Whether the latest queue index comes first.
-    pub is_descending: bool,
-    /// The largest number of payments. With 0, the query is also answered during recovery.
-    pub limit: u32,
-}
-
-/// What a reader of the history needs from the state, all as of one instant.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Listing {
-    /// The selected payments with their queue indexes.
-    pub unfinished: Vec<(u64, PaymentView)>,
-    /// The end of the history.
-    pub history_end: HistoryPosition,
-    /// For each payer, the sequence number below which its payments are settled.
-    pub settled_next_sequences: Vec<u64>,
-    /// For each payer, the sum that the history has recorded or given up on.
-    pub received_totals: Vec<u64>,
-    /// The same for each payee, the ledger last.
-    pub sent_totals: Vec<u64>,
 }

@@ -3,17 +3,26 @@
 //! The transport authenticates the sender and nothing else. Any message may be lost, repeated or
 //! false, and handlers verify whatever they keep.
 
-use std::ops::Range;
+mod bundle;
+mod catch_up;
+mod receipts;
+mod recovery;
+mod relay;
+
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::decode_member_list;
 use kupari_types::{
-    Batch, Certificate, CertifiedHeader, CutEntry, Digest, Domain, Head, MemberId, MerkleProof,
-    MerkleTree, PaymentList, Receipt, RemittanceProof, SignedHeader,
+    Batch, Certificate, CertifiedHeader, Digest, MemberId, RemittanceProof, SignedHeader,
 };
+
+pub use self::bundle::*;
+pub use self::catch_up::*;
+pub use self::receipts::*;
+pub use self::recovery::*;
+pub use self::relay::*;
 
 /// The largest encoded [`PeerMessage`]: a full cut of 1,024 members plus the recent batches.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 16 << 20;
@@ -94,152 +103,4 @@ pub enum PeerMessage {
     Shard(Shard),
     /// Asks for a `RelayedBundle` with this [`Bundle::compute_digest`].
     FetchBundle(Digest),
-}
-
-/// What an aggregator sends to every member instead of a large bundle.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BundleNotice {
-    /// The root that a certificate will name.
-    pub root: Digest,
-    /// The bundle's [`Bundle::compute_digest`].
-    pub digest: Digest,
-    /// The shards of the compact bundle.
-    pub layout: ShardLayout,
-}
-
-/// Describes the Reed-Solomon shards of one payload.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ShardLayout {
-    /// The root of the Merkle tree over the shards.
-    pub root: Digest,
-    /// The size of the payload, without padding.
-    pub payload_bytes: u32,
-    /// The number of shards that restore the payload.
-    pub data_count: u8,
-    /// The number of all shards.
-    pub total_count: u8,
-}
-
-/// One Reed-Solomon shard.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Shard {
-    /// The [`ShardLayout::root`].
-    pub root: Digest,
-    /// The path to `root`. Its leaf index is the index of the shard.
-    pub proof: MerkleProof,
-    /// The contents.
-    pub bytes: Bytes,
-}
-
-/// What an aggregator asks of a relay.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RelayTask {
-    /// The shard to forward.
-    pub shard: Shard,
-    /// The indexes of the members to forward it to.
-    pub recipients: Range<u16>,
-}
-
-/// Batches of different payers that are endorsed together.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Bundle {
-    /// The batches, in increasing order of payer.
-    #[borsh(deserialize_with = "decode_member_list")]
-    pub batches: Vec<Arc<Batch>>,
-}
-
-impl Bundle {
-    /// Returns the tree whose root members endorse.
-    pub fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(self.batches.iter().map(|batch| *batch.digest()).collect())
-    }
-
-    /// Returns a digest that, unlike the root, also covers the signatures and payment lists.
-    pub fn compute_digest(&self) -> Digest {
-        Digest::compute(Domain::Bundle, self)
-    }
-
-    /// Returns the approximate encoded size, for size limits.
-    pub fn estimate_size(&self) -> usize {
-        self.batches.iter().map(|batch| batch.estimate_size()).sum()
-    }
-
-    /// Returns the batch of `payer`.
-    pub fn find_batch(&self, payer: MemberId) -> Option<&Arc<Batch>> {
-        let index = self.batches.binary_search_by_key(&payer, |batch| batch.header().payer).ok()?;
-        Some(&self.batches[index])
-    }
-}
-
-/// Why an endorser refuses one batch of a bundle.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Objection {
-    /// The payer of the batch.
-    pub payer: MemberId,
-    /// Another header that the payer signed at that index. Without one, the endorser's head is
-    /// past the batch or the payer's account is closing.
-    pub conflict: Option<SignedHeader>,
-}
-
-/// A member's heads and locks, without their contents.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Summary {
-    /// The index of each payer's head, in member order.
-    pub indexes: Vec<u64>,
-    /// The digest of each lock, in member order. A lock's index is the head's plus one.
-    #[borsh(deserialize_with = "decode_member_list")]
-    pub locks: Vec<Option<Digest>>,
-}
-
-/// Brings the receiver's cut up to the sender's.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CutUpdate {
-    /// Payers whose missing batches the sender no longer has.
-    #[borsh(deserialize_with = "decode_member_list")]
-    pub entries: Vec<CutEntry>,
-    /// The missing batches of the other payers, in index order for each.
-    pub batches: Vec<(Arc<Head>, PaymentList)>,
-}
-
-/// What a member knows that a recovering member does not.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LockReport {
-    /// The nonce of the query.
-    pub nonce: u64,
-    /// The sender's heads that are ahead of the query's.
-    pub later_heads: Vec<(MemberId, u64)>,
-    /// The sender's locks above the query's heads that differ from the query's locks.
-    #[borsh(deserialize_with = "decode_member_list")]
-    pub locks: Vec<Arc<Batch>>,
-    /// Whether `locks` was cut short to fit the message.
-    pub is_truncated: bool,
-}
-
-/// Which payments of a pair of members a [`ReceiptQuery`] is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Direction {
-    /// Payments to the member that asks.
-    Incoming,
-    /// Payments by the member that asks.
-    Outgoing,
-}
-
-/// Selects payments between two members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReceiptQuery {
-    /// Who paid.
-    pub direction: Direction,
-    /// The first sequence number of interest.
-    pub from_sequence: u64,
-}
-
-/// Receipts in sequence order.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReceiptPage {
-    /// The query that this answers.
-    pub query: ReceiptQuery,
-    /// The receipts.
-    pub receipts: Vec<Receipt>,
-    /// The sender has no other receipt between the query's sequence number and this one.
-    pub next_sequence: u64,
 }

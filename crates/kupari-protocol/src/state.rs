@@ -2,31 +2,36 @@
 
 mod apply;
 mod balance;
+mod chain;
 mod coverage;
+mod delivery;
 mod evidence;
+mod history_sink;
 mod locks;
 mod logged_batch;
 mod outbox;
 mod queued_ids;
 mod record;
+mod rollback;
+mod snapshot;
+mod v2;
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_replication::{Payload, Snapshot, StoredLog};
-use kupari_types::encoding::{decode, encode};
+use kupari_replication::{Payload, StoredLog};
+use kupari_types::encoding::decode;
 use kupari_types::ledger::{FraudProof, LedgerView};
 use kupari_types::{Batch, Committee, Cut, MemberId};
 
-pub(crate) use apply::HistorySink;
 pub(crate) use coverage::Coverage;
+pub(crate) use history_sink::HistorySink;
 pub(crate) use locks::LockSlot;
 pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
 
 use crate::api::{BalanceAlert, MissingRange, PaymentRequest};
-use crate::history::HistoryPosition;
 use crate::message::Direction;
 
 /// What the member must still do because all of its disks may be a restored backup.
@@ -99,26 +104,6 @@ impl MemberState {
             state.apply_payload(&entry.payload, &mut HistorySink::Discard)?;
         }
         Ok(state)
-    }
-
-    /// Returns the end of the history that `snapshot` refers to.
-    pub fn read_history_end(snapshot: &Snapshot) -> io::Result<HistoryPosition> {
-        HistoryPosition::deserialize(&mut snapshot.state.as_ref())
-    }
-
-    pub(crate) fn from_snapshot(
-        committee: &Committee,
-        member: MemberId,
-        snapshot: Option<&Snapshot>,
-    ) -> io::Result<(HistoryPosition, Self)> {
-        match snapshot {
-            Some(snapshot) => decode(&snapshot.state),
-            None => Ok((HistoryPosition::default(), Self::new(committee, member))),
-        }
-    }
-
-    pub(crate) fn encode_snapshot(&self, history_end: HistoryPosition) -> Vec<u8> {
-        encode(&(history_end, self))
     }
 
     pub(crate) fn apply_payload(

@@ -17,6 +17,10 @@ use crate::message::Direction;
 
 /// One change to a [`MemberState`]. The leader verifies everything in a record
 /// before it creates one, and its siblings trust it.
+///
+/// The variants up to `Confirm` occur in released logs. Their order, their encoding and the history
+/// entries that they produce never change, because siblings replay them from different snapshots
+/// and must get identical histories.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Record {
     /// Sets the Unix time of the records that follow.

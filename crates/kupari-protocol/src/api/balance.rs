@@ -1,0 +1,34 @@
+//! The member's funds.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{BalanceAlert, Cursor};
+
+/// The member's funds, in minor units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Balance {
+    /// `saved - pending_out`.
+    pub available: u128,
+    /// The sum of the pending payments.
+    pub pending_out: u128,
+    /// The sum of the queued payments.
+    pub queued: u128,
+    /// Deposits plus saved inflow, minus saved outflow and releases.
+    pub saved: u128,
+    /// The balance in the ledger's matured cut.
+    pub settled: u128,
+    /// The bond.
+    pub bond: u64,
+    /// `available - queued`, or 0 if the ledger would not pay out a withdrawal.
+    pub withdrawable: u128,
+    /// The saved incoming payments that are not in the feed yet.
+    pub unreported: u128,
+    /// The latest ledger block that the member has seen.
+    pub ledger_height: u64,
+    /// The end of the feed.
+    pub cursor: Cursor,
+    /// The leader's Unix time.
+    pub time_ms: u64,
+    /// The low-balance alert, and whether the balance is low.
+    pub alert: Option<(BalanceAlert, bool)>,
+}

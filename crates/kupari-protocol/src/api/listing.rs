@@ -1,0 +1,32 @@
+//! The part of the state that searches and statements need.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::PaymentView;
+use crate::history::HistoryPosition;
+
+/// Selects queued and pending payments by their queue indexes, which count acceptances.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListQuery {
+    /// Selects the queue indexes below this one if `is_descending`, and otherwise the rest.
+    pub boundary_queue_index: u64,
+    /// Whether the latest queue index comes first.
+    pub is_descending: bool,
+    /// The largest number of payments. With 0, the query is also answered during recovery.
+    pub limit: u32,
+}
+
+/// What a reader of the history needs from the state, all as of one instant.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listing {
+    /// The selected payments with their queue indexes.
+    pub unfinished: Vec<(u64, PaymentView)>,
+    /// The end of the history.
+    pub history_end: HistoryPosition,
+    /// For each payer, the sequence number below which its payments are settled.
+    pub settled_next_sequences: Vec<u64>,
+    /// For each payer, the sum that the history has recorded or given up on.
+    pub received_totals: Vec<u64>,
+    /// The same for each payee, the ledger last.
+    pub sent_totals: Vec<u64>,
+}

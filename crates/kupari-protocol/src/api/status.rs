@@ -1,0 +1,35 @@
+//! Whether the member can pay and endorse, and what it waits for.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::MemberId;
+
+use super::MissingRange;
+
+/// The leader's view of the member.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemberStatus {
+    /// Why the member cannot pay, or `None` if it can.
+    pub waiting_on: Option<String>,
+    /// Whether the member accepts payments into its queue. It may do so while it cannot pay.
+    pub is_accepting: bool,
+    /// Whether the member endorses bundles.
+    pub is_endorsing: bool,
+    /// The number of connected members, including this one.
+    pub connected_member_count: u16,
+    /// The member to which the next batch goes.
+    pub aggregator: MemberId,
+    /// The sequence number after the member's last saved one.
+    pub next_sequence: u64,
+    /// The number of queued payments.
+    pub queued_count: u32,
+    /// The number of pending payments.
+    pub pending_count: u32,
+    /// When the oldest queued payment was accepted.
+    pub oldest_queued_ms: Option<u64>,
+    /// When the oldest pending payment was accepted.
+    pub oldest_pending_ms: Option<u64>,
+    /// The number of payers whose saved payments are not all in the event feed yet.
+    pub incomplete_feed_count: u16,
+    /// Outgoing payments that the member lost with its disks and has not got back.
+    pub unrecovered: Vec<MissingRange>,
+}

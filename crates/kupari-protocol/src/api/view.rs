@@ -1,0 +1,72 @@
+//! An accepted payment and its progress.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::{MemberId, Remittance};
+
+use super::SparseOptions;
+
+/// One of the member's own payments.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PaymentView {
+    /// The id and reference.
+    pub remittance: Remittance,
+    /// The payee.
+    pub payee: MemberId,
+    /// Minor units.
+    pub amount: u64,
+    /// The options of the request. The defaults, if they were lost with the member's disks.
+    pub options: SparseOptions,
+    /// When the member accepted the payment, or recovered it from its payee.
+    pub accepted_at_ms: u64,
+    /// The progress of the payment.
+    pub status: PaymentStatus,
+}
+
+/// The progress of a payment. It moves only forward, and fails only from `Queued`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the fields are self-describing")]
+pub enum PaymentStatus {
+    /// Durable, without a sequence number. `shortfall` is the amount less the available balance.
+    Queued { waiting_on: WaitingOn, expires_at_ms: u64, shortfall: u64 },
+    /// In a batch that is signed and waits for a quorum.
+    Pending { sequence: u64 },
+    /// Certified, and so final.
+    Saved { sequence: u64 },
+    /// Included in the ledger's matured cut.
+    Settled { sequence: u64 },
+    /// Never to be paid.
+    Failed(Failure),
+}
+
+/// Why a payment is still queued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum WaitingOn {
+    /// The amount exceeds the available balance.
+    Funds,
+    /// The member's previous batch is not certified yet.
+    EarlierPayment,
+    /// The member lost its disks, and the payee has not yet said which payments it received.
+    Recovery,
+    /// The payment's `process_after_ms` is in the future.
+    ProcessAfter,
+    /// The payment predates a [`Rollback`](super::Rollback), and no client has submitted it again.
+    Confirmation,
+}
+
+/// Why a payment will never be paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Failure {
+    /// A client cancelled it.
+    Cancelled,
+    /// It was still queued at its expiry time.
+    Expired,
+    /// Refused under [`FundsPolicy::Refuse`](super::FundsPolicy::Refuse).
+    InsufficientFunds,
+    /// Refused because the member's account is closing or closed.
+    AccountClosed,
+    /// Refused because the total paid to this payee would exceed `u64::MAX`.
+    TotalOverflow,
+    /// Not signed again after a restore, because the chain holds a payment to this payee whose id
+    /// nobody could provide, and it may be this one.
+    PossibleDuplicate,
+}

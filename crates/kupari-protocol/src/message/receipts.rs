@@ -1,0 +1,33 @@
+//! Queries for the receipts of payments between two members.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::Receipt;
+
+/// Which payments of a pair of members a [`ReceiptQuery`] is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Direction {
+    /// Payments to the member that asks.
+    Incoming,
+    /// Payments by the member that asks.
+    Outgoing,
+}
+
+/// Selects payments between two members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptQuery {
+    /// Who paid.
+    pub direction: Direction,
+    /// The first sequence number of interest.
+    pub from_sequence: u64,
+}
+
+/// Receipts in sequence order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptPage {
+    /// The query that this answers.
+    pub query: ReceiptQuery,
+    /// The receipts.
+    pub receipts: Vec<Receipt>,
+    /// The sender has no other receipt between the query's sequence number and this one.
+    pub next_sequence: u64,
+}

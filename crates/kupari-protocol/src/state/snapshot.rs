@@ -1,0 +1,53 @@
+//! The encoding of a snapshot: a format version, the end of the history, and the state.
+
+use std::io;
+
+use borsh::BorshDeserialize;
+use kupari_replication::Snapshot;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::{Committee, MemberId};
+
+use super::{MemberState, v2};
+use crate::history::HistoryPosition;
+
+/// Precedes the version. A snapshot of version 2 has neither, and starts with a history offset.
+const VERSION_MARKER: [u8; 8] = [0xff; 8];
+const VERSION: u32 = 3;
+
+/// Returns the format version of `snapshot` and the bytes after it.
+fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {
+    match snapshot.state.strip_prefix(&VERSION_MARKER) {
+        Some(mut bytes) => Ok((u32::deserialize(&mut bytes)?, bytes)),
+        None => Ok((2, &snapshot.state)),
+    }
+}
+
+impl MemberState {
+    /// Returns the end of the history that `snapshot` refers to.
+    pub fn read_history_end(snapshot: &Snapshot) -> io::Result<HistoryPosition> {
+        HistoryPosition::deserialize(&mut split_version(snapshot)?.1)
+    }
+
+    pub(crate) fn from_snapshot(
+        committee: &Committee,
+        member: MemberId,
+        snapshot: Option<&Snapshot>,
+    ) -> io::Result<(HistoryPosition, Self)> {
+        match snapshot.map(split_version).transpose()? {
+            None => Ok((HistoryPosition::default(), Self::new(committee, member))),
+            Some((VERSION, bytes)) => decode(bytes),
+            Some((2, bytes)) => {
+                let (history_end, state) = decode::<(HistoryPosition, v2::State)>(bytes)?;
+                Ok((history_end, state.migrate(committee)))
+            }
+            Some((version, _)) => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                format!("the snapshot has format version {version}, expected 2 or {VERSION}"),
+            )),
+        }
+    }
+
+    pub(crate) fn encode_snapshot(&self, history_end: HistoryPosition) -> Vec<u8> {
+        encode(&(VERSION_MARKER, VERSION, history_end, self))
+    }
+}

@@ -1,0 +1,49 @@
+//! The state as data directory version 2 stored it. Its encoding never changes: before a type that
+//! it contains gets a new one, a copy of the old type moves here.
+
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use kupari_types::ledger::{FraudProof, LedgerView};
+use kupari_types::{Committee, Cut, MemberId};
+
+use super::{Coverage, LockSlot, MemberState, Outbox, Recovery};
+use crate::api::{BalanceAlert, MissingRange};
+
+#[derive(BorshDeserialize)]
+pub(super) struct State {
+    member: MemberId,
+    time_ms: u64,
+    cut: Cut,
+    locks: Vec<LockSlot>,
+    outbox: Outbox,
+    incoming: Vec<Coverage>,
+    outgoing: Vec<Coverage>,
+    unrecovered: Vec<MissingRange>,
+    ledger: Arc<LedgerView>,
+    evidence: Vec<FraudProof>,
+    recovery: Option<Recovery>,
+    is_rollback_due: bool,
+    is_rollback_reported: bool,
+    balance_alert: Option<(BalanceAlert, bool)>,
+}
+
+impl State {
+    pub fn migrate(self, committee: &Committee) -> MemberState {
+        let mut state = MemberState::new(committee, self.member);
+        state.time_ms = self.time_ms;
+        state.cut = self.cut;
+        state.locks = self.locks;
+        state.outbox = self.outbox;
+        state.incoming = self.incoming;
+        state.outgoing = self.outgoing;
+        state.unrecovered = self.unrecovered;
+        state.ledger = self.ledger;
+        state.evidence = self.evidence;
+        state.recovery = self.recovery;
+        state.is_rollback_due = self.is_rollback_due;
+        state.is_rollback_reported = self.is_rollback_reported;
+        state.balance_alert = self.balance_alert;
+        state
+    }
+}
