@@ -119,7 +119,7 @@ impl Member {
             Event::Link { endpoint: Endpoint::Peer(member), is_connected } => {
                 return self.handle_input(|| Input::PeerLink { member, is_connected });
             }
-            Event::Frame { from: Endpoint::Peer(from), bytes } => (from, decode(&bytes)?),
+            Event::Message { from: Endpoint::Peer(from), bytes } => (from, decode(&bytes)?),
             _ => return Ok(()),
         };
         self.attacker.observe_message(&mut self.links, from, &message);

@@ -310,7 +310,7 @@ async fn run_member(
         let (receiver, message) = tokio::select! {
             Some(item) = outgoing.recv() => item,
             event = transport.receive_event() => {
-                let Event::Frame { from: Endpoint::Peer(sender), bytes } = event else { continue };
+                let Event::Message { from: Endpoint::Peer(sender), bytes } = event else { continue };
                 match decode(&bytes) {
                     Ok(PeerMessage::Submit(batch)) => {
                         keep_batches(&seen_batches, &[batch]);
@@ -340,6 +340,10 @@ async fn run_member(
                 }
             }
         };
-        transport.send_frame(Endpoint::Peer(receiver), encode(&message).into());
+        transport.send_message(
+            Endpoint::Peer(receiver),
+            message.get_traffic(),
+            encode(&message).into(),
+        );
     }
 }

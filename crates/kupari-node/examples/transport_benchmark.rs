@@ -1,5 +1,5 @@
-//! Measures memory per link and CPU per handshake and frame, on an aggregator's traffic: one hub
-//! broadcasts to 299 members on loopback, and each answers with a frame of an endorsement's size.
+//! Measures memory per link and CPU per handshake and message, on an aggregator's traffic: one hub
+//! broadcasts to 299 members on loopback, and each answers with a message of an endorsement's size.
 //!
 //! `cargo run --release -p kupari-node --example transport_benchmark` (Linux only)
 
@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use kupari_files::{DenyList, Routes};
 use kupari_node::transport::{Event, NodeId, Transport, bind_listener};
+use kupari_protocol::scheduler::Traffic;
 use kupari_types::MemberId;
 use kupari_types::testing::TestNetwork;
 use rustix::time::{ClockId, clock_gettime};
@@ -45,15 +46,15 @@ fn main() -> Result<()> {
     for index in 1..=SPOKE_COUNT {
         let mut spoke = start_transport(index)?;
         spoke.set_leading(true);
-        spoke_runtime.spawn(answer_frames(spoke));
+        spoke_runtime.spawn(answer_messages(spoke));
     }
     hub_runtime.block_on(measure_hub(start_transport(0)?))
 }
 
-async fn answer_frames(mut spoke: Transport) {
+async fn answer_messages(mut spoke: Transport) {
     loop {
-        if let Event::Frame { from, .. } = spoke.receive_event().await {
-            spoke.send_frame(from, REPLY);
+        if let Event::Message { from, .. } = spoke.receive_event().await {
+            spoke.send_message(from, Traffic::ORDERED, REPLY);
         }
     }
 }
@@ -63,13 +64,13 @@ async fn measure_hub(mut hub: Transport) -> Result<()> {
     hub.set_leading(true);
     receive_events(&mut hub).await;
     report_cpu("handshake", start, SPOKE_COUNT);
-    for frame_bytes in [100, 10_000, 100_000] {
-        let (frame, start) = (Bytes::from(vec![0; frame_bytes]), read_cpu_us());
+    for message_bytes in [100, 10_000, 100_000] {
+        let (message, start) = (Bytes::from(vec![0; message_bytes]), read_cpu_us());
         for _ in 0..ROUND_COUNT {
-            hub.broadcast_frame(&frame);
+            hub.broadcast_message(Traffic::ORDERED, &message);
             receive_events(&mut hub).await;
         }
-        report_cpu(&format!("{frame_bytes} bytes and a reply"), start, ROUND_COUNT * SPOKE_COUNT);
+        report_cpu(&format!("{message_bytes} bytes and a reply"), start, ROUND_COUNT * SPOKE_COUNT);
         let growth_kib = read_resident_kib()?.saturating_sub(start_kib) as f64;
         println!(
             "  resident memory per link end: {:.1} KiB",

@@ -1,4 +1,6 @@
-//! Latencies that the core's threads record and `/metrics` reports.
+//! What the core's threads record and `/metrics` reports.
+
+mod traffic;
 
 use std::time::Duration;
 
@@ -6,11 +8,14 @@ use kupari_protocol::history::{HistoryBody, HistoryEntry};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+pub(crate) use self::traffic::TrafficMetrics;
+
 /// Clones share their values.
 #[derive(Clone)]
 pub(crate) struct CoreMetrics {
     sync_duration: Histogram,
     finality: Histogram,
+    pub traffic: TrafficMetrics,
 }
 
 impl CoreMetrics {
@@ -18,6 +23,7 @@ impl CoreMetrics {
         Self {
             sync_duration: Histogram::new(exponential_buckets(1.0 / 2_048.0, 2.0, 14)),
             finality: Histogram::new(exponential_buckets(1.0 / 64.0, 2.0, 12)),
+            traffic: TrafficMetrics::default(),
         }
     }
 
@@ -36,6 +42,7 @@ impl CoreMetrics {
     }
 
     pub fn register(&self, registry: &mut Registry) {
+        self.traffic.register(registry);
         registry.register(
             "disk_sync_duration_seconds",
             "Time to write and sync one commit of the log",

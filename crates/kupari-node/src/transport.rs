@@ -1,7 +1,7 @@
-//! Authenticated links between nodes, which carry frames of opaque bytes. Any frame may be lost.
+//! Authenticated links between nodes, which carry messages of opaque bytes. Any message may be lost.
 //!
 //! **Sibling links** join the nodes of one member and are always up. The lower replica dials, and
-//! a new link replaces the old one, so frames and [`Event::Link`] arrive in order.
+//! a new link replaces the old one, so messages and [`Event::Link`] arrive in order.
 //!
 //! **Peer links** join the leaders of two members. A leader dials all nodes of each member that it
 //! has no link to, in parallel, and a node that does not lead refuses before TLS. A member's two
@@ -9,19 +9,25 @@
 //! soon as it connects, a stale leader that connects later holds the traffic only until it steps
 //! down, and two ends that dial each other need not agree on which connection to close.
 //!
+//! Each kind has one [send scheduler](kupari_protocol::scheduler), which orders the messages and
+//! finds the links whose remote end is dead.
+//!
 //! Peer links run as tasks. Sibling links run inside [`Transport::receive_event`], so they never
 //! wait behind peers in the scheduler's queue, and the owner must keep calling that method.
 
 mod admission;
+mod budget;
 mod connector;
 mod endpoint;
 mod handshake;
 mod hello;
 mod limits;
 mod link;
+mod reader;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod writer;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -34,23 +40,27 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use kupari_files::{Address, Routes};
+use kupari_protocol::scheduler::{
+    Class, PingTiming, RoundTrip, SendCountersByType, SendScheduler, TICK_MS, Traffic,
+};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::ReplicaId;
 use kupari_types::{Committee, MemberId};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use tracing::{debug, error, info, warn};
 
+use self::budget::PeerBudget;
 pub use self::connector::bind_listener;
 use self::connector::{Connector, Task};
 use self::endpoint::EndpointState;
 use self::handshake::{Connection, Handshaker, Policy};
 pub use self::hello::WIRE_VERSION;
 use self::limits::{Limits, PEER_LIMITS, SIBLING_LIMITS};
-pub use self::limits::{MAX_PEER_FRAME_BYTES, MAX_SIBLING_FRAME_BYTES};
-use self::link::{Link, LinkId, LinkReport, PeerBudget};
+use self::link::{LinkGroup, LinkId, LinkReport};
 use self::tls::Tls;
+use self::writer::SharedScheduler;
 
 /// The number of authenticated connections that wait for the transport to take them.
 const CONNECTION_QUEUE_CAPACITY: usize = 64;
@@ -66,7 +76,7 @@ pub struct NodeId {
     pub replica: ReplicaId,
 }
 
-/// The source or destination of a frame.
+/// The source or destination of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Endpoint {
     /// Whichever node leads another member.
@@ -79,9 +89,9 @@ pub enum Endpoint {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum Event {
-    /// A frame arrived.
-    Frame { from: Endpoint, bytes: Bytes },
-    /// Frames to `endpoint` now use another connection, or none. Earlier ones may have been lost.
+    /// A message arrived.
+    Message { from: Endpoint, bytes: Bytes },
+    /// Messages to `endpoint` now use another connection, or none. Earlier ones may have been lost.
     Link { endpoint: Endpoint, is_connected: bool },
 }
 
@@ -94,15 +104,20 @@ pub struct Transport {
     link_events: VecDeque<Event>,
     connections: mpsc::Receiver<Connection>,
     sibling_drivers: FuturesUnordered<BoxFuture<'static, ()>>,
-    sibling_reports: ReportQueue,
-    peer_reports: ReportQueue,
-    peer_budget: PeerBudget,
+    siblings: LinkGroup,
+    peers: LinkGroup,
+    ticks: Interval,
     _listener: Task,
 }
 
-struct ReportQueue {
-    sender: mpsc::UnboundedSender<LinkReport>,
-    receiver: mpsc::UnboundedReceiver<LinkReport>,
+/// The state of the peer links' scheduler.
+pub struct SendReport {
+    /// What was sent or dropped since the previous report.
+    pub counters: SendCountersByType,
+    /// The unsent bytes of each class.
+    pub queued_bytes: [(Class, usize); Class::ALL.len()],
+    /// The median queueing delay of the links.
+    pub uplink_delay_ms: u64,
 }
 
 impl Endpoint {
@@ -111,13 +126,6 @@ impl Endpoint {
             Self::Peer(_) => &PEER_LIMITS,
             Self::Sibling(_) => &SIBLING_LIMITS,
         }
-    }
-}
-
-impl ReportQueue {
-    fn new() -> Self {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        Self { sender, receiver }
     }
 }
 
@@ -132,6 +140,10 @@ impl Transport {
         routes: Routes,
     ) -> io::Result<Self> {
         let peer_budget = PeerBudget::new(committee.member_count());
+        let peer_scheduler = SharedScheduler::new(PingTiming::for_peers(committee.member_count()));
+        let sibling_scheduler = SharedScheduler::new(PingTiming::SIBLINGS);
+        let mut ticks = interval(Duration::from_millis(TICK_MS));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let handshaker = Arc::new(Handshaker {
             policy: Mutex::new(Policy::new(&committee)),
             committee,
@@ -150,9 +162,9 @@ impl Transport {
             link_events: VecDeque::new(),
             connections,
             sibling_drivers: FuturesUnordered::new(),
-            sibling_reports: ReportQueue::new(),
-            peer_reports: ReportQueue::new(),
-            peer_budget,
+            siblings: LinkGroup::new(&SIBLING_LIMITS, None, sibling_scheduler),
+            peers: LinkGroup::new(&PEER_LIMITS, Some(peer_budget), peer_scheduler),
+            ticks,
         };
         transport.set_routes(routes);
         Ok(transport)
@@ -171,33 +183,53 @@ impl Transport {
         self.apply_policy();
     }
 
-    /// Queues a frame, or closes the link if its queue is full.
-    pub fn send_frame(&mut self, to: Endpoint, bytes: Bytes) {
-        self.queue_frame(to, bytes, matches!(to, Endpoint::Peer(_)));
+    /// Queues a message, or closes the link if its queue is full.
+    pub fn send_message(&mut self, to: Endpoint, traffic: Traffic, bytes: Bytes) {
+        self.queue_message(to, traffic, bytes, matches!(to, Endpoint::Peer(_)));
     }
 
-    fn queue_frame(&mut self, to: Endpoint, bytes: Bytes, is_pooled: bool) {
-        if bytes.len() > to.get_limits().max_frame_bytes {
-            return error!(?to, byte_count = bytes.len(), "dropped a frame above the size limit");
+    fn queue_message(&mut self, to: Endpoint, traffic: Traffic, bytes: Bytes, is_pooled: bool) {
+        if bytes.len() > to.get_limits().max_message_bytes {
+            return error!(?to, byte_count = bytes.len(), "dropped a message above the size limit");
         }
         let Some(state) = self.endpoints.get_mut(&to) else { return };
-        let Some(link) = state.links.last() else { return state.defer_frame(bytes) };
-        let pool = is_pooled.then_some(&self.peer_budget.send_memory);
-        if let Err(error) = link.send_frame(bytes, pool) {
+        let Some(link) = state.links.last() else { return state.defer_message(traffic, bytes) };
+        let pool =
+            self.peers.budget.as_ref().filter(|_| is_pooled).map(|budget| &budget.send_memory);
+        if let Err(error) = link.send_message(traffic, bytes, pool) {
             warn!(?to, %error, "closing the link to a slow reader");
             let id = link.id;
             self.close_link(to, id, &error);
         }
     }
 
-    /// Queues a frame for all other members. They share one copy of `bytes`.
-    pub fn broadcast_frame(&mut self, bytes: &Bytes) {
+    /// Queues a message for all other members. They share one copy of `bytes`.
+    pub fn broadcast_message(&mut self, traffic: Traffic, bytes: &Bytes) {
         // Each sender starts after its own index, so no member is always served last.
         let member_count = self.addresses.len() as u16;
         let local_index = self.connector.handshaker.local.member.0;
         for index in (local_index + 1..member_count).chain(0..local_index) {
-            self.queue_frame(Endpoint::Peer(MemberId(index)), bytes.clone(), false);
+            self.queue_message(Endpoint::Peer(MemberId(index)), traffic, bytes.clone(), false);
         }
+    }
+
+    /// Returns the round trip to each connected member that has answered a ping, in no order.
+    pub fn list_round_trips(&self) -> Vec<(MemberId, RoundTrip)> {
+        let links = self.endpoints.values().filter_map(|state| state.links.last());
+        self.peers.scheduler.update(|scheduler, _| {
+            links
+                .filter_map(|link| Some((link.remote.member, scheduler.get_round_trip(link.id)?)))
+                .collect()
+        })
+    }
+
+    /// Returns the state of the peer links' scheduler, and resets its counters.
+    pub fn take_send_report(&mut self) -> SendReport {
+        self.peers.scheduler.update(|scheduler, _| SendReport {
+            counters: scheduler.take_counters(),
+            queued_bytes: Class::ALL.map(|class| (class, scheduler.count_queued_bytes(class))),
+            uplink_delay_ms: scheduler.get_uplink_delay_ms(),
+        })
     }
 
     /// Waits for the next event, siblings first. Cancelling the call loses nothing.
@@ -206,16 +238,20 @@ impl Transport {
             let report = tokio::select! {
                 biased;
                 Some(()) = self.sibling_drivers.next() => continue,
+                _ = self.ticks.tick() => {
+                    self.close_dead_links();
+                    continue;
+                }
                 () = async {}, if !self.link_events.is_empty() => None,
-                report = self.sibling_reports.receiver.recv() => report,
+                report = self.siblings.reports.recv() => report,
                 Some(connection) = self.connections.recv() => {
                     self.open_link(connection);
                     continue;
                 }
-                report = self.peer_reports.receiver.recv() => report,
+                report = self.peers.reports.recv() => report,
             };
-            let frame = report.and_then(|report| self.handle_report(report));
-            if let Some(event) = frame.or_else(|| self.link_events.pop_front()) {
+            let message = report.and_then(|report| self.handle_report(report));
+            if let Some(event) = message.or_else(|| self.link_events.pop_front()) {
                 return event;
             }
         }
@@ -228,10 +264,10 @@ impl Transport {
                 self.open_link(connection);
                 continue;
             }
-            let report = self.sibling_reports.receiver.try_recv();
-            let report = report.or_else(|_| self.peer_reports.receiver.try_recv()).ok()?;
-            if let Some(frame) = self.handle_report(report) {
-                return Some(frame);
+            let report = self.siblings.reports.try_recv();
+            let report = report.or_else(|_| self.peers.reports.try_recv()).ok()?;
+            if let Some(message) = self.handle_report(report) {
+                return Some(message);
             }
         }
         self.link_events.pop_front()
@@ -245,12 +281,12 @@ impl Transport {
         }
     }
 
-    /// Returns the frame in `report`, unless its link is already closed.
+    /// Returns the message in `report`, unless its link is already closed.
     fn handle_report(&mut self, LinkReport { id, remote, result }: LinkReport) -> Option<Event> {
         let from = self.get_endpoint(remote);
-        let frame = result.inspect_err(|error| self.close_link(from, id, error)).ok()?;
+        let message = result.inspect_err(|error| self.close_link(from, id, error)).ok()?;
         let is_open = self.endpoints.get(&from)?.links.iter().any(|link| link.id == id);
-        is_open.then_some(Event::Frame { from, bytes: frame.bytes })
+        is_open.then_some(Event::Message { from, bytes: message.bytes })
     }
 
     fn open_link(&mut self, connection: Connection) {
@@ -262,17 +298,14 @@ impl Transport {
         let endpoint = self.get_endpoint(remote);
         let limits = endpoint.get_limits();
         self.next_link_id += 1;
-        let open = |reports: &ReportQueue, budget| {
-            Link::open(self.next_link_id, connection, limits, budget, reports.sender.clone())
-        };
         let link = if let Endpoint::Sibling(replica) = endpoint {
             info!(replica, "sibling connected");
-            let (link, driver) = open(&self.sibling_reports, None);
+            let (link, driver) = self.siblings.open_link(self.next_link_id, connection);
             self.sibling_drivers.push(Box::pin(driver));
             link
         } else {
             debug!(?remote, "peer connected");
-            let (link, driver) = open(&self.peer_reports, Some(self.peer_budget.clone()));
+            let (link, driver) = self.peers.open_link(self.next_link_id, connection);
             tokio::spawn(driver);
             link
         };
@@ -295,6 +328,20 @@ impl Transport {
         if !is_connected {
             let delay = state.take_redial_delay(&link);
             self.restart_dialers(endpoint, delay);
+        }
+    }
+
+    /// Passes a tick to the schedulers, and closes the links that they report.
+    fn close_dead_links(&mut self) {
+        let groups = [&self.siblings, &self.peers];
+        let dead_ids =
+            groups.map(|group| group.scheduler.update(SendScheduler::handle_tick)).concat();
+        let error = io::Error::new(io::ErrorKind::TimedOut, "no answer to a ping");
+        for id in dead_ids {
+            let has_link = |state: &EndpointState| state.links.iter().any(|link| link.id == id);
+            if let Some((&endpoint, _)) = self.endpoints.iter().find(|(_, state)| has_link(state)) {
+                self.close_link(endpoint, id, &error);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ mod catch_up;
 mod receipts;
 mod recovery;
 mod relay;
+mod traffic;
 
 use std::sync::Arc;
 

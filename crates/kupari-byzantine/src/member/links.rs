@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kupari_node::Setup;
 use kupari_node::transport::{Endpoint, NodeId, Transport, bind_listener};
 use kupari_protocol::PeerMessage;
+use kupari_protocol::scheduler::Traffic;
 use kupari_sim::{Behavior, Corrupter, Observations};
 use kupari_types::crypto::{Endorsement, SecretKeys, Signer};
 use kupari_types::encoding::encode;
@@ -84,7 +85,7 @@ impl Links {
     ) {
         let bytes = Bytes::from(encode(message));
         for recipient in recipients {
-            self.transport.send_frame(Endpoint::Peer(recipient), bytes.clone());
+            self.transport.send_message(Endpoint::Peer(recipient), Traffic::ORDERED, bytes.clone());
         }
     }
 
@@ -108,7 +109,7 @@ impl Links {
     pub fn send_delayed_frames(&mut self) -> Option<Instant> {
         while self.delayed_frames.peek()?.0.0 <= Instant::now() {
             let Reverse((_, to, bytes)) = self.delayed_frames.pop()?;
-            self.transport.send_frame(Endpoint::Peer(to), bytes);
+            self.transport.send_message(Endpoint::Peer(to), Traffic::ORDERED, bytes);
         }
         self.delayed_frames.peek().map(|frame| frame.0.0)
     }

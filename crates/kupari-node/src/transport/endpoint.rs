@@ -1,9 +1,10 @@
-//! The links, dialers and unsent frames of one [`Endpoint`](super::Endpoint).
+//! The links, dialers and unsent messages of one [`Endpoint`](super::Endpoint).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kupari_protocol::scheduler::Traffic;
 use tokio::time::Instant;
 
 use super::connector::Task;
@@ -13,18 +14,18 @@ use crate::backoff::Backoff;
 
 /// A link that closes before this age does not reset the backoff.
 const STABLE_LINK_AGE: Duration = Duration::from_secs(2);
-/// A frame that has waited this long for a link is not worth sending.
+/// A message that has waited this long for a link is not worth sending.
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
-/// Larger frames do not wait for a link.
-const MAX_BACKLOG_FRAME_BYTES: usize = 16 * 1_024;
+/// Larger messages do not wait for a link.
+const MAX_BACKLOG_MESSAGE_BYTES: usize = 16 * 1_024;
 
 pub(super) struct EndpointState {
     /// Oldest first. The last one sends.
     pub links: Vec<Link>,
     /// Empty while there is a link.
     pub dialers: Vec<Task>,
-    /// The newest frames that were sent while there was no link.
-    backlog: VecDeque<(Instant, Bytes)>,
+    /// The newest messages that were sent while there was no link.
+    backlog: VecDeque<(Instant, Traffic, Bytes)>,
     backoff: Backoff,
     limits: &'static Limits,
 }
@@ -37,8 +38,9 @@ impl EndpointState {
 
     /// Makes `link` the sending link.
     pub fn add_link(&mut self, link: Link) {
-        for bytes in self.take_backlog() {
-            link.send_frame(bytes, None).expect("a full backlog fits in an empty send queue");
+        for (traffic, bytes) in self.take_backlog() {
+            link.send_message(traffic, bytes, None)
+                .expect("a full backlog fits in an empty send queue");
         }
         if self.links.len() == self.limits.max_link_count {
             self.links.remove(0);
@@ -49,23 +51,23 @@ impl EndpointState {
         self.dialers.clear();
     }
 
-    /// Keeps a small frame for a link that is being established.
-    pub fn defer_frame(&mut self, bytes: Bytes) {
-        if self.dialers.is_empty() || bytes.len() > MAX_BACKLOG_FRAME_BYTES {
+    /// Keeps a small message for a link that is being established.
+    pub fn defer_message(&mut self, traffic: Traffic, bytes: Bytes) {
+        if self.dialers.is_empty() || bytes.len() > MAX_BACKLOG_MESSAGE_BYTES {
             return;
         }
-        self.backlog.push_back((Instant::now(), bytes));
-        if self.backlog.len() > self.limits.max_backlog_frames {
+        self.backlog.push_back((Instant::now(), traffic, bytes));
+        if self.backlog.len() > self.limits.max_backlog_messages {
             self.backlog.pop_front();
         }
     }
 
-    /// Empties the backlog, and returns the frames that are still worth sending.
-    pub fn take_backlog(&mut self) -> impl Iterator<Item = Bytes> {
-        let frames = std::mem::take(&mut self.backlog).into_iter();
-        frames
-            .filter(|(queued_at, _)| queued_at.elapsed() < MAX_BACKLOG_AGE)
-            .map(|(_, bytes)| bytes)
+    /// Empties the backlog, and returns the messages that are still worth sending.
+    pub fn take_backlog(&mut self) -> impl Iterator<Item = (Traffic, Bytes)> {
+        let messages = std::mem::take(&mut self.backlog).into_iter();
+        messages
+            .filter(|(queued_at, ..)| queued_at.elapsed() < MAX_BACKLOG_AGE)
+            .map(|(_, traffic, bytes)| (traffic, bytes))
     }
 
     /// Returns how long to wait before dialing, now that `closed_link` was the last one to close.

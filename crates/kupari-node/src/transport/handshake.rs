@@ -10,7 +10,7 @@ use kupari_files::{Address, DenyList, MAX_REPLICA_COUNT};
 use kupari_types::Committee;
 use kupari_types::crypto::PublicKey;
 use kupari_types::encoding::encode;
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -23,6 +23,8 @@ use super::tls::{Socket, Stream, Tls};
 
 /// The time limit for one TCP handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time limit for the answer to a hello, which a hung node or a proxy may never give.
+const HELLO_TIMEOUT: Duration = Duration::from_secs(4);
 /// The time limit from name resolution or `accept` to an authenticated connection.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -105,7 +107,9 @@ impl Handshaker {
                 listener: remote,
                 replica_count: self.replica_count,
             };
-            hello.send(&mut tcp_stream).await?;
+            timeout(HELLO_TIMEOUT, hello.send(&mut tcp_stream))
+                .await
+                .map_err(io::Error::from)??;
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
             let mut stream = self.tls.connect(socket, self.get_key(remote)).await?;
             stream.write_all(&encode(&hello)).await?;
@@ -180,9 +184,7 @@ async fn connect_tcp(address: &Address) -> io::Result<TcpStream> {
 fn configure_socket(stream: TcpStream, limits: &Limits) -> io::Result<Socket> {
     let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(limits.keepalive_time);
-    socket.set_tcp_keepalive(&keepalive.with_interval(limits.keepalive_interval))?;
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(limits.user_timeout))?;
+    socket.set_tcp_notsent_lowat(limits.not_sent_low_water_bytes)?;
     Ok(BufReader::with_capacity(limits.read_buffer_bytes, stream))
 }

@@ -8,7 +8,10 @@ mod refusals;
 use std::net::Ipv4Addr;
 
 use kupari_files::DenyList;
+use kupari_protocol::MAX_PEER_MESSAGE_BYTES;
+use kupari_protocol::scheduler::{CHUNK_BYTES, FrameHeader};
 use kupari_types::testing::TestNetwork;
+use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use super::*;
@@ -36,6 +39,26 @@ fn create_node_id(member: u16, replica: ReplicaId) -> NodeId {
 
 fn create_peer(member: u16) -> Endpoint {
     Endpoint::Peer(MemberId(member))
+}
+
+/// Returns the frames of `message`, which must not be empty.
+fn encode_frames(message: &[u8]) -> Vec<u8> {
+    let mut frames = Vec::new();
+    for (index, chunk) in message.chunks(CHUNK_BYTES).enumerate() {
+        let remaining_bytes = (message.len() - index * CHUNK_BYTES) as u32;
+        frames.extend(FrameHeader::Chunk { class: Class::Bundles, remaining_bytes }.to_bytes());
+        frames.extend_from_slice(chunk);
+    }
+    frames
+}
+
+/// Keeps a raw connection from timing out, so that only the limit under test can close it.
+fn spawn_pinger(mut stream: tls::Stream) -> Task {
+    Task::new(tokio::spawn(async move {
+        while stream.write_all(&FrameHeader::Ping(0).to_bytes()).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }))
 }
 
 fn bind_loopback() -> Arc<TcpListener> {
@@ -106,16 +129,17 @@ impl TestNode {
         self.run_command(|transport| transport.set_routes(routes));
     }
 
-    fn send_frame(&self, to: Endpoint, bytes: impl Into<Bytes>) {
+    fn send_message(&self, to: Endpoint, bytes: impl Into<Bytes>) {
         let bytes = bytes.into();
-        self.run_command(move |transport| transport.send_frame(to, bytes));
+        self.run_command(move |transport| transport.send_message(to, Traffic::ORDERED, bytes));
     }
 
     /// Returns the next event about `endpoint`, and discards those about others.
     async fn receive_event(&mut self, endpoint: Endpoint) -> Event {
         loop {
             let event = timeout(TIMEOUT, self.events.recv()).await.unwrap().unwrap();
-            let (Event::Frame { from: source, .. } | Event::Link { endpoint: source, .. }) = event;
+            let (Event::Message { from: source, .. } | Event::Link { endpoint: source, .. }) =
+                event;
             if source == endpoint {
                 return event;
             }
@@ -126,11 +150,11 @@ impl TestNode {
         assert_eq!(self.receive_event(endpoint).await, Event::Link { endpoint, is_connected });
     }
 
-    /// Returns the next frame from `from`. A further link may open first, but none may close.
-    async fn receive_frame(&mut self, from: Endpoint) -> Bytes {
+    /// Returns the next message from `from`. A further link may open first, but none may close.
+    async fn receive_message(&mut self, from: Endpoint) -> Bytes {
         loop {
             match self.receive_event(from).await {
-                Event::Frame { bytes, .. } => return bytes,
+                Event::Message { bytes, .. } => return bytes,
                 Event::Link { is_connected, .. } => assert!(is_connected, "lost {from:?}"),
             }
         }

@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 
-use tokio::io::AsyncWriteExt;
 use tokio_util::sync::CancellationToken;
 
 use super::super::hello::{HandshakeError, Refusal};
@@ -10,15 +9,15 @@ use super::super::limits::{
     PEER_BURST_BYTES, PEER_BURST_FRAMES, PEER_BYTES_PER_SECOND, PEER_FRAMES_PER_SECOND,
     PEER_POOL_BYTES,
 };
-use super::super::link::read_frames;
+use super::super::reader::{Received, read_frames};
 use super::*;
 
-/// The number of largest frames that a pool holds.
-const POOL_FRAME_COUNT: u16 = (PEER_POOL_BYTES / MAX_PEER_FRAME_BYTES) as u16;
+/// The number of largest messages that a pool holds.
+const POOL_MESSAGE_COUNT: u16 = (PEER_POOL_BYTES / MAX_PEER_MESSAGE_BYTES) as u16;
 
 impl Fixture {
     /// Connects as `member` to `node`, which is node 0.1, without a transport that would read.
-    async fn open_raw_link(&self, node: &mut TestNode, member: u16) -> Connection {
+    pub async fn open_raw_link(&self, node: &mut TestNode, member: u16) -> Connection {
         let handshaker = self.create_handshaker(create_node_id(member, 0), member.into());
         let connection = self.dial(&handshaker).await.unwrap();
         node.expect_link(create_peer(member), true).await;
@@ -27,69 +26,75 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn stalled_large_frames_are_evicted_in_favor_of_a_new_one() {
-    let fixture = Fixture::new(usize::from(POOL_FRAME_COUNT) + 2);
+async fn stalled_large_messages_are_evicted_in_favor_of_a_new_one() {
+    let fixture = Fixture::new(usize::from(POOL_MESSAGE_COUNT) + 2);
     let mut node = fixture.start_listening_leader(0, 1);
-    let (body, mut connections) = (vec![7; MAX_PEER_FRAME_BYTES], Vec::new());
-    for member in 1..=POOL_FRAME_COUNT + 1 {
-        let mut connection = fixture.open_raw_link(&mut node, member).await;
-        connection.stream.write_u32(MAX_PEER_FRAME_BYTES as u32).await.unwrap();
-        connection.stream.write_all(&body[1..]).await.unwrap();
-        connection.stream.flush().await.unwrap();
-        connections.push(connection);
+    let (body, mut pingers) = (vec![7; MAX_PEER_MESSAGE_BYTES], Vec::new());
+    let frames = encode_frames(&body);
+    let last_frame_bytes = encode_frames(&body[..body.len() % CHUNK_BYTES]).len();
+    for member in 1..=POOL_MESSAGE_COUNT + 1 {
+        let mut stream = fixture.open_raw_link(&mut node, member).await.stream;
+        let withheld_bytes = if member <= POOL_MESSAGE_COUNT { last_frame_bytes } else { 0 };
+        stream.write_all(&frames[..frames.len() - withheld_bytes]).await.unwrap();
+        pingers.push(spawn_pinger(stream));
     }
     node.expect_link(create_peer(1), false).await;
-    let newest = &mut connections.last_mut().unwrap().stream;
-    newest.write_u8(7).await.unwrap();
-    newest.flush().await.unwrap();
-    assert!(node.receive_frame(create_peer(POOL_FRAME_COUNT + 1)).await == body);
+    assert!(node.receive_message(create_peer(POOL_MESSAGE_COUNT + 1)).await == body);
 }
 
 #[tokio::test]
 async fn unread_answers_to_many_members_close_the_link_with_the_oldest() {
-    let fixture = Fixture::new(usize::from(POOL_FRAME_COUNT) + 2);
+    let fixture = Fixture::new(usize::from(POOL_MESSAGE_COUNT) + 2);
     let mut node = fixture.start_listening_leader(0, 1);
-    let mut connections = Vec::new();
-    for member in 1..=POOL_FRAME_COUNT + 1 {
-        connections.push(fixture.open_raw_link(&mut node, member).await);
+    let mut pingers = Vec::new();
+    for member in 1..=POOL_MESSAGE_COUNT + 1 {
+        pingers.push(spawn_pinger(fixture.open_raw_link(&mut node, member).await.stream));
     }
     node.run_command(|transport| {
-        for member in 1..=POOL_FRAME_COUNT + 1 {
-            transport.send_frame(create_peer(member), vec![0; MAX_PEER_FRAME_BYTES - 1_024].into());
+        for member in 1..=POOL_MESSAGE_COUNT + 1 {
+            transport.send_message(
+                create_peer(member),
+                Traffic::ORDERED,
+                vec![0; MAX_PEER_MESSAGE_BYTES - 1_024].into(),
+            );
         }
     });
     let event = timeout(TIMEOUT, node.events.recv()).await.unwrap();
     assert_eq!(event, Some(Event::Link { endpoint: create_peer(1), is_connected: false }));
 }
 
-#[tokio::test(start_paused = true)]
-async fn endless_small_frames_are_read_at_the_members_share_of_the_rate() {
-    let (budget, frame_count) = (Some((PeerBudget::new(100), MemberId(1))), Cell::new(0u64));
-    let (empty_frames, eviction) = (tokio::io::repeat(0), CancellationToken::new());
-    let count_frame = |_| frame_count.set(frame_count.get() + 1);
-    let reading = read_frames(empty_frames, &PEER_LIMITS, budget, &eviction, count_frame);
-    assert!(timeout(Duration::from_secs(3), reading).await.is_err());
-    let expected = PEER_BURST_FRAMES + 3 * PEER_FRAMES_PER_SECOND / 100;
-    assert!(frame_count.get().abs_diff(expected) <= 2, "{} frames", frame_count.get());
+fn count_message(count: &Cell<u64>, received: &Received) {
+    count.set(count.get() + u64::from(matches!(received, Received::Message(_))));
 }
 
 #[tokio::test(start_paused = true)]
-async fn large_frames_are_read_at_the_members_share_of_the_byte_rate_across_its_links() {
-    const FRAME_BYTES: usize = 1 << 20;
-    let frame = [&(FRAME_BYTES as u32).to_be_bytes()[..], &vec![0; FRAME_BYTES]].concat();
-    let (frames, budget) = (frame.repeat(50), PeerBudget::new(1_024));
-    let count_frames = async |member: u16| {
-        let (frame_count, eviction) = (Cell::new(0u64), CancellationToken::new());
-        let count_frame = |_| frame_count.set(frame_count.get() + 1);
+async fn endless_small_frames_are_read_at_the_members_share_of_the_rate() {
+    let (budget, message_count) = (Some((PeerBudget::new(100), MemberId(1))), Cell::new(0u64));
+    let (empty_frames, eviction) = (tokio::io::repeat(0), CancellationToken::new());
+    let deliver = |received| count_message(&message_count, &received);
+    let reading = read_frames(empty_frames, &PEER_LIMITS, budget, &eviction, deliver);
+    assert!(timeout(Duration::from_secs(3), reading).await.is_err());
+    let expected = PEER_BURST_FRAMES + 3 * PEER_FRAMES_PER_SECOND / 100;
+    assert!(message_count.get().abs_diff(expected) <= 2, "{} frames", message_count.get());
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_messages_are_read_at_the_members_share_of_the_byte_rate_across_its_links() {
+    const MESSAGE_BYTES: usize = 1 << 20;
+    let frames = encode_frames(&vec![0; MESSAGE_BYTES]).repeat(50);
+    let budget = PeerBudget::new(1_024);
+    let count_messages = async |member: u16| {
+        let (message_count, eviction) = (Cell::new(0u64), CancellationToken::new());
+        let deliver = |received| count_message(&message_count, &received);
         let budget = Some((budget.clone(), MemberId(member)));
-        let reading = read_frames(&frames[..], &PEER_LIMITS, budget, &eviction, count_frame);
+        let reading = read_frames(&frames[..], &PEER_LIMITS, budget, &eviction, deliver);
         assert!(timeout(Duration::from_millis(3_500), reading).await.is_err());
-        frame_count.get()
+        message_count.get()
     };
-    let expected = (PEER_BURST_BYTES + 3 * PEER_BYTES_PER_SECOND / 1_024) / FRAME_BYTES as u64;
-    assert_eq!(count_frames(1).await, expected);
-    assert_eq!(count_frames(1).await, 3);
-    assert_eq!(count_frames(2).await, expected);
+    let expected = (PEER_BURST_BYTES + 3 * PEER_BYTES_PER_SECOND / 1_024) / MESSAGE_BYTES as u64;
+    assert_eq!(count_messages(1).await, expected);
+    assert_eq!(count_messages(1).await, 3);
+    assert_eq!(count_messages(2).await, expected);
 }
 
 #[tokio::test]

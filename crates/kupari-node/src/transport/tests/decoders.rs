@@ -7,7 +7,7 @@ use kupari_types::testing::iter_mutations;
 use tokio_util::sync::CancellationToken;
 
 use super::super::hello::Hello;
-use super::super::link::{QueuedFrame, read_frames};
+use super::super::reader::{Received, read_frames};
 use super::*;
 
 #[tokio::test]
@@ -30,14 +30,24 @@ async fn fuzz_hello() {
 
 #[tokio::test]
 async fn fuzz_frames() {
-    for bytes in iter_mutations(b"\0\0\0\x05first\0\0\0\0\0\0\0\x06second") {
+    let ping = FrameHeader::Ping(7).to_bytes().to_vec();
+    for bytes in iter_mutations(&[encode_frames(b"first"), ping, encode_frames(b"second")].concat())
+    {
         let (delivered, eviction) = (RefCell::new(Vec::new()), CancellationToken::new());
-        let deliver_frame = |frame: QueuedFrame| {
-            let prefix = (frame.bytes.len() as u32).to_be_bytes();
-            delivered.borrow_mut().extend(prefix.iter().chain(&frame.bytes));
+        let deliver = |received| match received {
+            Received::Header(header) => delivered.borrow_mut().extend(header.to_bytes()),
+            Received::Message(message) => delivered.borrow_mut().extend(message.bytes),
         };
         let budget = Some((PeerBudget::new(2), MemberId(0)));
-        let Err(_) = read_frames(&bytes[..], &PEER_LIMITS, budget, &eviction, deliver_frame).await;
+        let Err(_) = read_frames(&bytes[..], &PEER_LIMITS, budget, &eviction, deliver).await;
         assert!(bytes.starts_with(&delivered.borrow()), "{bytes:?}");
     }
+}
+
+#[tokio::test]
+async fn chunk_that_changes_the_size_of_its_message_is_an_error() {
+    let frames = encode_frames(&[0; 2 * CHUNK_BYTES]);
+    let (bytes, eviction) = (frames[..frames.len() / 2].repeat(2), CancellationToken::new());
+    let Err(error) = read_frames(&bytes[..], &PEER_LIMITS, None, &eviction, drop).await;
+    assert_eq!(error.to_string(), "chunk announces 16374 remaining bytes, expected 8187");
 }

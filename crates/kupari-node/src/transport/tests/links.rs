@@ -3,20 +3,20 @@
 use super::*;
 
 #[tokio::test]
-async fn siblings_exchange_frames_in_order_and_reconnect() {
+async fn siblings_exchange_messages_in_order_and_reconnect() {
     let fixture = Fixture::new(1);
     let (mut first, mut second) = (fixture.start_follower(0, 0), fixture.start_follower(0, 1));
     first.expect_link(Endpoint::Sibling(1), true).await;
     second.expect_link(Endpoint::Sibling(0), true).await;
-    let create_frame = |length| (0..length).map(|index| (index % 251) as u8).collect::<Bytes>();
-    let frames = [0, 1, MAX_PEER_FRAME_BYTES + 1, 16_384, 70_000].map(create_frame);
-    for frame in &frames {
-        first.send_frame(Endpoint::Sibling(1), frame.clone());
-        second.send_frame(Endpoint::Sibling(0), frame.clone());
+    let create_message = |length| (0..length).map(|index| (index % 251) as u8).collect::<Bytes>();
+    let messages = [0, 1, MAX_PEER_MESSAGE_BYTES + 1, 16_384, 70_000].map(create_message);
+    for message in &messages {
+        first.send_message(Endpoint::Sibling(1), message.clone());
+        second.send_message(Endpoint::Sibling(0), message.clone());
     }
-    for frame in frames {
-        assert!(second.receive_frame(Endpoint::Sibling(0)).await == frame);
-        assert!(first.receive_frame(Endpoint::Sibling(1)).await == frame);
+    for message in messages {
+        assert!(second.receive_message(Endpoint::Sibling(0)).await == message);
+        assert!(first.receive_message(Endpoint::Sibling(1)).await == message);
     }
 
     drop(second);
@@ -39,9 +39,10 @@ async fn leaders_that_dial_at_once_form_a_mesh_past_paused_nodes() {
             endpoints.insert(endpoint);
         }
     }
-    nodes[3].run_command(|transport| transport.broadcast_frame(&"bundle".into()));
+    nodes[3]
+        .run_command(|transport| transport.broadcast_message(Traffic::ORDERED, &"bundle".into()));
     for member in [0, 1, 2, 4, 5] {
-        assert_eq!(nodes[member].receive_frame(create_peer(3)).await, "bundle");
+        assert_eq!(nodes[member].receive_message(create_peer(3)).await, "bundle");
     }
 }
 
@@ -55,20 +56,53 @@ async fn connect_leaders(fixture: &Fixture) -> (TestNode, TestNode) {
 }
 
 #[tokio::test]
+async fn live_message_overtakes_a_large_repair_message_and_both_are_counted() {
+    let fixture = Fixture::new(2);
+    let (sender, mut receiver) = connect_leaders(&fixture).await;
+    let repair = Bytes::from_iter((0..1 << 18).map(|index| (index % 251) as u8));
+    let sent_repair = repair.clone();
+    sender.run_command(move |transport| {
+        let traffic = Traffic { name: "repair", class: Class::Repair, lifetime_ms: u64::MAX };
+        transport.send_message(create_peer(1), traffic, sent_repair);
+        transport.send_message(create_peer(1), Traffic::ORDERED, "bundle".into());
+    });
+    assert_eq!(receiver.receive_message(create_peer(0)).await, "bundle");
+    assert!(receiver.receive_message(create_peer(0)).await == repair);
+    let (responder, response) = tokio::sync::oneshot::channel();
+    sender.run_command(|transport| {
+        drop(responder.send((transport.take_send_report(), transport.list_round_trips())));
+    });
+    let (report, round_trips) = response.await.unwrap();
+    assert_eq!(report.counters["repair"].sent_bytes, repair.len() as u64);
+    assert!(matches!(round_trips[..], [(MemberId(1), _)]));
+}
+
+#[tokio::test]
+async fn link_that_answers_no_ping_is_closed_and_an_idle_one_stays_open() {
+    let fixture = Fixture::new(3);
+    let mut node = fixture.start_listening_leader(0, 1);
+    let _idle = fixture.start_leader(2, 0);
+    node.expect_link(create_peer(2), true).await;
+    let _silent = fixture.open_raw_link(&mut node, 1).await;
+    let event = timeout(TIMEOUT, node.events.recv()).await.unwrap();
+    assert_eq!(event, Some(Event::Link { endpoint: create_peer(1), is_connected: false }));
+}
+
+#[tokio::test]
 async fn newest_leader_takes_the_traffic_until_it_steps_down() {
     let fixture = Fixture::new(2);
     let (mut sender, mut old_leader) = connect_leaders(&fixture).await;
     let mut new_leader = fixture.start_leader(1, 1);
     sender.expect_link(create_peer(1), true).await;
-    sender.send_frame(create_peer(1), "first");
-    assert_eq!(new_leader.receive_frame(create_peer(0)).await, "first");
+    sender.send_message(create_peer(1), "first");
+    assert_eq!(new_leader.receive_message(create_peer(0)).await, "first");
 
     // The older link is still open, so it takes over with no disconnection.
     new_leader.set_leading(false);
     new_leader.expect_link(create_peer(0), false).await;
     sender.expect_link(create_peer(1), true).await;
-    sender.send_frame(create_peer(1), "second");
-    assert_eq!(old_leader.receive_frame(create_peer(0)).await, "second");
+    sender.send_message(create_peer(1), "second");
+    assert_eq!(old_leader.receive_message(create_peer(0)).await, "second");
 
     old_leader.set_leading(false);
     sender.expect_link(create_peer(1), false).await;
@@ -96,10 +130,10 @@ async fn reloaded_routes_cut_a_link_and_restore_it_at_a_new_address() {
 async fn slow_reader_is_disconnected_and_redialed() {
     let fixture = Fixture::new(2);
     let (mut sender, _slow_reader) = connect_leaders(&fixture).await;
-    let frame = Bytes::from(vec![0; 1 << 20]);
+    let message = Bytes::from(vec![0; 1 << 20]);
     // More than the reader's queues, both kernel buffers and the send queue can hold.
     for _ in 0..256 {
-        sender.send_frame(create_peer(1), frame.clone());
+        sender.send_message(create_peer(1), message.clone());
         tokio::task::yield_now().await;
     }
     sender.expect_link(create_peer(1), false).await;
@@ -121,37 +155,37 @@ async fn flooding_peer_occupies_one_receive_window_and_siblings_go_first() {
     flooder.expect_link(create_peer(0), true).await;
 
     for _ in 0..1_000 {
-        flooder.send_frame(create_peer(0), "flood");
+        flooder.send_message(create_peer(0), "flood");
     }
-    sibling.send_frame(Endpoint::Sibling(0), "heartbeat");
+    sibling.send_message(Endpoint::Sibling(0), "heartbeat");
     let start = Instant::now();
-    while receiver.peer_reports.receiver.len() < PEER_LIMITS.receive_window_frames {
+    while receiver.peers.reports.len() < PEER_LIMITS.receive_window_messages {
         assert!(start.elapsed() < TIMEOUT);
         tokio::task::yield_now().await;
     }
     tokio::time::sleep(Duration::from_millis(200)).await;
-    assert_eq!(receiver.peer_reports.receiver.len(), PEER_LIMITS.receive_window_frames);
-    let heartbeat = Event::Frame { from: Endpoint::Sibling(1), bytes: "heartbeat".into() };
+    assert_eq!(receiver.peers.reports.len(), PEER_LIMITS.receive_window_messages);
+    let heartbeat = Event::Message { from: Endpoint::Sibling(1), bytes: "heartbeat".into() };
     assert_eq!(receiver.receive_event().await, heartbeat);
     for _ in 0..1_000 {
         let event = timeout(TIMEOUT, receiver.receive_event()).await;
-        assert!(matches!(event, Ok(Event::Frame { .. })));
+        assert!(matches!(event, Ok(Event::Message { .. })));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn backlog_keeps_the_newest_small_and_recent_frames() {
+async fn backlog_keeps_the_newest_small_and_recent_messages() {
     let mut state = EndpointState::new(&PEER_LIMITS);
     state.dialers.push(Task::new(tokio::spawn(async {})));
     for index in 0..20 {
-        state.defer_frame(vec![index].into());
+        state.defer_message(Traffic::ORDERED, vec![index].into());
     }
-    state.defer_frame(vec![0; 1 << 20].into());
+    state.defer_message(Traffic::ORDERED, vec![0; 1 << 20].into());
     assert_eq!(
-        state.take_backlog().map(|bytes| bytes[0]).collect::<Vec<_>>(),
+        state.take_backlog().map(|(_, bytes)| bytes[0]).collect::<Vec<_>>(),
         Vec::from_iter(12..20)
     );
-    state.defer_frame("expired".into());
+    state.defer_message(Traffic::ORDERED, "expired".into());
     tokio::time::advance(Duration::from_secs(1)).await;
     assert_eq!(state.take_backlog().count(), 0);
 }

@@ -70,7 +70,7 @@ async fn unknown_wire_version_is_refused_with_the_supported_one() {
     let _node = fixture.start_follower(0, 1);
     let mut stream = fixture.connect_tcp().await;
     stream.write_all(b"KUPARI\x00\x63 and a body in a future format").await.unwrap();
-    assert_eq!(read_until_closed(stream).await, b"KUPARI\x00\x02\x01\x00");
+    assert_eq!(read_until_closed(stream).await, b"KUPARI\x00\x03\x01\x00");
 }
 
 #[tokio::test]
@@ -80,7 +80,7 @@ async fn dialer_names_an_unknown_wire_version() {
     let (mut future_node, _) = fixture.listeners[0][1].accept().await.unwrap();
     future_node.write_all(b"KUPARI\x00\x63").await.unwrap();
     let error = fixture.create_hello().send(&mut stream).await.unwrap_err().to_string();
-    assert_eq!(error, "the remote wire version is 99, but this program supports only 2");
+    assert_eq!(error, "the remote wire version is 99, but this program supports only 3");
 }
 
 #[tokio::test]
@@ -119,14 +119,17 @@ async fn hello_that_was_altered_in_transit_gets_no_link() {
 }
 
 #[tokio::test]
-async fn oversize_frame_closes_the_link() {
+async fn oversize_message_closes_the_link() {
     let fixture = Fixture::new(2);
     let mut node = fixture.start_listening_leader(0, 1);
     let handshaker = fixture.create_handshaker(create_node_id(1, 0), 1);
     let mut stream = fixture.dial(&handshaker).await.unwrap().stream;
-    stream.write_all(b"\x00\x00\x00\x05valid").await.unwrap();
-    stream.write_u32(MAX_PEER_FRAME_BYTES as u32 + 1).await.unwrap();
-    assert_eq!(node.receive_frame(create_peer(1)).await, "valid");
+    stream.write_all(&encode_frames(b"valid")).await.unwrap();
+    let remaining_bytes = MAX_PEER_MESSAGE_BYTES as u32 + 1;
+    let header = FrameHeader::Chunk { class: Class::Repair, remaining_bytes };
+    stream.write_all(&header.to_bytes()).await.unwrap();
+    let _pinger = spawn_pinger(stream);
+    assert_eq!(node.receive_message(create_peer(1)).await, "valid");
     node.expect_link(create_peer(1), false).await;
 }
 

@@ -8,7 +8,7 @@ use kupari_client::api::{
     CheckName, Health, Problem, REQUEST_ID_HEADER, ReadinessCheck, UnreadyProblem,
 };
 use kupari_client::{TrustRoots, create_http_client};
-use kupari_devnet::DevnetOptions;
+use kupari_devnet::{DevnetOptions, NodeId};
 
 use super::{FIRST_NODE, create_request, set_api_options};
 use crate::harness::{Cluster, create_options, expect_success, wait_until};
@@ -18,8 +18,8 @@ fn list_failed_checks(checks: &[ReadinessCheck]) -> Vec<CheckName> {
     checks.iter().filter(|check| !check.passed).map(|check| check.name).collect()
 }
 
-async fn read_gauge(cluster: &Cluster, name: &str) -> Option<i64> {
-    let response = create_request(cluster, FIRST_NODE, "GET /metrics").send().await.unwrap();
+async fn read_metric(cluster: &Cluster, node: NodeId, name: &str) -> Option<i64> {
+    let response = create_request(cluster, node, "GET /metrics").send().await.unwrap();
     let (text, prefix) = (response.text().await.unwrap(), format!("kupari_{name} "));
     text.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
 }
@@ -73,7 +73,7 @@ async fn verbose_readiness_names_the_checks_that_fail() {
 
     cluster.kill(&[cluster.list_member_nodes(2), cluster.list_member_nodes(3)].concat()).unwrap();
     wait_for_failures(&[Quorum, Payments]).await;
-    assert_eq!(read_gauge(&cluster, "quorum_margin").await, Some(-1));
+    assert_eq!(read_metric(&cluster, FIRST_NODE, "quorum_margin").await, Some(-1));
     assert_eq!(send_request("GET /livez").await.status(), 200);
     let (client, request) = (cluster.create_client(0), cluster.create_payment("a", 1, 5));
     let submit = client.call(|node| node.submit_payment(&request, Duration::from_secs(1)));
@@ -95,7 +95,7 @@ async fn status_shows_the_challenge_window_and_the_safe_outage() {
     cluster.pay("a", 0, 1, 5).await;
     cluster.create_client(0).call(NodeClient::request_settlement).await.unwrap();
     let seconds_left = wait_until("the ledger has a checkpoint", async || {
-        read_gauge(&cluster, "challenge_window_seconds").await
+        read_metric(&cluster, FIRST_NODE, "challenge_window_seconds").await
     });
     assert!((500..=600).contains(&seconds_left.await));
     let output = wait_until("the status shows the window", async || {
@@ -104,8 +104,8 @@ async fn status_shows_the_challenge_window_and_the_safe_outage() {
     });
     let output = output.await;
     assert!(output.contains("leader") && output.contains("unapplied log entries"), "{output}");
-    assert!(read_gauge(&cluster, "max_safe_outage_seconds").await > Some(600));
-    assert_eq!(read_gauge(&cluster, "conflicts_seen").await, Some(0));
+    assert!(read_metric(&cluster, FIRST_NODE, "max_safe_outage_seconds").await > Some(600));
+    assert_eq!(read_metric(&cluster, FIRST_NODE, "conflicts_seen").await, Some(0));
 }
 
 #[tokio::test]
@@ -119,5 +119,26 @@ async fn monitoring_address_serves_metrics_and_no_payments() {
         let request =
             http.get(format!("http://{address}/{path}")).bearer_auth(cluster.get_token(0));
         assert_eq!(request.send().await.unwrap().status(), expected_status, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn metrics_count_the_messages_and_bytes_of_each_type() {
+    let cluster = Cluster::start(4).await;
+    cluster.pay("a", 0, 1, 5).await;
+    let sum_counter = async |member: u16, name: &str| {
+        let name = format!(r#"peer_{name}_total{{type="remittances"}}"#);
+        let mut sum = 0;
+        for node in cluster.list_member_nodes(member) {
+            sum += read_metric(&cluster, node, &name).await.unwrap_or(0);
+        }
+        sum
+    };
+    for unit in ["messages", "bytes"] {
+        wait_until(&format!("payer and payee have counted the same {unit}"), async || {
+            let sent = sum_counter(0, &format!("sent_{unit}")).await;
+            (sent > 0 && sent == sum_counter(1, &format!("received_{unit}")).await).then_some(())
+        })
+        .await;
     }
 }

@@ -1,0 +1,157 @@
+//! Pings, which measure a link's round trip, acknowledge its repair and reveal a dead remote end.
+//!
+//! The kernel cannot tell that a process hangs or that a proxy discards its data, and after an outage
+//! it retransmits with a backoff of many seconds. So a link that stays silent after a ping is closed,
+//! and dialed again. Silence is counted in ticks, so a node that was itself paused blames nobody.
+//!
+//! A token is random, so a peer can make a round trip look longer than it is, but never shorter.
+
+use std::collections::VecDeque;
+
+use super::TICK_MS;
+
+/// A link that keeps receiving is still pinged after this many intervals, to measure it.
+const MEASUREMENT_INTERVAL_COUNT: u64 = 2;
+const RECENT_SAMPLE_COUNT: usize = 3;
+/// The shortest round trip is remembered for one to two such periods, so a longer route is learned.
+const MIN_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
+
+/// How soon a silent link is found to be dead.
+#[derive(Clone, Copy, Debug)]
+pub struct PingTiming {
+    /// The silence after which a link is pinged.
+    pub interval_ms: u64,
+    /// The further silence after which it is dead.
+    pub timeout_ms: u64,
+}
+
+impl PingTiming {
+    /// For links to the other nodes of the member.
+    pub const SIBLINGS: Self = Self { interval_ms: 500, timeout_ms: 3_000 };
+
+    /// Returns the timing for links to other members. A node sends at most 100 pings per second.
+    pub fn for_peers(member_count: usize) -> Self {
+        Self { interval_ms: (10 * member_count as u64).max(1_000), timeout_ms: 4_000 }
+    }
+}
+
+/// The round-trip times of one link, including the time that its ends take to answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RoundTrip {
+    /// The latest measurement.
+    pub latest_ms: u64,
+    /// The shortest of the last three.
+    pub recent_min_ms: u64,
+    /// The shortest of the last 30 to 60 seconds.
+    pub min_ms: u64,
+}
+
+impl RoundTrip {
+    /// Returns how long the latest ping and its answer waited in queues.
+    pub fn get_queueing_delay_ms(self) -> u64 {
+        self.latest_ms - self.min_ms
+    }
+}
+
+struct SentPing {
+    token: u32,
+    sent_ms: u64,
+    /// The repair that was sent since the previous ping.
+    repair_bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct PingTracker {
+    /// The repair bytes that the next ping covers, if one is due.
+    due_ping: Option<usize>,
+    due_ack: Option<u32>,
+    /// Oldest first. The link's repair credit bounds their number.
+    unanswered: VecDeque<SentPing>,
+    silence_ms: u64,
+    /// The part of `silence_ms` in which an answer was expected.
+    unanswered_ms: u64,
+    since_ping_ms: u64,
+    round_trip: Option<RoundTrip>,
+    recent_samples_ms: VecDeque<u64>,
+    /// The end of the current period, and its shortest round trip.
+    period_end_ms: u64,
+    period_min_ms: Option<u64>,
+}
+
+impl PingTracker {
+    pub fn new() -> Self {
+        Self { due_ping: Some(0), ..Self::default() }
+    }
+
+    pub fn get_round_trip(&self) -> Option<RoundTrip> {
+        self.round_trip
+    }
+
+    pub fn has_due_frame(&self) -> bool {
+        self.due_ping.is_some() || self.due_ack.is_some()
+    }
+
+    pub fn has_timed_out(&self, timing: PingTiming) -> bool {
+        self.unanswered_ms >= timing.timeout_ms
+    }
+
+    pub fn request_ping(&mut self, repair_bytes: usize) {
+        *self.due_ping.get_or_insert(0) += repair_bytes;
+    }
+
+    pub fn take_due_ack(&mut self) -> Option<u32> {
+        self.due_ack.take()
+    }
+
+    pub fn take_due_ping(&mut self, now_ms: u64, draw_token: impl FnOnce() -> u32) -> Option<u32> {
+        let (repair_bytes, token) = (self.due_ping.take()?, draw_token());
+        self.unanswered.push_back(SentPing { token, sent_ms: now_ms, repair_bytes });
+        self.since_ping_ms = 0;
+        Some(token)
+    }
+
+    pub fn reset_silence(&mut self) {
+        (self.silence_ms, self.unanswered_ms) = (0, 0);
+    }
+
+    /// Only the latest ping is answered, so a flood of pings occupies no memory.
+    pub fn handle_ping(&mut self, token: u32) {
+        self.reset_silence();
+        self.due_ack = Some(token);
+    }
+
+    /// Returns the repair bytes that `token` acknowledges, and the new measurement.
+    pub fn handle_ack(&mut self, now_ms: u64, token: u32) -> Option<(usize, RoundTrip)> {
+        let index = self.unanswered.iter().position(|ping| ping.token == token)?;
+        self.reset_silence();
+        let latest_ms = now_ms - self.unanswered[index].sent_ms;
+        let repair_bytes = self.unanswered.drain(..=index).map(|ping| ping.repair_bytes).sum();
+        let mut known_min_ms = self.round_trip.map(|round_trip| round_trip.min_ms);
+        if now_ms >= self.period_end_ms {
+            self.period_end_ms = now_ms + MIN_ROUND_TRIP_PERIOD_MS;
+            known_min_ms = self.period_min_ms.take();
+        }
+        self.period_min_ms = Some(latest_ms.min(self.period_min_ms.unwrap_or(u64::MAX)));
+        let min_ms = latest_ms.min(known_min_ms.unwrap_or(u64::MAX));
+        self.recent_samples_ms.truncate(RECENT_SAMPLE_COUNT - 1);
+        self.recent_samples_ms.push_front(latest_ms);
+        let recent_min_ms = *self.recent_samples_ms.iter().min()?;
+        Some((
+            repair_bytes,
+            *self.round_trip.insert(RoundTrip { latest_ms, recent_min_ms, min_ms }),
+        ))
+    }
+
+    pub fn handle_tick(&mut self, timing: PingTiming) {
+        self.silence_ms += TICK_MS;
+        self.since_ping_ms += TICK_MS;
+        // A ping that a full socket has not taken counts as unanswered.
+        if self.due_ping.is_some() || !self.unanswered.is_empty() {
+            self.unanswered_ms += TICK_MS;
+        } else if self.silence_ms >= timing.interval_ms
+            || self.since_ping_ms >= MEASUREMENT_INTERVAL_COUNT * timing.interval_ms
+        {
+            self.request_ping(0);
+        }
+    }
+}
