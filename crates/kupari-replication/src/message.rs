@@ -28,6 +28,8 @@ pub(crate) struct NodeState {
     pub is_voter: bool,
     /// It has read the node set from the ledger since it started.
     pub has_read_ledger: bool,
+    /// Its log came from a backup or a repair, and has not grown since.
+    pub is_restored: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

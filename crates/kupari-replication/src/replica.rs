@@ -331,6 +331,7 @@ impl Replica {
             last: self.log.get_last_position(),
             is_voter: self.is_voter,
             has_read_ledger: self.takeover.has_read_ledger,
+            is_restored: self.restored_position == Some(self.log.get_last_position()),
         }
     }
 

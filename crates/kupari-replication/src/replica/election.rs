@@ -175,6 +175,20 @@ impl Replica {
         })
     }
 
+    /// Returns whether this node, which won with `votes`, continues from a restored log that may lack
+    /// committed writes. It lacks none if every write quorum contains a node that kept its disk.
+    pub(super) fn may_restore_lose_writes(&self, votes: &Votes) -> bool {
+        let mut states = votes.clone();
+        states.insert(self.config.replica, self.get_node_state());
+        let is_intact = |state: &&NodeState| !state.is_restored && state.last.index > 0;
+        let writes_need_both = self.is_pair()
+            && self.takeover.has_read_ledger
+            && self.takeover.node_set.sole_writer.is_none();
+        let last = self.log.get_last_position();
+        states.values().filter(is_intact).count() < if writes_need_both { 1 } else { 2 }
+            && states.values().any(|state| state.is_restored && state.last == last)
+    }
+
     fn create_term(&mut self) -> Term {
         self.highest_term = Term {
             node_set_version: self

@@ -65,7 +65,7 @@ impl Replica {
         self.become_voter();
         let previous_index = self.log.get_last_index();
         let begin_index = previous_index + 1;
-        let is_restored = self.restored_position == Some(self.log.get_last_position());
+        let is_restored = self.may_restore_lose_writes(votes);
         self.log.push(Entry { term, payload: Payload::BeginTerm { is_recovery, is_restored } });
 
         // Voters are admitted at once. A learner is among them only if all nodes voted, which

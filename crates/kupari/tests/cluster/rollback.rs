@@ -55,6 +55,23 @@ async fn wait_until_chain_is_current(cluster: &Cluster, node: NodeId) {
     .await;
 }
 
+/// Returns the directory of a new backup of `node`.
+async fn create_backup(cluster: &Cluster, node: NodeId) -> String {
+    let directory = cluster.directory().join(format!("backup-{node}")).display().to_string();
+    let config = cluster.get_process(node).get_config_file().display().to_string();
+    expect_success(
+        run_kupari(["backup", "--config", &config, "--output-directory", &directory]).await,
+    );
+    directory
+}
+
+async fn restore_backup(cluster: &Cluster, node: NodeId, directory: &str) {
+    let config = cluster.get_process(node).get_config_file().display().to_string();
+    expect_success(
+        run_kupari(["restore", "--config", &config, "--backup-directory", directory]).await,
+    );
+}
+
 /// Returns the `queued_count` of each rollback in the member's feed.
 async fn list_rollbacks(cluster: &Cluster) -> Vec<u32> {
     let events = read_feed(&cluster.create_client(MEMBER), None).await.into_iter();
@@ -101,15 +118,10 @@ async fn payment_cancelled_after_a_disk_copy_is_not_paid(replica_count: u8) {
 async fn payment_cancelled_without_a_quorum_is_not_paid_after_a_restore(replica_count: u8) {
     let cluster = Cluster::start_uniform(replica_count).await;
     let nodes = cluster.list_member_nodes(MEMBER);
-    let (config_file, backup) =
-        (cluster.get_process(nodes[0]).get_config_file(), cluster.directory().join("backup"));
-    let (config_file, backup) = (config_file.to_str().unwrap(), backup.to_str().unwrap());
     queue_payment(&cluster, "cancelled").await;
     let kept = queue_payment(&cluster, "kept").await;
     wait_until_idle(&cluster).await;
-    expect_success(
-        run_kupari(["backup", "--config", config_file, "--output-directory", backup]).await,
-    );
+    let backup_directory = create_backup(&cluster, nodes[0]).await;
     cluster.partition_members(&[&[MEMBER]]);
     cluster
         .wait_for_member_status(MEMBER, "is isolated", |it| it.connected_member_count == 1)
@@ -117,9 +129,7 @@ async fn payment_cancelled_without_a_quorum_is_not_paid_after_a_restore(replica_
     cancel_payment(&cluster, "cancelled").await;
     cluster.wipe(&nodes).unwrap();
     cluster.heal().unwrap();
-    expect_success(
-        run_kupari(["restore", "--config", config_file, "--backup-directory", backup]).await,
-    );
+    restore_backup(&cluster, nodes[0], &backup_directory).await;
     cluster.restart_and_wait(&nodes).await;
     assert_queue_is_held(&cluster, &kept).await;
 
@@ -177,6 +187,24 @@ async fn restart_of_every_node_holds_no_payment(replica_count: u8) {
         client.call(|node| node.get_payment("kept")).await.ok().filter(|it| it.status.is_saved())
     })
     .await;
+    assert_eq!(list_rollbacks(&cluster).await, [0; 0]);
+}
+
+#[tokio::test]
+async fn restore_of_one_node_of_three_is_no_rollback() {
+    let cluster = Cluster::start_uniform(3).await;
+    let (client, nodes) = (cluster.create_client(MEMBER), cluster.list_member_nodes(MEMBER));
+    queue_payment(&cluster, "kept").await;
+    for &node in &nodes {
+        wait_until_idle(&cluster).await;
+        cluster.kill(&nodes).unwrap();
+        let backup_directory = create_backup(&cluster, node).await;
+        cluster.wipe(&[node]).unwrap();
+        restore_backup(&cluster, node, &backup_directory).await;
+        cluster.restart_and_wait(&nodes).await;
+        let payment = client.call(|node| node.get_payment("kept")).await.unwrap();
+        assert_eq!(payment.waiting_on, Some(WaitingOn::Funds), "after restoring {node}");
+    }
     assert_eq!(list_rollbacks(&cluster).await, [0; 0]);
 }
 
