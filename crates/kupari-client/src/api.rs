@@ -1,6 +1,7 @@
 //! The JSON bodies of the node API. The node, its OpenAPI document and the client all use these.
 
 mod account;
+mod check;
 mod event;
 mod payment;
 mod problem;
@@ -11,6 +12,7 @@ mod statement;
 mod status;
 
 pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, NewBalanceAlert};
+pub use check::{PaymentCheck, PaymentCheckList};
 pub use event::{
     BalanceCrossing, Event, EventData, EventPage, LATEST_CURSOR, MissingRange, ReceivedPayment,
     Rollback,
@@ -27,7 +29,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 pub use problem::{ErrorCode, Problem, REQUEST_ID_HEADER};
 pub use receipt::{ReceiptDocument, ReceiptDocumentError};
 pub use remittance::RemittanceDetails;
-pub use search::{Direction, ListedPayment, Order, PaymentPage, PaymentQuery};
+pub use search::{Direction, ListedPayment, Order, PaymentPage, PaymentQuery, TextMatch};
 pub use statement::{
     DailyStatement, DailyStatementPage, DailyStatementQuery, EntryKind, ExportQuery, Statement,
     StatementEntry, StatementFormat, StatementPage, StatementQuery, StatementSummary,

@@ -7,6 +7,7 @@ mod ledger;
 mod member;
 mod node;
 pub mod spreadsheet;
+pub mod time;
 
 pub use http::{TrustRoots, create_http_client, is_remote_plaintext_url};
 pub use ledger::{LedgerClient, LedgerError, Sender};

@@ -1,5 +1,6 @@
 //! The client of one node.
 
+mod download;
 mod reports;
 
 use std::time::Duration;
@@ -8,7 +9,7 @@ use reqwest::header::{AUTHORIZATION, HeaderValue};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::de::DeserializeOwned;
 
-pub use self::reports::StatementDownload;
+pub use self::download::StatementDownload;
 use crate::api::{
     Balance, BulkRequest, BulkResponse, BulkResult, ErrorCode, EventPage, Member, MemberList,
     NewBalanceAlert, NewPayment, Payment, Problem, REPLAYED_HEADER, ReceiptDocument, Status,

@@ -4,6 +4,7 @@
 //! copy up to there, so every node gives the same answer and only that node does the work.
 
 mod export;
+mod fingerprint;
 mod index;
 mod row;
 mod search;
@@ -23,6 +24,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub use self::export::{can_export, export_statement};
+pub use self::fingerprint::{Fingerprint, FingerprintSet};
 pub use self::index::IndexView;
 use self::index::{SEGMENT_BYTES, SearchIndex};
 pub use self::row::Row;

@@ -24,6 +24,7 @@ mod receipt;
 mod receipt_group;
 mod remittance;
 pub mod testing;
+pub mod text;
 mod time;
 mod totals;
 

@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use super::{Problem, RemittanceDetails};
 use crate::amount::{format_decimal, minor_units};
+use crate::time::deserialize_timestamp;
 
 /// The response header whose value is `true` if the payment's id had been accepted before.
 pub const REPLAYED_HEADER: &str = "idempotent-replayed";
@@ -71,6 +72,7 @@ pub struct NewPayment {
     #[serde(default, skip_serializing_if = "Priority::is_normal")]
     pub priority: Priority,
     /// The payment stays queued until this time, and reserves no funds meanwhile.
+    #[serde(deserialize_with = "deserialize_timestamp")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub process_after: Option<Timestamp>,
@@ -79,6 +81,7 @@ pub struct NewPayment {
     pub on_insufficient_funds: FundsPolicy,
     /// When the payment expires if it is still queued. The default is 24 hours after acceptance
     /// or after `process_after`, whichever is later.
+    #[serde(deserialize_with = "deserialize_timestamp")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{Committee, Currency, Receipt};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
 use super::RemittanceDetails;
@@ -33,10 +33,34 @@ pub struct ReceiptDocument {
     /// The payer's text. Null if the payer withheld it.
     pub reference: Option<String>,
     /// The payer's other texts. Absent if it sent none.
+    #[serde(deserialize_with = "deserialize_details")]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub details: Option<RemittanceDetails>,
     /// The header, certificate and Merkle paths, in Base64. The other fields are derived from it.
     pub proof: String,
+}
+
+/// Rejects unknown keys, which a reader of a valid receipt would take as proven.
+/// [`RemittanceDetails`] itself must accept them, because other types flatten it.
+fn deserialize_details<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<RemittanceDetails>, D::Error> {
+    #[derive(Default, Deserialize)]
+    #[serde(default, deny_unknown_fields)]
+    struct Details {
+        memo: String,
+        invoice: String,
+        shipment: String,
+        leg: String,
+    }
+
+    let details = Option::deserialize(deserializer)?;
+    Ok(details.map(|Details { memo, invoice, shipment, leg }| RemittanceDetails {
+        memo,
+        invoice,
+        shipment,
+        leg,
+    }))
 }
 
 /// Why a [`ReceiptDocument`] is inconsistent.

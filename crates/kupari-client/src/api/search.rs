@@ -7,6 +7,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{PaymentStatus, PrivateFields, RefusalReason, RemittanceDetails, WaitingOn};
 use crate::amount::minor_units;
+use crate::time::deserialize_timestamp;
 
 /// The query of `GET /v1/payments`. A payment must satisfy every filter that is set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -24,22 +25,27 @@ pub struct PaymentQuery {
     pub status: Option<PaymentStatus>,
     /// The payer's id of the payment, which is its idempotency key.
     pub id: Option<String>,
-    /// The whole reference, exactly.
+    /// The whole reference.
     pub reference: Option<String>,
     /// A part of the reference, in any letter case. It has no index, so pages may be short.
     pub reference_contains: Option<String>,
     /// A part of the memo, like `reference_contains`.
     pub memo_contains: Option<String>,
-    /// The invoice number, exactly.
+    /// The invoice number.
     pub invoice: Option<String>,
-    /// The shipment id, exactly.
+    /// The shipment id.
     pub shipment: Option<String>,
-    /// The leg, exactly.
+    /// The leg.
     pub leg: Option<String>,
+    /// How `id`, `reference`, `invoice`, `shipment` and `leg` are compared. The default is `exact`.
+    #[param(inline)]
+    pub text_match: Option<TextMatch>,
     /// The earliest `timestamp`, inclusive.
+    #[serde(default, deserialize_with = "deserialize_timestamp")]
     #[param(value_type = Option<String>, format = DateTime)]
     pub since: Option<Timestamp>,
     /// The latest `timestamp`, exclusive.
+    #[serde(default, deserialize_with = "deserialize_timestamp")]
     #[param(value_type = Option<String>, format = DateTime)]
     pub until: Option<Timestamp>,
     /// The default is `newest`.
@@ -69,6 +75,17 @@ impl Direction {
     }
 }
 
+/// `exact`: the texts differ at most in Unicode normalization. `loose`: they may also differ in
+/// letter case, spaces, punctuation and leading zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
+pub enum TextMatch {
+    #[default]
+    Exact,
+    Loose,
+}
+
 /// Which payments come first. Queued and pending payments count as the newest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -83,6 +100,7 @@ serde_plain::derive_display_from_serialize!(Direction);
 serde_plain::derive_fromstr_from_deserialize!(Direction);
 serde_plain::derive_fromstr_from_deserialize!(Order);
 serde_plain::derive_fromstr_from_deserialize!(PaymentStatus);
+serde_plain::derive_fromstr_from_deserialize!(TextMatch);
 
 /// One page of search results.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -2,32 +2,34 @@
 
 use std::time::Duration;
 
-use reqwest::{Method, Response};
+use reqwest::{Method, RequestBuilder};
 
-use super::{NodeClient, NodeError, fetch_json, send};
+use super::{NodeClient, NodeError, StatementDownload, fetch_json, send};
 use crate::api::{
-    DailyStatementPage, DailyStatementQuery, ExportQuery, PaymentPage, PaymentQuery, Statement,
-    StatementPage, StatementQuery,
+    BulkRequest, DailyStatementPage, DailyStatementQuery, ExportQuery, NewPayment, PaymentCheck,
+    PaymentCheckList, PaymentPage, PaymentQuery, Statement, StatementPage, StatementQuery,
 };
 
 /// How long the whole of one export may take.
 const EXPORT_TIMEOUT: Duration = Duration::from_secs(60 * 60);
-
-/// The body of a statement, which arrives in chunks.
-#[derive(Debug)]
-pub struct StatementDownload(Response);
-
-impl StatementDownload {
-    /// Returns the next chunk, or `None` after the last. A truncated body is an error.
-    pub async fn read_chunk(&mut self) -> Result<Option<impl AsRef<[u8]> + use<>>, NodeError> {
-        Ok(self.0.chunk().await?)
-    }
-}
+/// How long a check may take. It reads a part of the whole history's index.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl NodeClient {
     /// Returns one page of the payments that satisfy `query`.
     pub async fn list_payments(&self, query: &PaymentQuery) -> Result<PaymentPage, NodeError> {
         fetch_json(self.create_request(Method::GET, &["v1", "payments"]).query(query)).await
+    }
+
+    /// Compares up to 10,000 `payments` with the member's earlier ones, and pays nothing. Returns
+    /// one result for each, in order.
+    pub async fn check_payments(
+        &self,
+        payments: &[NewPayment],
+    ) -> Result<Vec<PaymentCheck>, NodeError> {
+        let request = self.create_request(Method::POST, &["v1", "payment-checks"]);
+        let request = request.json(&BulkRequest { payments: payments.into() });
+        Ok(fetch_json::<PaymentCheckList>(request.timeout(CHECK_TIMEOUT)).await?.data)
     }
 
     /// Returns one page of statements, newest first.
@@ -48,7 +50,7 @@ impl NodeClient {
 
     /// Returns statement `number` with all of its entries in memory.
     pub async fn get_statement(&self, number: u64) -> Result<Statement, NodeError> {
-        super::read_json(self.export_statement(number, &ExportQuery::default()).await?.0).await
+        fetch_json(self.create_export_request(number)).await
     }
 
     /// Starts the download of statement `number`.
@@ -57,7 +59,12 @@ impl NodeClient {
         number: u64,
         query: &ExportQuery,
     ) -> Result<StatementDownload, NodeError> {
-        let request = self.create_request(Method::GET, &["v1", "statements", &number.to_string()]);
-        send(request.query(query).timeout(EXPORT_TIMEOUT)).await.map(StatementDownload)
+        let response = send(self.create_export_request(number).query(query)).await?;
+        Ok(StatementDownload::new(response, query.format.unwrap_or_default()))
+    }
+
+    fn create_export_request(&self, number: u64) -> RequestBuilder {
+        let path = ["v1", "statements", &number.to_string()];
+        self.create_request(Method::GET, &path).timeout(EXPORT_TIMEOUT)
     }
 }

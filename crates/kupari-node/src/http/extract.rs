@@ -8,6 +8,7 @@ use axum::http::request::Parts;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use jiff::SignedDuration;
 use kupari_client::api::ErrorCode;
+use kupari_client::spreadsheet::BYTE_ORDER_MARK;
 use kupari_protocol::api::MAX_WAIT_MS;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer};
@@ -89,6 +90,7 @@ impl<'de> Deserialize<'de> for WaitMs {
 }
 
 /// Reads a body of at most `max_bytes`, whose size stays reserved in `budget` with the result.
+/// Removes a byte order mark, which Windows tools put before JSON.
 pub(super) async fn read_body(
     body: Body,
     max_bytes: usize,
@@ -108,6 +110,9 @@ pub(super) async fn read_body(
         let (mut body, mut buffer) = (Limited::new(body, max_bytes), Vec::new());
         while let Some(frame) = body.frame().await {
             buffer.extend_from_slice(&frame?.into_data().unwrap_or_default());
+        }
+        if buffer.starts_with(BYTE_ORDER_MARK.as_bytes()) {
+            buffer.drain(..BYTE_ORDER_MARK.len());
         }
         Ok::<_, axum::BoxError>(buffer)
     };

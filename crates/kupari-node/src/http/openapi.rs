@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use kupari_client::api::Problem;
+use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
@@ -78,8 +79,34 @@ impl Modify for SharedDefinitions {
 }
 
 /// Built at the first request, because most nodes never get one.
-static DOCUMENT_JSON: LazyLock<String> =
-    LazyLock::new(|| Document::openapi().to_pretty_json().expect("the document serializes"));
+static DOCUMENT_JSON: LazyLock<String> = LazyLock::new(|| {
+    let mut document = json!(Document::openapi());
+    define_event_schemas(&mut document["components"]["schemas"]);
+    format!("{document:#}")
+});
+
+/// Makes `Event` a discriminated union of named objects, such as `PaymentSavedEvent`. It is derived
+/// as an `allOf` over the `oneOf` of `EventData`, which client generators cannot represent.
+fn define_event_schemas(schemas: &mut Value) {
+    const SHAPE: &str = "Event flattens EventData, which is tagged by type";
+    let event = schemas["Event"].take();
+    let data = schemas.as_object_mut().and_then(|map| map.remove("EventData")).expect(SHAPE);
+    let (mut variants, mut mapping) = (Vec::new(), json!({}));
+    for variant in data["oneOf"].as_array().expect(SHAPE) {
+        let event_type = variant["properties"]["type"]["enum"][0].as_str().expect(SHAPE);
+        let words = event_type.split(['.', '_']).chain(["event"]);
+        let name: String = words.map(|word| word[..1].to_uppercase() + &word[1..]).collect();
+        mapping[event_type] = format!("#/components/schemas/{name}").into();
+        variants.push(json!({"$ref": mapping[event_type]}));
+        schemas[name] =
+            json!({"allOf": [event["allOf"][1], variant], "description": variant["description"]});
+    }
+    schemas["Event"] = json!({
+        "description": event["description"],
+        "oneOf": variants,
+        "discriminator": {"propertyName": "type", "mapping": mapping},
+    });
+}
 
 pub(super) async fn get_openapi() -> impl IntoResponse {
     ([(CONTENT_TYPE, "application/json")], DOCUMENT_JSON.as_str())

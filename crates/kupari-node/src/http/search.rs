@@ -1,22 +1,20 @@
 //! Listing and search of the payments that the member sent or received.
 
-use std::borrow::Cow;
-
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{
     Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, Timestamp,
 };
-use kupari_protocol::api::PaymentView;
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
+use kupari_types::text::fold_text;
 use tokio::task::spawn_blocking;
 
-use super::ApiState;
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{Query, check_limit};
 use super::reports::fetch_listing;
 use super::views::convert_payment;
+use super::{Api, ApiState};
 use crate::handle::NodeHandle;
 use crate::reports::{Filter, Progress, ReportError, Row, Search, SearchCursor};
 
@@ -24,7 +22,7 @@ use crate::reports::{Filter, Progress, ReportError, Row, Search, SearchCursor};
 pub(super) const MAX_THREADS: usize = 16;
 const MAX_LIMIT: u32 = 1_000;
 /// The memory of a result with the longest texts and metadata, before it is JSON.
-const ROW_BYTES: usize = 4_096;
+pub(super) const ROW_BYTES: usize = 4_096;
 
 /// List and search payments
 ///
@@ -41,23 +39,31 @@ pub(super) async fn list_payments(
 ) -> Result<HttpResponse, ApiError> {
     let limit = check_limit(query.limit, MAX_LIMIT)? as usize;
     let cursor = parse_cursor(&query)?;
-    let mut search = Search::new(create_filter(&api.node, query)?, cursor, limit);
+    let search = Search::new(create_filter(&api.node, query)?, cursor, limit);
     let _reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
-    let next_cursor = loop {
-        let (reports, listing) = fetch_listing(&api, search.get_list_query()).await?;
+    let (rows, next_cursor) = fetch_page(&api, search).await?;
+    api.read_budget.create_json_response(&PaymentPage {
+        data: rows.into_iter().map(|row| convert_row(&api.node, row)).collect(),
+        next_cursor: next_cursor.map(|cursor| hex::encode(encode(&cursor))),
+    })
+}
+
+/// Returns the payments of one page, and the cursor of the next unless it is the last.
+pub(super) async fn fetch_page(
+    api: &Api,
+    mut search: Search,
+) -> Result<(Vec<Row<'static>>, Option<SearchCursor>), ApiError> {
+    loop {
+        let (reports, listing) = fetch_listing(api, search.get_list_query()).await?;
         // The permit moves to the thread, which outlives a cancelled request.
         let permit = api.search_threads.clone().acquire_owned().await;
         let step = spawn_blocking(move || (search.advance(&reports, listing), search, permit));
         let progress;
         (progress, search, _) = step.await.map_err(|error| ReportError::Io(error.into()))?;
         if let Progress::Complete(next_cursor) = progress? {
-            break next_cursor;
+            return Ok((search.rows, next_cursor));
         }
-    };
-    api.read_budget.create_json_response(&PaymentPage {
-        data: search.rows.into_iter().map(|row| convert_row(&api.node, row)).collect(),
-        next_cursor: next_cursor.map(|cursor| hex::encode(encode(&cursor))),
-    })
+    }
 }
 
 fn parse_cursor(query: &PaymentQuery) -> Result<SearchCursor, ApiError> {
@@ -90,29 +96,24 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
         id: query.id,
         texts: [query.reference, None, query.invoice, query.shipment, query.leg],
         text_parts: [query.reference_contains, query.memo_contains]
-            .map(|part| Some(part?.to_lowercase())),
+            .map(|part| Some(fold_text(&part?))),
+        text_match: query.text_match.unwrap_or_default(),
+        fingerprints: None,
         since_ms: query.since.map(round_up_ms),
         until_ms: query.until.map(round_up_ms),
     })
 }
 
-fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
+pub(super) fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
     let has_remittance = row.remittance.is_some();
-    let view = PaymentView {
-        remittance: row.remittance.map(Cow::into_owned).unwrap_or_default(),
-        payee: row.counterparty,
-        amount: row.amount,
-        options: row.options,
-        accepted_at_ms: row.time_ms,
-        status: row.status,
-    };
-    let payment = convert_payment(node, view);
-    let (payer, payee) = match row.direction {
+    let direction = row.direction;
+    let payment = convert_payment(node, row.into());
+    let (payer, payee) = match direction {
         Direction::Incoming => (payment.payee, payment.payer),
         Direction::Outgoing => (payment.payer, payment.payee),
     };
     ListedPayment {
-        direction: row.direction,
+        direction,
         payer,
         payee,
         amount_minor: payment.amount_minor,

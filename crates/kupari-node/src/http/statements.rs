@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
-use axum::response::{IntoResponse, Response};
+use axum::http::Version;
+use axum::http::header::{
+    CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use kupari_client::api::{
     ErrorCode, ExportQuery, Problem, Statement, StatementPage, StatementQuery,
@@ -77,6 +80,7 @@ pub(super) async fn get_statement(
     _: Caller,
     Query(query): Query<ExportQuery>,
     Path(number): Path<u64>,
+    version: Version,
 ) -> Result<Response, ApiError> {
     let format = query.format.unwrap_or_default();
     let permit = api.exports.clone().try_acquire_owned().map_err(|_| RequestError::Overloaded)?;
@@ -96,9 +100,18 @@ pub(super) async fn get_statement(
     let (reports, listing) = fetch_listing(&api, ListQuery::default()).await?;
     period.check_complete(&listing)?;
     // The permit moves to each thread, which outlives a cancelled request.
-    let opening = spawn_blocking(move || (reports.open_view(listing.history_end), permit));
-    let (view, permit) = opening.await.map_err(|error| ReportError::Io(error.into()))?;
-    let view = view?;
+    let preparation = spawn_blocking(move || {
+        let view = reports.open_view(listing.history_end)?;
+        // HTTP/1.0, which nginx uses by default, has no chunks. Only the length then tells a
+        // complete body from a closed connection, which is worth a second pass.
+        let mut counter = (version == Version::HTTP_10).then_some(ByteCounter(0));
+        if let Some(counter) = &mut counter {
+            export_statement(&period, &view, format, counter)?;
+        }
+        Ok::<_, ReportError>((period, view, counter, permit))
+    });
+    let (period, view, counter, permit) =
+        preparation.await.map_err(|error| ReportError::Io(error.into()))??;
 
     let (content_type, extension) = format.get_file_type();
     let file_name = format!("{}-statement-{number}.{extension}", committee.get_name(member));
@@ -120,7 +133,8 @@ pub(super) async fn get_statement(
         (X_CONTENT_TYPE_OPTIONS, "nosniff".to_owned()),
     ];
     let stream = futures_util::stream::poll_fn(move |context| chunks.poll_recv(context));
-    Ok((headers, Body::from_stream(stream)).into_response())
+    let length = AppendHeaders(counter.map(|ByteCounter(count)| (CONTENT_LENGTH, count)));
+    Ok((headers, length, Body::from_stream(stream)).into_response())
 }
 
 /// Asks the ledger `query` about this node's member.
@@ -138,6 +152,20 @@ pub(super) async fn fetch_settlements(
         };
     let detail = format!("statements need the ledger's settlements: {cause}");
     Err(ApiError(Problem::new(ErrorCode::NotReady, detail)))
+}
+
+/// Counts bytes and discards them.
+struct ByteCounter(u64);
+
+impl Write for ByteCounter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Passes bytes to a response's body, and blocks while the client is behind.

@@ -31,7 +31,8 @@ impl Row<'_> {
         Row { remittance: self.remittance.map(|it| Cow::Owned(it.into_owned())), ..self }
     }
 
-    pub(super) fn get_public_status(&self) -> json::PaymentStatus {
+    /// Returns the status as the API names it.
+    pub fn get_public_status(&self) -> json::PaymentStatus {
         match self.status {
             PaymentStatus::Queued { .. } => json::PaymentStatus::Queued,
             PaymentStatus::Pending { .. } => json::PaymentStatus::Pending,
@@ -54,6 +55,20 @@ impl From<PaymentView> for Row<'static> {
             options: view.options,
             status: view.status,
             time_ms: view.accepted_at_ms,
+        }
+    }
+}
+
+/// The counterparty becomes the payee, whatever the direction.
+impl From<Row<'_>> for PaymentView {
+    fn from(row: Row<'_>) -> Self {
+        Self {
+            remittance: row.remittance.map(Cow::into_owned).unwrap_or_default(),
+            payee: row.counterparty,
+            amount: row.amount,
+            options: row.options,
+            accepted_at_ms: row.time_ms,
+            status: row.status,
         }
     }
 }

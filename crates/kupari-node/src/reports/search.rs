@@ -242,7 +242,7 @@ impl Search {
             for segment in late_segments {
                 let sequences = segment.summary.find_sequences(header.payer);
                 if sequences.is_some_and(|it| it.contains(&header.first_sequence)) {
-                    segment.find_entries(&(key..=key), &mut late_offsets)?;
+                    late_offsets.extend(segment.find_entries(&[key..=key])?);
                 }
             }
             if late_offsets

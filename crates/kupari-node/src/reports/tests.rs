@@ -30,6 +30,7 @@ fn create_random_filter(rng: &mut StdRng, end_ms: u64) -> Filter {
         text_parts: [f.then(|| "text 3".to_owned()), None],
         since_ms: g.then(|| rng.random_range(0..end_ms)),
         until_ms: h.then(|| rng.random_range(0..end_ms)),
+        ..Filter::default()
     }
 }
 

@@ -1,9 +1,11 @@
 //! A payment as a client submits it.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::text::{is_equivalent, normalize_text};
 use kupari_types::{Committee, MAX_ID_BYTES, MemberId, REMITTANCE_TEXTS, Remittance};
 
 const MAX_METADATA_ENTRIES: usize = 16;
@@ -117,6 +119,13 @@ impl PaymentOptions {
         self.metadata.iter().map(|(key, value)| key.len() + value.len()).sum()
     }
 
+    fn normalize_metadata(&self) -> BTreeSet<[Cow<'_, str>; 2]> {
+        self.metadata
+            .iter()
+            .map(|(key, value)| [normalize_text(key), normalize_text(value)])
+            .collect()
+    }
+
     /// Checks the options' limits.
     pub fn validate(&self) -> Result<(), PaymentError> {
         if self.process_after_ms.zip(self.expires_at_ms).is_some_and(|(due, expiry)| expiry <= due)
@@ -156,22 +165,21 @@ impl PaymentRequest {
 
     /// Returns the API name of the first field in which `self` differs from the `accepted` payment.
     /// The options are compared only if `are_options_known`.
-    pub(crate) fn find_different_field(
+    pub fn find_different_field(
         &self,
         accepted: &super::PaymentView,
         are_options_known: bool,
     ) -> Option<&'static str> {
         let texts = self.remittance.list_texts().into_iter().zip(accepted.remittance.list_texts());
-        // Most texts are empty, and `memcmp` with AVX-512 is slow on their dangling pointers.
         let texts = REMITTANCE_TEXTS.into_iter().zip(texts);
-        let texts = texts.map(|((name, _), (a, b))| (name, a.len() + b.len() > 0 && a != b));
+        let texts = texts.map(|((name, _), (a, b))| (name, !is_equivalent(a, b)));
         let (a, b) = (&*self.options, &*accepted.options);
         let options = [
             ("on_insufficient_funds", a.on_insufficient_funds != b.on_insufficient_funds),
             ("priority", a.priority != b.priority),
             ("process_after", a.process_after_ms != b.process_after_ms),
             ("expires_at", a.expires_at_ms != b.expires_at_ms),
-            ("metadata", a.metadata != b.metadata),
+            ("metadata", a.normalize_metadata() != b.normalize_metadata()),
         ];
         [("payee", self.payee != accepted.payee), ("amount_minor", self.amount != accepted.amount)]
             .into_iter()

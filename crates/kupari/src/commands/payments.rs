@@ -4,7 +4,10 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use kupari_client::amount::format_decimal;
-use kupari_client::api::{Direction, ListedPayment, Order, PaymentQuery, PaymentStatus, Timestamp};
+use kupari_client::api::{
+    Direction, ListedPayment, Order, PaymentQuery, PaymentStatus, TextMatch, Timestamp,
+};
+use kupari_client::time::parse_timestamp;
 
 use crate::connection::ConnectionArgs;
 
@@ -24,7 +27,7 @@ pub struct Args {
     /// The payer's id of the payment.
     #[arg(long)]
     id: Option<String>,
-    /// The whole reference, exactly.
+    /// The whole reference.
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
     /// A part of the reference, in any letter case. Slow on a long history without other filters.
@@ -33,20 +36,23 @@ pub struct Args {
     /// A part of the memo, like --reference-contains.
     #[arg(long, value_name = "TEXT")]
     memo_contains: Option<String>,
-    /// The invoice number, exactly.
+    /// The invoice number.
     #[arg(long, value_name = "TEXT")]
     invoice: Option<String>,
-    /// The shipment id, exactly.
+    /// The shipment id.
     #[arg(long, value_name = "TEXT")]
     shipment: Option<String>,
-    /// The leg of the shipment, exactly.
+    /// The leg of the shipment.
     #[arg(long, value_name = "TEXT")]
     leg: Option<String>,
+    /// `exact`, or `loose` to ignore letter case, spaces and punctuation in ids and whole texts.
+    #[arg(long, value_name = "MODE")]
+    text_match: Option<TextMatch>,
     /// The earliest time, inclusive, in RFC 3339, such as 2027-01-07T00:00:00+02:00.
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     since: Option<Timestamp>,
     /// The latest time, exclusive, in RFC 3339.
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     until: Option<Timestamp>,
     /// Which payments come first: `newest` or `oldest`.
     #[arg(long, default_value = "newest")]
@@ -76,6 +82,7 @@ pub async fn run(args: Args) -> Result<()> {
         invoice: args.invoice,
         shipment: args.shipment,
         leg: args.leg,
+        text_match: args.text_match,
         since: args.since,
         until: args.until,
         order: Some(args.order),

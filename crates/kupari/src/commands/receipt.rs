@@ -79,6 +79,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     let ReceiptDocument {
+        network_id,
         payer,
         payee,
         sequence,
@@ -87,11 +88,12 @@ pub async fn run(args: Args) -> Result<()> {
         id,
         reference,
         details,
-        ..
+        proof: _,
     } = document;
     if args.json {
         let result = json!({
             "status": status,
+            "network_id": network_id,
             "payer": payer,
             "payee": payee,
             "sequence": sequence,
@@ -103,12 +105,18 @@ pub async fn run(args: Args) -> Result<()> {
         });
         println!("{result}");
     } else {
-        // The reference is the payer's text, so it is quoted and escaped.
+        // The payer's texts are quoted and escaped.
         let reference = reference.map_or("withheld".to_owned(), |text| format!("{text:?}"));
         let amount = format_decimal(amount_minor);
         println!(
             "{status}: {payer} paid {payee} {amount} {currency}, sequence {sequence}, reference {reference}"
         );
+        let details = details.unwrap_or_default();
+        let texts = id.as_deref().map(|id| ("id", id)).into_iter().chain(details.list_fields());
+        for (name, text) in texts.filter(|(_, text)| !text.is_empty()) {
+            println!("{name}: {text:?}");
+        }
+        println!("network: {network_id}");
     }
     Ok(())
 }

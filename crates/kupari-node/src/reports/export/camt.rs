@@ -1,6 +1,8 @@
 //! A statement as an ISO 20022 BankToCustomerStatement, camt.053.001.08.
 //!
-//! Its balances are settled balances, so every entry is booked at the time of the settlement.
+//! Its balances are settled balances, so every entry is booked on the UTC day of the settlement.
+//! Importers require some of what the schema makes optional: dates rather than times, `TtlNtries`
+//! and the account's servicer.
 
 use std::borrow::Cow;
 use std::io::{self, Write};
@@ -15,12 +17,13 @@ use crate::reports::{IndexView, Period};
 /// The schema gives amounts and sums 18 digits.
 const AMOUNT_LIMIT: u128 = 10u128.pow(18);
 const MAX_ACCOUNT_ID_CHARS: usize = 34;
-const MAX_END_TO_END_ID_CHARS: usize = 35;
+const MAX_IDENTIFIER_CHARS: usize = 35;
 
-/// Returns the sums of the credit entries and of the debit entries.
-fn compute_sums(summary: &StatementSummary) -> [u128; 2] {
+/// Returns the sums of the credit entries, of the debit entries and of all entries.
+fn compute_sums(summary: &StatementSummary) -> [u128; 3] {
     let debit_sum = summary.sent_minor + summary.withdrawn_minor + summary.released_minor;
-    [summary.received_minor + summary.deposited_minor, debit_sum]
+    let credit_sum = summary.received_minor + summary.deposited_minor;
+    [credit_sum, debit_sum, credit_sum + debit_sum]
 }
 
 pub(super) fn can_represent(summary: &StatementSummary) -> bool {
@@ -64,7 +67,8 @@ pub(super) fn write_document(
     writeln!(
         output,
         "<Acct><Id><Othr><Id>{member:.MAX_ACCOUNT_ID_CHARS$}</Id></Othr></Id><Ccy>{currency}</Ccy>\
-         <Ownr><Nm>{member}</Nm></Ownr></Acct>"
+         <Ownr><Nm>{member}</Nm></Ownr><Svcr><FinInstnId><Nm>Kupari</Nm>\
+         <Othr><Id>kupari-{network_prefix}</Id></Othr></FinInstnId></Svcr></Acct>"
     )?;
     for (code, amount, time) in [
         ("OPBD", summary.opening_minor, summary.opened_at.unwrap_or(*settled_at)),
@@ -73,18 +77,21 @@ pub(super) fn write_document(
         writeln!(
             output,
             "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy=\"{currency}\">{}</Amt>\
-             <CdtDbtInd>CRDT</CdtDbtInd><Dt><DtTm>{time}</DtTm></Dt></Bal>",
-            format_decimal(amount)
+             <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>{}</Dt></Dt></Bal>",
+            format_decimal(amount),
+            time.strftime("%F")
         )?;
     }
-    let [credit_sum, debit_sum] = compute_sums(summary).map(format_decimal);
+    let [credit_sum, debit_sum, total_sum] = compute_sums(summary).map(format_decimal);
     writeln!(
         output,
-        "<TxsSummry><TtlCdtNtries><Sum>{credit_sum}</Sum></TtlCdtNtries>\
+        "<TxsSummry><TtlNtries><Sum>{total_sum}</Sum></TtlNtries>\
+         <TtlCdtNtries><Sum>{credit_sum}</Sum></TtlCdtNtries>\
          <TtlDbtNtries><Sum>{debit_sum}</Sum></TtlDbtNtries></TxsSummry>"
     )?;
     let dates = format!(
-        "<BookgDt><DtTm>{settled_at}</DtTm></BookgDt><ValDt><DtTm>{settled_at}</DtTm></ValDt>"
+        "<BookgDt><Dt>{0}</Dt></BookgDt><ValDt><Dt>{0}</Dt></ValDt>",
+        settled_at.strftime("%F")
     );
     let counts = period.write_entries(view, |entry| write_entry(period, entry, &dates, output))?;
     writeln!(
@@ -116,36 +123,56 @@ fn write_entry(
         write!(output, "<AcctSvcrRef>{}-{sequence}</AcctSvcrRef>", payer.0)?;
     }
     let id = entry.id.as_deref();
-    let short_id = id.filter(|id| id.chars().count() <= MAX_END_TO_END_ID_CHARS);
+    let short_id = id.filter(|id| id.chars().count() <= MAX_IDENTIFIER_CHARS);
     write!(
         output,
         "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>{family}</Cd><SubFmlyCd>BOOK</SubFmlyCd></Fmly></Domn>\
          <Prtry><Cd>{kind}</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>\
          <Refs><EndToEndId>{}</EndToEndId></Refs>\
-         <RltdPties><{role}><Pty><Nm>{counterparty}</Nm></Pty></{role}></RltdPties>",
+         <RltdPties><{role}><Pty><Nm>{counterparty}</Nm></Pty></{role}><{role}Acct><Id><Othr>\
+         <Id>{counterparty:.MAX_ACCOUNT_ID_CHARS$}</Id></Othr></Id></{role}Acct></RltdPties>",
         escape_text(short_id.unwrap_or("NOTPROVIDED"))
     )?;
     write_remittance(entry, output)?;
     if let Some(saved_at) = entry.saved_at {
         write!(output, "<RltdDts><AccptncDtTm>{saved_at}</AccptncDtTm></RltdDts>")?;
     }
+    // Importers would show `AddtlTxInf` or `AddtlNtryInf` instead of the reference.
     if let Some(long_id) = id.filter(|_| short_id.is_none()) {
-        write!(output, "<AddtlTxInf>{}</AddtlTxInf>", escape_text(long_id))?;
+        write!(
+            output,
+            "<SplmtryData><Envlp><PaymentId xmlns=\"urn:kupari\">{}</PaymentId></Envlp></SplmtryData>",
+            escape_text(long_id)
+        )?;
     }
     output.write_all(b"</TxDtls></NtryDtls></Ntry>\n")
 }
 
+/// Returns whether `reference` has the form of a creditor's reference, by which importers match
+/// invoices: one word with a digit, a grouped number, or a grouped ISO 11649 reference.
+fn is_creditor_reference(reference: &str) -> bool {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let is_iso_11649 = reference.strip_prefix("RF").is_some_and(|rest| rest.starts_with(is_digit));
+    let is_grouped = |group: &str| group.chars().all(is_digit) || is_iso_11649 && group.len() <= 4;
+    reference.contains(is_digit)
+        && reference.chars().count() <= MAX_IDENTIFIER_CHARS
+        && (!reference.contains(char::is_whitespace) || reference.split(' ').all(is_grouped))
+}
+
 fn write_remittance(entry: &StatementEntry<'_>, output: &mut impl Write) -> io::Result<()> {
     let RemittanceDetails { memo, invoice, shipment, leg } = &entry.details;
-    let unstructured = [
-        ("<Ustrd>", entry.reference.as_deref().unwrap_or_default(), "</Ustrd>"),
-        ("<Ustrd>", memo, "</Ustrd>"),
-    ];
+    let reference = entry.reference.as_deref().unwrap_or_default();
+    let unstructured = [("<Ustrd>", reference, "</Ustrd>"), ("<Ustrd>", memo, "</Ustrd>")];
     let structured = [
         (
             "<RfrdDocInf><Tp><CdOrPrtry><Cd>CINV</Cd></CdOrPrtry></Tp><Nb>",
             &**invoice,
             "</Nb></RfrdDocInf>",
+        ),
+        (
+            "<CdtrRefInf><Tp><CdOrPrtry><Cd>SCOR</Cd></CdOrPrtry></Tp><Ref>",
+            if is_creditor_reference(reference) { reference } else { "" },
+            "</Ref></CdtrRefInf>",
         ),
         ("<AddtlRmtInf>shipment ", shipment, "</AddtlRmtInf>"),
         ("<AddtlRmtInf>leg ", leg, "</AddtlRmtInf>"),
@@ -163,4 +190,19 @@ fn write_remittance(entry: &StatementEntry<'_>, output: &mut impl Write) -> io::
         children.extend(["<Strd>", &structured_children, "</Strd>"]);
     }
     if children.is_empty() { Ok(()) } else { write!(output, "<RmtInf>{children}</RmtInf>") }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_identifiers_are_creditor_references() {
+        for text in ["RF712348231", "RF45 G72U UR", "12345 67890 7", "INV/2027/0088"] {
+            assert!(is_creditor_reference(text), "{text}");
+        }
+        for text in ["", "Freight", "Invoice 88", "RF18 and others", &"1".repeat(36)] {
+            assert!(!is_creditor_reference(text), "{text}");
+        }
+    }
 }

@@ -3,8 +3,9 @@
 use std::ops::RangeInclusive;
 
 use kupari_client::api::{Direction, PaymentStatus};
+use kupari_types::text::simplify_text;
 use kupari_types::{Header, MemberId};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const VALUE_BITS: u32 = 38;
 /// Fits every member and the ledger.
@@ -12,8 +13,8 @@ const MEMBER_BITS: u32 = 11;
 const _: () = assert!(kupari_types::MAX_MEMBER_COUNT < 1 << MEMBER_BITS);
 
 /// Selects the entries with a payment that has some property. Keys may collide, so a reader
-/// checks the payments themselves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// checks the payments themselves. Texts are simplified, so one key serves every `TextMatch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::reports) struct Key(pub(super) u64);
 
 /// The direction and the final status of a payment, as the history records them.
@@ -48,12 +49,20 @@ impl Key {
     }
 
     pub fn from_id(id: &str) -> Self {
-        Self::new(1, xxh3_64(id.as_bytes()))
+        Self::new(1, xxh3_64(simplify_text(id).as_bytes()))
     }
 
     /// Returns the key of the remittance text at `index`. An empty text is not indexed.
     pub fn from_text(index: usize, text: &str) -> Option<Self> {
-        (!text.is_empty()).then(|| Self::new(2, xxh3_64(text.as_bytes()) ^ index as u64))
+        (!text.is_empty())
+            .then(|| Self::new(2, xxh3_64(simplify_text(text).as_bytes()) ^ index as u64))
+    }
+
+    /// Returns the key of an outgoing payment that has a reference and no invoice. The reference's
+    /// own key would not do, because all of a member's payments may have the same reference.
+    pub fn from_sole_reference(payee: MemberId, amount: u64, reference: &str) -> Self {
+        let seed = amount << MEMBER_BITS | u64::from(payee.0);
+        Self::new(2, xxh3_64_with_seed(simplify_text(reference).as_bytes(), seed))
     }
 
     /// Returns the key of the late details of the batch `header`.

@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_client::api::Direction;
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
 use kupari_types::MemberId;
 use kupari_types::encoding::{decode, encode};
 
 use super::{Class, Key};
+use crate::reports::fingerprint::get_sole_reference;
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;
@@ -152,6 +154,11 @@ impl SegmentBuilder {
                 texts
                     .filter_map(|(index, text)| Key::from_text(index, text))
                     .for_each(&mut add_key);
+                if row.direction == Direction::Outgoing
+                    && let Some(reference) = get_sole_reference(remittance)
+                {
+                    add_key(Key::from_sole_reference(row.counterparty, row.amount, reference));
+                }
             }
         }
         for header in entry.iter_headers() {
@@ -223,44 +230,51 @@ impl Segment {
         Ok((Self { summary, postings }, next_offset))
     }
 
-    /// Appends to `offsets` the start of each entry with one of `keys`, once for each such key.
-    pub fn find_entries(
-        &self,
-        keys: &RangeInclusive<Key>,
-        offsets: &mut Vec<u64>,
-    ) -> io::Result<()> {
-        let (first, last) =
-            (keys.start().0 << OFFSET_BITS, keys.end().0 << OFFSET_BITS | OFFSET_MASK);
-        let get_offset = |posting: u64| self.summary.start_offset + (posting & OFFSET_MASK);
-        match &self.postings {
-            Postings::Memory(postings) => {
-                let postings = postings[postings.partition_point(|&it| it < first)..].iter();
-                offsets.extend(postings.copied().take_while(|&it| it <= last).map(get_offset));
-            }
-            Postings::Sealed { file, bytes, pages } => {
-                let start = pages.partition_point(|it| it.first_posting <= first).saturating_sub(1);
-                let end = pages.partition_point(|it| it.first_posting <= last);
-                for (index, page) in pages.iter().enumerate().take(end).skip(start) {
-                    let page_offset = bytes.start + (index * PAGE_BYTES) as u64;
-                    let range = page_offset..bytes.end.min(page_offset + PAGE_BYTES as u64);
-                    let page_bytes = file.read_page(range, page.checksum)?;
-                    let postings = page_bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-                    offsets
-                        .extend(postings.filter(|it| (first..=last).contains(it)).map(get_offset));
+    /// Returns the increasing offsets of the entries with a key in one of `key_ranges`. If those are
+    /// in increasing order, no page is read twice.
+    pub fn find_entries(&self, key_ranges: &[RangeInclusive<Key>]) -> io::Result<Vec<u64>> {
+        let (mut offsets, mut cached_page) = (Vec::new(), (None, Vec::new()));
+        for keys in key_ranges {
+            let (first, last) =
+                (keys.start().0 << OFFSET_BITS, keys.end().0 << OFFSET_BITS | OFFSET_MASK);
+            let mut add_matches = |postings: &[u64]| {
+                let rest = &postings[postings.partition_point(|&posting| posting < first)..];
+                let matches = rest.iter().take_while(|&&posting| posting <= last);
+                offsets.extend(
+                    matches.map(|posting| self.summary.start_offset + (posting & OFFSET_MASK)),
+                );
+            };
+            match &self.postings {
+                Postings::Memory(postings) => add_matches(postings),
+                Postings::Sealed { file, bytes, pages } => {
+                    let start =
+                        pages.partition_point(|page| page.first_posting <= first).saturating_sub(1);
+                    let end = pages.partition_point(|page| page.first_posting <= last);
+                    for (index, page) in (start..).zip(&pages[start..end]) {
+                        if cached_page.0 != Some(index) {
+                            let page_offset = bytes.start + (index * PAGE_BYTES) as u64;
+                            let range = page_offset..bytes.end.min(page_offset + PAGE_BYTES as u64);
+                            cached_page = (Some(index), file.read_page(range, page.checksum)?);
+                        }
+                        add_matches(&cached_page.1);
+                    }
                 }
             }
         }
-        Ok(())
+        offsets.sort_unstable();
+        offsets.dedup();
+        Ok(offsets)
     }
 }
 
 impl SegmentFile {
-    fn read_page(&self, range: Range<u64>, checksum: u32) -> io::Result<Vec<u8>> {
+    fn read_page(&self, range: Range<u64>, checksum: u32) -> io::Result<Vec<u64>> {
         let page = read_bytes(&self.file, range).ok();
-        page.filter(|page| crc32fast::hash(page) == checksum).ok_or_else(|| {
+        let page = page.filter(|page| crc32fast::hash(page) == checksum).ok_or_else(|| {
             self.is_corrupt.store(true, Ordering::Relaxed);
             let message = "the search index is corrupt, and will be rebuilt";
             io::Error::new(io::ErrorKind::InvalidData, message)
-        })
+        })?;
+        Ok(page.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
     }
 }

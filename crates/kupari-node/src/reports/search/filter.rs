@@ -1,11 +1,15 @@
 //! The conditions of a search, as a test of one payment and as a lookup in the index.
 
+use std::borrow::Cow;
 use std::io;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
+use std::sync::Arc;
 
-use kupari_client::api::{Direction, PaymentStatus};
+use kupari_client::api::{Direction, PaymentStatus, TextMatch};
 use kupari_types::MemberId;
+use kupari_types::text::{fold_text, is_equivalent, simplify_text};
 
+use crate::reports::FingerprintSet;
 use crate::reports::index::{Class, Key, Segment, TimeRange};
 use crate::reports::row::Row;
 
@@ -19,7 +23,10 @@ pub struct Filter {
     pub id: Option<String>,
     /// Whole texts, in the order of [`kupari_types::REMITTANCE_TEXTS`].
     pub texts: [Option<String>; 5],
-    /// Parts of the first texts, in lower case.
+    pub text_match: TextMatch,
+    /// A payment must have one of these.
+    pub fingerprints: Option<Arc<FingerprintSet>>,
+    /// Parts of the first texts, after [`fold_text`].
     pub text_parts: [Option<String>; 2],
     pub since_ms: Option<u64>,
     pub until_ms: Option<u64>,
@@ -33,12 +40,24 @@ impl Filter {
             && self.direction.is_none_or(|it| it == row.direction)
             && self.status.is_none_or(|it| it == row.get_public_status())
             && self.overlaps_times(TimeRange::new(row.time_ms))
-            && self.id.as_ref().is_none_or(|it| Some(it) == id)
-            && iter_present(&self.texts)
-                .all(|(index, text)| texts.is_some_and(|it| it[index] == text))
-            && iter_present(&self.text_parts).all(|(index, part)| {
-                texts.is_some_and(|it| it[index].to_lowercase().contains(part))
+            && self
+                .id
+                .as_ref()
+                .is_none_or(|expected| id.is_some_and(|id| self.matches_text(id, expected)))
+            && iter_present(&self.texts).all(|(index, text)| {
+                texts.is_some_and(|texts| self.matches_text(texts[index], text))
             })
+            && iter_present(&self.text_parts).all(|(index, part)| {
+                texts.is_some_and(|texts| fold_text(texts[index]).contains(part))
+            })
+            && self.fingerprints.as_ref().is_none_or(|fingerprints| fingerprints.matches(row))
+    }
+
+    fn matches_text(&self, text: &str, expected: &str) -> bool {
+        match self.text_match {
+            TextMatch::Exact => is_equivalent(text, expected),
+            TextMatch::Loose => simplify_text(text) == simplify_text(expected),
+        }
     }
 
     fn overlaps_times(&self, TimeRange { earliest_ms, latest_ms }: TimeRange) -> bool {
@@ -48,7 +67,9 @@ impl Filter {
 
     /// Returns whether the index has a key for one of the texts.
     pub(super) fn is_lookup(&self) -> bool {
-        self.id.is_some() || iter_present(&self.texts).any(|(_, text)| !text.is_empty())
+        self.id.is_some()
+            || self.fingerprints.is_some()
+            || iter_present(&self.texts).any(|(_, text)| !text.is_empty())
     }
 
     pub(super) fn admits_unfinished(&self) -> bool {
@@ -90,10 +111,11 @@ impl Filter {
             iter_present(&self.texts).filter_map(|(index, text)| Key::from_text(index, text));
         let classes = self.list_classes().into_iter();
         let party_keys = classes.map(|class| Key::select_parties(class, self.counterparty));
-        let text_keys = id_key.into_iter().chain(exact_keys).map(|key| vec![key..=key]);
+        let text_keys = id_key.into_iter().chain(exact_keys).map(|key| vec![key..=key].into());
+        let fingerprint_keys = self.fingerprints.iter().map(|set| Cow::from(&set.key_ranges));
         let mut intersection: Option<Vec<u64>> = None;
-        for key_ranges in text_keys.chain([party_keys.collect()]) {
-            let mut offsets = find_union(segment, &key_ranges)?;
+        for key_ranges in text_keys.chain(fingerprint_keys).chain([party_keys.collect()]) {
+            let mut offsets = segment.find_entries(&key_ranges)?;
             if let Some(earlier) = &intersection {
                 offsets.retain(|offset| earlier.binary_search(offset).is_ok());
             }
@@ -110,12 +132,4 @@ impl Filter {
 /// Iterates over the `texts` that are set, with their indexes.
 fn iter_present(texts: &[Option<String>]) -> impl Iterator<Item = (usize, &str)> {
     texts.iter().enumerate().filter_map(|(index, text)| Some((index, text.as_deref()?)))
-}
-
-fn find_union(segment: &Segment, key_ranges: &[RangeInclusive<Key>]) -> io::Result<Vec<u64>> {
-    let mut offsets = Vec::new();
-    key_ranges.iter().try_for_each(|keys| segment.find_entries(keys, &mut offsets))?;
-    offsets.sort_unstable();
-    offsets.dedup();
-    Ok(offsets)
 }

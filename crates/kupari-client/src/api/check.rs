@@ -1,0 +1,31 @@
+//! The comparison of payments with the member's earlier ones, before they are submitted.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{ListedPayment, Problem};
+
+/// The response to `POST /v1/payment-checks`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentCheckList {
+    /// One result for each row of the request, in the same order.
+    pub data: Vec<PaymentCheck>,
+}
+
+/// What a submission of one payment would meet. It has no field if the payment is valid and new.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentCheck {
+    /// Why a submission would be rejected.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub error: Option<Box<Problem>>,
+    /// The payment that has this id. A submission would create no other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub existing: Option<Box<ListedPayment>>,
+    /// If the id is new, the latest payment to this payee that has not failed and seems to pay the
+    /// same invoice. A submission would pay it again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub duplicate_of: Option<Box<ListedPayment>>,
+}
