@@ -77,8 +77,15 @@ check_guard decided-reservation kupari-protocol/src/watcher/transactions.rs \
 check_guard checked-forwarding $leader/aggregator.rs \
     '&& matches!(validate_batch(context, &queued.batch), Validation::Fresh | Validation::Known)' ''
 check_guard inherited-ids kupari-protocol/src/node.rs \
-    'leader.note_inherited_history(&inherited_history);' ''
-check_guard inherited-pending-ids $leader.rs '.chain(pending_ids)' ''
+    'state.outbox(), &inherited_history' 'state.outbox(), &[]'
+check_guard certified-ids $leader/id_registry.rs \
+    'if self.unindexed.get(id) != Some(&state) {' \
+    'if entry.iter_headers().count() > 0 { self.unindexed.remove(id); } else {'
+check_guard cancelled-ids $leader/clients.rs 'context.record(Record::CancelId(id.to_owned()));' ''
+check_guard reads-wait-for-commit $leader/clients.rs \
+    '_ => context.after_commit(action),' \
+    'Work::Other(Request::GetPayment { .. }) => context.gate.push_read(action), _ => context.after_commit(action),'
+check_guard confirmed-feed-end $leader/clients.rs '!call.is_confirmed' 'false'
 check_guard forgotten-batch kupari-protocol/src/state.rs 'it.amount == request.amount' 'false'
 check_guard launch-deadline $leader/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
 check_guard missing-range kupari-protocol/src/state/coverage.rs \

@@ -1,7 +1,7 @@
 //! The calls that a member's own clients make, independent of HTTP.
 //!
 //! The leader executes every [`Request`]; another node forwards it. A [`Response`] reflects only
-//! committed state, and is never older than a response that was returned before the request.
+//! committed state, and includes everything that the leader had decided before the request.
 
 mod balance;
 mod event;
@@ -55,7 +55,8 @@ pub enum Request {
         /// The payment's id.
         id: String,
     },
-    /// Cancels a payment if it is queued. Answered with [`Response::Payment`] in any status.
+    /// Cancels a payment if it is queued. Answered with [`Response::Payment`] in any status. After
+    /// [`RequestError::NotFound`], a payment with this id is cancelled as it arrives.
     Cancel {
         /// The payment's id.
         id: String,

@@ -3,7 +3,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | A payment, in order | `clients`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
+//! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
 //! | Never signing twice | `gate`, `rules`, `payer`, `recovery` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `peers` |
 //! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher` |
@@ -28,9 +28,9 @@ mod endorser;
 mod evidence;
 mod feed;
 mod fetch_queue;
-mod finished_ids;
 mod finisher;
 mod gate;
+mod id_registry;
 mod invalid;
 mod jobs;
 mod ledger_clock;
@@ -64,6 +64,7 @@ use endorser::Endorser;
 use feed::Feed;
 use finisher::Finisher;
 use gate::{Gate, Released};
+pub(crate) use id_registry::IdRegistry;
 use jobs::JobQueue;
 pub(crate) use ledger_clock::LedgerClock;
 use page_check::PageChecker;
@@ -88,6 +89,7 @@ pub(crate) struct LeaderOptions {
     pub tuning: Tuning,
     /// The state after the whole log, including its uncommitted entries.
     pub state: MemberState,
+    pub ids: IdRegistry,
     pub rng: StdRng,
     pub now: Time,
 }
@@ -153,16 +155,9 @@ impl Leader {
         }
     }
 
-    /// Takes the history that the uncommitted entries of earlier terms will add. A payment that they
-    /// both accept and finish is in neither outbox, and a retry of it must still be recognized.
-    /// The same goes for their pending batch, whose certificate may arrive before they commit.
-    pub fn note_inherited_history(&mut self, entries: &[HistoryEntry]) {
-        let pending = self.context.state().outbox().pending().cloned();
-        let payments = pending.iter().flat_map(|batch| &batch.payments);
-        let pending_ids = payments.map(|(_, payment)| payment.id());
-        for id in entries.iter().flat_map(HistoryEntry::get_payment_ids).chain(pending_ids) {
-            self.context.finished_ids.insert(&self.context.gate, id);
-        }
+    /// Takes an entry that the history has appended.
+    pub fn note_history_entry(&mut self, entry: &HistoryEntry) {
+        self.context.ids.note_indexed(entry);
     }
 
     pub fn term(&self) -> Term {
@@ -192,9 +187,7 @@ impl Leader {
 
     /// Returns the records of the committed entry at `index`, if this leader created it.
     pub fn take_records(&mut self, index: u64) -> Option<Vec<Record>> {
-        let records = self.context.gate.take_records(index)?;
-        self.context.finished_ids.remove_applied(&self.context.gate);
-        Some(records)
+        self.context.gate.take_records(index)
     }
 
     /// Returns whether a client has asked for a checkpoint since the last call.

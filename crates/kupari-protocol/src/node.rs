@@ -21,7 +21,7 @@ use transfer::PageRequest;
 use crate::Tuning;
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryPosition, HistoryStore};
-use crate::leader::{Committed, Leader, LeaderOptions, LedgerClock};
+use crate::leader::{Committed, IdRegistry, Leader, LeaderOptions, LedgerClock};
 use crate::message::Bundle;
 use crate::node_io::{Effect, Input, Origin, SiblingMessage};
 use crate::state::{HistorySink, MemberState};
@@ -382,13 +382,13 @@ impl<H: HistoryStore> Node<H> {
             committee: self.committee.clone(),
             member: self.options.member,
             tuning: self.options.tuning.clone(),
+            ids: IdRegistry::new(state.outbox(), &inherited_history),
             state,
             rng: StdRng::from_rng(&mut self.rng),
             now: self.now,
         };
         let leader =
             self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
-        leader.note_inherited_history(&inherited_history);
         if let Some(view) = &self.ledger_view {
             leader.handle_ledger_view(view, &self.ledger_clock);
         }

@@ -14,6 +14,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use self::feed::Feed;
 pub(crate) use self::payments::TrackedPayment;
+use crate::faults::FaultKind;
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{Event, GroupId, START_UNIX_MS, Simulation};
 
@@ -42,11 +43,15 @@ pub(crate) struct Call {
 enum CallKind {
     /// Each payment's index, and the rank of its known status.
     Payments(Vec<(usize, u8)>),
+    /// The same for a cancellation.
+    Cancel(usize, u8),
     /// Reuses an accepted id with another reference.
     ConflictingSubmit,
     Events {
         generation: u32,
         start_index: usize,
+        /// The number of events that the client had read.
+        known_count: usize,
     },
     Receipt {
         sequence: u64,
@@ -143,6 +148,35 @@ impl Simulation {
             indexes.push(index);
         }
         self.submit_payments(group, &indexes);
+        for _ in 0..self.config.max_follow_up_count {
+            if let Some(&index) = indexes.choose(&mut self.rng) {
+                let event = Event::FollowUpPayment(group, index);
+                self.schedule_with_jitter(self.config.estimate_finality_ms(), event);
+            }
+        }
+    }
+
+    /// Repeats, looks up or cancels the payment at `index`, without waiting for earlier answers.
+    pub fn follow_up_payment(&mut self, group: GroupId, index: usize) {
+        match self.rng.random_range(0..30) {
+            0 => self.cancel_payment(group, index),
+            1..10 => self.look_up_payment(group, index),
+            _ => self.submit_payments(group, &[index]),
+        }
+    }
+
+    fn cancel_payment(&mut self, group: GroupId, index: usize) {
+        let payment = &mut self.groups[group].client.payments[index];
+        payment.is_cancel_requested = true;
+        let request = Request::Cancel { id: payment.request.remittance.id.clone() };
+        let kind = CallKind::Cancel(index, payment.get_rank());
+        self.send_request(group, 1, request, kind);
+    }
+
+    fn look_up_payment(&mut self, group: GroupId, index: usize) {
+        let client = &self.groups[group].client;
+        let id = client.payments[index].request.remittance.id.clone();
+        self.send_request(group, 1, Request::GetPayment { id }, client.describe_payments(&[index]));
     }
 
     /// Submits the payments at `indexes`, sometimes to all nodes at once.
@@ -161,15 +195,10 @@ impl Simulation {
     fn send_random_query(&mut self, group: GroupId) {
         let client = &mut self.groups[group].client;
         let Some(index) = (0..client.payments.len()).choose(&mut self.rng) else { return };
-        let kind = client.describe_payments(&[index]);
-        let payment = &mut client.payments[index];
-        let id = payment.request.remittance.id.clone();
+        let payment = &client.payments[index];
         let (request, kind) = match (self.rng.random_range(0..12), payment.get_saved_sequence()) {
-            (0, _) => {
-                payment.is_cancel_requested = true;
-                (Request::Cancel { id }, kind)
-            }
-            (1 | 2, _) => (Request::GetPayment { id }, kind),
+            (0, _) => return self.cancel_payment(group, index),
+            (1 | 2, _) => return self.look_up_payment(group, index),
             (3 | 4, _) => return self.submit_payments(group, &[index]),
             (5, Some(_)) => {
                 let mut changed = payment.request.clone();
@@ -218,6 +247,19 @@ impl Simulation {
         }
     }
 
+    /// Returns whether `member` recorded something at `time_ms` and denied it to a later call, which
+    /// was sent at `denied_ms`. Only a run with exact clocks can tell.
+    fn is_denied_after_recording(&self, member: MemberId, time_ms: u64, denied_ms: u64) -> bool {
+        self.checker.is_intact(member)
+            && !self.config.fault_kinds.contains(&FaultKind::SkewClock)
+            && denied_ms > 0
+            && self.groups[member.index()]
+                .hosts
+                .iter()
+                .all(|&host| self.hosts[host].clock_offset_ms == 0)
+            && time_ms < START_UNIX_MS + denied_ms
+    }
+
     pub fn handle_response(
         &mut self,
         group: GroupId,
@@ -232,9 +274,20 @@ impl Simulation {
         let is_intact = self.checker.is_intact(member);
         match (call.kind, result) {
             (_, Err(RequestError::NotReady(_) | RequestError::Overloaded)) => Ok(()),
-            (CallKind::Payments(known), result) => self.check_payment_answer(group, &known, result),
+            (CallKind::Payments(known), result) => {
+                self.check_payment_answer(group, &known, call.sent_ms, result)
+            }
+            (CallKind::Cancel(index, rank), result) => {
+                let is_unknown = result == Err(RequestError::NotFound);
+                self.groups[group].client.payments[index].is_id_cancelled |= is_unknown;
+                self.report.add_count("unknown id cancelled", is_unknown.into());
+                self.check_payment_answer(group, &[(index, rank)], call.sent_ms, result)
+            }
             _ if !self.checker.is_honest(member) => Ok(()),
-            (CallKind::Events { generation, start_index }, result) => {
+            (CallKind::Events { generation, start_index, known_count }, result) => {
+                if matches!(&result, Ok(Response::Events { events, .. }) if events.is_empty()) {
+                    self.check_feed_end(group, start_index, known_count, call.sent_ms)?;
+                }
                 self.check_feed_page(group, generation, start_index, result)
             }
             (CallKind::Receipt { sequence, amount }, Ok(Response::Receipt(receipt))) => {

@@ -22,6 +22,10 @@ pub struct Config {
     pub(crate) tuning: Tuning,
     pub(crate) network: NetworkConfig,
     pub(crate) max_sync_ms: u64,
+    /// The share of steps after which a node's thread is descheduled for a while.
+    pub(crate) stall_probability: f64,
+    /// The largest number of calls by which a client follows up a submission that is in flight.
+    pub(crate) max_follow_up_count: usize,
     /// The length of the phase with faults and new payments.
     pub(crate) fault_phase_ms: u64,
     pub(crate) fault_kinds: Vec<FaultKind>,
@@ -102,6 +106,8 @@ impl Config {
                 long_delay_probability: 0.0,
             },
             max_sync_ms: 3,
+            stall_probability: 0.0,
+            max_follow_up_count: 0,
             fault_phase_ms: 0,
             fault_kinds: Vec::new(),
             mean_fault_interval_ms: 1_000,
@@ -135,6 +141,8 @@ impl Config {
             || config.members.iter().any(|member| !member.behaviors.is_empty());
         let window_ms = 2 * (config.fault_phase_ms + MAX_CLOCK_SKEW_MS);
         config.parameters.closing_window_blocks = if can_close { window_ms / 1_000 } else { 16 };
+        config.stall_probability = choose(rng, &[0.0, 0.0, 0.01, 0.1]);
+        config.max_follow_up_count = choose(rng, &[0, 2, 12]);
         config
     }
 
@@ -157,6 +165,11 @@ impl Config {
             }
         }
         self.members.shuffle(rng);
+    }
+
+    /// Returns about how long a payment takes without faults: four messages and three commits.
+    pub(crate) fn estimate_finality_ms(&self) -> u64 {
+        5 * self.network.max_delay_ms + 2 * self.max_sync_ms + 10
     }
 
     /// Returns f. The simulator does its own arithmetic, so that it can detect an error in the

@@ -65,6 +65,8 @@ pub(crate) struct Process {
     started_ms: u64,
     inbox: Vec<Input>,
     wake_ms: Option<u64>,
+    /// The next step waits until this time, while syncs and messages go on.
+    stalled_until_ms: u64,
     idle_step_count: u32,
     completed_write_count: u64,
     is_syncing: bool,
@@ -149,6 +151,7 @@ impl Simulation {
             started_ms: now_ms,
             inbox: Vec::new(),
             wake_ms: None,
+            stalled_until_ms: 0,
             idle_step_count: 0,
             completed_write_count: 0,
             is_syncing: false,
@@ -189,13 +192,14 @@ impl Simulation {
     }
 
     fn schedule_wake(&mut self, id: ProcessId, delay_ms: u64) {
-        let wake_ms = self.queue.now_ms() + delay_ms;
+        let now_ms = self.queue.now_ms();
         if let Some(process) = self.hosts[id.host].get_process(id)
+            && let wake_ms = process.stalled_until_ms.max(now_ms + delay_ms)
             && !process.is_paused
             && process.wake_ms.is_none_or(|scheduled_ms| wake_ms < scheduled_ms)
         {
             process.wake_ms = Some(wake_ms);
-            self.queue.schedule(delay_ms, Event::Wake(id));
+            self.queue.schedule(wake_ms - now_ms, Event::Wake(id));
         }
     }
 
@@ -222,6 +226,14 @@ impl Simulation {
             "node {member}.{replica} is in a busy loop"
         );
         process.wake_ms = None;
+        if !self.is_healed
+            && self.config.stall_probability > 0.0
+            && self.rng.random_bool(self.config.stall_probability)
+        {
+            let stall_ms = self.rng.random_range(1..=2 * self.config.estimate_finality_ms());
+            process.stalled_until_ms = now_ms + stall_ms;
+            self.report.increment("fault: stall between two steps");
+        }
         let key_uses = process.signer.take_key_uses();
         self.schedule_wake(id, delay_ms.min(u32::MAX.into()));
 

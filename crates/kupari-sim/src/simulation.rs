@@ -34,6 +34,8 @@ pub(crate) enum Event {
     ProduceBlock,
     SubmitTransaction(Box<SignedTransaction>),
     RunClient(GroupId),
+    /// The client asks about its payment at this index, which may still be in flight.
+    FollowUpPayment(GroupId, usize),
     InjectFault,
     Repair(Repair),
     RunAdversary,
@@ -159,6 +161,7 @@ impl Simulation {
             Event::ProduceBlock => self.produce_block()?,
             Event::SubmitTransaction(signed) => self.admit_transaction(*signed)?,
             Event::RunClient(group) => self.run_client(group),
+            Event::FollowUpPayment(group, index) => self.follow_up_payment(group, index),
             Event::InjectFault => self.inject_random_fault()?,
             Event::Repair(repair) => self.apply_repair(repair)?,
             Event::RunAdversary => self.run_adversary()?,

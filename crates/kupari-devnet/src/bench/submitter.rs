@@ -18,6 +18,9 @@ const MAX_MEAN_BULK_PAYMENTS: f64 = 1_500.0;
 const MAX_CALLS_PER_SECOND: f64 = 10_000.0;
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
 const QUEUE_FULL_DELAY: Duration = Duration::from_millis(100);
+const CALLS_PER_REPEAT: usize = 10;
+/// Used in turn, so that repeats meet payments at every stage.
+const REPEAT_DELAYS_MS: [u64; 10] = [0, 1, 2, 5, 10, 20, 50, 100, 200, 400];
 
 /// Which calls submit the payments. Time spent waiting for a call counts toward finality.
 #[derive(
@@ -31,6 +34,8 @@ pub enum CallMode {
     Single,
     /// Only bulk calls.
     Bulk,
+    /// Like `auto`, and every tenth call is sent again while its payments are in flight.
+    Repeated,
 }
 
 /// How one payer spaces its calls.
@@ -79,6 +84,7 @@ async fn submit_payments(session: Arc<Session>, payer: u16, indexes: Vec<u32>, p
         session.start + Duration::from_micros(session.workload.payments()[index as usize].offset_us)
     };
     let (mut calls, mut remaining, mut earliest) = (JoinSet::new(), &indexes[..], session.start);
+    let mut call_count = usize::from(payer);
     while let Some(&first) = remaining.first() {
         let call_time = get_due_time(first).max(earliest);
         if call_time > Instant::now() {
@@ -99,6 +105,15 @@ async fn submit_payments(session: Arc<Session>, payer: u16, indexes: Vec<u32>, p
             .count();
         let (due, later) = remaining.split_at(due_count);
         calls.spawn(submit_group(session.clone(), payer, due.to_vec(), pacing.mode));
+        call_count += 1;
+        if pacing.mode == CallMode::Repeated && call_count.is_multiple_of(CALLS_PER_REPEAT) {
+            let delay_ms = REPEAT_DELAYS_MS[call_count / CALLS_PER_REPEAT % REPEAT_DELAYS_MS.len()];
+            let repeat = submit_group(session.clone(), payer, due.to_vec(), pacing.mode);
+            calls.spawn(async move {
+                sleep(Duration::from_millis(delay_ms)).await;
+                repeat.await;
+            });
+        }
         (remaining, earliest) = (later, now + pacing.call_interval);
     }
     calls.join_all().await;

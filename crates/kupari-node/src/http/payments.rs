@@ -10,7 +10,6 @@ use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{
     self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode,
     IDEMPOTENCY_KEY_HEADER, NewPayment, Payment, PaymentStatus, REPLAYED_HEADER, Submission,
-    WaitingOn,
 };
 use kupari_protocol::api::{
     FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request, RequestError, Response,
@@ -147,7 +146,7 @@ fn apply_idempotency_key(payment: &mut NewPayment, headers: &HeaderMap) -> Resul
     Ok(())
 }
 
-fn convert_request(
+pub(super) fn convert_request(
     api: &Api,
     caller: &Caller,
     payment: NewPayment,
@@ -242,6 +241,7 @@ pub(super) async fn get_payment_named_bulk(
 /// Cancel a queued payment
 ///
 /// Fails with `not_cancellable` if the payment has any status but `queued` or `cancelled`.
+/// After `not_found`, a payment with this id is cancelled as it arrives, so it is never paid either.
 /// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/cancel", tag = "payments",
@@ -258,13 +258,9 @@ pub(super) async fn cancel_payment(
     let payment = call_for_payment(&api, Request::Cancel { id }).await?;
     match payment.status {
         PaymentStatus::Cancelled => Ok(Json(payment)),
-        // The payment was held for recovery, or was accepted between the cancellation and its
-        // response. A permanent error would tell the client that it has left the queue.
+        // A permanent error would tell the client that the payment has left the queue.
         PaymentStatus::Queued => {
-            let reason = match payment.waiting_on {
-                Some(WaitingOn::Recovery) => "its recovery to show whether it has paid this id",
-                _ => "a retry, because the payment was accepted during this request",
-            };
+            let reason = "its recovery to show whether it has paid this id";
             Err(RequestError::NotReady(reason.to_owned()).into())
         }
         status => {

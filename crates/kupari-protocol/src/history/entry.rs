@@ -42,6 +42,19 @@ pub enum HistoryBody {
     Balance(BalanceCrossing),
     /// The member found that it had lost committed writes.
     RolledBack(Rollback),
+    /// A client cancelled this id before any payment had it. This entry has no event.
+    CancelledId(String),
+}
+
+/// How far the member has used a payment id. It only moves forward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdState {
+    /// No request has named it.
+    Unused,
+    /// It was cancelled before its payment arrived.
+    Cancelled,
+    /// It names a payment, in any status.
+    Used,
 }
 
 /// A payment that the member has made durable.
@@ -119,6 +132,11 @@ pub(super) fn create_id_key(id: &str) -> Vec<u8> {
     [b"i", id.as_bytes()].concat()
 }
 
+/// Returns a second key of a [`HistoryBody::CancelledId`], which identifies it without a read.
+pub(super) fn create_cancelled_id_key(id: &str) -> Vec<u8> {
+    [&b"c"[..], &create_id_key(id)].concat()
+}
+
 /// Returns the key of a batch or, with a `payee`, of that payee's part of it. Keys sort by payer
 /// and then by sequence number, so the batch of a payment is the first key at or after its number.
 pub(super) fn create_batch_key(payer: MemberId, last_sequence: u64, payee: MemberId) -> Vec<u8> {
@@ -164,10 +182,19 @@ impl HistoryEntry {
         match &self.body {
             HistoryBody::Sent(batch) => batch.payments.iter().map(|it| it.id()).collect(),
             HistoryBody::Failed(payment, _) => vec![payment.id()],
+            HistoryBody::CancelledId(id) => vec![id],
             HistoryBody::Recovered(receipt) => {
                 receipt.iter_transfers().filter_map(|it| Some(it.remittance?.id.as_str())).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    /// Returns the state of the [`HistoryEntry::get_payment_ids`] after this entry.
+    pub(crate) fn get_id_state(&self) -> IdState {
+        match self.body {
+            HistoryBody::CancelledId(_) => IdState::Cancelled,
+            _ => IdState::Used,
         }
     }
 
@@ -183,6 +210,9 @@ impl HistoryEntry {
 
     /// Returns the keys under which a [`HistoryStore`](super::HistoryStore) indexes this entry.
     pub fn get_index_keys(&self) -> Vec<Vec<u8>> {
+        if let HistoryBody::CancelledId(id) = &self.body {
+            return vec![create_id_key(id), create_cancelled_id_key(id)];
+        }
         let batch_keys = self.iter_headers().map(|header| {
             let payee = self.get_receipts().first().map_or(header.payer, |receipt| receipt.payee);
             create_batch_key(header.payer, header.next_sequence().saturating_sub(1), payee)

@@ -6,8 +6,8 @@ use std::io;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, Receipt, SignedHeader};
 
-use super::entry::{create_batch_key, create_id_key};
-use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore};
+use super::entry::{create_batch_key, create_cancelled_id_key, create_id_key};
+use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdState};
 use crate::api::{
     Cursor, EVENT_BYTES, Event, EventBody, PaymentRequest, PaymentStatus, PaymentView,
     SparseOptions,
@@ -107,9 +107,13 @@ fn iter_events(
     }
 }
 
-/// Returns whether an own payment with this `id` has reached a final status.
-pub(crate) fn contains_payment(history: &mut dyn HistoryStore, id: &str) -> io::Result<bool> {
-    Ok(history.find(&create_id_key(id))?.is_some())
+/// Returns the state of `id` according to the history's index.
+pub(crate) fn find_id_state(history: &mut dyn HistoryStore, id: &str) -> io::Result<IdState> {
+    Ok(match history.find(&create_id_key(id))? {
+        None => IdState::Unused,
+        latest if latest == history.find(&create_cancelled_id_key(id))? => IdState::Cancelled,
+        Some(_) => IdState::Used,
+    })
 }
 
 /// Returns the finished own payments among `ids`. Reads and scans each entry once.

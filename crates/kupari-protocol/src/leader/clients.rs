@@ -1,13 +1,19 @@
 //! Executes the requests of the member's own clients.
 //!
 //! Writes change the working state at once. Every answer is built from the committed state, after
-//! the gate has shown that this node still led when the request arrived.
+//! the gate has shown that this node still led when the request arrived, and that every record from
+//! before then is committed. So no answer omits what the leader had already decided.
+//!
+//! Two answers wait for less. Events that follow a known cursor are right on any node, unless there
+//! are none, which asserts the end of the feed. The status must be available while a write is stuck.
 
 mod submit;
 mod views;
 
 use std::collections::BTreeMap;
 use std::io;
+
+use kupari_types::MAX_ID_BYTES;
 
 use submit::Submit;
 use views::{PaymentLookup, create_listing, get_balance};
@@ -19,8 +25,8 @@ use crate::api::{
     COMMIT_TIMEOUT_MS, Cursor, EventStart, Failure, MAX_EVENT_LIMIT, MemberStatus, Request,
     RequestError, Response,
 };
-use crate::history::HistoryPosition;
 use crate::history::query::{contains_cursor, find_receipt, read_events};
+use crate::history::{HistoryPosition, IdState};
 use crate::message::Direction;
 use crate::node_io::Origin;
 use crate::state::{Record, Recovery, Stage};
@@ -43,8 +49,9 @@ enum Work {
 struct Call {
     origin: Origin,
     work: Work,
-    received_ms: u64,
     wait_until_ms: u64,
+    /// Whether the gate has released the call.
+    is_confirmed: bool,
 }
 
 impl Call {
@@ -56,8 +63,8 @@ impl Call {
 #[derive(Default)]
 pub(super) struct Clients {
     next_id: CallId,
-    /// Calls that wait at the gate, oldest first.
-    gated: BTreeMap<CallId, Call>,
+    /// Calls that wait at the gate, oldest first, with the time at which each fails.
+    gated: BTreeMap<CallId, (Call, u64)>,
     /// Calls that wait for the history to grow, or for their time to pass.
     waiting: Vec<Call>,
     /// The history's end when `waiting` was last examined.
@@ -117,22 +124,16 @@ impl Clients {
             context.respond(origin, Err(RequestError::Overloaded));
             return Ok(());
         }
-        let id = self.next_id;
-        self.next_id += 1;
-        let received_ms = context.now_ms();
-        let wait_until_ms = received_ms + request.get_wait_ms();
+        let wait_until_ms = context.now_ms() + request.get_wait_ms();
         let work = match request {
             Request::Submit { payments, .. } => {
-                let submit = Submit::accept(context, committed, payments)?;
-                context.gate.push_action(Action::Answer(id), context.get_lazy_deadline_ms());
-                Work::Submit(submit)
+                Work::Submit(Submit::accept(context, committed, payments)?)
             }
             Request::GetEvents { after, limit, .. } => {
                 Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
             }
-            Request::Cancel { id: ref payment_id } => {
-                cancel_payment(context, payment_id);
-                context.after_commit(Action::Answer(id));
+            Request::Cancel { ref id } => {
+                cancel_payment(context, committed, id)?;
                 Work::Other(request)
             }
             Request::Reconcile { payee } if payee > context.committee.ledger_payee() => {
@@ -147,33 +148,35 @@ impl Clients {
                     return Ok(());
                 }
                 context.record(Record::Reconcile(payee));
-                context.after_commit(Action::Answer(id));
                 Work::Other(request)
             }
             Request::SetBalanceAlert(alert) => {
                 context.record(Record::SetBalanceAlert(alert));
-                context.after_commit(Action::Answer(id));
                 Work::Other(request)
             }
-            request => {
-                context.gate.push_read(Action::Answer(id));
-                Work::Other(request)
-            }
+            request => Work::Other(request),
         };
-        let call = Call { origin, work, received_ms, wait_until_ms };
+        let call = Call { origin, work, wait_until_ms, is_confirmed: false };
         self.payment_count += call.get_payment_count();
-        match call.work {
-            // Whatever follows a known cursor is right, even on a deposed leader.
-            Work::Events { after: EventStart::Cursor(cursor), .. }
-                if contains_cursor(committed.history, cursor)? =>
-            {
-                return self.answer_or_wait(context, committed, call);
-            }
-            Work::Events { .. } => context.gate.push_read(Action::Answer(id)),
-            _ => {}
+        if let Work::Events { after: EventStart::Cursor(cursor), .. } = call.work
+            && contains_cursor(committed.history, cursor)?
+        {
+            return self.answer_or_wait(context, committed, call);
         }
-        self.gated.insert(id, call);
+        self.wait_at_gate(context, call);
         Ok(())
+    }
+
+    fn wait_at_gate(&mut self, context: &mut Context, call: Call) {
+        let id = self.next_id;
+        self.next_id += 1;
+        let action = Action::Answer(id);
+        match call.work {
+            Work::Submit(_) => context.gate.push_action(action, context.get_lazy_deadline_ms()),
+            Work::Other(Request::GetMemberStatus) => context.gate.push_read(action),
+            _ => context.after_commit(action),
+        }
+        self.gated.insert(id, (call, context.schedule(COMMIT_TIMEOUT_MS)));
     }
 
     /// Continues a call that the gate has released.
@@ -184,7 +187,8 @@ impl Clients {
         id: CallId,
         get_status: impl FnOnce(&Context) -> MemberStatus,
     ) -> io::Result<()> {
-        let Some(mut call) = self.gated.remove(&id) else { return Ok(()) };
+        let Some((mut call, _)) = self.gated.remove(&id) else { return Ok(()) };
+        call.is_confirmed = true;
         let result = match &mut call.work {
             Work::Events { after: EventStart::Cursor(cursor), .. }
                 if !contains_cursor(committed.history, *cursor)? =>
@@ -241,6 +245,10 @@ impl Clients {
                 let (events, next_cursor) =
                     read_events(committed.history, cursor, *limit as usize)?;
                 *after = EventStart::Cursor(next_cursor);
+                if is_due && events.is_empty() && !call.is_confirmed {
+                    self.wait_at_gate(context, call);
+                    return Ok(());
+                }
                 (is_due || !events.is_empty()).then_some(Response::Events { events, next_cursor })
             }
             Work::Other(_) => None,
@@ -261,9 +269,9 @@ impl Clients {
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
         while let Some(oldest) = self.gated.first_entry()
-            && context.poll_deadline(oldest.get().received_ms + COMMIT_TIMEOUT_MS)
+            && context.poll_deadline(oldest.get().1)
         {
-            let call = oldest.remove();
+            let (call, _) = oldest.remove();
             self.payment_count -= call.get_payment_count();
             let reason = "its other nodes to confirm the request";
             context.respond(call.origin, Err(RequestError::NotReady(reason.to_owned())));
@@ -281,18 +289,29 @@ impl Clients {
 
     /// Fails every open call, because this node no longer leads.
     pub fn abort(self, context: &mut Context) {
-        for call in self.gated.into_values().chain(self.waiting) {
+        for call in self.gated.into_values().map(|(call, _)| call).chain(self.waiting) {
             context.respond(call.origin, Err(RequestError::create_leader_change()));
         }
     }
 }
 
 /// Cancels a queued payment, unless the chain may contain it after a restore.
-fn cancel_payment(context: &mut Context, id: &str) {
+///
+/// An unused id is cancelled too. A submission that got no definite answer may still be in a socket,
+/// a proxy or a sibling, and nothing but a record can keep it from being paid when it arrives.
+fn cancel_payment(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    id: &str,
+) -> io::Result<()> {
     let state = context.state();
-    if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
+    if id.len() <= MAX_ID_BYTES && context.ids.find_state(committed.history, id)? == IdState::Unused
+    {
+        context.record(Record::CancelId(id.to_owned()));
+    } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && !state.is_held_for_recovery(&payment.request)
     {
         context.record(Record::Fail(queue_index, Failure::Cancelled));
     }
+    Ok(())
 }

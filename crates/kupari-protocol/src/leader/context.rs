@@ -10,8 +10,8 @@ use super::cadence::Cadence;
 use super::conflicts::Conflicts;
 use super::feed::IncomingBatch;
 use super::fetch_queue::FetchQueue;
-use super::finished_ids::FinishedIds;
 use super::gate::{Action, Gate};
+use super::id_registry::IdRegistry;
 use super::peers::Peers;
 use super::recent::RecentBatches;
 use crate::api::{RequestError, Response};
@@ -32,7 +32,7 @@ pub(super) struct Context {
     /// except through the gate or as data that verifies itself.
     state: MemberState,
     pub gate: Gate,
-    pub finished_ids: FinishedIds,
+    pub ids: IdRegistry,
     pub cadence: Cadence,
     pub peers: Peers,
     pub recent: RecentBatches,
@@ -58,7 +58,7 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(options: super::LeaderOptions, gate: Gate) -> Self {
-        let super::LeaderOptions { committee, member, tuning, state, rng, now } = options;
+        let super::LeaderOptions { committee, member, tuning, state, ids, rng, now } = options;
         Self {
             cadence: Cadence::new(&tuning, committee.member_count()),
             peers: Peers::new(&committee, member),
@@ -67,7 +67,7 @@ impl Context {
             fetch_queue: FetchQueue::default(),
             // Enough for the certificates of every head, and of the bundles of several minutes.
             verifier: CertificateVerifier::new(committee.clone(), 3_500),
-            finished_ids: FinishedIds::default(),
+            ids,
             effects: Vec::new(),
             loopback: VecDeque::new(),
             outgoing_bundles: Vec::new(),
@@ -140,22 +140,12 @@ impl Context {
         ) {
             self.cut_version += 1;
         }
-        match &record {
-            Record::Fail(queue_index, _) => {
-                let id = self.state.outbox().queue()[queue_index].id();
-                self.finished_ids.insert(&self.gate, id);
-            }
-            Record::Deliver(receipt) if receipt.payee != self.member => {
-                let remittances = receipt.iter_transfers().filter_map(|it| it.remittance);
-                remittances.for_each(|it| self.finished_ids.insert(&self.gate, &it.id));
-            }
-            _ => {}
-        }
         let time = Some(Record::SetTime(self.now.unix_ms));
         for record in
             time.filter(|_| self.state.time_ms() != self.now.unix_ms).into_iter().chain([record])
         {
-            self.state.apply(&record, &mut HistorySink::Discard);
+            let mut note_entry = |entry: &_| self.ids.note_recorded(entry);
+            self.state.apply(&record, &mut HistorySink::Preview(&mut note_entry));
             self.gate.push_record(record.shorten(&self.state), deadline_ms);
         }
     }
@@ -237,7 +227,8 @@ impl Context {
         let (state, rng) =
             (MemberState::new(&committee, member), rand::SeedableRng::from_seed([0; 32]));
         let (tuning, now) = Default::default();
-        let seed = super::LeaderOptions { committee, member, tuning, state, rng, now };
+        let ids = IdRegistry::new(state.outbox(), &[]);
+        let seed = super::LeaderOptions { committee, member, tuning, state, ids, rng, now };
         Self::new(seed, Gate::new(network.keys[0].clone(), 1))
     }
 }

@@ -53,8 +53,6 @@ pub(super) struct Gate {
     flush_deadline_ms: u64,
     /// The log entries of this term that are not applied to the committed state yet, decoded.
     unapplied: VecDeque<(u64, Vec<Record>)>,
-    /// The number of entries that this leader has created.
-    entry_count: u64,
     waiting: Vec<Waiting>,
 }
 
@@ -68,7 +66,6 @@ impl Gate {
             reads: Vec::new(),
             flush_deadline_ms: u64::MAX,
             unapplied: VecDeque::new(),
-            entry_count: 0,
             waiting: Vec::new(),
         }
     }
@@ -86,7 +83,7 @@ impl Gate {
         self.flush_deadline_ms = self.flush_deadline_ms.min(deadline_ms);
     }
 
-    /// Queues an `action` that reads only committed state, and so waits for no record.
+    /// Queues an `action` that waits for no record, but only for this leader to be confirmed.
     pub fn push_read(&mut self, action: Action) {
         self.reads.push(action);
     }
@@ -116,7 +113,6 @@ impl Gate {
         } else {
             let index = replica.append(encode(&self.records).into());
             self.unapplied.push_back((index, std::mem::take(&mut self.records)));
-            self.entry_count += 1;
             (index, 0)
         };
         self.waiting.extend(self.actions.drain(..).map(|action| Waiting { action, index, round }));
@@ -125,11 +121,6 @@ impl Gate {
     /// Returns the records of the committed entry at `index`, if this leader created it.
     pub fn take_records(&mut self, index: u64) -> Option<Vec<Record>> {
         self.unapplied.pop_front_if(|(first, _)| *first == index).map(|(_, records)| records)
-    }
-
-    /// Returns the number of entries that this leader has created.
-    pub fn entry_count(&self) -> u64 {
-        self.entry_count
     }
 
     /// Returns the number of entries that are in the log but not committed.

@@ -34,7 +34,10 @@ impl<H: HistoryStore> Node<H> {
                     self.committed.apply_payload(&entry.payload, sink)?;
                 }
             }
-            entries.drain(..).try_for_each(|entry| self.history.append(Arc::new(entry)))?;
+            for entry in entries.drain(..).map(Arc::new) {
+                self.history.append(entry.clone())?;
+                self.leader.iter_mut().for_each(|leader| leader.note_history_entry(&entry));
+            }
         }
         self.history_end = self.history.get_end();
         self.replica.set_applied_index(self.applied_index);

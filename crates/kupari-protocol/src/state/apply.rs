@@ -18,6 +18,10 @@ impl MemberState {
             Record::BuildBatch { header, salt_seed, queue_indexes } => {
                 self.outbox.start_batch(header.clone(), *salt_seed, queue_indexes);
             }
+            Record::CancelId(id) => {
+                self.outbox.note_change();
+                history.push(self.time_ms, || HistoryBody::CancelledId(id.clone()));
+            }
             Record::RequeueBatch => self.outbox.requeue_batch(),
             Record::Lock(batches) => {
                 for batch in batches.iter().map(|logged| logged.to_batch(&self.cut)) {

@@ -139,6 +139,11 @@ impl Outbox {
         self.has_unanchored_change = true;
     }
 
+    /// Notes a change that clients see, although the queue stays the same.
+    pub(super) fn note_change(&mut self) {
+        self.has_unanchored_change = true;
+    }
+
     /// Makes every unfinished payment unconfirmed. A pending one is held only if it is requeued.
     pub(super) fn require_confirmation(&mut self) {
         self.unconfirmed = self.queue_indexes_by_id.iter_queue_indexes().collect();
@@ -155,7 +160,7 @@ impl Outbox {
     }
 
     fn dequeue(&mut self, queue_index: QueueIndex) -> Arc<AcceptedPayment> {
-        let payment = self.queue.remove(&queue_index).expect("records name only queued tickets");
+        let payment = self.queue.remove(&queue_index).expect("records name only queued payments");
         self.queued_amount -= u128::from(payment.request.amount);
         self.queued_text_bytes -= payment.request.count_text_bytes();
         payment

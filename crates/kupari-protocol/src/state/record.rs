@@ -78,6 +78,8 @@ pub(crate) enum Record {
     ReportRollback,
     /// Releases unconfirmed payments, which a client has submitted again.
     Confirm(Vec<QueueIndex>),
+    /// Cancels an unused id, whose payment may still be on its way to the leader.
+    CancelId(String),
 }
 
 impl Record {

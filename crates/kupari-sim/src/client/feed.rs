@@ -23,6 +23,8 @@ pub(crate) struct Feed {
     received: BTreeMap<MemberId, Received>,
     finished_indexes: BTreeSet<usize>,
     is_balance_low: bool,
+    /// When the latest call was sent that got an empty page, and the number of events before that page.
+    end: Option<(u64, usize)>,
 }
 
 /// What a feed has reported of one payer.
@@ -80,8 +82,31 @@ impl Simulation {
             limit: *[1, 7, 1_000].choose(&mut self.rng).unwrap(),
             wait_ms: *[0, 500].choose(&mut self.rng).unwrap(),
         };
-        let kind = CallKind::Events { generation: feed.generation, start_index };
+        let kind = CallKind::Events {
+            generation: feed.generation,
+            start_index,
+            known_count: feed.events.len(),
+        };
         self.send_request(group, 1, request, kind);
+    }
+
+    /// Checks an empty page, which asserts that the feed had `start_index` events at `sent_ms`.
+    pub(super) fn check_feed_end(
+        &mut self,
+        group: GroupId,
+        start_index: usize,
+        known_count: usize,
+        sent_ms: u64,
+    ) -> Outcome {
+        let member = self.groups[group].member;
+        require!(
+            start_index == known_count || !self.checker.is_intact(member),
+            Feed,
+            "feed of member {member} ends after {start_index} events, but had {known_count}"
+        );
+        let feed = &mut self.groups[group].client.feed;
+        feed.end = feed.end.max(Some((sent_ms, start_index)));
+        Ok(())
     }
 
     pub(super) fn check_feed_page(
@@ -119,6 +144,13 @@ impl Simulation {
 
     fn check_new_event(&mut self, group: GroupId, event: Event) -> Outcome {
         let member = self.groups[group].member;
+        if let Some((end_ms, event_count)) = self.groups[group].client.feed.end {
+            require!(
+                !self.is_denied_after_recording(member, event.time_ms, end_ms),
+                Feed,
+                "feed of member {member} ended after {event_count} events, later than {event:?}"
+            );
+        }
         match &event.body {
             EventBody::Received { payer, sequence, amount, remittance } => {
                 require!(

@@ -16,6 +16,10 @@ pub(crate) struct TrackedPayment {
     pub request: PaymentRequest,
     pub status: Option<PaymentStatus>,
     pub is_cancel_requested: bool,
+    /// A cancellation found no payment with the id, which must therefore never be paid.
+    pub is_id_cancelled: bool,
+    /// When the latest call was sent that found no payment with the id, or 0.
+    denied_ms: u64,
     /// The latest answer was that the payee must first return the ids that the member has lost.
     pub is_awaiting_payee: bool,
 }
@@ -50,7 +54,14 @@ pub(super) fn toggle_reference(request: &mut PaymentRequest) {
 
 impl TrackedPayment {
     pub fn new(request: PaymentRequest) -> Self {
-        Self { request, status: None, is_cancel_requested: false, is_awaiting_payee: false }
+        Self {
+            request,
+            status: None,
+            is_cancel_requested: false,
+            is_id_cancelled: false,
+            denied_ms: 0,
+            is_awaiting_payee: false,
+        }
     }
 
     pub fn get_rank(&self) -> u8 {
@@ -73,6 +84,7 @@ impl Simulation {
         &mut self,
         group: GroupId,
         known: &[(usize, u8)],
+        sent_ms: u64,
         result: Result<Response, RequestError>,
     ) -> Outcome {
         let member = self.groups[group].member;
@@ -102,7 +114,10 @@ impl Simulation {
                 Status,
                 "member {member} went back from {payment:?} to {view:?}"
             );
-            view.map_or(Ok(()), |view| self.check_payment_view(group, index, &view))?;
+            match view {
+                Some(view) => self.check_payment_view(group, index, &view)?,
+                None => payment.denied_ms = payment.denied_ms.max(sent_ms),
+            }
         }
         Ok(())
     }
@@ -124,7 +139,19 @@ impl Simulation {
         if !self.checker.is_honest(member) {
             return Ok(());
         }
+        let payment = &self.groups[group].client.payments[index];
         let (request, is_intact) = (&payment.request, self.checker.is_intact(member));
+        require!(
+            !(is_intact && payment.is_id_cancelled)
+                || matches!(view.status, PaymentStatus::Failed(_)),
+            Status,
+            "member {member} reported {view:?}, although a cancellation had found no such payment"
+        );
+        require!(
+            !self.is_denied_after_recording(member, view.accepted_at_ms, payment.denied_ms),
+            Status,
+            "member {member} denied {view:?} after accepting it"
+        );
         let decisions = earlier.and_then(get_decision).zip(get_decision(view.status));
         require!(
             (view.payee, view.amount) == (request.payee, request.amount)

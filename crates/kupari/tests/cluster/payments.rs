@@ -12,7 +12,7 @@ use crate::harness::{Cluster, create_options};
 #[tokio::test]
 async fn single_and_bulk_calls_are_saved_once_and_settle_in_repeated_runs() {
     let cluster = Cluster::start(4).await;
-    for call_mode in [CallMode::Single, CallMode::Bulk] {
+    for call_mode in [CallMode::Single, CallMode::Bulk, CallMode::Repeated] {
         let options = BenchOptions { call_mode, ..BenchOptions::new(300, Duration::from_secs(1)) };
         let report = cluster.run_checked_bench(&options).await;
         assert_eq!((report.saved_count, report.is_settlement_checked), (300, true));

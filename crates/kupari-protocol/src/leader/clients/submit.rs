@@ -3,12 +3,9 @@
 use std::io;
 use std::sync::Arc;
 
-use hashbrown::HashSet;
-
 use super::views::PaymentLookup;
-use crate::api::{PaymentError, PaymentRequest, Response};
-use crate::history::AcceptedPayment;
-use crate::history::query::contains_payment;
+use crate::api::{Failure, PaymentError, PaymentRequest, Response};
+use crate::history::{AcceptedPayment, IdState};
 use crate::leader::Committed;
 use crate::leader::context::Context;
 use crate::state::{MemberState, Record};
@@ -30,10 +27,6 @@ pub(super) struct Submit {
 
 impl Submit {
     /// Records the payments whose ids are new, and confirms the repeated ones that a rollback holds.
-    ///
-    /// An accepted id is in the working outbox until it finishes there. From then until that is
-    /// committed it is in the committed outbox or, if it never got there, in `finished_ids`. After
-    /// that it is in the history. Only the leader accepts, so no id is accepted twice.
     pub fn accept(
         context: &mut Context,
         committed: &mut Committed<'_>,
@@ -45,7 +38,7 @@ impl Submit {
         let outbox = context.state().outbox();
         let room = context.tuning.max_queued_payments.saturating_sub(outbox.queue().len());
         let mut text_bytes = outbox.queued_text_bytes();
-        let (mut accepted, mut accepted_ids) = (Vec::new(), HashSet::with_capacity(payments.len()));
+        let mut accepted = Vec::new();
         let mut confirmed_queue_indexes = Vec::new();
         let mut outcomes = Vec::with_capacity(payments.len());
         for payment in &payments {
@@ -54,23 +47,31 @@ impl Submit {
                 outcomes.push(Err(error));
                 continue;
             }
-            let is_replay = accepted_ids.contains(id)
-                || outbox.contains(id)
-                || committed.state.outbox().contains(id)
-                || context.finished_ids.contains(id)
-                || contains_payment(committed.history, id)?;
-            if !is_replay && (accepted.len() == room || text_bytes >= MAX_QUEUED_TEXT_BYTES) {
-                outcomes.push(Err(PaymentError::QueueFull));
-                continue;
-            }
-            if is_replay {
-                confirmed_queue_indexes.extend(outbox.find_unconfirmed(request));
-            } else {
-                text_bytes += request.count_text_bytes();
-                accepted_ids.insert(id);
-                accepted.push(payment.clone());
-            }
-            outcomes.push(Ok(is_replay));
+            outcomes.push(match context.ids.find_state(committed.history, id)? {
+                IdState::Used => {
+                    confirmed_queue_indexes
+                        .extend(context.state().outbox().find_unconfirmed(request));
+                    Ok(true)
+                }
+                IdState::Cancelled => {
+                    context.record(Record::Accept(vec![payment.clone()]));
+                    let queue = context.state().outbox().queue();
+                    let (&queue_index, _) = queue.last_key_value().expect("it was just accepted");
+                    context.record(Record::Fail(queue_index, Failure::Cancelled));
+                    Ok(false)
+                }
+                IdState::Unused
+                    if accepted.len() == room || text_bytes >= MAX_QUEUED_TEXT_BYTES =>
+                {
+                    Err(PaymentError::QueueFull)
+                }
+                IdState::Unused => {
+                    text_bytes += request.count_text_bytes();
+                    context.ids.note_accepted(id);
+                    accepted.push(payment.clone());
+                    Ok(false)
+                }
+            });
         }
         if !confirmed_queue_indexes.is_empty() {
             context.record_lazily(Record::Confirm(confirmed_queue_indexes));
@@ -81,7 +82,6 @@ impl Submit {
             1..MIN_EAGER_PAYMENT_COUNT => context.record_lazily(Record::Accept(accepted)),
             _ => context.record(Record::Accept(accepted)),
         }
-        drop(accepted_ids);
         let rows =
             payments.into_iter().zip(outcomes).map(|(payment, outcome)| Ok((payment, outcome?)));
         Ok(Self { rows: rows.collect(), finished_count: 0 })

@@ -111,7 +111,7 @@ async fn bad_request_names_its_field_and_uses_no_id_or_sequence_number() {
         ("GET /v1/balance?member=1", InvalidParameter, "member"),
         ("GET /v1/payments/a", NotFound, "id"),
         ("GET /v1/payments/%ff", InvalidParameter, "path"),
-        ("POST /v1/payments/a/cancel", NotFound, "id"),
+        ("POST /v1/payments/unknown/cancel", NotFound, "id"),
         ("GET /v1/receipts/nobody/1", NotFound, "payer"),
         ("GET /v1/receipts/member-1/0", NotFound, "sequence"),
         ("GET /v1/receipts/member-1/18446744073709551615", NotFound, "sequence"),
