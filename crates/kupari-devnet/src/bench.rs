@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::history::History;
-use crate::{Devnet, Fault, Report, Workload, WorkloadOptions};
+use crate::{Devnet, Fault, MemberGroup, Report, Workload, WorkloadOptions};
 use monitor::Monitor;
 pub use remote::{RemoteReport, WorkerReport, run_worker};
 use session::Session;
@@ -61,6 +61,8 @@ pub struct BenchOptions {
     pub should_settle: bool,
     /// The processes that run the clients, through [`run_worker`]. Without any, this one does.
     pub workers: Vec<Address>,
+    /// The groups whose finality is reported. Without any, the sites of the layout are.
+    pub groups: Vec<MemberGroup>,
 }
 
 impl BenchOptions {
@@ -73,6 +75,7 @@ impl BenchOptions {
             drain_timeout: Duration::from_secs(30),
             should_settle: true,
             workers: Vec::new(),
+            groups: Vec::new(),
         }
     }
 }
@@ -153,7 +156,11 @@ async fn run_session<T>(
     completion::record_final_state(&session, options.should_settle).await?;
     let resources = monitor.finish().await?;
     let history = session.take_history();
-    Ok((Report { remote, ..Report::new(&history, resources) }, history, value))
+    let groups = match &devnet.options().layout {
+        Some(layout) if options.groups.is_empty() => layout.list_site_groups(devnet.member_count()),
+        _ => options.groups.clone(),
+    };
+    Ok((Report { remote, ..Report::with_groups(&history, resources, &groups) }, history, value))
 }
 
 /// Starts the reader and the submitter of each member in `cursors`. Dropping the set stops them.

@@ -1,4 +1,4 @@
-//! Trace, deposit and host files.
+//! Trace, deposit, group and host files.
 
 mod columns;
 
@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 
+use crate::MemberGroup;
 use crate::workload::{
     MAX_PAYMENT_COUNT, MAX_REFERENCE_BYTES, References, ScheduledPayment, Workload,
 };
@@ -22,6 +23,11 @@ pub fn read_trace(path: &Path, member_count: usize) -> anyhow::Result<Workload> 
 /// Reads the `(member, deposit)` pairs of a deposit file for `member_count` members.
 pub fn read_deposits(path: &Path, member_count: usize) -> anyhow::Result<Vec<(u16, u64)>> {
     read_file(path, |text| parse_deposits(text, member_count))
+}
+
+/// Reads a group file for `member_count` members, and returns its groups in order of appearance.
+pub fn read_groups(path: &Path, member_count: usize) -> anyhow::Result<Vec<MemberGroup>> {
+    read_file(path, |text| parse_groups(text, member_count))
 }
 
 /// Reads a host file, and returns the hosts of each site in order of appearance.
@@ -73,18 +79,35 @@ fn parse_trace(text: &str, member_count: usize) -> anyhow::Result<Workload> {
 }
 
 fn parse_sites(text: &str) -> anyhow::Result<Vec<Vec<String>>> {
-    let mut sites: Vec<(String, Vec<String>)> = Vec::new();
-    visit_rows(text, ["host", "site"], |cells| {
-        let [host, site] = cells.map(|cell| cell.text.trim().to_lowercase());
-        ensure!(!site.is_empty(), "site is empty; name it on every row");
-        ensure!(!sites.iter().any(|it| it.1.contains(&host)), "host {host} is listed twice");
-        match sites.iter_mut().find(|it| it.0 == site) {
-            Some((_, hosts)) => hosts.push(host),
-            None => sites.push((site, vec![host])),
+    let sites = group_rows(text, ["host", "site"], |host| Ok(host.text.trim().to_lowercase()))?;
+    Ok(sites.into_iter().map(|(_, hosts)| hosts).collect())
+}
+
+fn parse_groups(text: &str, member_count: usize) -> anyhow::Result<Vec<MemberGroup>> {
+    let groups =
+        group_rows(text, ["member", "group"], |member| parse_member(member, member_count))?;
+    Ok(groups.into_iter().map(|(name, members)| MemberGroup { name, members }).collect())
+}
+
+/// Groups the distinct items of the first of `columns` by the lower-case label in the second.
+fn group_rows<T: PartialEq + std::fmt::Display>(
+    text: &str,
+    columns @ [item_column, label_column]: [&'static str; 2],
+    parse_item: impl Fn(Cell<'_>) -> anyhow::Result<T>,
+) -> anyhow::Result<Vec<(String, Vec<T>)>> {
+    let mut groups: Vec<(String, Vec<T>)> = Vec::new();
+    visit_rows(text, columns, |[item, label]| {
+        let (item, label) = (parse_item(item)?, label.text.trim().to_lowercase());
+        ensure!(!label.is_empty(), "{label_column} is empty; name it on every row");
+        let is_new = groups.iter().all(|(_, items)| !items.contains(&item));
+        ensure!(is_new, "{item_column} {item} is listed twice");
+        match groups.iter_mut().find(|(name, _)| *name == label) {
+            Some((_, items)) => items.push(item),
+            None => groups.push((label, vec![item])),
         }
         Ok(())
     })?;
-    Ok(sites.into_iter().map(|(_, hosts)| hosts).collect())
+    Ok(groups)
 }
 
 fn parse_deposits(text: &str, member_count: usize) -> anyhow::Result<Vec<(u16, u64)>> {
@@ -153,6 +176,15 @@ mod tests {
         assert_eq!(format!("{error:#}"), "line 3: member 1 is listed twice");
         let error = parse_deposits("member,funds\n1,5", 2).unwrap_err();
         assert!(error.to_string().contains("no header row with the columns member,deposit"));
+    }
+
+    #[test]
+    fn member_is_in_at_most_one_group() {
+        let groups = parse_groups("Member;Group\n2;Far\n0;near\n1;far ", 4).unwrap();
+        let rows = groups.iter().map(|group| (group.name.as_str(), group.members.clone()));
+        assert_eq!(Vec::from_iter(rows), [("far", vec![2, 1]), ("near", vec![0])]);
+        let error = parse_groups("member,group\n1,a\n1,b", 2).unwrap_err();
+        assert_eq!(format!("{error:#}"), "line 3: member 1 is listed twice");
     }
 
     #[test]

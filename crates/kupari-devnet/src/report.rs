@@ -1,10 +1,14 @@
 //! The figures of a benchmark run.
 
+mod groups;
+
 use std::fmt;
 use std::ops::Range;
 
 use serde::Serialize;
 
+use self::groups::GroupSamples;
+pub use self::groups::{GroupReport, MemberGroup};
 use crate::history::History;
 use crate::outcome::Outcomes;
 use crate::{NodeId, RecoveryTimes, RemoteReport, Verdict, check_history};
@@ -61,6 +65,8 @@ pub struct Report {
     pub worst_payer_p99_ms: f64,
     pub worst_payer: usize,
     pub window_p99_ms: Vec<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<GroupReport>,
     pub offline_count: u64,
     pub offline_unfinished_count: u64,
     pub offline_finality_ms: Percentiles,
@@ -77,6 +83,11 @@ pub struct Report {
 impl Report {
     /// Checks `history` and computes its statistics.
     pub fn new(history: &History, resources: Resources) -> Self {
+        Self::with_groups(history, resources, &[])
+    }
+
+    /// Like [`Report::new`], and also computes the finality of each of `groups`.
+    pub fn with_groups(history: &History, resources: Resources, groups: &[MemberGroup]) -> Self {
         let payments = history.workload.payments();
         let mut report =
             Self { submitted_count: payments.len() as u64, resources, ..Self::default() };
@@ -86,6 +97,7 @@ impl Report {
         let window_count = duration_us.saturating_sub(1_000_000) / WINDOW_US + 1;
         let mut windows = vec![Vec::new(); window_count as usize];
         let mut payers = vec![Vec::new(); history.members.len()];
+        let mut group_samples = GroupSamples::new(groups, history.members.len());
         let (mut offline, mut end_us) = (Vec::new(), duration_us.max(1));
         let outcomes = Outcomes::new(history);
         for (index, (payment, outcome)) in payments.iter().zip(&outcomes.payments).enumerate() {
@@ -113,6 +125,7 @@ impl Report {
                 let window = (payment.offset_us / WINDOW_US).min(window_count - 1);
                 windows[window as usize].push(finality_us);
                 payers[usize::from(payment.payer)].push(finality_us);
+                group_samples.add_payment(payment.payer, payment.payee, finality_us);
             }
             end_us = end_us.max(outcome.arrival_us.unwrap_or(0));
         }
@@ -124,6 +137,7 @@ impl Report {
         (report.worst_payer, report.worst_payer_p99_ms) =
             payer_p99s.max_by(|left, right| left.1.total_cmp(&right.1)).unwrap_or_default();
         report.finality_ms = Percentiles::new(&mut windows.concat());
+        report.groups = group_samples.into_reports();
         report
     }
 
@@ -195,6 +209,7 @@ impl fmt::Display for Report {
             "worst p99",
             format!("{window} in a 10 s window, {payer} for payer {}", self.worst_payer),
         )?;
+        self.groups.iter().try_for_each(|group| write_row("group", group.to_string()))?;
         if self.offline_count > 0 {
             write_row(
                 "offline",

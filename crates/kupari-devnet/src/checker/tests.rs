@@ -10,7 +10,7 @@ use super::ViolationKind::*;
 use super::*;
 use crate::history::{Arrival, MemberHistory, MissingRange};
 use crate::workload::References;
-use crate::{Report, Resources, ScheduledPayment, Workload, WorkloadOptions};
+use crate::{MemberGroup, Report, Resources, ScheduledPayment, Workload, WorkloadOptions};
 
 const DEPOSIT: u64 = 100;
 
@@ -230,6 +230,16 @@ fn finality_runs_from_the_schedule_and_a_missing_payment_is_infinite() {
         [report.finality_ms.p99, report.worst_window_p99_ms, report.worst_payer_p99_ms],
         [f64::MAX; 3]
     );
+}
+
+#[test]
+fn group_finality_separates_sent_received_and_internal_payments() {
+    let groups = [vec![0, 1], vec![2]].map(|members| MemberGroup { name: String::new(), members });
+    let report = Report::with_groups(&create_history(), Resources::default(), &groups);
+    let maxima = report.groups.iter().map(|group| {
+        [group.sent_finality_ms.max, group.received_finality_ms.max, group.internal_finality_ms.max]
+    });
+    assert_eq!(Vec::from_iter(maxima), [[300.0, 200.0, 200.0], [0.0, 300.0, 0.0]]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use kupari_files::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{MemberGroup, NodeId};
 
 pub(super) const HOSTS_DIRECTORY: &str = "hosts";
 pub(super) const LOAD_DIRECTORY: &str = "load";
@@ -56,6 +56,15 @@ impl Layout {
             );
         }
         Ok(())
+    }
+
+    /// Returns the members of each site. The sites are named `site-1` and so on, in their order.
+    pub(crate) fn list_site_groups(&self, member_count: usize) -> Vec<MemberGroup> {
+        let create_group = |site: usize| MemberGroup {
+            name: format!("site-{}", site + 1),
+            members: (0..member_count as u16).skip(site).step_by(self.sites.len()).collect(),
+        };
+        (0..self.sites.len()).map(create_group).collect()
     }
 
     /// Returns the host of `node`. The nodes of each replica index are spread evenly, so the

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use humantime::parse_duration;
 use kupari_devnet::{
     BenchOptions, CallMode, Devnet, Load, Outage, WorkloadKind, WorkloadOptions, generate_faults,
-    measure_recovery, read_faults, read_trace, run_bench,
+    measure_recovery, read_faults, read_groups, read_trace, run_bench,
 };
 use kupari_files::Address;
 
@@ -54,6 +54,10 @@ pub struct Args {
     /// Run the clients on these `kupari bench-worker` processes instead of here. May be repeated.
     #[arg(long = "worker", value_name = "HOST:PORT", value_delimiter = ',', conflicts_with_all = ["time_failover", "time_return"])]
     workers: Vec<Address>,
+    /// Report finality by the groups in a CSV file with the columns member,group. The default is by
+    /// site, if the devnet has several hosts.
+    #[arg(long, value_name = "FILE")]
+    groups: Option<PathBuf>,
     /// Which API calls submit the payments.
     #[arg(long, default_value = "auto")]
     calls: CallMode,
@@ -98,6 +102,7 @@ async fn run_on_devnet(args: Args, devnet: Devnet) -> anyhow::Result<()> {
         (None, Some(seed)) => generate_faults(seed, &devnet.list_replica_counts(), duration),
         (None, None) => Vec::new(),
     };
+    let groups = args.groups.map(|path| read_groups(&path, devnet.member_count())).transpose()?;
     let options = BenchOptions {
         load,
         faults,
@@ -105,6 +110,7 @@ async fn run_on_devnet(args: Args, devnet: Devnet) -> anyhow::Result<()> {
         drain_timeout: args.drain_timeout,
         should_settle: !args.no_settle,
         workers: args.workers,
+        groups: groups.unwrap_or_default(),
     };
     let outage = args.time_failover.map(|member| (member, Outage::Leader));
     let outage = outage.or(args.time_return.map(|member| (member, Outage::Member(args.absence))));

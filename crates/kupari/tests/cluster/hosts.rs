@@ -166,6 +166,9 @@ async fn payments_survive_a_host_that_is_replaced_empty() {
     assert_eq!(report["saved_count"], report["submitted_count"], "{report}");
     assert_eq!(report["offline_count"], 0, "{report}");
     assert_eq!(report["is_settlement_checked"], true, "{report}");
+    let second_site = &report["groups"][1];
+    assert!(second_site["name"] == "site-2" && second_site["member_count"] == 2, "{report}");
+    assert!(second_site["internal_finality_ms"]["p50"].as_f64() > Some(0.0), "{report}");
 }
 
 #[tokio::test]
