@@ -24,6 +24,7 @@ mod reports;
 mod request_log;
 mod search;
 mod server;
+mod slots;
 mod statements;
 mod token;
 mod views;
@@ -49,6 +50,7 @@ pub use self::config::{ApiConfig, TlsConfig};
 use self::metrics::RequestMetrics;
 use self::quota::Quota;
 use self::request_log::RequestLog;
+use self::slots::count_anonymous_connections;
 pub use self::token::{Scope, TokenRecord, create_token};
 pub use self::volumes::Volume;
 use crate::handle::{NodeHandle, create_stopping_error};
@@ -58,8 +60,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a call may continue after the shutdown has begun.
 const CALL_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-
-const MAX_MONITORING_CONNECTIONS: NonZeroU16 = NonZeroU16::new(64).unwrap();
 
 /// What the API takes from the process around it.
 #[derive(Default)]
@@ -121,6 +121,12 @@ impl Api {
     }
 }
 
+/// Returns the most sockets that the API and monitoring listeners hold together.
+pub(crate) fn count_api_descriptors(max_connections: NonZeroU16) -> usize {
+    let max_connections = max_connections.get().into();
+    max_connections + count_anonymous_connections(max_connections) + count_anonymous_connections(0)
+}
+
 /// Serves the API until `environment.shutdown` is cancelled and the connections are drained.
 pub async fn serve(
     config: ApiConfig,
@@ -173,12 +179,16 @@ pub async fn serve_listener(
         let router = router.with_state(api.clone());
         server::accept_connections(listener, tls_acceptor, max_connections, router, api.clone())
     };
-    let mut servers =
-        vec![serve_router(listener, tls_acceptor, config.max_connections, create_router())];
+    let mut servers = vec![serve_router(
+        listener,
+        tls_acceptor,
+        config.max_connections.get().into(),
+        create_router(),
+    )];
     if let Some(address) = config.monitoring_listen_address {
         let listener = bind_listener("api.monitoring_listen_address", address).await?;
         let router = create_monitoring_router();
-        servers.push(serve_router(listener, None, MAX_MONITORING_CONNECTIONS, router));
+        servers.push(serve_router(listener, None, 0, router));
     }
     futures_util::future::join_all(servers).await;
     Ok(())

@@ -1,24 +1,45 @@
 //! A limit on the memory or connections that untrusted parties hold together.
 //!
 //! A semaphore makes the newest arrival wait, so whoever takes its permits and stalls locks
-//! everybody else out. A [`Pool`] admits every arrival and evicts the oldest holders instead. An
-//! honest holder finishes quickly, and is evicted only if newer ones fill the pool meanwhile.
+//! everybody else out. A full [`Pool`] evicts a lease instead:
+//!
+//! - An owner that holds no more than an equal share is never evicted.
+//! - Of the others, the one that has held the most in the last minute is evicted. Keeping the pool
+//!   full therefore costs its holders their leases, and not an owner that briefly needs a large one.
+//! - That owner loses its oldest lease. Parties that cannot be told apart are one owner. An honest
+//!   one finishes quickly, and is evicted only if newer ones fill the pool meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-/// A number of units, such as bytes or connections. Clones share them.
+/// The time constant of an owner's moving average.
+const AVERAGING_TIME: Duration = Duration::from_secs(60);
+
+/// One owner's access to a number of units, such as bytes or connections. Clones share them.
 #[derive(Clone)]
-pub struct Pool(Arc<Mutex<State>>);
+pub struct Pool {
+    state: Arc<Mutex<State>>,
+    owner_id: u64,
+}
 
 struct State {
     capacity: usize,
     used_units: usize,
-    next_id: u64,
+    next_lease_id: u64,
+    owners: BTreeMap<u64, Owner>,
+}
+
+struct Owner {
+    units: usize,
+    /// The moving average of `units` at `updated_at`.
+    average_units: f64,
+    updated_at: Instant,
     /// Oldest first.
-    holders: BTreeMap<u64, (usize, CancellationToken)>,
+    leases: BTreeMap<u64, (usize, CancellationToken)>,
 }
 
 /// A share of a [`Pool`], which dropping it returns.
@@ -28,20 +49,34 @@ pub struct Lease {
 }
 
 impl Pool {
-    /// Creates a pool of `capacity` units.
+    /// Creates a pool of `capacity` units, for owner 0.
     pub fn new(capacity: usize) -> Self {
-        let state = State { capacity, used_units: 0, next_id: 0, holders: BTreeMap::new() };
-        Self(Arc::new(Mutex::new(state)))
+        let state = State { capacity, used_units: 0, next_lease_id: 0, owners: BTreeMap::new() };
+        Self { state: Arc::new(Mutex::new(state)), owner_id: 0 }
+    }
+
+    /// Returns the same pool for another owner. It remembers every owner, so only authenticated
+    /// parties may determine `owner_id`.
+    pub fn for_owner(&self, owner_id: u64) -> Self {
+        Self { state: self.state.clone(), owner_id }
     }
 
     /// Takes `units`. Eviction cancels `eviction`, and the holder must then free them promptly.
     pub fn acquire_lease(&self, units: usize, eviction: &CancellationToken) -> Lease {
+        self.insert_lease(&mut self.lock_state(), units, eviction)
+    }
+
+    /// Like [`Self::acquire_lease`], but returns `None` instead of evicting a lease of this owner.
+    pub fn try_acquire_lease(&self, units: usize, eviction: &CancellationToken) -> Option<Lease> {
         let mut state = self.lock_state();
-        let id = state.next_id;
-        state.next_id += 1;
-        state.holders.insert(id, (0, eviction.clone()));
-        state.add_units(id, units);
-        Lease { pool: self.clone(), id }
+        state.get_owner(self.owner_id);
+        while let Some(victim_id) = state.select_victim(self.owner_id, units) {
+            if victim_id == self.owner_id || units > state.capacity {
+                return None;
+            }
+            state.evict_oldest_lease(victim_id);
+        }
+        Some(self.insert_lease(&mut state, units, eviction))
     }
 
     /// Returns the units of all leases that are neither dropped nor evicted.
@@ -49,37 +84,92 @@ impl Pool {
         self.lock_state().used_units
     }
 
+    fn insert_lease(&self, state: &mut State, units: usize, eviction: &CancellationToken) -> Lease {
+        let id = state.next_lease_id;
+        state.next_lease_id += 1;
+        state.get_owner(self.owner_id).leases.insert(id, (0, eviction.clone()));
+        state.add_units(self.owner_id, id, units);
+        Lease { pool: self.clone(), id }
+    }
+
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder of the lock panics")
+        self.state.lock().expect("no holder of the lock panics")
     }
 }
 
 impl State {
-    fn add_units(&mut self, id: u64, units: usize) {
-        let Some((held_units, _)) = self.holders.get_mut(&id) else { return };
-        *held_units += units;
+    fn get_owner(&mut self, owner_id: u64) -> &mut Owner {
+        self.owners.entry(owner_id).or_insert_with(|| Owner {
+            units: 0,
+            average_units: 0.0,
+            updated_at: Instant::now(),
+            leases: BTreeMap::new(),
+        })
+    }
+
+    fn add_units(&mut self, owner_id: u64, lease_id: u64, units: usize) {
+        let owner = self.get_owner(owner_id);
+        let Some((lease_units, _)) = owner.leases.get_mut(&lease_id) else { return };
+        *lease_units += units;
+        owner.set_units(owner.units + units);
         self.used_units += units;
-        while self.used_units > self.capacity
-            && let Some((_, (evicted_units, eviction))) = self.holders.pop_first()
-        {
-            self.used_units -= evicted_units;
+        while let Some(victim_id) = self.select_victim(owner_id, 0) {
+            self.evict_oldest_lease(victim_id);
+        }
+    }
+
+    /// Returns the owner that must give way if `requester_id` takes `units` more, unless they fit.
+    fn select_victim(&self, requester_id: u64, units: usize) -> Option<u64> {
+        if self.used_units + units <= self.capacity {
+            return None;
+        }
+        let count_units =
+            |id: u64, owner: &Owner| owner.units + if id == requester_id { units } else { 0 };
+        let holders = self.owners.iter().filter(|&(&id, owner)| count_units(id, owner) > 0);
+        let (share, now) = (self.capacity / holders.clone().count(), Instant::now());
+        let candidates = holders.filter(|&(&id, owner)| count_units(id, owner) > share);
+        let averages = candidates.map(|(&id, owner)| (id, owner.compute_average_units(now)));
+        averages.max_by(|(_, left), (_, right)| left.total_cmp(right)).map(|(id, _)| id)
+    }
+
+    fn evict_oldest_lease(&mut self, owner_id: u64) {
+        let oldest_id = self.get_owner(owner_id).leases.keys().next().copied();
+        if let Some(eviction) = oldest_id.and_then(|id| self.remove_lease(owner_id, id)) {
             eviction.cancel();
         }
+    }
+
+    fn remove_lease(&mut self, owner_id: u64, lease_id: u64) -> Option<CancellationToken> {
+        let owner = self.get_owner(owner_id);
+        let (units, eviction) = owner.leases.remove(&lease_id)?;
+        owner.set_units(owner.units - units);
+        self.used_units -= units;
+        Some(eviction)
+    }
+}
+
+impl Owner {
+    fn compute_average_units(&self, now: Instant) -> f64 {
+        let weight = -(-(now - self.updated_at).div_duration_f64(AVERAGING_TIME)).exp_m1();
+        self.average_units + weight * (self.units as f64 - self.average_units)
+    }
+
+    fn set_units(&mut self, units: usize) {
+        let now = Instant::now();
+        (self.average_units, self.updated_at) = (self.compute_average_units(now), now);
+        self.units = units;
     }
 }
 
 impl Lease {
     /// Takes `units` more. The lease keeps its age.
     pub fn add_units(&self, units: usize) {
-        self.pool.lock_state().add_units(self.id, units);
+        self.pool.lock_state().add_units(self.pool.owner_id, self.id, units);
     }
 
     /// Returns the units before the lease is dropped. It can no longer be evicted.
     pub fn release_units(&self) {
-        let mut state = self.pool.lock_state();
-        if let Some((units, _)) = state.holders.remove(&self.id) {
-            state.used_units -= units;
-        }
+        self.pool.lock_state().remove_lease(self.pool.owner_id, self.id);
     }
 }
 
@@ -107,5 +197,38 @@ mod tests {
         assert_eq!(pool.get_used_units(), 9);
         drop(leases);
         assert_eq!(pool.get_used_units(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn owners_that_keep_the_pool_full_do_not_evict_a_large_and_brief_lease() {
+        let (pool, honest_eviction) = (Pool::new(6_400), CancellationToken::new());
+        let fill_pool = || -> Vec<Lease> {
+            (1..100).map(|id| pool.for_owner(id).acquire_lease(64, &Default::default())).collect()
+        };
+        let old_leases = fill_pool();
+        tokio::time::advance(Duration::from_secs(60)).await;
+        drop(old_leases);
+        let _honest_lease = pool.acquire_lease(1_600, &honest_eviction);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        let _new_leases = fill_pool();
+        assert!(!honest_eviction.is_cancelled());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn new_owner_takes_free_units_but_not_the_share_of_another() {
+        let (pool, eviction) = (Pool::new(10), CancellationToken::new());
+        let acquire_all = |owner_id, limit| -> Vec<Lease> {
+            (0..limit)
+                .filter_map(|_| pool.for_owner(owner_id).try_acquire_lease(1, &eviction))
+                .collect()
+        };
+        let _modest_leases = acquire_all(1, 3);
+        tokio::time::advance(Duration::from_secs(60)).await;
+        let greedy_leases = acquire_all(2, 100);
+        assert_eq!((greedy_leases.len(), eviction.is_cancelled()), (7, false));
+        let third_leases = acquire_all(3, 3);
+        assert_eq!((third_leases.len(), eviction.is_cancelled()), (3, true));
+        drop(greedy_leases);
+        assert_eq!(pool.get_used_units(), 6);
     }
 }

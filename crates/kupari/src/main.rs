@@ -10,6 +10,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+use self::commands::Command;
+use self::logging::Logger;
+
 /// A node allocates and frees several small values for every batch of every member.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -19,18 +22,19 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(version)]
 struct CommandLine {
     #[command(subcommand)]
-    command: commands::Command,
+    command: Command,
     #[command(flatten)]
     logging: logging::Args,
 }
 
 fn main() -> ExitCode {
     let command_line = CommandLine::parse();
-    logging::install_subscriber(command_line.logging);
+    let is_server = matches!(command_line.command, Command::Node(_) | Command::Ledger(_));
+    let logger = Logger::install(command_line.logging, is_server);
     match command_line.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            logger.report_error(&error);
             ExitCode::FAILURE
         }
     }

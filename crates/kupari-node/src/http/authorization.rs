@@ -10,7 +10,7 @@ use axum::http::request::Parts;
 use kupari_client::api::ErrorCode;
 
 use super::error::ApiError;
-use super::server::AnonymousSlot;
+use super::slots::assign_token;
 use super::token::hash_token;
 use super::{Api, Scope, TokenRecord};
 use crate::Config;
@@ -102,9 +102,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         match value.and_then(|value| value.split_once(' ')) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
                 let caller = api.tokens.authenticate(hash_token(token.trim_start()))?;
-                if let Some(AnonymousSlot(lease)) = parts.extensions.get() {
-                    lease.release_units();
-                }
+                assign_token(caller.token_hash)?;
                 api.request_quota.charge_units(caller.token_hash, 1)?;
                 Ok(caller)
             }

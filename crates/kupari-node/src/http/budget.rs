@@ -1,15 +1,16 @@
-//! A bound on the memory of large requests and responses, across all connections.
+//! A bound on the memory of large requests and responses, which tokens share fairly.
 
 use std::sync::Arc;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use kupari_pool::{Lease, Pool};
 use kupari_protocol::api::RequestError;
 use serde::Serialize;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::error::ApiError;
+use super::slots::try_acquire_lease;
 
 pub(super) const WRITE_BUDGET_BYTES: usize = 64 * 1024 * 1024;
 pub(super) const READ_BUDGET_BYTES: usize = 256 * 1024 * 1024;
@@ -18,27 +19,26 @@ pub(super) const READ_BUDGET_BYTES: usize = 256 * 1024 * 1024;
 const UNMETERED_BYTES: usize = 100 * 1024;
 
 /// A number of bytes that requests reserve before they allocate.
-pub(super) struct MemoryBudget(Arc<Semaphore>);
+pub(super) struct MemoryBudget(Pool);
 
 /// Returns its bytes to the budget when the last clone is dropped.
 #[derive(Clone)]
 pub(super) struct Reservation {
-    _permit: Option<Arc<OwnedSemaphorePermit>>,
+    _lease: Option<Arc<Lease>>,
 }
 
 impl MemoryBudget {
     pub(super) fn new(byte_count: usize) -> Self {
-        Self(Arc::new(Semaphore::new(byte_count)))
+        Self(Pool::new(byte_count))
     }
 
-    /// Reserves `byte_count` bytes, or fails at once with a retryable error.
+    /// Reserves `byte_count` bytes for the request's token, or fails at once with a retryable error.
     pub(super) fn reserve(&self, byte_count: usize) -> Result<Reservation, ApiError> {
         if byte_count <= UNMETERED_BYTES {
-            return Ok(Reservation { _permit: None });
+            return Ok(Reservation { _lease: None });
         }
-        let permit =
-            self.0.clone().try_acquire_many_owned(byte_count.try_into().unwrap_or(u32::MAX));
-        Ok(Reservation { _permit: Some(Arc::new(permit.map_err(|_| RequestError::Overloaded)?)) })
+        let lease = try_acquire_lease(&self.0, byte_count).ok_or(RequestError::Overloaded)?;
+        Ok(Reservation { _lease: Some(Arc::new(lease)) })
     }
 
     /// Creates a JSON response that reserves its actual size, for a `body` that has no estimate.

@@ -19,7 +19,7 @@ use super::TokenRecord;
 pub struct ApiConfig {
     /// The default is `127.0.0.1:7001`.
     pub listen_address: SocketAddr,
-    /// The largest number of open connections. The default is 2,048.
+    /// The largest number of connections with a token, which tokens share fairly. The default is 2,048.
     pub max_connections: NonZeroU16,
     /// The rate limit of each token on this node. The default is 100,000.
     pub max_requests_per_second: NonZeroU32,

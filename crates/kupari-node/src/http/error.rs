@@ -98,7 +98,3 @@ pub(super) async fn reject_method(method: Method) -> ApiError {
         format!("this path has no {method} method"),
     )
 }
-
-pub(super) async fn reject_connection() -> ApiError {
-    ApiError(Problem::new(ErrorCode::Overloaded, "the node has api.max_connections connections"))
-}

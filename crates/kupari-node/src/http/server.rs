@@ -1,34 +1,26 @@
 //! Connections, and the limits that keep slow or numerous clients from exhausting the node.
 
-use std::num::NonZeroU16;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::routing::get;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use kupari_pool::{Lease, Pool};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
 
-use super::{Api, error, health};
+use super::Api;
+use super::slots::SlotPools;
 
 /// How long a connection may be idle or take to send a request's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The same for a connection above `max_connections`.
-const EXCESS_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many connections above `max_connections` are accepted in order to answer them with 429.
-/// Further ones wait in the kernel's backlog.
-const MAX_EXCESS_CONNECTIONS: usize = 64;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a client may read nothing of a response.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -40,37 +32,22 @@ const MAX_BUFFER_BYTES: usize = 64 * 1024;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// The slot of a connection that has not presented a valid token. Every request carries it.
-///
-/// Such connections get half of `max_connections`. Beyond that the oldest is closed, so they can
-/// neither keep clients with a token out nor make a new connection wait.
-#[derive(Clone)]
-pub(super) struct AnonymousSlot(pub Arc<Lease>);
-
 /// Serves each connection of `listener` in its own task. At shutdown, closes `listener` and lets
 /// the requests in progress finish.
 pub(super) async fn accept_connections(
     listener: TcpListener,
     tls_acceptor: Option<TlsAcceptor>,
-    max_connections: NonZeroU16,
+    max_connections: usize,
     router: Router,
     api: Arc<Api>,
 ) {
-    let max_connections = usize::from(max_connections.get());
-    let anonymous_slots = Pool::new(max_connections.div_ceil(2));
-    let excess_router = Router::new()
-        .route("/livez", get(health::check_liveness))
-        .fallback(error::reject_connection);
-    let (mut tasks, mut excess_tasks) = (JoinSet::new(), JoinSet::new());
+    let (slots, mut tasks) = (SlotPools::new(max_connections), JoinSet::new());
     loop {
         let accepted = tokio::select! {
             biased;
             () = api.shutdown.cancelled() => break,
             Some(_) = tasks.join_next() => continue,
-            Some(_) = excess_tasks.join_next() => continue,
-            accepted = listener.accept(),
-                if tasks.len() < max_connections || excess_tasks.len() < MAX_EXCESS_CONNECTIONS
-                => accepted,
+            accepted = listener.accept() => accepted,
         };
         let stream = match accepted {
             Ok((stream, _)) => stream,
@@ -80,15 +57,8 @@ pub(super) async fn accept_connections(
                 continue;
             }
         };
-        let is_excess = tasks.len() >= max_connections;
-        let (tasks, router) =
-            if is_excess { (&mut excess_tasks, &excess_router) } else { (&mut tasks, &router) };
-        let eviction = CancellationToken::new();
-        let acquire_slot = || AnonymousSlot(anonymous_slots.acquire_lease(1, &eviction).into());
-        let slot = (!is_excess).then(acquire_slot);
-        let connection = Connection { router: router.clone(), api: api.clone(), is_excess, slot };
-        let serving = connection.serve_tcp(stream, tls_acceptor.clone());
-        tasks.spawn(eviction.run_until_cancelled_owned(serving));
+        let connection = Connection { router: router.clone(), api: api.clone() };
+        tasks.spawn(slots.assign_slot(connection.serve_tcp(stream, tls_acceptor.clone())));
         // An evicted connection closes, and an earlier one presents its token, only when it runs.
         tokio::task::yield_now().await;
     }
@@ -101,8 +71,6 @@ pub(super) async fn accept_connections(
 struct Connection {
     router: Router,
     api: Arc<Api>,
-    is_excess: bool,
-    slot: Option<AnonymousSlot>,
 }
 
 impl Connection {
@@ -126,10 +94,7 @@ impl Connection {
         stream.set_timeout(Some(WRITE_TIMEOUT));
         let mut stream = pin!(stream);
         let (router, api) = (TowerToHyperService::new(self.router), &self.api);
-        let service = service_fn(|mut request: hyper::Request<_>| {
-            if let Some(slot) = &self.slot {
-                request.extensions_mut().insert(slot.clone());
-            }
+        let service = service_fn(|request: hyper::Request<_>| {
             let (method, uri) = (request.method().clone(), request.uri().clone());
             let response = api.request_log.trace_request(method, uri, router.call(request));
             async {
@@ -138,8 +103,7 @@ impl Connection {
         });
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(if self.is_excess { EXCESS_IDLE_TIMEOUT } else { IDLE_TIMEOUT })
-            .keep_alive(!self.is_excess)
+            .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(MAX_BUFFER_BYTES)
             .serve_connection(TokioIo::new(&mut stream), service);
         let result = {

@@ -16,7 +16,9 @@ use tokio_util::sync::CancellationToken;
 
 pub struct Server {
     pub address: SocketAddr,
+    /// The token that requests use.
     pub token: String,
+    pub second_token: String,
     pub backend: HandleBackend,
     pub shutdown: CancellationToken,
     pub task: JoinHandle<anyhow::Result<()>>,
@@ -29,14 +31,15 @@ impl Server {
 
     pub async fn start_with(config: ApiConfig) -> Self {
         let (token, record) = create_token("test", Scope::Admin);
+        let (second_token, second_record) = create_token("second", Scope::Admin);
         let (node, backend) = NodeHandle::new(TestNetwork::new(4, 0).committee, MemberId(0), 0);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let (config, environment) =
-            (ApiConfig { tokens: vec![record], ..config }, Environment::default());
+            (ApiConfig { tokens: vec![record, second_record], ..config }, Environment::default());
         let shutdown = environment.shutdown.clone();
         let task = tokio::spawn(serve_listener(listener, config, node, environment));
-        Self { address, token, backend, shutdown, task }
+        Self { address, token, second_token, backend, shutdown, task }
     }
 
     pub fn create_client(&self) -> NodeClient {

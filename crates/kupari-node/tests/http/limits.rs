@@ -62,29 +62,61 @@ async fn stalled_body_times_out_and_idle_connection_is_closed() {
 #[tokio::test]
 async fn connection_above_the_limit_gets_429_until_another_closes() {
     let max_connections = NonZeroU16::MIN;
-    let server = Server::start_with(ApiConfig { max_connections, ..ApiConfig::default() }).await;
-    let first_stream = TcpStream::connect(server.address).await.unwrap();
-    let response = server.create_request("/openapi.json").send().await.unwrap();
+    let mut server =
+        Server::start_with(ApiConfig { max_connections, ..ApiConfig::default() }).await;
+    let (first_stream, _call) = start_read(&mut server, "GET /v1/balance").await.unwrap();
+    let send_request = || server.create_request("/v1/members").bearer_auth(&server.token).send();
+    let response = send_request().await.unwrap();
     assert_eq!(response.status(), 429);
     assert_eq!(response.headers()["retry-after"], "1");
-    assert_eq!(server.create_request("/livez").send().await.unwrap().status(), 200);
     drop(first_stream);
-    while server.create_request("/openapi.json").send().await.unwrap().status() != 200 {}
+    while start_read(&mut server, "GET /v1/balance").await.is_err() {}
+}
+
+/// Repeats `request` until it is refused as overloaded.
+async fn start_reads(server: &mut Server, request: &str) -> Vec<(TcpStream, Call)> {
+    let mut reads = Vec::new();
+    let problem = loop {
+        assert!(reads.len() < 200, "{request} is not limited");
+        match start_read(server, request).await {
+            Ok(read) => reads.push(read),
+            Err(problem) => break problem,
+        }
+    };
+    assert_eq!((problem.code, problem.retryable), (ErrorCode::Overloaded, true));
+    reads
+}
+
+#[tokio::test]
+async fn token_that_holds_every_connection_blocks_no_other_token_or_health_check() {
+    let max_connections = NonZeroU16::new(8).unwrap();
+    let mut server =
+        Server::start_with(ApiConfig { max_connections, ..ApiConfig::default() }).await;
+    let mut first_reads = start_reads(&mut server, "GET /v1/events?wait=60s").await;
+    assert_eq!(first_reads.len(), 8);
+    std::mem::swap(&mut server.token, &mut server.second_token);
+    let second_reads = start_reads(&mut server, "GET /v1/events?wait=60s").await;
+    assert_eq!(second_reads.len(), 4);
+    assert!(first_reads[0].0.read_u8().await.is_err());
+    assert_eq!(server.create_request("/livez").send().await.unwrap().status(), 200);
+    let response = server.create_request("/readyz").send().await.unwrap();
+    assert_eq!(response.json::<Problem>().await.unwrap().code, ErrorCode::NotReady);
+}
+
+#[tokio::test]
+async fn token_that_holds_the_whole_memory_budget_gives_half_to_another() {
+    const READ_REQUEST: &str = "GET /v1/events?limit=10000&wait=60s";
+    let mut server = Server::start().await;
+    let first_reads = start_reads(&mut server, READ_REQUEST).await;
+    std::mem::swap(&mut server.token, &mut server.second_token);
+    assert_eq!(start_reads(&mut server, READ_REQUEST).await.len(), first_reads.len() / 2);
 }
 
 #[tokio::test]
 async fn readers_that_exhaust_their_memory_budget_do_not_block_payments() {
     const READ_REQUEST: &str = "GET /v1/events?limit=10000&wait=60s";
     let mut server = Server::start().await;
-    let mut readers = Vec::new();
-    let problem = loop {
-        assert!(readers.len() < 100, "the budget admits too many large pages");
-        match start_read(&mut server, READ_REQUEST).await {
-            Ok(reader) => readers.push(reader),
-            Err(problem) => break problem,
-        }
-    };
-    assert_eq!((problem.code, problem.retryable), (ErrorCode::Overloaded, true));
+    let mut readers = start_reads(&mut server, READ_REQUEST).await;
 
     let (client, payments) = (server.create_client(), vec![create_payment(); 1_000]);
     let (results, ()) =
@@ -104,14 +136,7 @@ async fn exhaust_read_budget(server: &mut Server) -> Vec<(TcpStream, Call)> {
     let mut searches = Vec::new();
     // The smaller pages are just too large to be unmetered, and use what the larger ones leave.
     for request in ["GET /v1/payments?limit=1000", "GET /v1/payments?limit=26"] {
-        let problem = loop {
-            assert!(searches.len() < 200, "the budget admits too many searches");
-            match start_read(server, request).await {
-                Ok(search) => searches.push(search),
-                Err(problem) => break problem,
-            }
-        };
-        assert_eq!((problem.code, problem.retryable), (ErrorCode::Overloaded, true));
+        searches.extend(start_reads(server, request).await);
     }
     searches
 }

@@ -40,8 +40,12 @@ async fn request_id_of_an_error_is_in_its_body_its_header_and_the_log() {
     let request = create_request(&cluster, FIRST_NODE, &format!("{long_method} /v1/balance"));
     assert_eq!(request.send().await.unwrap().status(), 405);
 
-    let log = fs::read_to_string(cluster.get_process(FIRST_NODE).get_log_file()).unwrap();
-    assert!(log.contains(&long_method[..16]) && !log.contains(&long_method[..300]));
+    let log = wait_until("the last request is in the log", async || {
+        let log = fs::read_to_string(cluster.get_process(FIRST_NODE).get_log_file()).unwrap();
+        log.contains(&long_method[..16]).then_some(log)
+    })
+    .await;
+    assert!(!log.contains(&long_method[..300]));
     let line = log.lines().find(|line| line.contains(&failure_id)).unwrap();
     assert!(line.contains("invalid_parameter") && line.contains("/v1/payments"), "{line}");
     for absent in [&success_id, "private", cluster.get_token(0)] {
