@@ -1,13 +1,9 @@
 //! A limit on the memory or connections that untrusted parties hold together.
 //!
 //! A semaphore makes the newest arrival wait, so whoever takes its permits and stalls locks
-//! everybody else out. A full [`Pool`] evicts a lease instead:
-//!
-//! - An owner that holds no more than an equal share is never evicted.
-//! - Of the others, the one that has held the most in the last minute is evicted. Keeping the pool
-//!   full therefore costs its holders their leases, and not an owner that briefly needs a large one.
-//! - That owner loses its oldest lease. Parties that cannot be told apart are one owner. An honest
-//!   one finishes quickly, and is evicted only if newer ones fill the pool meanwhile.
+//! everybody else out. A full [`Pool`] evicts the oldest lease of its heaviest owner instead. Parties
+//! that cannot be told apart are one owner: an honest one finishes quickly, and is evicted only if
+//! newer ones fill the pool meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -62,19 +58,22 @@ impl Pool {
     }
 
     /// Takes `units`. Eviction cancels `eviction`, and the holder must then free them promptly.
+    ///
+    /// The heaviest owner is the one that has held the most in the last minute. So owners that keep
+    /// the pool full lose their leases to one that briefly needs a large one.
     pub fn acquire_lease(&self, units: usize, eviction: &CancellationToken) -> Lease {
         self.insert_lease(&mut self.lock_state(), units, eviction)
     }
 
-    /// Like [`Self::acquire_lease`], but returns `None` instead of evicting a lease of this owner.
+    /// Like [`Self::acquire_lease`], but for units that honest owners hold for long. Evicts only from an
+    /// owner that holds more than this one would, and otherwise returns `None`.
     pub fn try_acquire_lease(&self, units: usize, eviction: &CancellationToken) -> Option<Lease> {
         let mut state = self.lock_state();
-        state.get_owner(self.owner_id);
-        while let Some(victim_id) = state.select_victim(self.owner_id, units) {
-            if victim_id == self.owner_id || units > state.capacity {
-                return None;
-            }
-            state.evict_oldest_lease(victim_id);
+        let own_units = state.get_owner(self.owner_id).units + units;
+        while state.used_units + units > state.capacity {
+            let heavier_owners = state.owners.iter().filter(|(_, owner)| owner.units > own_units);
+            let (&owner_id, _) = heavier_owners.max_by_key(|(_, owner)| owner.units)?;
+            state.evict_oldest_lease(owner_id);
         }
         Some(self.insert_lease(&mut state, units, eviction))
     }
@@ -113,22 +112,17 @@ impl State {
         *lease_units += units;
         owner.set_units(owner.units + units);
         self.used_units += units;
-        while let Some(victim_id) = self.select_victim(owner_id, 0) {
-            self.evict_oldest_lease(victim_id);
+        while self.used_units > self.capacity
+            && let Some(owner_id) = self.find_highest_average()
+        {
+            self.evict_oldest_lease(owner_id);
         }
     }
 
-    /// Returns the owner that must give way if `requester_id` takes `units` more, unless they fit.
-    fn select_victim(&self, requester_id: u64, units: usize) -> Option<u64> {
-        if self.used_units + units <= self.capacity {
-            return None;
-        }
-        let count_units =
-            |id: u64, owner: &Owner| owner.units + if id == requester_id { units } else { 0 };
-        let holders = self.owners.iter().filter(|&(&id, owner)| count_units(id, owner) > 0);
-        let (share, now) = (self.capacity / holders.clone().count(), Instant::now());
-        let candidates = holders.filter(|&(&id, owner)| count_units(id, owner) > share);
-        let averages = candidates.map(|(&id, owner)| (id, owner.compute_average_units(now)));
+    fn find_highest_average(&self) -> Option<u64> {
+        let (holders, now) =
+            (self.owners.iter().filter(|(_, owner)| owner.units > 0), Instant::now());
+        let averages = holders.map(|(&id, owner)| (id, owner.compute_average_units(now)));
         averages.max_by(|(_, left), (_, right)| left.total_cmp(right)).map(|(id, _)| id)
     }
 
