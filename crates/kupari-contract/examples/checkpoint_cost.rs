@@ -98,6 +98,8 @@ fn certify_bundle(network: &TestNetwork, payers: &[(MemberId, Totals)]) -> Vec<C
             index: 2,
             first_sequence: 1,
             sequence_count: 1,
+            session: Some(1),
+            block_height: 0,
             previous: Digest::default(),
             totals_digest: totals.compute_digest(),
             outflow: totals.compute_outflow(),
@@ -118,11 +120,11 @@ fn certify_bundle(network: &TestNetwork, payers: &[(MemberId, Totals)]) -> Vec<C
     let message = Certificate::get_endorsed_message(committee, &tree.root());
     let quorum = &network.keys[..committee.quorum_size()];
     let shares: Vec<_> = quorum.iter().map(|keys| keys.endorse(&message)).collect();
-    let certificate = Arc::new(Certificate {
-        root: tree.root(),
-        signers: committee.members().take(quorum.len()).collect(),
-        aggregate: committee.verifier().aggregate_endorsements(&shares).expect("valid shares"),
-    });
+    let certificate = Arc::new(Certificate::new(
+        tree.root(),
+        committee.members().take(quorum.len()).collect(),
+        committee.verifier().aggregate_endorsements(&shares).expect("valid shares"),
+    ));
     let create_entry = |(index, batch)| CutEntry {
         head: Arc::new(Head::new(batch, &certificate, &tree, index)),
         totals: Arc::new(payers[index].1.clone()),

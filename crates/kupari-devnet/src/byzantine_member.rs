@@ -160,7 +160,7 @@ impl Coalition {
     }
 
     /// Signs a skip of `sequence_count` numbers at the index of [`Coalition::sign_payment`].
-    pub fn sign_skip(&self, sequence_count: u16) -> Arc<Batch> {
+    pub fn sign_skip(&self, sequence_count: u32) -> Arc<Batch> {
         let header = self.cut.create_skip_header(self.get_payer(), sequence_count, rand::random());
         self.sign_batch(header, PaymentList::default())
     }
@@ -208,11 +208,11 @@ impl Coalition {
         }
         let shares: Vec<Endorsement> = endorsements.values().copied().collect();
         let aggregate = self.committee.verifier().aggregate_endorsements(&shares);
-        let certificate = Arc::new(Certificate {
+        let certificate = Arc::new(Certificate::new(
             root,
-            signers: endorsements.into_keys().collect(),
-            aggregate: aggregate.context("an endorsement is malformed")?,
-        });
+            endorsements.into_keys().collect(),
+            aggregate.context("an endorsement is malformed")?,
+        ));
         Ok(Answers { bundle, certificate, objections: refusals })
     }
 

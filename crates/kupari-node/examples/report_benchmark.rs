@@ -71,7 +71,7 @@ impl Generator {
         let (mut certified, pair) = (self.certified.clone(), &mut self.pairs[payer.index()]);
         let header = &mut certified.header;
         (header.payer, header.first_sequence) = (payer, pair.next_sequence);
-        header.sequence_count = count as u16;
+        header.sequence_count = count as u32;
         pair.next_sequence += count;
         certified
     }

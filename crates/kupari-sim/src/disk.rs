@@ -65,9 +65,10 @@ impl Disk {
         self.iter_payloads().any(|bytes| finders.iter().any(|finder| finder.find(bytes).is_some()))
     }
 
-    /// Iterates over the durable headers of `payer` at `index`, whose encodings start with these two.
+    /// Iterates over the durable headers of `payer` at `index`, whose encodings start with the
+    /// version marker and these two.
     pub fn iter_headers(&self, payer: MemberId, index: u64) -> impl Iterator<Item = Header> + '_ {
-        let finder = memmem::Finder::new(&encode(&(payer, index))).into_owned();
+        let finder = memmem::Finder::new(&encode(&(u16::MAX, payer, index))).into_owned();
         self.iter_payloads().flat_map(move |bytes| {
             let decode_at = |offset| borsh::BorshDeserialize::deserialize(&mut &bytes[offset..]);
             let mut headers = Vec::new();

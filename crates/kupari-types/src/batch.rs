@@ -5,7 +5,10 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::Signature;
-use crate::{Committee, Digest, Header, HeaderBody, MAX_BATCH_PAYMENTS, PaymentList, SignedHeader};
+use crate::{
+    Committee, Digest, Header, HeaderBody, MAX_BATCH_PAYMENTS, MAX_SKIPPED_SEQUENCES, PaymentList,
+    SignedHeader,
+};
 
 /// A signed header with its payments. Nothing about it is known to be valid until it passes
 /// [`Batch::verify_signatures`] and [`Cut::check_extension`](crate::Cut::check_extension).
@@ -23,12 +26,12 @@ pub struct Batch {
 pub enum BatchError {
     #[error("payer is not a member")]
     UnknownPayer,
-    #[error("index, first_sequence or previous does not follow the payer's head")]
+    #[error("index, first_sequence, previous or block_height does not follow the payer's head")]
     NotNext,
     #[error("payments do not match sequence_count and payments_root")]
     InvalidPayments,
-    #[error("the header at index 1 must be a skip")]
-    MissingOpeningSkip,
+    #[error("header neither opens a session nor continues the session of its parent")]
+    InvalidSession,
     #[error("totals_digest or outflow does not match the payments, or a total overflows")]
     InvalidTotals,
 }
@@ -79,16 +82,18 @@ impl Batch {
 
     /// Checks that the payments are the ones that the header commits to.
     pub(crate) fn check_payments(&self) -> Result<(), BatchError> {
-        let count = usize::from(self.header().sequence_count);
-        let is_valid = count <= MAX_BATCH_PAYMENTS
-            && match &self.header().body {
-                HeaderBody::Skip { .. } => self.payments.iter().len() == 0,
-                HeaderBody::Payments { payments_root, .. } => {
-                    count > 0
-                        && self.payments.is_complete(count)
-                        && self.payments.compute_root() == *payments_root
-                }
-            };
+        let (header, is_empty) = (self.header(), self.payments.iter().len() == 0);
+        let count = header.sequence_count as usize;
+        let is_valid = match &header.body {
+            HeaderBody::Payments { payments_root, .. } => {
+                (1..=MAX_BATCH_PAYMENTS).contains(&count)
+                    && self.payments.is_complete(count)
+                    && self.payments.compute_root() == *payments_root
+            }
+            HeaderBody::Skip { .. } => is_empty && header.sequence_count <= MAX_SKIPPED_SEQUENCES,
+            HeaderBody::Empty => is_empty && count == 0,
+            HeaderBody::Seal { .. } => false,
+        };
         is_valid.then_some(()).ok_or(BatchError::InvalidPayments)
     }
 }

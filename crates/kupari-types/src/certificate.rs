@@ -1,26 +1,34 @@
-//! Proofs that a quorum endorsed a header.
+//! Proofs that a quorum endorsed a header, or that the ledger executed it.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::SignedHeader;
-use crate::crypto::{Endorsement, Signature};
+use crate::crypto::{Endorsement, Signature, Signer};
 use crate::{Batch, Committee, Digest, Domain, Header, MemberSet, MerkleProof, MerkleTree};
 
 /// Identifies the committee in every endorsement. Reserved for membership changes.
 const COMMITTEE_ID: u64 = 0;
 
-/// A quorum's endorsements of one bundle.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Takes the place of the length of a signer bitmap in a certificate of the ledger.
+const LEDGER_MARKER: [u8; 4] = [0xff; 4];
+/// Takes the place of the payer's signature in the head of a seal, which only the ledger signs.
+const NO_SIGNATURE: Signature = Signature([0; 64]);
+
+/// A quorum's endorsements of one bundle, or the ledger's signature of the outcome of a seal.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
-    /// The Merkle root over the digests of the bundle's headers.
+    /// The Merkle root over the digests of the certified headers.
     pub root: Digest,
     /// The members whose endorsements are in `aggregate`.
     pub signers: MemberSet,
     /// The sum of their endorsements.
     pub aggregate: Endorsement,
+    /// If present, it replaces `signers` and `aggregate`, which are then empty and not encoded.
+    pub ledger_signature: Option<Signature>,
 }
 
 /// A header with the proof that it is in a certified bundle.
@@ -52,6 +60,8 @@ pub enum CertificateError {
     NoQuorum { signer_count: usize, quorum_size: usize },
     #[error("aggregate signature of the certificate is invalid")]
     InvalidAggregate,
+    #[error("ledger's signature of the certificate is invalid")]
+    InvalidLedgerSignature,
     #[error("header is not in the certified bundle")]
     NotInBundle,
     #[error("payer's signature of the header is invalid")]
@@ -59,6 +69,38 @@ pub enum CertificateError {
 }
 
 impl Certificate {
+    /// Returns the certificate in which `aggregate` is the endorsement of `root` by `signers`.
+    pub fn new(root: Digest, signers: MemberSet, aggregate: Endorsement) -> Self {
+        Self { root, signers, aggregate, ledger_signature: None }
+    }
+
+    fn from_ledger_signature(root: Digest, signature: Signature) -> Self {
+        let empty = Self::new(root, MemberSet::default(), Endorsement([0; 48]));
+        Self { ledger_signature: Some(signature), ..empty }
+    }
+
+    fn get_ledger_message(committee: &Committee, root: &Digest) -> Digest {
+        Digest::compute(Domain::LedgerCertificate, &(committee.network_id(), root))
+    }
+
+    /// Writes every field but the root.
+    pub(crate) fn write_signatures(&self, writer: &mut impl Write) -> io::Result<()> {
+        match self.ledger_signature {
+            Some(signature) => (LEDGER_MARKER, signature).serialize(writer),
+            None => (&self.signers, self.aggregate).serialize(writer),
+        }
+    }
+
+    /// Reads what [`Certificate::write_signatures`] wrote.
+    pub(crate) fn read_signatures(root: Digest, reader: &mut impl Read) -> io::Result<Self> {
+        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+        if prefix == LEDGER_MARKER {
+            return Ok(Self::from_ledger_signature(root, Signature::deserialize_reader(reader)?));
+        }
+        let (signers, aggregate) = BorshDeserialize::deserialize_reader(&mut prefix.chain(reader))?;
+        Ok(Self::new(root, signers, aggregate))
+    }
+
     /// Returns the message that a member signs to endorse the bundle with this `root`.
     pub fn get_endorsed_message(committee: &Committee, root: &Digest) -> Digest {
         Digest::compute(Domain::Endorsement, &(committee.network_id(), COMMITTEE_ID, root))
@@ -71,7 +113,14 @@ impl Certificate {
 
     fn verify_all(certificates: &[&Self], committee: &Committee) -> Result<(), CertificateError> {
         let mut items = Vec::with_capacity(certificates.len());
-        for Self { root, signers, aggregate } in certificates {
+        for Self { root, signers, aggregate, ledger_signature } in certificates {
+            if let Some(signature) = ledger_signature {
+                let message = Self::get_ledger_message(committee, root);
+                if !committee.genesis().ledger_key.verify(&message, signature) {
+                    return Err(CertificateError::InvalidLedgerSignature);
+                }
+                continue;
+            }
             let (signer_count, quorum_size) = (signers.len(), committee.quorum_size());
             if signer_count < quorum_size {
                 return Err(CertificateError::NoQuorum { signer_count, quorum_size });
@@ -80,6 +129,19 @@ impl Certificate {
         }
         let is_valid = committee.verifier().verify_aggregates(&items);
         is_valid.then_some(()).ok_or(CertificateError::InvalidAggregate)
+    }
+}
+
+impl BorshSerialize for Certificate {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.root.serialize(writer)?;
+        self.write_signatures(writer)
+    }
+}
+
+impl BorshDeserialize for Certificate {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read_signatures(Digest::deserialize_reader(reader)?, reader)
     }
 }
 
@@ -123,6 +185,35 @@ impl Head {
         leaves.map(|(index, batch)| Arc::new(Self::new(batch, certificate, tree, index))).collect()
     }
 
+    /// Returns the head for the `header` of a seal. Its certificate also covers `header.previous`,
+    /// which may have no other.
+    pub fn sign_seal(committee: &Committee, ledger_signer: &dyn Signer, header: Header) -> Self {
+        let tree = build_seal_tree(&header);
+        let message = Certificate::get_ledger_message(committee, &tree.root());
+        let certificate =
+            Arc::new(Certificate::from_ledger_signature(tree.root(), ledger_signer.sign(&message)));
+        let certified = CertifiedHeader { header, certificate, proof: tree.create_proof(0) };
+        Self { certified, signature: NO_SIGNATURE }
+    }
+
+    /// Returns `signed` with the ledger's certificate, if this is a seal that follows it.
+    pub fn certify_previous(&self, signed: &SignedHeader) -> Option<Self> {
+        let seal = self.header();
+        (seal.is_seal() && seal.previous == signed.header.compute_digest()).then(|| Self {
+            certified: CertifiedHeader {
+                header: signed.header.clone(),
+                certificate: self.certified.certificate.clone(),
+                proof: build_seal_tree(seal).create_proof(1),
+            },
+            signature: signed.signature,
+        })
+    }
+
+    /// Returns whether the ledger certified the header, rather than a quorum.
+    pub fn is_from_ledger(&self) -> bool {
+        self.certified.certificate.ledger_signature.is_some()
+    }
+
     /// Returns the header.
     pub fn header(&self) -> &Header {
         &self.certified.header
@@ -132,6 +223,10 @@ impl Head {
     pub fn to_signed(&self) -> SignedHeader {
         SignedHeader { header: self.header().clone(), signature: self.signature }
     }
+}
+
+fn build_seal_tree(seal: &Header) -> MerkleTree {
+    MerkleTree::new(vec![seal.compute_digest(), seal.previous])
 }
 
 /// Verifies certificates, and remembers the valid ones: many headers share each certificate.
@@ -210,7 +305,12 @@ impl CertificateVerifier {
         for (certified, signature) in headers {
             let message =
                 Header::get_signed_message(&self.committee, &certified.check_inclusion()?);
-            items.push((certified.header.payer, message, signature));
+            if !certified.header.is_seal() {
+                items.push((certified.header.payer, message, signature));
+            } else if certified.certificate.ledger_signature.is_none() || signature != NO_SIGNATURE
+            {
+                return Err(CertificateError::InvalidLedgerSignature);
+            }
             certificates.push(certified.certificate.as_ref());
         }
         self.verify_certificates(certificates)?;

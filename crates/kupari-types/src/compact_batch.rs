@@ -4,9 +4,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::Signature;
 use crate::payment::PackedPayments;
-use crate::{Batch, Cut, Digest, Header, HeaderBody, MemberId, PaymentList, SignedHeader};
+use crate::{
+    Batch, ChainTip, Cut, Digest, Header, HeaderBody, MemberId, PaymentList, SignedHeader,
+};
 
-/// Encodes a valid batch in 134 bytes plus its packed payments, instead of 235.
+/// Encodes a valid batch in 142 bytes plus its packed payments, instead of 256.
 ///
 /// The digest of the totals could be derived too, but that would cost each reader 2.4 KB of
 /// hashing at 300 members.
@@ -20,20 +22,43 @@ pub struct CompactBatch {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum CompactBody {
-    Payments { remittance_root: Digest, payments: PackedPayments },
-    Skip { nonce: [u8; 16], sequence_count: u16 },
+    /// Names the block of its parent.
+    Payments {
+        remittance_root: Digest,
+        payments: PackedPayments,
+    },
+    SkipVersion1 {
+        nonce: [u8; 16],
+        sequence_count: u16,
+    },
+    PaymentsAtBlock {
+        remittance_root: Digest,
+        payments: PackedPayments,
+        block_height: u64,
+    },
+    NoPayments {
+        body: HeaderBody,
+        sequence_count: u32,
+        block_height: u64,
+    },
 }
 
 impl CompactBatch {
-    /// Compacts a `batch` that passed [`Cut::check_extension`].
+    /// Compacts a `batch` that passed [`ChainTip::check_extension`].
     pub fn new(batch: &Batch) -> Self {
-        let Header { payer, totals_digest, sequence_count, .. } = *batch.header();
-        let body = match batch.header().body {
-            HeaderBody::Payments { remittance_root, .. } => CompactBody::Payments {
-                remittance_root,
-                payments: PackedPayments::new(batch.payments()),
-            },
-            HeaderBody::Skip { nonce } => CompactBody::Skip { nonce, sequence_count },
+        let Header { payer, totals_digest, sequence_count, block_height, .. } = *batch.header();
+        let body = match batch.header().body.clone() {
+            HeaderBody::Payments { remittance_root, .. } => {
+                let payments = PackedPayments::new(batch.payments());
+                match block_height {
+                    0 => CompactBody::Payments { remittance_root, payments },
+                    _ => CompactBody::PaymentsAtBlock { remittance_root, payments, block_height },
+                }
+            }
+            HeaderBody::Skip { nonce } if batch.header().is_version_1() => {
+                CompactBody::SkipVersion1 { nonce, sequence_count: sequence_count as u16 }
+            }
+            body => CompactBody::NoPayments { body, sequence_count, block_height },
         };
         Self { payer, signature: batch.signed().signature, totals_digest, body }
     }
@@ -45,24 +70,40 @@ impl CompactBatch {
 
     /// Restores the batch, given a `cut` with the head that it was checked against.
     pub fn expand(&self, cut: &Cut) -> Batch {
-        let (mut sequence_count, mut outflow) = (0, cut.get_outflow(self.payer));
-        let (body, payments) = match &self.body {
-            CompactBody::Payments { remittance_root, payments } => {
+        self.expand_after(&cut.get_tip(self.payer))
+    }
+
+    /// Restores the batch, given the `parent` that it was checked against.
+    pub fn expand_after(&self, parent: &ChainTip<'_>) -> Batch {
+        let create_header = |count, body| parent.create_header(count, self.totals_digest, body);
+        let (mut header, payments) = match &self.body {
+            &(CompactBody::Payments { remittance_root, ref payments }
+            | CompactBody::PaymentsAtBlock { remittance_root, ref payments, .. }) => {
                 let payments = payments.unpack();
+                let body = HeaderBody::Payments {
+                    payments_root: payments.compute_root(),
+                    remittance_root,
+                };
+                let mut header = create_header(0, body);
                 for payment in payments.iter() {
-                    sequence_count += 1;
-                    outflow += u128::from(payment.amount);
+                    header.sequence_count += 1;
+                    header.outflow += u128::from(payment.amount);
                 }
-                let (payments_root, remittance_root) = (payments.compute_root(), *remittance_root);
-                (HeaderBody::Payments { payments_root, remittance_root }, payments)
+                (header, payments)
             }
-            CompactBody::Skip { nonce, sequence_count: skipped_count } => {
-                sequence_count = *skipped_count;
-                (HeaderBody::Skip { nonce: *nonce }, PaymentList::default())
+            &CompactBody::SkipVersion1 { nonce, sequence_count } => {
+                let header = create_header(sequence_count.into(), HeaderBody::Skip { nonce });
+                (Header { session: None, ..header }, PaymentList::default())
+            }
+            CompactBody::NoPayments { body, sequence_count, .. } => {
+                (create_header(*sequence_count, body.clone()), PaymentList::default())
             }
         };
-        let header =
-            cut.create_header(self.payer, sequence_count, self.totals_digest, outflow, body);
+        if let CompactBody::PaymentsAtBlock { block_height, .. }
+        | CompactBody::NoPayments { block_height, .. } = self.body
+        {
+            header.block_height = block_height;
+        }
         Batch::new(SignedHeader { header, signature: self.signature }, payments)
     }
 }

@@ -1,12 +1,13 @@
 //! One certified head per payer, with its totals.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Batch, BatchError, CertificateError, CertificateVerifier, Committee, Digest, Head, Header,
-    HeaderBody, MemberId, PaymentList, Totals,
+    Batch, BatchError, CertificateError, CertificateVerifier, ChainTip, Committee, Digest, Head,
+    Header, MemberId, PaymentList, Totals,
 };
 
 /// One payer's part of a cut.
@@ -127,6 +128,18 @@ impl Cut {
         self.inflows[member.index()]
     }
 
+    /// Returns the height of the block that the head of `payer` names, or 0.
+    pub fn get_block_height(&self, payer: MemberId) -> u64 {
+        self.get_head(payer).map_or(0, |head| head.header().block_height)
+    }
+
+    /// Returns the certified end of the chain of `payer`.
+    pub fn get_tip(&self, payer: MemberId) -> ChainTip<'_> {
+        let Chain { head, head_digest, totals } = &self.chains[payer.index()];
+        let header = head.as_deref().map(Head::header);
+        ChainTip { payer, header, digest: head_digest, totals: Cow::Borrowed(totals) }
+    }
+
     /// Returns the next header of `payer`, or `None` if a payee is unknown or a total overflows.
     pub fn create_payment_header(
         &self,
@@ -134,72 +147,24 @@ impl Cut {
         payments: &PaymentList,
         remittance_root: Digest,
     ) -> Option<Header> {
-        let totals = self.get_totals(payer).with_payments(payments)?;
-        let payments_root = payments.compute_root();
-        let body = HeaderBody::Payments { payments_root, remittance_root };
-        let count = payments.iter().len().try_into().ok()?;
-        Some(self.create_header(
-            payer,
-            count,
-            totals.compute_digest(),
-            totals.compute_outflow(),
-            body,
-        ))
+        self.get_tip(payer).create_payment_header(payments, remittance_root)
     }
 
     /// Returns the next header of `payer` as a skip that uses up `sequence_count` numbers.
     pub fn create_skip_header(
         &self,
         payer: MemberId,
-        sequence_count: u16,
+        sequence_count: u32,
         nonce: [u8; 16],
     ) -> Header {
-        let (digest, outflow) = (self.get_totals(payer).compute_digest(), self.get_outflow(payer));
-        self.create_header(payer, sequence_count, digest, outflow, HeaderBody::Skip { nonce })
-    }
-
-    pub(crate) fn create_header(
-        &self,
-        payer: MemberId,
-        sequence_count: u16,
-        totals_digest: Digest,
-        outflow: u128,
-        body: HeaderBody,
-    ) -> Header {
-        Header {
-            payer,
-            index: self.get_index(payer) + 1,
-            first_sequence: self.get_next_sequence(payer),
-            sequence_count,
-            previous: *self.get_head_digest(payer),
-            totals_digest,
-            outflow,
-            body,
-        }
+        self.get_tip(payer).create_skip_header(sequence_count, nonce)
     }
 
     /// Checks that `batch` is a valid next batch of its payer, apart from signature and funds.
     pub fn check_extension(&self, batch: &Batch) -> Result<(), BatchError> {
-        let header = batch.header();
-        let chain = self.chains.get(header.payer.index()).ok_or(BatchError::UnknownPayer)?;
-        if header.index != self.get_index(header.payer) + 1
-            || header.first_sequence != self.get_next_sequence(header.payer)
-            || header.previous != chain.head_digest
-        {
-            return Err(BatchError::NotNext);
-        }
-        // No payment header is valid at index 1. A payer whose first skip is certified there
-        // therefore knows that it never signed a payment, and can start at sequence number 1.
-        if header.index == 1 && !header.is_skip() {
-            return Err(BatchError::MissingOpeningSkip);
-        }
-        batch.check_payments()?;
-        let totals = chain.totals.with_payments(batch.payments());
-        let is_valid = totals.is_some_and(|totals| {
-            totals.compute_outflow() == header.outflow
-                && totals.compute_digest() == header.totals_digest
-        });
-        is_valid.then_some(()).ok_or(BatchError::InvalidTotals)
+        let payer = batch.header().payer;
+        self.chains.get(payer.index()).ok_or(BatchError::UnknownPayer)?;
+        self.get_tip(payer).check_extension(batch).map(drop)
     }
 
     /// Advances a chain by one `batch`, which `head` certifies.

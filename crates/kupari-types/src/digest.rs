@@ -33,6 +33,7 @@ pub enum Domain {
     LedgerSettlements = 19,
     LedgerStatus = 20,
     LedgerHeight = 21,
+    LedgerCertificate = 29,
     Registration = 30,
     Bundle = 40,
     RelayRanking = 41,

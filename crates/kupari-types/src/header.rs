@@ -1,21 +1,43 @@
 //! The links of a payer's chain.
 
+mod format;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Signature, Signer};
 use crate::{Committee, Digest, Domain, MemberId};
 
+/// The bits of an index that count headers within a generation. The others are the generation, so
+/// comparing indexes orders headers by generation first.
+const POSITION_BITS: u32 = 40;
+
+/// How often the ledger has sealed a chain.
+pub type Generation = u32;
+
+/// The last generation that an index can express.
+pub const MAX_GENERATION: Generation = get_generation(u64::MAX);
+
+/// Returns the generation of the header at `index`.
+pub const fn get_generation(index: u64) -> Generation {
+    (index >> POSITION_BITS) as Generation
+}
+
+/// Returns the index of the ledger's header that starts `generation`.
+pub(crate) fn get_first_index(generation: Generation) -> u64 {
+    u64::from(generation) << POSITION_BITS
+}
+
 /// What a payer signs for one batch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     /// The owner of the chain.
     pub payer: MemberId,
-    /// The position in the chain, from 1.
+    /// The [generation](get_generation), and below it the position in that generation, from 1.
     pub index: u64,
     /// The sequence number of the first payment, from 1.
     pub first_sequence: u64,
     /// The number of sequence numbers that this header uses up.
-    pub sequence_count: u16,
+    pub sequence_count: u32,
     /// The digest of the previous header, or the network id at index 1.
     pub previous: Digest,
     /// The digest of the payer's totals after this batch.
@@ -24,6 +46,11 @@ pub struct Header {
     pub outflow: u128,
     /// The kind of batch.
     pub body: HeaderBody,
+    /// Identifies the latest skip at or before this header. One process of the payer builds all
+    /// headers of a session. `None` in a seal, and in a header of [version 1](Self::is_version_1).
+    pub session: Option<u64>,
+    /// A ledger block that existed before this header did. It never decreases along a chain.
+    pub block_height: u64,
 }
 
 /// The kind of a batch and the commitments to its contents.
@@ -36,11 +63,19 @@ pub enum HeaderBody {
         /// The Merkle root of the remittance groups.
         remittance_root: Digest,
     },
-    /// A batch without payments. Its certificate proves to the payer that no other header at this
-    /// index, including one that it signed and forgot, can be certified.
+    /// Opens a session, and has no payments. A payer may sign one without knowing what it signed
+    /// before, because a skip is never evidence and a seal never executes one.
     Skip {
         /// Random, so that the payer can tell this skip from any earlier one.
         nonce: [u8; 16],
+    },
+    /// Continues a session without payments.
+    Empty,
+    /// The ledger's header, which ends a generation and starts the next. Its `previous` is the last
+    /// header of the payer that stays in the chain, or the network id if there is none.
+    Seal {
+        /// The index of that header, or 0.
+        previous_index: u64,
     },
 }
 
@@ -75,25 +110,43 @@ impl Header {
         self.first_sequence.saturating_add(self.sequence_count.into())
     }
 
+    /// Returns the generation.
+    pub fn generation(&self) -> Generation {
+        get_generation(self.index)
+    }
+
     /// Returns whether this is a skip.
     pub fn is_skip(&self) -> bool {
         matches!(self.body, HeaderBody::Skip { .. })
     }
 
-    /// Returns whether both headers belong to one payer, differ, and have the same index or share
-    /// a sequence number. At most one of two conflicting headers can be certified.
+    /// Returns whether this is the ledger's header.
+    pub fn is_seal(&self) -> bool {
+        matches!(self.body, HeaderBody::Seal { .. })
+    }
+
+    /// Returns whether the batch has payments.
+    pub fn has_payments(&self) -> bool {
+        matches!(self.body, HeaderBody::Payments { .. })
+    }
+
+    /// Returns whether both headers belong to one payer and generation, differ, and have the same
+    /// index or share a sequence number. A quorum certifies at most one of two conflicting headers.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let sequences_overlap = self.first_sequence.max(other.first_sequence)
             < self.next_sequence().min(other.next_sequence());
-        self.payer == other.payer
+        (self.payer, self.generation()) == (other.payer, other.generation())
             && self != other
             && (self.index == other.index || sequences_overlap)
     }
 
-    /// Returns whether signing both headers is fraud. A skip never is: an honest payer signs one
-    /// exactly when it cannot know what it signed before.
+    /// Returns whether signing both headers is fraud: they conflict, and continue one session. An
+    /// honest payer that cannot know what it signed before opens a new session.
     pub fn is_double_spend_with(&self, other: &Self) -> bool {
-        self.conflicts_with(other) && !self.is_skip() && !other.is_skip()
+        self.conflicts_with(other)
+            && self.session == other.session
+            && !self.is_skip()
+            && !other.is_skip()
     }
 }
 

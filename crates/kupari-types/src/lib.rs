@@ -7,6 +7,7 @@
 
 mod batch;
 mod certificate;
+mod chain_tip;
 mod committee;
 mod compact_batch;
 pub mod crypto;
@@ -30,13 +31,14 @@ mod totals;
 
 pub use batch::{Batch, BatchError};
 pub use certificate::{Certificate, CertificateError, CertificateVerifier, CertifiedHeader, Head};
+pub use chain_tip::{ChainTip, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MAX_SKIPPED_SEQUENCES};
 pub use committee::{Committee, MemberId, MemberSet};
 pub use compact_batch::CompactBatch;
 pub use currency::{Currency, CurrencySyntaxError};
 pub use cut::{Cut, CutEntry, CutError};
 pub use digest::{Digest, Domain};
 pub use genesis::{Genesis, GenesisError, MAX_MEMBER_COUNT, MemberRecord, Parameters};
-pub use header::{Header, HeaderBody, SignedHeader};
+pub use header::{Generation, Header, HeaderBody, MAX_GENERATION, SignedHeader, get_generation};
 pub use merkle::{MerkleProof, MerkleTree};
 pub use payment::{MAX_BATCH_PAYMENTS, Payment, PaymentChunk, PaymentList};
 pub use rate::RateLimit;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::Signature;
-use crate::encoding::{DeltaCodec, create_decode_error};
+use crate::encoding::{DeltaCodec, create_decode_error, decode};
 use crate::merkle::{read_multiproof, write_multiproof};
 use crate::remittance::hash_group;
 use crate::{
@@ -41,6 +41,21 @@ struct FixedFields {
     previous: Digest,
     totals_digest: Digest,
     signature: Signature,
+    /// The high bits of the count, the session and the block height. Absent for a header of
+    /// version 1, which the length of the encoding shows.
+    #[borsh(serialize_with = "write_trailer", deserialize_with = "read_trailer")]
+    trailer: Option<Trailer>,
+}
+
+type Trailer = (u16, Option<u64>, u64);
+
+fn write_trailer(trailer: &Option<Trailer>, writer: &mut impl Write) -> io::Result<()> {
+    trailer.iter().try_for_each(|trailer| trailer.serialize(writer))
+}
+
+fn read_trailer(reader: &mut impl Read) -> io::Result<Option<Trailer>> {
+    let mut bytes = Vec::new();
+    (reader.read_to_end(&mut bytes)? > 0).then(|| decode(&bytes)).transpose()
 }
 
 /// The state that the receipts of one group are encoded with.
@@ -92,11 +107,17 @@ impl Codec {
             outflow: header.outflow,
             chunk_count: receipt.chunks.len().try_into().map_err(io::Error::other)?,
             has_remittances: receipt.remittances.is_some(),
-            sequence_count: header.sequence_count,
+            sequence_count: header.sequence_count as u16,
             payer: header.payer,
             previous: header.previous,
             totals_digest: header.totals_digest,
             signature: receipt.signature,
+            trailer: Some((
+                (header.sequence_count >> 16) as u16,
+                header.session,
+                header.block_height,
+            ))
+            .filter(|_| !header.is_version_1()),
         };
         self.fields.write(&fields, writer)?;
         receipt.chunks.iter().try_for_each(|chunk| chunk.payments.serialize(writer))?;
@@ -129,16 +150,22 @@ impl Codec {
         } else {
             (Digest::deserialize_reader(reader)?, None)
         };
+        let (high_count, session, block_height) = fields.trailer.unwrap_or_default();
         let header = Header {
             payer: fields.payer,
             index: fields.index,
             first_sequence: fields.first_sequence,
-            sequence_count: fields.sequence_count,
+            sequence_count: u32::from(high_count) << 16 | u32::from(fields.sequence_count),
             previous: fields.previous,
             totals_digest: fields.totals_digest,
             outflow: fields.outflow,
             body: HeaderBody::Payments { payments_root, remittance_root },
+            session,
+            block_height,
         };
+        if header.is_version_1() == fields.trailer.is_some() {
+            return Err(create_decode_error("header is encoded in the wrong version"));
+        }
         Ok((header, fields.signature, chunks, remittances))
     }
 }
@@ -146,8 +173,8 @@ impl Codec {
 impl BorshSerialize for ReceiptGroup {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let Receipt { certified, payee, .. } = &self.0[0];
-        let Certificate { signers, aggregate, .. } = certified.certificate.as_ref();
-        (self.0.len() as u8, payee, signers, aggregate).serialize(writer)?;
+        (self.0.len() as u8, payee).serialize(writer)?;
+        certified.certificate.write_signatures(writer)?;
         let mut codec = Codec::default();
         self.0.iter().try_for_each(|receipt| codec.write_receipt(receipt, writer))?;
         write_multiproof(&self.0.iter().map(|it| &it.certified.proof).collect::<Vec<_>>(), writer)
@@ -156,8 +183,8 @@ impl BorshSerialize for ReceiptGroup {
 
 impl BorshDeserialize for ReceiptGroup {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (count, payee, signers, aggregate): (u8, _, _, _) =
-            BorshDeserialize::deserialize_reader(reader)?;
+        let (count, payee): (u8, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let certificate = Certificate::read_signatures(Digest::default(), reader)?;
         if usize::from(count) > MAX_RECEIPT_COUNT {
             return Err(create_decode_error("a receipt group has too many receipts"));
         }
@@ -166,7 +193,7 @@ impl BorshDeserialize for ReceiptGroup {
         let receipts = receipts.collect::<io::Result<Vec<_>>>()?;
         let leaves = receipts.iter().map(|(header, ..)| header.compute_digest());
         let (root, proofs) = read_multiproof(leaves, reader)?;
-        let certificate = Arc::new(Certificate { root, signers, aggregate });
+        let certificate = Arc::new(Certificate { root, ..certificate });
         let complete_receipt = |((header, signature, chunks, remittances), proof)| {
             let certified = CertifiedHeader { header, certificate: certificate.clone(), proof };
             Receipt { certified, signature, payee, chunks, remittances }

@@ -9,7 +9,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use crate::crypto::{SecretKeys, Signer};
 use crate::encoding::{decode, encode};
 use crate::{
-    Batch, Certificate, Committee, Currency, Cut, Digest, Domain, Genesis, Head, MemberId,
+    Batch, Certificate, Committee, Currency, Cut, Digest, Domain, Genesis, Head, Header, MemberId,
     MerkleTree, Parameters, PaymentList,
 };
 
@@ -64,17 +64,23 @@ impl TestNetwork {
         Batch::new(header.sign(&self.committee, self.keys[payer.index()].as_ref()), list)
     }
 
+    /// Signs a `header` without payments.
+    pub fn sign_batch(&self, header: Header) -> Batch {
+        let keys = self.keys[header.payer.index()].as_ref();
+        Batch::new(header.sign(&self.committee, keys), PaymentList::default())
+    }
+
     /// Certifies `batch` in a bundle of one, with the endorsements of `signers`.
     pub fn certify(&self, batch: &Batch, signers: &[MemberId]) -> Arc<Head> {
         let tree = MerkleTree::new(vec![*batch.digest()]);
         let message = Certificate::get_endorsed_message(&self.committee, &tree.root());
         let shares: Vec<_> =
             signers.iter().map(|signer| self.keys[signer.index()].endorse(&message)).collect();
-        let certificate = Certificate {
-            root: tree.root(),
-            signers: signers.iter().copied().collect(),
-            aggregate: self.committee.verifier().aggregate_endorsements(&shares).expect("valid"),
-        };
+        let certificate = Certificate::new(
+            tree.root(),
+            signers.iter().copied().collect(),
+            self.committee.verifier().aggregate_endorsements(&shares).expect("valid"),
+        );
         Arc::new(Head::new(batch, &Arc::new(certificate), &tree, 0))
     }
 

@@ -24,6 +24,7 @@ fn create_largest_checkpoint(fixture: &Fixture, template: &CutEntry, variant: u6
     let create_entry = |payer| {
         let mut head = (*template.head).clone();
         (head.certified.header.payer, head.certified.header.index) = (payer, 1_000 + variant);
+        head.certified.header.session = None;
         head.certified.proof.siblings = vec![Digest::default(); 16];
         Arc::make_mut(&mut head.certified.certificate).signers = committee.members().collect();
         CutEntry { head: Arc::new(head), totals: totals.clone() }

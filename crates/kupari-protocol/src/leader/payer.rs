@@ -297,7 +297,7 @@ fn build_skip(context: &mut Context) {
     let state = context.state();
     let may_have_forgotten =
         state.recovery().is_some() && state.cut().get_index(context.member) > 0;
-    let sequence_count = if may_have_forgotten { MAX_BATCH_PAYMENTS as u16 } else { 0 };
+    let sequence_count = if may_have_forgotten { MAX_BATCH_PAYMENTS as u32 } else { 0 };
     let header = state.cut().create_skip_header(context.member, sequence_count, nonce);
     context.record(Record::BuildBatch { header, salt_seed: [0; 16], queue_indexes: Vec::new() });
 }

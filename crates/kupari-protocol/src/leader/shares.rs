@@ -113,11 +113,7 @@ impl ShareCollector {
             return Step::Checked;
         }
         let aggregate = verifier.aggregate_endorsements(&self.verified_sums).expect("valid sums");
-        Step::Certified(Certificate {
-            root: *root,
-            signers: self.verified_signers.clone(),
-            aggregate,
-        })
+        Step::Certified(Certificate::new(*root, self.verified_signers.clone(), aggregate))
     }
 }
 

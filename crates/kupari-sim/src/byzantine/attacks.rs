@@ -194,7 +194,7 @@ impl Simulation {
         let shares: Vec<_> =
             signers.iter().map(|signer| RecordingSigner::new(signer).endorse(&message)).collect();
         let aggregate = self.committee.verifier().aggregate_endorsements(&shares)?;
-        let certificate = Certificate { root, signers, aggregate };
+        let certificate = Certificate::new(root, signers, aggregate);
         certificate.verify(&self.committee).is_ok().then(|| Arc::new(certificate))
     }
 

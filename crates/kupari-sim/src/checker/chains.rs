@@ -75,7 +75,7 @@ impl Chains {
         tracing::info!(?header, "certified");
         let tree = MerkleTree::new(vec![*batch.digest()]);
         let (signers, aggregate) = (Default::default(), Endorsement([0; 48]));
-        let certificate = Arc::new(Certificate { root: tree.root(), signers, aggregate });
+        let certificate = Arc::new(Certificate::new(tree.root(), signers, aggregate));
         self.cut.apply_batch(batch, Arc::new(Head::new(batch, &certificate, &tree, 0)));
         self.headers[payer.index()].push(header.clone());
         for payment in batch.payments().iter() {

@@ -104,7 +104,7 @@ fn forged_certificates_of_applied_batches_do_not_stop_payments() -> Outcome {
     };
     Attack::start()?.assert_payment_is_saved(create_bundle, |_, bundle| {
         let (root, aggregate) = (bundle.build_tree().root(), Endorsement([0; 48]));
-        Some(Arc::new(Certificate { root, signers: MemberSet::default(), aggregate }))
+        Some(Arc::new(Certificate::new(root, MemberSet::default(), aggregate)))
     })
 }
 

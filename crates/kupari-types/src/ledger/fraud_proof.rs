@@ -55,19 +55,27 @@ impl FraudProof {
         }
     }
 
-    fn has_conflict(&self) -> bool {
+    /// Returns whether the two halves contradict each other, without checking a signature.
+    ///
+    /// A seal may drop certified skips and execute a payment at their index. So only the
+    /// certificates of quorums are compared, and only within one generation.
+    pub fn has_conflict(&self) -> bool {
+        let are_comparable = |left: &Head, right: &Head| {
+            let get_chain = |head: &Head| (head.header().payer, head.header().generation());
+            get_chain(left) == get_chain(right) && !left.is_from_ledger() && !right.is_from_ledger()
+        };
         let has_shrunk = |earlier: &CutEntry, later: &CutEntry| {
-            earlier.payer() == later.payer()
-                && earlier.head.header().index < later.head.header().index
+            earlier.head.header().index < later.head.header().index
                 && !later.totals.is_at_least(&earlier.totals)
         };
         match self {
             Self::DoubleSpend(pair) => pair[0].header.is_double_spend_with(&pair[1].header),
             Self::ShrunkTotals(pair) => {
-                has_shrunk(&pair[0], &pair[1]) || has_shrunk(&pair[1], &pair[0])
+                are_comparable(&pair[0].head, &pair[1].head)
+                    && (has_shrunk(&pair[0], &pair[1]) || has_shrunk(&pair[1], &pair[0]))
             }
-            Self::ConflictingCertificates(pair) => {
-                pair[0].header().conflicts_with(pair[1].header())
+            Self::ConflictingCertificates([left, right]) => {
+                are_comparable(left, right) && left.header().conflicts_with(right.header())
             }
         }
     }
@@ -79,11 +87,12 @@ impl FraudProof {
             Self::DoubleSpend(headers) => MemberSet::from_iter([headers[0].header.payer]),
             Self::ShrunkTotals(entries) => MemberSet::from_iter([entries[0].payer()]),
             Self::ConflictingCertificates([left, right]) => {
-                // At different indexes the endorsers are not provably at fault: an honest one may
-                // lock a header, then apply a conflicting header's certificate and endorse the conflicting header's successor.
-                let is_same_index = left.header().index == right.header().index;
+                // With different parents the endorsers are not provably at fault: a certificate
+                // releases the locks that conflict with it, and an honest member then endorses the
+                // certified header's descendants.
+                let are_siblings = left.header().previous == right.header().previous;
                 let endorsers = left.certified.certificate.signers.iter().filter(|&member| {
-                    is_same_index && right.certified.certificate.signers.contains(member)
+                    are_siblings && right.certified.certificate.signers.contains(member)
                 });
                 let is_payer_at_fault = left.header().is_double_spend_with(right.header());
                 endorsers.chain(is_payer_at_fault.then_some(left.header().payer)).collect()

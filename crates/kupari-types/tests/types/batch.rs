@@ -3,11 +3,11 @@
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, BatchError, Cut, Digest, Header, MAX_BATCH_PAYMENTS, MemberId, Payment, PaymentList,
-    SignedHeader,
+    Batch, BatchError, Cut, CutEntry, Digest, Head, Header, MAX_SKIPPED_SEQUENCES, MemberId,
+    Payment, PaymentList, SignedHeader,
 };
 
-use crate::fixture::{PAYEE, PAYER, create_network, create_opened_cut};
+use crate::fixture::{PAYEE, PAYER, QUORUM, create_network, create_opened_cut, create_verifier};
 
 type Modification = fn(&mut Header);
 
@@ -24,7 +24,9 @@ fn each_modified_header_field_is_rejected() {
     let batch = network.create_batch(&cut, PAYER, &[(PAYEE, 5), (MemberId(1), 7)]);
     assert_eq!(cut.check_extension(&batch), Ok(()));
     assert!(Batch::verify_signatures(&network.committee, [&batch]));
-    let cases: [(Modification, BatchError); 10] = [
+    let cases: [(Modification, BatchError); 12] = [
+        (|header| header.session = Some(1), BatchError::InvalidSession),
+        (|header| header.session = None, BatchError::InvalidSession),
         (|it| it.payer = MemberId(4), BatchError::UnknownPayer),
         (|it| it.payer = MemberId(1), BatchError::NotNext),
         (|it| it.index = u64::MAX, BatchError::NotNext),
@@ -48,7 +50,49 @@ fn chain_must_open_with_a_skip() {
     let network = create_network();
     let cut = Cut::new(&network.committee);
     let batch = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
-    assert_eq!(cut.check_extension(&batch), Err(BatchError::MissingOpeningSkip));
+    assert_eq!(cut.check_extension(&batch), Err(BatchError::InvalidSession));
+}
+
+#[test]
+fn header_without_a_session_follows_only_its_own_kind() {
+    let network = create_network();
+    let create_old_skip = |cut: &Cut| {
+        network.sign_batch(Header { session: None, ..cut.create_skip_header(PAYER, 0, [1; 16]) })
+    };
+    let mut cut = Cut::new(&network.committee);
+    let old_skip = create_old_skip(&cut);
+    cut.apply_batch(&old_skip, network.certify(&old_skip, &QUORUM));
+    let old_payment = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
+    assert!(old_payment.header().is_version_1() && cut.check_extension(&old_payment).is_ok());
+    let new_payment = modify_header(&old_payment, |header| header.session = Some(1));
+    assert_eq!(cut.check_extension(&new_payment), Err(BatchError::InvalidSession));
+    network.pay(&mut cut, PAYER, &[]);
+    assert_eq!(cut.check_extension(&create_old_skip(&cut)), Err(BatchError::InvalidSession));
+}
+
+#[test]
+fn seal_certifies_its_previous_header_and_is_followed_by_a_skip() {
+    let network = create_network();
+    let mut cut = create_opened_cut(&network);
+    let batch = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
+    let tip = cut.get_tip(PAYER).check_extension(&batch).unwrap();
+    let sign_seal = |keys| Head::sign_seal(&network.committee, keys, tip.create_seal_header(9));
+    let (seal, mut verifier) = (sign_seal(network.ledger_keys.as_ref()), create_verifier(&network));
+    assert_eq!(decode::<Head>(&encode(&seal)).unwrap(), seal);
+    assert_eq!(verifier.verify_head(&seal.certify_previous(batch.signed()).unwrap()), Ok(()));
+    assert!(verifier.verify_head(&sign_seal(network.keys[0].as_ref())).is_err());
+    let endorsed_seal = network.sign_batch(seal.header().clone());
+    assert!(verifier.verify_head(&network.certify(&endorsed_seal, &QUORUM)).is_err());
+
+    let entry = CutEntry { head: seal.into(), totals: tip.totals().clone().into() };
+    assert_eq!(entry.verify(&network.committee, &mut verifier), Ok(()));
+    assert!(cut.merge_entry(&entry));
+    let payment = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
+    assert_eq!(cut.check_extension(&payment), Err(BatchError::InvalidSession));
+    let skip = network.create_batch(&cut, PAYER, &[]);
+    assert_eq!((cut.check_extension(&skip), skip.header().generation()), (Ok(()), 1));
+    let earlier_skip = modify_header(&skip, |header| header.block_height = 8);
+    assert_eq!(cut.check_extension(&earlier_skip), Err(BatchError::NotNext));
 }
 
 #[test]
@@ -56,10 +100,10 @@ fn skip_has_no_payments_and_a_bounded_sequence_count() {
     let network = create_network();
     let cut = create_opened_cut(&network);
     let skip = network.create_batch(&cut, PAYER, &[]);
-    let with_count = |count: usize| modify_header(&skip, |it| it.sequence_count = count as u16);
-    assert_eq!(cut.check_extension(&with_count(MAX_BATCH_PAYMENTS)), Ok(()));
+    let with_count = |count| modify_header(&skip, |header| header.sequence_count = count);
+    assert_eq!(cut.check_extension(&with_count(MAX_SKIPPED_SEQUENCES)), Ok(()));
     let with_payments = Batch::new(with_count(1).signed().clone(), PaymentList::new([(PAYEE, 1)]));
-    for batch in [with_count(MAX_BATCH_PAYMENTS + 1), with_payments] {
+    for batch in [with_count(MAX_SKIPPED_SEQUENCES + 1), with_payments] {
         assert_eq!(cut.check_extension(&batch), Err(BatchError::InvalidPayments));
     }
 }

@@ -27,12 +27,16 @@ pub fn create_opened_cut(network: &TestNetwork) -> Cut {
 /// Returns a batch of 210 payments and the receipt of `PAYEE`, which spans three chunks. The
 /// payment at offset `i` has the amount `i + 1` and the id `id-i`.
 pub fn create_receipt(network: &TestNetwork) -> (Batch, Receipt) {
+    create_receipt_after(network, &create_opened_cut(network))
+}
+
+/// Like [`create_receipt`], for the batch that follows `cut`.
+pub fn create_receipt_after(network: &TestNetwork, cut: &Cut) -> (Batch, Receipt) {
     let payees = || (0..210).map(|offset| MemberId(1 + offset % 3));
     let payments = PaymentList::new(payees().zip(1..));
     let remittances: Vec<_> =
         (0..210).map(|offset| Remittance::new(format!("id-{offset}"), "leg".to_owned())).collect();
     let set = RemittanceSet::new(&[7; 16], payees().zip(&remittances));
-    let cut = create_opened_cut(network);
     let header = cut.create_payment_header(PAYER, &payments, set.root()).unwrap();
     let batch = Batch::new(header.sign(&network.committee, network.keys[0].as_ref()), payments);
     let receipt = Receipt {

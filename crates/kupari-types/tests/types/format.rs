@@ -1,24 +1,42 @@
-//! Golden values of the signed formats. A change here needs a new `Genesis::FORMAT_VERSION`.
+//! Golden values of the signed formats. Stored signatures cover them, so they never change.
 
-use kupari_types::encoding::encode;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::{Batch, Cut, Header, ReceiptGroup};
 use sha2::{Digest, Sha256};
 
-use crate::fixture::{PAYER, create_network, create_opened_cut, create_receipt};
+use crate::fixture::{PAYER, QUORUM, create_network, create_receipt_after, create_verifier};
 
-#[test]
-fn signed_formats_are_unchanged() {
+/// Describes a chain whose first skip has `session`.
+fn describe_formats(session: Option<u64>) -> String {
     let network = create_network();
-    let (batch, receipt) = create_receipt(&network);
-    let entry = create_opened_cut(&network).get_entry(PAYER).unwrap();
-    let actual = format!(
+    let mut cut = Cut::new(&network.committee);
+    let skip = network.sign_batch(Header { session, ..cut.create_skip_header(PAYER, 0, [0; 16]) });
+    assert_eq!(cut.check_extension(&skip), Ok(()));
+    cut.apply_batch(&skip, network.certify(&skip, &QUORUM));
+    let (batch, receipt) = create_receipt_after(&network, &cut);
+    assert_eq!(cut.check_extension(&batch), Ok(()));
+    assert_eq!(receipt.verify(&mut create_verifier(&network)), Ok(()));
+    assert_eq!(decode::<Batch>(&encode(&batch)).unwrap(), batch);
+    let group = ReceiptGroup::new(receipt.clone());
+    assert_eq!(decode::<ReceiptGroup>(&encode(&group)).unwrap(), group);
+    format!(
         "network_id {}\nsigned_header {}\ncertificate {}\nskip_cut_entry {}\n\
          batch_sha256 {}\nreceipt_sha256 {}\n",
         network.committee.network_id(),
         hex::encode(encode(batch.signed())),
         hex::encode(encode(&receipt.certified.certificate)),
-        hex::encode(encode(&entry)),
+        hex::encode(encode(&cut.get_entry(PAYER).unwrap())),
         hex::encode(Sha256::digest(encode(&batch))),
         hex::encode(Sha256::digest(encode(&receipt))),
-    );
-    assert_eq!(actual, include_str!("format.golden"));
+    )
+}
+
+#[test]
+fn formats_without_sessions_are_unchanged() {
+    assert_eq!(describe_formats(None), include_str!("format.golden"));
+}
+
+#[test]
+fn formats_with_sessions_are_unchanged() {
+    assert_eq!(describe_formats(Some(0)), include_str!("format_with_sessions.golden"));
 }

@@ -19,6 +19,11 @@ const PAYEE: MemberId = MemberId(0);
 /// Returns the receipts of `PAYEE` from one bundle. Payer `i` sends `i * i` payments to up to three
 /// payees, and payer 5 withholds its remittances.
 fn create_receipts(network: &TestNetwork) -> Vec<Receipt> {
+    create_receipts_with(network, |payer| payer % 4 > 0)
+}
+
+/// Like [`create_receipts`]. The headers are of version 1 unless their payer `has_session`.
+fn create_receipts_with(network: &TestNetwork, has_session: fn(u16) -> bool) -> Vec<Receipt> {
     let mut cut = Cut::new(&network.committee);
     let create_batch = |payer: u16| {
         let payees =
@@ -28,7 +33,10 @@ fn create_receipts(network: &TestNetwork) -> Vec<Receipt> {
             .map(|offset| Remittance::new(format!("id-{offset}"), "leg".to_owned()))
             .collect();
         let set = RemittanceSet::new(&[payer as u8; 16], payees().zip(&remittances));
-        network.pay(&mut cut, MemberId(payer), &[]);
+        let mut skip = cut.create_skip_header(MemberId(payer), 0, [0; 16]);
+        skip.session = skip.session.filter(|_| has_session(payer));
+        let skip = network.sign_batch(skip);
+        cut.apply_batch(&skip, network.certify(&skip, &[PAYEE]));
         let header = cut.create_payment_header(MemberId(payer), &payments, set.root()).unwrap();
         let signed = header.sign(&network.committee, network.keys[usize::from(payer)].as_ref());
         let proof = set.into_proofs().next().filter(|_| payer != 5).map(|(_, proof)| proof);
@@ -38,11 +46,11 @@ fn create_receipts(network: &TestNetwork) -> Vec<Receipt> {
     let tree = MerkleTree::new(batches.iter().map(|(batch, _)| *batch.digest()).collect());
     let message = Certificate::get_endorsed_message(&network.committee, &tree.root());
     let shares: Vec<_> = network.keys.iter().map(|key| key.endorse(&message)).collect();
-    let certificate = Arc::new(Certificate {
-        root: tree.root(),
-        signers: network.committee.members().collect(),
-        aggregate: network.committee.verifier().aggregate_endorsements(&shares).unwrap(),
-    });
+    let certificate = Arc::new(Certificate::new(
+        tree.root(),
+        network.committee.members().collect(),
+        network.committee.verifier().aggregate_endorsements(&shares).unwrap(),
+    ));
     let create_receipt = |(leaf_index, (batch, remittances)): (usize, (Batch, _))| {
         let head = Head::new(&batch, &certificate, &tree, leaf_index);
         Receipt { remittances, ..Receipt::new(head, batch.payments(), PAYEE) }
@@ -71,7 +79,8 @@ fn decoded_receipts_are_equal_and_verify() {
 /// The history's checksums cover these bytes, so a change needs a new storage format version.
 #[test]
 fn encoding_is_unchanged_and_much_smaller_than_the_receipts() {
-    let receipts = create_receipts(&TestNetwork::new(MEMBER_COUNT.into(), 1_000_000));
+    let receipts =
+        create_receipts_with(&TestNetwork::new(MEMBER_COUNT.into(), 1_000_000), |_| false);
     let bytes = encode(&create_group(receipts.iter()));
     assert!(bytes.len() < encode(&receipts).len() * 6 / 10);
     assert_eq!(

@@ -82,7 +82,7 @@ fn add_shares(network: &TestNetwork, shares: &[Endorsement]) -> Endorsement {
 fn create_certificate(network: &TestNetwork, signers: &[MemberId]) -> Certificate {
     let shares: Vec<_> = signers.iter().map(|&signer| create_share(network, signer)).collect();
     let aggregate = add_shares(network, &shares);
-    Certificate { root: ROOT, signers: signers.iter().copied().collect(), aggregate }
+    Certificate::new(ROOT, signers.iter().copied().collect(), aggregate)
 }
 
 fn assert_first_key_is_rejected(genesis: Genesis) {
@@ -102,7 +102,7 @@ fn rogue_key_would_forge_a_certificate_and_is_rejected() {
 
     let unchecked = Committee::from_verified_keys(genesis.clone()).unwrap();
     let aggregate = network.keys[0].endorse(&Certificate::get_endorsed_message(&unchecked, &ROOT));
-    let forged = Certificate { root: ROOT, signers: QUORUM.into_iter().collect(), aggregate };
+    let forged = Certificate::new(ROOT, QUORUM.into_iter().collect(), aggregate);
     assert_eq!(forged.verify(&unchecked), Ok(()));
     assert_first_key_is_rejected(genesis);
 }

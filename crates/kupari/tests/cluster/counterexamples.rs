@@ -223,7 +223,7 @@ async fn skip_over_a_privately_certified_header_is_never_certified(replica_count
         let batch = byzantine.sign_payment(2, 500).await.unwrap();
         let hidden = byzantine.collect_answers(vec![batch.clone()], &[0, 1]).await.unwrap();
         hidden.certificate.verify(cluster.committee()).unwrap();
-        let skip = byzantine.sign_skip(MAX_BATCH_PAYMENTS as u16);
+        let skip = byzantine.sign_skip(MAX_BATCH_PAYMENTS as u32);
         let answers = byzantine.collect_answers(vec![skip.clone()], &HONEST_MEMBERS).await.unwrap();
         assert_refused_for(&answers, &[0, 1], &batch);
 

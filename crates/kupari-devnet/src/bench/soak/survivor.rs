@@ -206,11 +206,11 @@ fn forge_checkpoint(
     let tree = Bundle { batches: vec![batch.clone()] }.build_tree();
     let endorsement = keys.endorse(&Certificate::get_endorsed_message(committee, &tree.root()));
     let aggregate = committee.verifier().aggregate_endorsements(&[endorsement]);
-    let certificate = Arc::new(Certificate {
-        root: tree.root(),
-        signers: committee.members().collect(),
-        aggregate: aggregate.context("the cheater's endorsement is malformed")?,
-    });
+    let certificate = Arc::new(Certificate::new(
+        tree.root(),
+        committee.members().collect(),
+        aggregate.context("the cheater's endorsement is malformed")?,
+    ));
     cut.apply_batch(&batch, Arc::new(Head::new(&batch, &certificate, &tree, 0)));
     let entries = cut.get_entry(byzantine).into_iter().collect();
     Ok(Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
