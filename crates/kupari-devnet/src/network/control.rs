@@ -15,6 +15,7 @@ const KILL_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Devnet {
     /// Heals any partition, resumes or starts every process, and waits until every node is ready.
+    /// A member whose account is closing cannot pay, so it only has to answer.
     ///
     /// With a layout, it waits only until the local nodes answer: a quorum needs other hosts.
     pub async fn up(&self) -> anyhow::Result<()> {
@@ -33,7 +34,7 @@ impl Devnet {
         if has_layout {
             return Ok(());
         }
-        self.wait_until_ready(&nodes, self.get_startup_timeout()).await
+        self.wait_until_serving(nodes).await
     }
 
     /// Stops every process: with SIGTERM, and after 5 s with SIGKILL.

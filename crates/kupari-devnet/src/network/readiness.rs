@@ -9,7 +9,9 @@ use anyhow::{bail, ensure};
 use futures_util::StreamExt;
 use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
-use kupari_client::NodeError;
+use kupari_client::{MemberClient, NodeClient, NodeError};
+use kupari_types::MemberId;
+use kupari_types::ledger::AccountStatus;
 use serde::Serialize;
 
 use super::{Devnet, Process};
@@ -77,6 +79,22 @@ impl Devnet {
         // A node that was ready early may have lost its leader or its quorum since.
         let remaining = timeout.saturating_sub(start.elapsed());
         self.wait_for_nodes(nodes, remaining, |state| *state == NodeState::Ready).await
+    }
+
+    /// Waits until `nodes` are ready. A node whose account is closing or closed never is, so it
+    /// only has to serve its member's balance.
+    pub(super) async fn wait_until_serving(&self, nodes: Vec<NodeId>) -> anyhow::Result<()> {
+        let (view, timeout) = (self.ledger().get_view().await?, self.get_startup_timeout());
+        let (active_nodes, closing_nodes): (Vec<_>, Vec<_>) =
+            (nodes.into_iter()).partition(|node| {
+                view.get_account(MemberId(node.member)).status == AccountStatus::Active
+            });
+        self.wait_until_ready(&active_nodes, timeout).await?;
+        for node in closing_nodes {
+            let client = MemberClient::new(vec![self.create_node_client(node)], timeout);
+            client.call(NodeClient::get_balance).await?;
+        }
+        Ok(())
     }
 
     /// Returns the node of `member` that says that it leads, if one does.

@@ -1,5 +1,8 @@
 //! The encoding of a snapshot: a format version, the end of the history, and the state.
 
+#[cfg(test)]
+mod golden;
+
 use std::io;
 
 use borsh::BorshDeserialize;

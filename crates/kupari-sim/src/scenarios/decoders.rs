@@ -1,5 +1,7 @@
 //! Fuzzes the decoders of everything that nodes send, starting from the traffic of random runs.
 
+mod golden;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -12,7 +14,7 @@ use kupari_types::testing::fuzz_decoder;
 use kupari_types::{Digest, MAX_MEMBER_COUNT, MemberId};
 
 use crate::Config;
-use crate::report::Outcome;
+use crate::report::{Outcome, Violation};
 use crate::simulation::Simulation;
 
 const MAX_SAMPLE_BYTES: usize = 8_192;
@@ -42,8 +44,8 @@ impl Corpus {
     }
 }
 
-#[test]
-fn fuzz_peer_and_sibling_messages() -> Outcome {
+/// Returns samples of the peer messages and of the sibling messages of random runs.
+fn record_traffic() -> Result<(Corpus, Corpus), Violation> {
     let (peer_corpus, sibling_corpus) = (Corpus::default(), Corpus::default());
     let is_complete = || peer_corpus.count_variants() >= 20 && sibling_corpus.count_variants() >= 5;
     for seed in (0..).take_while(|&seed| seed < 12 || !is_complete()) {
@@ -60,6 +62,12 @@ fn fuzz_peer_and_sibling_messages() -> Outcome {
         simulation.network.sibling_observer = Some(Box::new(move |it| corpus.add_message(it)));
         simulation.run_for(duration_ms)?;
     }
+    Ok((peer_corpus, sibling_corpus))
+}
+
+#[test]
+fn fuzz_peer_and_sibling_messages() -> Outcome {
+    let (peer_corpus, sibling_corpus) = record_traffic()?;
     peer_corpus.fuzz_samples::<PeerMessage>();
     sibling_corpus.fuzz_samples::<SiblingMessage>();
     Ok(())

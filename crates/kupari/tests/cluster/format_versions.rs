@@ -1,4 +1,6 @@
-//! Files of a later version. The transport's own tests cover the wire version.
+//! Files of an earlier or a later version. The transport's own tests cover the wire version.
+
+mod released_devnet;
 
 use std::collections::BTreeMap;
 use std::fs;

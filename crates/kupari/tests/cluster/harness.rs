@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::ops::Deref;
+use std::path::Path;
 use std::process::Output;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
@@ -61,10 +62,17 @@ impl Cluster {
 
     /// Writes the files of a devnet with `options`, but starts nothing.
     pub async fn create(options: &DevnetOptions) -> Self {
+        Self::create_with(|directory, launcher| Devnet::create(directory, options, launcher)).await
+    }
+
+    /// Lets `create_devnet` fill a new temporary directory, and starts nothing.
+    pub async fn create_with(
+        create_devnet: impl FnOnce(&Path, Launcher) -> anyhow::Result<Devnet>,
+    ) -> Self {
         let slot = acquire_cluster_slot().await;
         let directory = TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let launcher = Launcher { executable: EXECUTABLE.into(), is_detached: false };
-        let devnet = Devnet::create(directory.path(), options, launcher).unwrap();
+        let devnet = create_devnet(directory.path(), launcher).unwrap();
         Self { devnet, directory, _slot: slot }
     }
 

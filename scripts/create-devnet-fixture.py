@@ -1,0 +1,213 @@
+#!/usr/bin/env python3
+"""Runs a small devnet with a released binary, stops it, and archives it for the upgrade test.
+
+The archive holds the devnet, a backup of member-0, and expected.json with the answers that the
+released binary gave. It needs libfaketime. fixtures/README.md has the command.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import tarfile
+import tempfile
+import time
+import urllib.parse
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+MEMBER_COUNT = 4
+TIMEOUT_SECONDS = 60
+# Queued payments must neither expire nor become due, whenever the test runs.
+PROCESS_AFTER = "2998-01-01T00:00:00Z"
+EXPIRES_AT = "2999-01-01T00:00:00Z"
+# Not in Unicode normal form C.
+DECOMPOSED_ID = "ma\u0308rz-1"
+# The devnet runs three years in the past, so the test covers a long outage from its first day.
+PAST_CLOCK_ENVIRONMENT = {
+    "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME": "-3y",
+    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+}
+
+
+class Devnet:
+    """A devnet in `directory`, controlled by `binary`."""
+
+    def __init__(self, binary: Path, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+
+    def read_manifest(self) -> Json:
+        return json.loads((self.directory / "devnet.json").read_text())
+
+    def run_command(self, arguments: str) -> None:
+        command = [str(self.binary), *arguments.split(), "--directory", str(self.directory)]
+        environment = os.environ | PAST_CLOCK_ENVIRONMENT
+        subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
+
+    def call_api(self, member: int, path: str, body: Any = None, method: str | None = None) -> Json:
+        entry = self.read_manifest()["members"][member]
+        headers = {"Authorization": f"Bearer {entry['token']}", "Content-Type": "application/json"}
+        data = None if body is None else json.dumps(body).encode()
+        url = entry["nodes"][0]["url"] + path
+        return fetch_json(urllib.request.Request(url, data, headers, method=method))
+
+    def fetch_accounts(self) -> list[Json]:
+        return fetch_json(self.read_manifest()["ledger"]["url"] + "/v1/accounts")["data"]
+
+    def submit_payment(
+        self, payer: int, status: str, payment_id: str, payee: str, amount: int, **fields: Any
+    ) -> None:
+        """Submits a payment, and waits until it has `status`."""
+        body = {"id": payment_id, "payee": payee, "amount_minor": str(amount), **fields}
+        wait_until(lambda: self.call_api(payer, "/v1/payments", body)["status"] == status)
+
+    def settle_statement(self, number: int) -> None:
+        self.run_command("settle --member 0")
+        wait_until(lambda: len(self.call_api(0, "/v1/statements")["data"]) >= number)
+
+
+def fetch_json(request: urllib.request.Request | str) -> Json:
+    with urllib.request.urlopen(request, timeout=TIMEOUT_SECONDS) as response:
+        return json.load(response)
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"a condition did not hold within {TIMEOUT_SECONDS} s")
+        time.sleep(0.05)
+
+
+def force_snapshot(devnet: Devnet, member: int) -> None:
+    """Fills the log of `member` with compressible payments until each node has a snapshot."""
+
+    def has_snapshot(node: Json) -> bool:
+        command = [str(devnet.binary), "verify", "--directory", node["data_directory"], "--json"]
+        return json.loads(subprocess.check_output(command))["history_bytes"] > 0
+
+    row = {"payee": "member-2", "amount_minor": "1", "metadata": {"padding": "x" * 1000}}
+    row_count = 0
+    while not all(map(has_snapshot, devnet.read_manifest()["members"][member]["nodes"])):
+        rows = [{"id": f"filler-{row_count + index}", **row} for index in range(400)]
+        devnet.call_api(member, "/v1/payments/bulk?wait=30s", rows)
+        row_count += len(rows)
+
+
+def create_settled_history(devnet: Devnet) -> None:
+    texts = {"reference": "März", "memo": "cold", "invoice": "INV-1", "shipment": "S-7", "leg": "2"}
+    for payer in range(MEMBER_COUNT):
+        payee = f"member-{(payer + 1) % MEMBER_COUNT}"
+        devnet.submit_payment(payer, "saved", "settled", payee, 1_000 * (payer + 1), **texts)
+    devnet.submit_payment(0, "saved", DECOMPOSED_ID, "member-1", 17)
+    devnet.submit_payment(0, "saved", "withdrawal", "ledger", 250)
+    devnet.settle_statement(1)
+    devnet.run_command("deposit --member 1 --amount 500.00 --id deposit-1")
+    devnet.call_api(0, "/v1/balance/alert", {"low_below_minor": "2000000"}, "PUT")
+    for member in (0, 1):
+        create_queue(devnet, member, "snapshot")
+        force_snapshot(devnet, member)
+    devnet.settle_statement(2)
+
+
+def create_queue(devnet: Devnet, payer: int, prefix: str) -> None:
+    def submit_payment(status: str, name: str, amount: int, **fields: str) -> None:
+        fields["expires_at"] = fields.get("expires_at", EXPIRES_AT)
+        devnet.submit_payment(payer, status, f"{prefix}-{name}", "member-2", amount, **fields)
+
+    submit_payment("queued", "scheduled", 40, process_after=PROCESS_AFTER, priority="high")
+    submit_payment("queued", "unfunded", 5_000_000, priority="low")
+    submit_payment("refused", "refused", 5_000_000, on_insufficient_funds="refuse")
+    submit_payment("expired", "expired", 5_000_000, expires_at="2001-01-01T00:00:00Z")
+    submit_payment("queued", "cancelled", 5_000_000)
+    devnet.call_api(payer, f"/v1/payments/{prefix}-cancelled/cancel", method="POST")
+
+
+def index_without_filler(items: list[Json]) -> dict[int, Json]:
+    """Returns `items` by index, with only every 500th of the payments that forced a snapshot."""
+    return {
+        index: item
+        for index, item in enumerate(items)
+        if index % 500 == 0 or "filler-" not in str(item.get("id"))
+    }
+
+
+def record_member(devnet: Devnet, member: int) -> Json:
+    """Returns the answers of `member` that a later version must still give."""
+    events: list[Json] = []
+    cursor = ""
+    while (page := devnet.call_api(member, f"/v1/events?limit=10000&after={cursor}"))["data"]:
+        events += page["data"]
+        cursor = page["next_cursor"]
+    search = "/v1/payments?order=oldest&limit=1"
+    search_cursor = urllib.parse.quote(devnet.call_api(member, search)["next_cursor"])
+    sequence = devnet.call_api(member, "/v1/payments/settled")["sequence"]
+    statements = [devnet.call_api(member, f"/v1/statements/{number}") for number in (1, 2)]
+    return {
+        "events": index_without_filler(events),
+        "balance": devnet.call_api(member, "/v1/balance"),
+        "queued": [
+            devnet.call_api(member, f"/v1/payments/{row['id']}")
+            for row in devnet.call_api(member, "/v1/payments?status=queued")["data"]
+        ],
+        "statements": [
+            {**statement, "entries": index_without_filler(statement["entries"])}
+            for statement in statements
+        ],
+        "receipt": devnet.call_api(member, f"/v1/receipts/member-{member}/{sequence}"),
+        "search_path": f"{search}&cursor={search_cursor}",
+        "search_rows": devnet.call_api(member, f"{search}&cursor={search_cursor}")["data"],
+    }
+
+
+def populate_devnet(devnet: Devnet) -> Json:
+    """Brings the devnet to its final state, and returns the contents of expected.json."""
+    create_settled_history(devnet)
+    config_file = devnet.read_manifest()["members"][0]["nodes"][0]["config_file"]
+    backup = ["--config", config_file, "--output-directory", str(devnet.directory / "backup")]
+    subprocess.run([str(devnet.binary), "backup", *backup], check=True)
+    devnet.run_command("close --member 3 --yes")
+    for member in (0, 1):
+        create_queue(devnet, member, "log")
+        devnet.submit_payment(member, "saved", "unsettled", "member-2", 700)
+    # Lets the last certificate reach every feed.
+    time.sleep(1)
+    members = [record_member(devnet, member) for member in range(MEMBER_COUNT)]
+    # Without a quorum, these two batches stay pending.
+    devnet.run_command("devnet kill --node 2 --node 3")
+    for member in (0, 1):
+        devnet.submit_payment(member, "pending", "pending", "member-2", 90)
+    return {"members": members, "accounts": devnet.fetch_accounts()}
+
+
+def select_file(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    entry.uid, entry.gid, entry.uname, entry.gname, entry.mtime = 0, 0, "", "", 0
+    return None if entry.name.endswith("server.log") else entry
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the released kupari binary")
+    parser.add_argument("output_file", type=Path, help="the .tar.xz file to write")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="kupari-fixture-") as directory:
+        devnet = Devnet(arguments.binary.resolve(), Path(directory))
+        options = "--deposit 1000000 --block-interval 250ms --settlement-interval 1000h"
+        try:
+            devnet.run_command(f"devnet up --members {MEMBER_COUNT} {options}")
+            expected = populate_devnet(devnet)
+        finally:
+            devnet.run_command("devnet down")
+        (devnet.directory / "expected.json").write_text(json.dumps(expected))
+        with tarfile.open(arguments.output_file, "w:xz") as archive:
+            archive.add(directory, ".", filter=select_file)
+
+
+if __name__ == "__main__":
+    main()
