@@ -35,6 +35,8 @@ pub struct LocalStatus {
     pub node: Option<NodeStatus>,
     /// Whether there is a link to each of the member's other nodes that are not declared lost.
     pub sibling_links: BTreeMap<ReplicaId, bool>,
+    /// Each sibling of which a second process has recently tried to connect, and from where.
+    pub duplicate_siblings: Vec<(ReplicaId, std::net::IpAddr)>,
     /// The part of the history that is not in the data directory.
     pub archived_bytes: u64,
 }

@@ -25,7 +25,7 @@ use crate::backoff::Backoff;
 use crate::handle::{HandleBackend, LocalStatus, NodeHandle};
 use crate::http::{Environment, Volume};
 use crate::storage::{Identity, Storage, StorageError};
-use crate::transport::bind_listener;
+use crate::transport::{DuplicateNodeError, bind_listener};
 use crate::{Config, Setup, http};
 
 const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
@@ -162,7 +162,10 @@ impl Host {
             let (error, driver) = match result {
                 Ok(mut driver) => {
                     let Err(error) = driver.run(&mut self).await;
-                    (error.into(), Some(driver))
+                    match error.downcast::<DuplicateNodeError>() {
+                        Ok(error) => return error.into(),
+                        Err(error) => (error.into(), Some(driver)),
+                    }
                 }
                 Err(error) => (error, None),
             };

@@ -1,13 +1,15 @@
 //! Authenticated links between nodes, which carry messages of opaque bytes. Any message may be lost.
 //!
-//! **Sibling links** join the nodes of one member and are always up. The lower replica dials, and
-//! a new link replaces the old one, so messages and [`Event::Link`] arrive in order.
+//! **Sibling links** join the nodes of one member and are always up. Only the lower replica's dials
+//! succeed, and a new link replaces the old one, so messages and [`Event::Link`] arrive in order.
+//! The higher replica dials only to learn whether it is a duplicate (`transport/identity.rs`).
 //!
-//! **Peer links** join the leaders of two members. A leader dials all nodes of each member that it
-//! has no link to, in parallel, and a node that does not lead refuses before TLS. A member's two
-//! newest links stay open: both deliver, and the newer one sends. So a new leader takes over as
-//! soon as it connects, a stale leader that connects later holds the traffic only until it steps
-//! down, and two ends that dial each other need not agree on which connection to close.
+//! **Peer links** join nodes of two members that lead or stand by. Such a node dials all nodes of
+//! each member until it reaches the leader, in parallel, and any other node refuses before TLS. Each
+//! end announces whether it leads, so a standby node that starts leading needs no new handshake.
+//! A member's newest links stay open and deliver, and the latest to announce a leader sends. So a
+//! stale leader that connects later holds the traffic only until it steps down, and two ends that
+//! dial each other need not agree on which connection to close.
 //!
 //! Each kind has one [send scheduler](kupari_protocol::scheduler), which orders the messages and
 //! finds the links whose remote end is dead.
@@ -21,6 +23,8 @@ mod connector;
 mod endpoint;
 mod handshake;
 mod hello;
+mod identity;
+mod lifecycle;
 mod limits;
 mod link;
 mod reader;
@@ -31,6 +35,7 @@ mod writer;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -41,15 +46,15 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use kupari_files::{Address, Routes};
 use kupari_protocol::scheduler::{
-    Class, PingTiming, RoundTrip, SendCountersByType, SendScheduler, TICK_MS, Traffic,
+    Class, PingTiming, RoundTrip, SendCountersByType, TICK_MS, Traffic,
 };
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::ReplicaId;
 use kupari_types::{Committee, MemberId};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
-use tracing::{debug, error, info, warn};
+use tokio::time::{Interval, MissedTickBehavior, interval};
+use tracing::{error, warn};
 
 use self::budget::PeerBudget;
 pub use self::connector::bind_listener;
@@ -57,8 +62,9 @@ use self::connector::{Connector, Task};
 use self::endpoint::EndpointState;
 use self::handshake::{Connection, Handshaker, Policy};
 pub use self::hello::WIRE_VERSION;
+pub use self::identity::DuplicateNodeError;
 use self::limits::{Limits, PEER_LIMITS, SIBLING_LIMITS};
-use self::link::{LinkGroup, LinkId, LinkReport};
+use self::link::{Link, LinkGroup, LinkId, LinkReport, decode_role};
 use self::tls::Tls;
 use self::writer::SharedScheduler;
 
@@ -177,10 +183,51 @@ impl Transport {
         self.apply_policy();
     }
 
-    /// Opens or closes the links to all other members.
+    /// Sets whether the other members should send their messages to this node.
     pub fn set_leading(&mut self, is_leading: bool) {
-        self.connector.handshaker.lock_policy().is_leading = is_leading;
-        self.apply_policy();
+        self.update_role(|policy| policy.is_leading = is_leading);
+        for member in self.connector.handshaker.committee.clone().members() {
+            self.send_on_all_links(member, |link| link.announce_role(is_leading));
+        }
+    }
+
+    /// Sets whether this node has links to the other members even if it does not lead.
+    pub fn set_standby(&mut self, is_standby: bool) {
+        self.update_role(|policy| policy.is_standby = is_standby);
+    }
+
+    fn update_role(&mut self, update: impl FnOnce(&mut Policy)) {
+        let mut policy = self.connector.handshaker.lock_policy();
+        let admitted_peers = policy.admits_peers();
+        update(&mut policy);
+        if policy.admits_peers() != admitted_peers {
+            drop(policy);
+            self.apply_policy();
+        }
+    }
+
+    /// Fails if another process runs with this node's identity, and was connected first.
+    pub fn check_identity(&self) -> Result<(), DuplicateNodeError> {
+        let handshaker = &self.connector.handshaker;
+        handshaker.lock_policy().identities.check_unique(&handshaker.committee, handshaker.local)
+    }
+
+    /// Returns each sibling of which a second process has recently tried to connect, and from where.
+    pub fn list_duplicate_siblings(&self) -> Vec<(ReplicaId, IpAddr)> {
+        self.connector.handshaker.lock_policy().identities.list_duplicate_siblings()
+    }
+
+    /// Queues a small message for each connected node of `member`, whether or not it leads.
+    pub fn send_to_all_nodes(&mut self, member: MemberId, traffic: Traffic, bytes: &Bytes) {
+        self.send_on_all_links(member, |link| link.send_message(traffic, bytes.clone(), None));
+    }
+
+    fn send_on_all_links(&mut self, member: MemberId, send: impl Fn(&Link) -> io::Result<()>) {
+        let endpoint = Endpoint::Peer(member);
+        let links = self.endpoints.get(&endpoint).into_iter().flat_map(|state| &state.links);
+        let failures: Vec<_> =
+            links.filter_map(|link| Some((link.id, send(link).err()?))).collect();
+        failures.into_iter().for_each(|(id, error)| self.close_link(endpoint, id, &error));
     }
 
     /// Queues a message, or closes the link if its queue is full.
@@ -193,7 +240,9 @@ impl Transport {
             return error!(?to, byte_count = bytes.len(), "dropped a message above the size limit");
         }
         let Some(state) = self.endpoints.get_mut(&to) else { return };
-        let Some(link) = state.links.last() else { return state.defer_message(traffic, bytes) };
+        let Some(link) = state.get_sending_link() else {
+            return state.defer_message(traffic, bytes);
+        };
         let pool =
             self.peers.budget.as_ref().filter(|_| is_pooled).map(|budget| &budget.send_memory);
         if let Err(error) = link.send_message(traffic, bytes, pool) {
@@ -215,7 +264,7 @@ impl Transport {
 
     /// Returns the round trip to each connected member that has answered a ping, in no order.
     pub fn list_round_trips(&self) -> Vec<(MemberId, RoundTrip)> {
-        let links = self.endpoints.values().filter_map(|state| state.links.last());
+        let links = self.endpoints.values().filter_map(EndpointState::get_sending_link);
         self.peers.scheduler.update(|scheduler, _| {
             links
                 .filter_map(|link| Some((link.remote.member, scheduler.get_round_trip(link.id)?)))
@@ -285,107 +334,11 @@ impl Transport {
     fn handle_report(&mut self, LinkReport { id, remote, result }: LinkReport) -> Option<Event> {
         let from = self.get_endpoint(remote);
         let message = result.inspect_err(|error| self.close_link(from, id, error)).ok()?;
+        if let (Endpoint::Peer(_), Some(is_leading)) = (from, decode_role(&message.bytes)) {
+            self.update_links(from, |state| state.set_remote_role(id, is_leading));
+            return None;
+        }
         let is_open = self.endpoints.get(&from)?.links.iter().any(|link| link.id == id);
         is_open.then_some(Event::Message { from, bytes: message.bytes })
-    }
-
-    fn open_link(&mut self, connection: Connection) {
-        let remote = connection.remote;
-        // The policy may have changed during the handshake.
-        if self.connector.handshaker.admit_node(remote).is_err() {
-            return;
-        }
-        let endpoint = self.get_endpoint(remote);
-        let limits = endpoint.get_limits();
-        self.next_link_id += 1;
-        let link = if let Endpoint::Sibling(replica) = endpoint {
-            info!(replica, "sibling connected");
-            let (link, driver) = self.siblings.open_link(self.next_link_id, connection);
-            self.sibling_drivers.push(Box::pin(driver));
-            link
-        } else {
-            debug!(?remote, "peer connected");
-            let (link, driver) = self.peers.open_link(self.next_link_id, connection);
-            tokio::spawn(driver);
-            link
-        };
-        self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits)).add_link(link);
-        self.link_events.push_back(Event::Link { endpoint, is_connected: true });
-    }
-
-    fn close_link(&mut self, endpoint: Endpoint, id: LinkId, error: &io::Error) {
-        let Some(state) = self.endpoints.get_mut(&endpoint) else { return };
-        let Some(index) = state.links.iter().position(|link| link.id == id) else { return };
-        let link = state.links.remove(index);
-        match endpoint {
-            Endpoint::Sibling(replica) => info!(replica, %error, "sibling disconnected"),
-            Endpoint::Peer(_) => debug!(remote = ?link.remote, %error, "peer disconnected"),
-        }
-        let is_connected = !state.links.is_empty();
-        if index == state.links.len() {
-            self.link_events.push_back(Event::Link { endpoint, is_connected });
-        }
-        if !is_connected {
-            let delay = state.take_redial_delay(&link);
-            self.restart_dialers(endpoint, delay);
-        }
-    }
-
-    /// Passes a tick to the schedulers, and closes the links that they report.
-    fn close_dead_links(&mut self) {
-        let groups = [&self.siblings, &self.peers];
-        let dead_ids =
-            groups.map(|group| group.scheduler.update(SendScheduler::handle_tick)).concat();
-        let error = io::Error::new(io::ErrorKind::TimedOut, "no answer to a ping");
-        for id in dead_ids {
-            let has_link = |state: &EndpointState| state.links.iter().any(|link| link.id == id);
-            if let Some((&endpoint, _)) = self.endpoints.iter().find(|(_, state)| has_link(state)) {
-                self.close_link(endpoint, id, &error);
-            }
-        }
-    }
-
-    /// Closes the links that are no longer admitted, and restarts all dialers.
-    fn apply_policy(&mut self) {
-        let handshaker = self.connector.handshaker.clone();
-        let links = self.endpoints.values().flat_map(|state| &state.links);
-        let refused_links: Vec<_> = links
-            .filter_map(|link| {
-                Some((link.remote, link.id, handshaker.admit_node(link.remote).err()?))
-            })
-            .collect();
-        for (remote, id, refusal) in refused_links {
-            self.close_link(self.get_endpoint(remote), id, &io::Error::other(refusal));
-        }
-        let local = handshaker.local;
-        let siblings = (local.replica + 1..handshaker.replica_count).map(Endpoint::Sibling);
-        let peers = handshaker.committee.members().filter(|&member| member != local.member);
-        for endpoint in siblings.chain(peers.map(Endpoint::Peer)) {
-            self.restart_dialers(endpoint, Duration::ZERO);
-        }
-    }
-
-    /// If `endpoint` has no link, dials its admitted nodes after `delay`.
-    fn restart_dialers(&mut self, endpoint: Endpoint, delay: Duration) {
-        let limits = endpoint.get_limits();
-        let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
-        if !state.links.is_empty() {
-            return;
-        }
-        let handshaker = &self.connector.handshaker;
-        let member = match endpoint {
-            Endpoint::Peer(member) => member,
-            Endpoint::Sibling(_) => handshaker.local.member,
-        };
-        let is_target = |remote: NodeId| match endpoint {
-            Endpoint::Peer(_) => true,
-            Endpoint::Sibling(replica) => remote.replica == replica && handshaker.local < remote,
-        };
-        let start = Instant::now() + delay;
-        state.dialers = std::iter::zip(0.., &self.addresses[member.index()])
-            .map(|(replica, address)| (NodeId { member, replica }, address))
-            .filter(|&(remote, _)| is_target(remote) && handshaker.admit_node(remote).is_ok())
-            .map(|(remote, address)| self.connector.spawn_dialer(remote, address.clone(), start))
-            .collect();
     }
 }

@@ -81,6 +81,9 @@ async fn collect_status(api: &Api) -> Status {
     let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
     let mut warnings = list_warnings(node.as_ref(), member_status.as_ref());
     warnings.extend(local.repair.map(|damage| format!("repaired at start-up: {damage}")));
+    warnings.extend(local.duplicate_siblings.iter().map(|(replica, source)| {
+        format!("refused a duplicate of node {replica} at {source}; stop that process")
+    }));
     Status {
         member: get_name(&api.node, api.node.member()),
         currency: committee.currency(),

@@ -135,7 +135,7 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
     api.metrics.register(&mut registry);
     api.node.metrics.register(&mut registry);
     register_disk_gauges(&api.volumes, &mut registry).await;
-    let has_fault = api.node.get_local_status().fault.is_some();
+    let local = api.node.get_local_status();
     let mut gauges = vec![
         ("ready", "1 if this node is in sync and the member can pay", status.ready.into()),
         (
@@ -143,7 +143,12 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
             "How long all nodes may be down",
             status.max_safe_outage_seconds as i64,
         ),
-        ("fault", "1 if an error has stopped this node", has_fault.into()),
+        ("fault", "1 if an error has stopped this node", local.fault.is_some().into()),
+        (
+            "duplicate_nodes",
+            "Siblings of which a second process was refused in the last 10 minutes",
+            local.duplicate_siblings.len() as i64,
+        ),
     ];
     gauges.extend(status.node.iter().flat_map(list_node_gauges));
     let member = status.member_status.iter();

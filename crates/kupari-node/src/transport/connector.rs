@@ -139,6 +139,7 @@ fn is_misconfiguration(error: &HandshakeError) -> bool {
                     | Refusal::Denied
                     | Refusal::AlreadyDialing
                     | Refusal::RateLimited
+                    | Refusal::StillConnected
             )
     )
 }

@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kupari_protocol::scheduler::Traffic;
+use kupari_types::RateLimit;
 use tokio::time::Instant;
 
+use super::NodeId;
 use super::connector::Task;
 use super::limits::Limits;
-use super::link::Link;
+use super::link::{Link, LinkId};
 use crate::backoff::Backoff;
 
 /// A link that closes before this age does not reset the backoff.
@@ -18,37 +20,75 @@ const STABLE_LINK_AGE: Duration = Duration::from_secs(2);
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// Larger messages do not wait for a link.
 const MAX_BACKLOG_MESSAGE_BYTES: usize = 16 * 1_024;
+/// The announcements of leadership that one member may make. Each costs the core as much as a new link.
+const ANNOUNCEMENT_LIMIT: RateLimit = RateLimit::new(2, 16);
 
 pub(super) struct EndpointState {
-    /// Oldest first. The last one sends.
+    /// In the order in which they opened or last announced a role.
     pub links: Vec<Link>,
-    /// Empty while there is a link.
-    pub dialers: Vec<Task>,
+    /// Empty while there is a link that sends.
+    pub dialers: Vec<(NodeId, Task)>,
     /// The newest messages that were sent while there was no link.
     backlog: VecDeque<(Instant, Traffic, Bytes)>,
     backoff: Backoff,
+    announcements: RateLimit,
+    created_at: Instant,
     limits: &'static Limits,
 }
 
 impl EndpointState {
     pub fn new(limits: &'static Limits) -> Self {
         let (links, dialers, backlog) = Default::default();
-        Self { links, dialers, backlog, backoff: limits.backoff, limits }
+        Self {
+            links,
+            dialers,
+            backlog,
+            backoff: limits.backoff,
+            announcements: ANNOUNCEMENT_LIMIT,
+            created_at: Instant::now(),
+            limits,
+        }
     }
 
-    /// Makes `link` the sending link.
+    pub fn get_sending_link(&self) -> Option<&Link> {
+        self.links.iter().rfind(|link| link.may_send)
+    }
+
+    /// Adds `link`, which becomes the sending link if it may send.
     pub fn add_link(&mut self, link: Link) {
-        for (traffic, bytes) in self.take_backlog() {
-            link.send_message(traffic, bytes, None)
-                .expect("a full backlog fits in an empty send queue");
+        if link.may_send {
+            for (traffic, bytes) in self.take_backlog() {
+                // If the queue is full, the next message closes the link.
+                let _ = link.send_message(traffic, bytes, None);
+            }
         }
-        if self.links.len() == self.limits.max_link_count {
-            self.links.remove(0);
-        }
-        self.links.push(link);
         // A listener finishes its handshake after the dialer, so this never cancels a connection
         // that the remote end already uses.
-        self.dialers.clear();
+        self.dialers.retain(|(remote, _)| !link.may_send && *remote != link.remote);
+        self.links.push(link);
+        if self.links.len() > self.limits.max_link_count {
+            let is_oldest_sending = self.links.iter().rposition(|link| link.may_send) == Some(0);
+            self.links.remove(usize::from(is_oldest_sending));
+        }
+    }
+
+    pub fn remove_link(&mut self, id: LinkId) -> Option<Link> {
+        let link = self.links.remove(self.links.iter().position(|link| link.id == id)?);
+        if link.opened_at.elapsed() >= STABLE_LINK_AGE {
+            self.backoff.reset();
+        }
+        Some(link)
+    }
+
+    /// Handles an announcement on link `id`. One above the rate limit closes the link.
+    pub fn set_remote_role(&mut self, id: LinkId, is_leading: bool) {
+        let now_ms = self.created_at.elapsed().as_millis() as u64;
+        if let Some(mut link) = self.remove_link(id)
+            && (!is_leading || self.announcements.try_acquire(now_ms))
+        {
+            link.may_send = is_leading;
+            self.add_link(link);
+        }
     }
 
     /// Keeps a small message for a link that is being established.
@@ -70,11 +110,8 @@ impl EndpointState {
             .map(|(_, traffic, bytes)| (traffic, bytes))
     }
 
-    /// Returns how long to wait before dialing, now that `closed_link` was the last one to close.
-    pub fn take_redial_delay(&mut self, closed_link: &Link) -> Duration {
-        if closed_link.opened_at.elapsed() >= STABLE_LINK_AGE {
-            self.backoff.reset();
-        }
+    /// Returns how long to wait before dialing, now that no link sends.
+    pub fn take_redial_delay(&mut self) -> Duration {
         self.backoff.take_delay()
     }
 }

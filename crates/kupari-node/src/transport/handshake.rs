@@ -17,7 +17,8 @@ use tokio::time::timeout;
 
 use super::NodeId;
 use super::admission::Admission;
-use super::hello::{HandshakeError, Hello, Refusal};
+use super::hello::{HandshakeError, Hello, Process, Refusal, Welcome};
+use super::identity::Identities;
 use super::limits::{Limits, PEER_LIMITS, SIBLING_LIMITS};
 use super::tls::{Socket, Stream, Tls};
 
@@ -31,6 +32,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// An authenticated connection that is not yet a link.
 pub(super) struct Connection {
     pub remote: NodeId,
+    pub remote_process: Process,
+    /// What the remote end was told.
+    pub local_process: Process,
     pub stream: Stream,
 }
 
@@ -45,7 +49,10 @@ pub(super) struct Handshaker {
 
 /// The changing inputs of [`Handshaker::admit_node`].
 pub(super) struct Policy {
+    process_id: u64,
     pub is_leading: bool,
+    pub is_standby: bool,
+    pub identities: Identities,
     pub deny_list: DenyList,
     /// The nodes to which a handshake is in progress.
     dialed_nodes: HashSet<NodeId>,
@@ -55,9 +62,18 @@ pub(super) struct Policy {
 impl Policy {
     /// Returns the policy of a node that does not lead.
     pub fn new(committee: &Committee) -> Self {
-        let (deny_list, dialed_nodes) = Default::default();
+        let (identities, deny_list, dialed_nodes) = Default::default();
         let admission = Admission::new(committee.member_count());
-        Self { is_leading: false, deny_list, dialed_nodes, admission }
+        let (process_id, is_leading, is_standby) = (rand::random(), false, false);
+        Self { process_id, is_leading, is_standby, identities, deny_list, dialed_nodes, admission }
+    }
+
+    pub fn admits_peers(&self) -> bool {
+        self.is_leading || self.is_standby
+    }
+
+    pub fn get_process(&self) -> Process {
+        Process { id: self.process_id, is_leading: self.is_leading }
     }
 }
 
@@ -84,7 +100,7 @@ impl Handshaker {
         let policy = self.lock_policy();
         if policy.deny_list.contains(remote.member, remote.replica) {
             Err(Refusal::Denied)
-        } else if remote.member != self.local.member && !policy.is_leading {
+        } else if remote.member != self.local.member && !policy.admits_peers() {
             Err(Refusal::NotLeading)
         } else {
             Ok(())
@@ -106,15 +122,24 @@ impl Handshaker {
                 dialer: self.local,
                 listener: remote,
                 replica_count: self.replica_count,
+                process: self.lock_policy().get_process(),
             };
-            timeout(HELLO_TIMEOUT, hello.send(&mut tcp_stream))
+            let welcome = timeout(HELLO_TIMEOUT, hello.send(&mut tcp_stream))
                 .await
                 .map_err(io::Error::from)??;
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
             let mut stream = self.tls.connect(socket, self.get_key(remote)).await?;
-            stream.write_all(&encode(&hello)).await?;
+            stream.write_all(&encode(&(hello, welcome))).await?;
             stream.flush().await?;
-            Ok(Connection { remote, stream })
+            if welcome.has_conflict {
+                let refusal = Refusal::read(&mut stream).await?;
+                if refusal == Refusal::Duplicate {
+                    self.lock_policy().identities.refusing_members.insert(remote.member);
+                }
+                return Err(refusal.into());
+            }
+            let (local_process, remote_process) = (hello.process, welcome.process);
+            Ok(Connection { remote, remote_process, local_process, stream })
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
     }
@@ -123,43 +148,73 @@ impl Handshaker {
     pub async fn accept(&self, mut tcp_stream: TcpStream) -> Result<Connection, HandshakeError> {
         let handshake = async {
             let source = tcp_stream.peer_addr()?.ip();
-            let hello = Hello::receive(&mut tcp_stream, |it| self.admit_hello(source, it)).await?;
+            let (hello, welcome) =
+                Hello::receive(&mut tcp_stream, |hello| self.admit_hello(source, hello)).await?;
             let remote = hello.dialer;
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
             let mut stream = self.tls.accept(socket, self.get_key(remote)).await?;
             // Siblings share a key, so only this comparison authenticates the two replica indexes.
-            if Hello::read_body(&mut stream).await? != hello {
+            if Hello::read_echo(&mut stream).await? != (hello, welcome) {
                 return Err(HandshakeError::AlteredHello);
             }
             let is_sibling = remote.member == self.local.member;
             if !is_sibling && !self.lock_policy().admission.admit_link(remote.member) {
                 return Err(Refusal::RateLimited.into());
             }
-            Ok(Connection { remote, stream })
+            if welcome.has_conflict {
+                let refusal = self.examine_conflict(source, &hello);
+                stream.write_all(&encode(&refusal)).await?;
+                stream.flush().await?;
+                return Err(refusal.into());
+            }
+            let (local_process, remote_process) = (welcome.process, hello.process);
+            Ok(Connection { remote, remote_process, local_process, stream })
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
     }
 
-    pub fn admit_hello(&self, source: IpAddr, hello: &Hello) -> Result<(), Refusal> {
+    /// Returns the refusal for the authenticated `hello` of a node that has another process connected.
+    fn examine_conflict(&self, source: IpAddr, hello: &Hello) -> Refusal {
+        let (identities, process_id) = (&mut self.lock_policy().identities, hello.process.id);
+        let connected = identities.find_conflict(hello.dialer, process_id);
+        if !connected.is_some_and(|connected| connected.confirm_duplicate(process_id)) {
+            return Refusal::StillConnected;
+        }
+        let NodeId { member, replica } = hello.dialer;
+        if member == self.local.member {
+            identities.record_duplicate_sibling(replica, source);
+        }
+        let member = self.committee.get_name(member);
+        tracing::warn!(member, replica, %source, "refused a duplicate of a running node");
+        Refusal::Duplicate
+    }
+
+    pub fn admit_hello(&self, source: IpAddr, hello: &Hello) -> Result<Welcome, Refusal> {
         let remote = hello.dialer;
         let is_sibling = remote.member == self.local.member;
-        let replica_limit = if is_sibling { self.local.replica } else { MAX_REPLICA_COUNT as u8 };
+        let has_conflict =
+            self.lock_policy().identities.find_conflict(remote, hello.process.id).is_some();
+        let replica_limit = if is_sibling { self.replica_count } else { MAX_REPLICA_COUNT as u8 };
         if hello.network_id != *self.committee.network_id() {
             Err(Refusal::Network)
         } else if hello.listener != self.local
             || !self.committee.contains(remote.member)
             || remote.replica >= replica_limit
+            || remote == self.local
         {
             Err(Refusal::WrongNode)
         } else if is_sibling && hello.replica_count != self.replica_count {
             Err(Refusal::ReplicaCount)
-        } else if self.local < remote && self.lock_policy().dialed_nodes.contains(&remote) {
+        } else if self.local < remote
+            && (is_sibling && !has_conflict || self.lock_policy().dialed_nodes.contains(&remote))
+        {
             // When two nodes dial each other at once, one TLS handshake is enough.
             Err(Refusal::AlreadyDialing)
         } else {
             self.admit_node(remote)?;
             let is_admitted = self.lock_policy().admission.admit_handshake(source, remote.member);
-            is_admitted.then_some(()).ok_or(Refusal::RateLimited)
+            let welcome = Welcome { process: self.lock_policy().get_process(), has_conflict };
+            is_admitted.then_some(welcome).ok_or(Refusal::RateLimited)
         }
     }
 
@@ -169,16 +224,18 @@ impl Handshaker {
 }
 
 /// Tries each IP address of `address` in turn.
-async fn connect_tcp(address: &Address) -> io::Result<TcpStream> {
+async fn connect_tcp(address: &Address) -> Result<TcpStream, HandshakeError> {
     let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-    for socket_address in tokio::net::lookup_host(address.as_str()).await? {
+    for socket_address in
+        tokio::net::lookup_host(address.as_str()).await.map_err(HandshakeError::Unresolved)?
+    {
         match timeout(CONNECT_TIMEOUT, TcpStream::connect(socket_address)).await {
             Ok(Ok(stream)) => return Ok(stream),
             Ok(Err(error)) => last_error = error,
             Err(elapsed) => last_error = elapsed.into(),
         }
     }
-    Err(last_error)
+    Err(HandshakeError::Io(last_error))
 }
 
 fn configure_socket(stream: TcpStream, limits: &Limits) -> io::Result<Socket> {

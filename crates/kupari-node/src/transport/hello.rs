@@ -2,11 +2,11 @@
 //!
 //! ```text
 //! dialer:   "KUPARI", wire version (u16, big-endian), Hello
-//! listener: "KUPARI", wire version (u16, big-endian), 0 to proceed or 1 and a Refusal
+//! listener: "KUPARI", wire version (u16, big-endian), 0 and a Welcome, or 1 and a Refusal
 //! ```
 //!
 //! The first eight bytes are the same in every version. Nothing here is authenticated, so it can
-//! only make a connection fail: the dialer repeats the hello inside TLS.
+//! only make a connection fail: the dialer repeats the hello and the welcome inside TLS.
 
 use std::io;
 
@@ -21,7 +21,8 @@ use super::NodeId;
 /// The version of everything that nodes send each other.
 pub const WIRE_VERSION: u16 = 3;
 const MAGIC: &[u8; 6] = b"KUPARI";
-const HELLO_BYTES: usize = 39;
+const HELLO_BYTES: usize = 48;
+const WELCOME_BYTES: usize = 10;
 /// How much of another version's hello is read before the connection closes.
 const MAX_DISCARDED_BYTES: u64 = 1_024;
 
@@ -34,6 +35,24 @@ pub(super) struct Hello {
     /// The number of nodes of the dialer's member. Siblings must agree on it, because they
     /// compute majorities from it.
     pub replica_count: u8,
+    pub process: Process,
+}
+
+/// One run of a node, at the time of a handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Process {
+    /// Random.
+    pub id: u64,
+    pub is_leading: bool,
+}
+
+/// The listener's permission to start TLS.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Welcome {
+    pub process: Process,
+    /// Another process of the dialing node is connected. A [`Refusal`] follows inside TLS, where
+    /// both ends can trust what they learn.
+    pub has_conflict: bool,
 }
 
 /// Why a listener does not want a connection.
@@ -55,6 +74,10 @@ pub(super) enum Refusal {
     AlreadyDialing,
     #[error("the member or its address connects too often")]
     RateLimited,
+    #[error("the link to an earlier process of the node is still open")]
+    StillConnected,
+    #[error("another process runs with the same identity, so this one is a duplicate")]
+    Duplicate,
 }
 
 /// Why a connection did not become a link.
@@ -70,46 +93,66 @@ pub(super) enum HandshakeError {
     WrongKey,
     #[error("the hello inside TLS differs from the plaintext hello")]
     AlteredHello,
+    #[error("cannot resolve the host: {0}")]
+    Unresolved(io::Error),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
 
 impl Hello {
     /// Sends the hello and waits for the listener's verdict.
-    pub async fn send(&self, stream: &mut TcpStream) -> Result<(), HandshakeError> {
+    pub async fn send(&self, stream: &mut TcpStream) -> Result<Welcome, HandshakeError> {
         stream.write_all(&encode_with_prefix(self)).await?;
         read_prefix(stream).await?;
         match stream.read_u8().await? {
-            0 => Ok(()),
-            _ => Err(decode::<Refusal>(&[stream.read_u8().await?])?.into()),
+            0 => Ok(read_value::<_, WELCOME_BYTES>(stream).await?),
+            _ => Err(Refusal::read(stream).await?.into()),
         }
     }
 
     /// Reads a hello and answers it with the verdict of `admit`.
     pub async fn receive(
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-        admit: impl FnOnce(&Self) -> Result<(), Refusal>,
-    ) -> Result<Self, HandshakeError> {
+        admit: impl FnOnce(&Self) -> Result<Welcome, Refusal>,
+    ) -> Result<(Self, Welcome), HandshakeError> {
         let prefix = read_prefix(stream).await;
         if let Err(HandshakeError::WireVersion(_)) = prefix {
-            stream.write_all(&encode_with_prefix(&Some(Refusal::WireVersion))).await?;
+            stream.write_all(&encode_verdict(Err(Refusal::WireVersion))).await?;
             // Closing with unread input sends a reset, which can destroy the refusal in transit.
             stream.shutdown().await?;
             tokio::io::copy(&mut stream.take(MAX_DISCARDED_BYTES), &mut tokio::io::sink()).await?;
         }
         prefix?;
-        let hello = Self::read_body(stream).await?;
+        let hello = read_value::<_, HELLO_BYTES>(stream).await?;
         let verdict = admit(&hello);
-        stream.write_all(&encode_with_prefix(&verdict.err())).await?;
-        verdict?;
-        Ok(hello)
+        stream.write_all(&encode_verdict(verdict)).await?;
+        Ok((hello, verdict?))
     }
 
-    /// Reads a hello that has no prefix.
-    pub async fn read_body(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
-        let mut bytes = [0; HELLO_BYTES];
-        stream.read_exact(&mut bytes).await?;
-        decode(&bytes)
+    /// Reads the dialer's copy of the plaintext exchange.
+    pub async fn read_echo(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<(Self, Welcome)> {
+        read_value::<_, { HELLO_BYTES + WELCOME_BYTES }>(stream).await
+    }
+}
+
+impl Refusal {
+    pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        read_value::<_, 1>(stream).await
+    }
+}
+
+async fn read_value<T: BorshDeserialize, const BYTE_COUNT: usize>(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<T> {
+    let mut bytes = [0; BYTE_COUNT];
+    stream.read_exact(&mut bytes).await?;
+    decode(&bytes)
+}
+
+fn encode_verdict(verdict: Result<Welcome, Refusal>) -> Vec<u8> {
+    match verdict {
+        Ok(welcome) => encode_with_prefix(&(0_u8, welcome)),
+        Err(refusal) => encode_with_prefix(&(1_u8, refusal)),
     }
 }
 

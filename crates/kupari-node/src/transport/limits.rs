@@ -60,7 +60,7 @@ pub(super) static PEER_LIMITS: Limits = Limits {
     receive_window_bytes: 256 * KIB,
     receive_window_messages: 8,
     read_buffer_bytes: 1,
-    max_link_count: 2,
+    max_link_count: 3,
     max_backlog_messages: 8,
     write_bytes: 32 * KIB,
     not_sent_low_water_bytes: NOT_SENT_LOW_WATER_BYTES as u32,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kupari_pool::{Lease, Pool};
-use kupari_protocol::scheduler::Traffic;
+use kupari_protocol::scheduler::{Class, Traffic};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -14,12 +14,23 @@ use tokio_util::sync::CancellationToken;
 use super::NodeId;
 use super::budget::PeerBudget;
 use super::handshake::Connection;
+use super::identity::ConnectedProcess;
 use super::limits::Limits;
 use super::reader::{Received, read_frames};
 use super::writer::{SharedScheduler, write_frames};
 
 /// The memory that a queued message occupies besides its bytes.
 const QUEUED_MESSAGE_OVERHEAD_BYTES: usize = 256;
+/// The first byte of the transport's own message, which says whether its sender leads. No message
+/// between members starts with it.
+const ROLE_TAG: u8 = 0xff;
+const ROLE_TRAFFIC: Traffic =
+    Traffic { name: "role", class: Class::Control, lifetime_ms: u64::MAX };
+
+/// Returns whether the sender leads, if `message` is from [`Link::announce_role`].
+pub(super) fn decode_role(message: &[u8]) -> Option<bool> {
+    if let [ROLE_TAG, is_leading] = *message { Some(is_leading != 0) } else { None }
+}
 
 /// Unique within one transport.
 pub(super) type LinkId = u64;
@@ -60,6 +71,8 @@ pub(super) struct Link {
     pub id: LinkId,
     pub remote: NodeId,
     pub opened_at: Instant,
+    /// Whether the remote node takes the messages for its endpoint: it is a sibling, or it leads.
+    pub may_send: bool,
     scheduler: SharedScheduler,
     send_capacity: Arc<Semaphore>,
     /// Cancelled when a pool needs the memory of one of the link's messages.
@@ -81,13 +94,15 @@ impl LinkGroup {
     pub fn open_link(
         &self,
         id: LinkId,
-        Connection { remote, stream }: Connection,
+        Connection { remote, remote_process, stream, .. }: Connection,
+        process: Arc<ConnectedProcess>,
     ) -> (Link, impl Future<Output = ()> + Send + use<>) {
         let (_close_signal, closed) = oneshot::channel();
         let link = Link {
             id,
             remote,
             opened_at: Instant::now(),
+            may_send: remote_process.is_leading,
             scheduler: self.scheduler.clone(),
             send_capacity: Arc::new(Semaphore::new(self.limits.max_send_queue_bytes)),
             eviction: CancellationToken::new(),
@@ -103,7 +118,10 @@ impl LinkGroup {
             let (reader, writer) = tokio::io::split(stream);
             let reading =
                 read_frames(reader, limits, budget, &eviction, |received| match received {
-                    Received::Header(header) => scheduler.handle_header(id, header),
+                    Received::Header(header) => {
+                        process.note_frame();
+                        scheduler.handle_header(id, header);
+                    }
                     Received::Message(message) => report(Ok(message)),
                 });
             tokio::select! {
@@ -125,6 +143,11 @@ impl LinkGroup {
 }
 
 impl Link {
+    /// Tells the remote node whether this one leads.
+    pub fn announce_role(&self, is_leading: bool) -> io::Result<()> {
+        self.send_message(ROLE_TRAFFIC, vec![ROLE_TAG, is_leading.into()].into(), None)
+    }
+
     /// Queues `bytes`, which must not exceed the size limit. Fails if the send queue is full.
     /// The message counts toward `pool` until it is written.
     pub fn send_message(

@@ -12,7 +12,7 @@ use kupari_protocol::MAX_PEER_MESSAGE_BYTES;
 use kupari_protocol::scheduler::{CHUNK_BYTES, FrameHeader};
 use kupari_types::testing::TestNetwork;
 use tokio::io::AsyncWriteExt;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::*;
 

@@ -1,5 +1,7 @@
 //! One node of a member fails under load, and its siblings keep what it held.
 
+mod duplicates;
+
 use std::cell::Cell;
 use std::time::Duration;
 

@@ -19,7 +19,7 @@ async fn fuzz_hello() {
     for bytes in iter_mutations(&encode(&(b"KUPARI", WIRE_VERSION.to_be_bytes(), valid))) {
         let mut stream = tokio::io::join(&bytes[..], tokio::io::sink());
         let admit = |hello: &Hello| handshaker.admit_hello(Ipv4Addr::LOCALHOST.into(), hello);
-        if let Ok(hello) = Hello::receive(&mut stream, admit).await {
+        if let Ok((hello, _)) = Hello::receive(&mut stream, admit).await {
             assert_eq!((hello.network_id, hello.listener), (valid.network_id, valid.listener));
             assert!(
                 fixture.network.committee.contains(hello.dialer.member) && hello.dialer.replica < 3

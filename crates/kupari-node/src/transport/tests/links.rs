@@ -176,7 +176,7 @@ async fn flooding_peer_occupies_one_receive_window_and_siblings_go_first() {
 #[tokio::test(start_paused = true)]
 async fn backlog_keeps_the_newest_small_and_recent_messages() {
     let mut state = EndpointState::new(&PEER_LIMITS);
-    state.dialers.push(Task::new(tokio::spawn(async {})));
+    state.dialers.push((create_node_id(1, 0), Task::new(tokio::spawn(async {}))));
     for index in 0..20 {
         state.defer_message(Traffic::ORDERED, vec![index].into());
     }
@@ -188,4 +188,27 @@ async fn backlog_keeps_the_newest_small_and_recent_messages() {
     state.defer_message(Traffic::ORDERED, "expired".into());
     tokio::time::advance(Duration::from_secs(1)).await;
     assert_eq!(state.take_backlog().count(), 0);
+}
+
+#[tokio::test]
+async fn standby_node_gets_member_traffic_only_once_it_leads() {
+    let fixture = Fixture::new(2);
+    let (mut sender, mut leader) = connect_leaders(&fixture).await;
+    let mut standby = fixture.start_follower(1, 1);
+    standby.run_command(|transport| transport.set_standby(true));
+    standby.expect_link(create_peer(0), true).await;
+    standby.send_message(create_peer(0), "request");
+    assert_eq!(sender.receive_message(create_peer(1)).await, "request");
+    sender.send_message(create_peer(1), "bundle");
+    sender.run_command(|transport| {
+        transport.send_to_all_nodes(MemberId(1), Traffic::ORDERED, &"reply".into());
+    });
+    assert_eq!(leader.receive_message(create_peer(0)).await, "bundle");
+    assert_eq!(standby.receive_message(create_peer(0)).await, "reply");
+
+    standby.set_leading(true);
+    sender.expect_link(create_peer(1), true).await;
+    sender.send_message(create_peer(1), "certificate");
+    let expected = Event::Message { from: create_peer(0), bytes: "certificate".into() };
+    assert_eq!(standby.receive_event(create_peer(0)).await, expected);
 }

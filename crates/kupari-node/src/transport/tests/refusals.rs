@@ -4,7 +4,7 @@ use kupari_types::encoding::encode;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
-use super::super::hello::{HandshakeError, Hello, Refusal};
+use super::super::hello::{HandshakeError, Hello, Process, Refusal};
 use super::*;
 
 impl Fixture {
@@ -13,6 +13,7 @@ impl Fixture {
         let tls = Tls::new(&self.network.keys[key_index]).unwrap();
         let committee = self.network.committee.clone();
         let policy = Mutex::new(Policy::new(&committee));
+        policy.lock().unwrap().is_leading = true;
         Handshaker { committee, local, replica_count: 3, tls, policy }
     }
 
@@ -32,6 +33,7 @@ impl Fixture {
             dialer,
             listener,
             replica_count: 3,
+            process: Process { id: 0, is_leading: true },
         }
     }
 }
@@ -110,10 +112,13 @@ async fn hello_that_was_altered_in_transit_gets_no_link() {
     let fixture = Fixture::new(2);
     let mut node = fixture.start_listening_leader(0, 1);
     let (mut tcp_stream, hello) = (fixture.connect_tcp().await, fixture.create_hello());
-    hello.send(&mut tcp_stream).await.unwrap();
+    let welcome = hello.send(&mut tcp_stream).await.unwrap();
     let (tls, key) = (Tls::new(&fixture.network.keys[1]), fixture.network.keys[0].get_public_key());
     let mut stream = tls.unwrap().connect(BufReader::new(tcp_stream), &key).await.unwrap();
-    stream.write_all(&encode(&Hello { dialer: create_node_id(1, 1), ..hello })).await.unwrap();
+    stream
+        .write_all(&encode(&(Hello { dialer: create_node_id(1, 1), ..hello }, welcome)))
+        .await
+        .unwrap();
     assert_eq!(read_until_closed(stream).await, b"");
     assert!(node.events.try_recv().is_err());
 }

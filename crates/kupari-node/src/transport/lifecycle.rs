@@ -1,0 +1,139 @@
+//! Opens and closes the transport's links, and chooses the one that sends.
+
+use std::io;
+use std::time::Duration;
+
+use kupari_protocol::scheduler::SendScheduler;
+use tokio::time::Instant;
+use tracing::{debug, info};
+
+use super::endpoint::EndpointState;
+use super::handshake::Connection;
+use super::link::LinkId;
+use super::{Endpoint, Event, NodeId, Transport};
+
+impl Transport {
+    pub(super) fn open_link(&mut self, connection: Connection) {
+        let (remote, handshaker) = (connection.remote, &self.connector.handshaker);
+        // The policy may have changed during the handshake.
+        if handshaker.admit_node(remote).is_err() {
+            return;
+        }
+        let process_id = connection.remote_process.id;
+        let Some(process) = handshaker.lock_policy().identities.register_link(remote, process_id)
+        else {
+            return;
+        };
+        let is_leading = handshaker.lock_policy().is_leading;
+        let has_role_changed = is_leading != connection.local_process.is_leading;
+        let endpoint = self.get_endpoint(remote);
+        self.next_link_id += 1;
+        let link = if let Endpoint::Sibling(replica) = endpoint {
+            info!(replica, "sibling connected");
+            let (mut link, driver) =
+                self.siblings.open_link(self.next_link_id, connection, process);
+            self.sibling_drivers.push(Box::pin(driver));
+            link.may_send = true;
+            link
+        } else {
+            debug!(?remote, "peer connected");
+            let (link, driver) = self.peers.open_link(self.next_link_id, connection, process);
+            tokio::spawn(driver);
+            if has_role_changed && link.announce_role(is_leading).is_err() {
+                return;
+            }
+            link
+        };
+        self.update_links(endpoint, |state| state.add_link(link));
+    }
+
+    pub(super) fn close_link(&mut self, endpoint: Endpoint, id: LinkId, error: &io::Error) {
+        self.update_links(endpoint, |state| match (state.remove_link(id), endpoint) {
+            (None, _) => {}
+            (Some(_), Endpoint::Sibling(replica)) => info!(replica, %error, "sibling disconnected"),
+            (Some(link), _) => debug!(remote = ?link.remote, %error, "peer disconnected"),
+        });
+    }
+
+    /// Applies `update` to the links of `endpoint`, then reports and repairs what it changed.
+    pub(super) fn update_links(
+        &mut self,
+        endpoint: Endpoint,
+        update: impl FnOnce(&mut EndpointState),
+    ) {
+        let limits = endpoint.get_limits();
+        let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
+        let get_sending_id = |state: &EndpointState| state.get_sending_link().map(|link| link.id);
+        let (previous_id, previous_count) = (get_sending_id(state), state.links.len());
+        update(state);
+        let sending_id = get_sending_id(state);
+        if sending_id != previous_id {
+            self.link_events
+                .push_back(Event::Link { endpoint, is_connected: sending_id.is_some() });
+        }
+        if sending_id.is_none() && (previous_id.is_some() || state.links.len() < previous_count) {
+            let delay = state.take_redial_delay();
+            self.restart_dialers(endpoint, delay);
+        }
+    }
+
+    /// Passes a tick to the schedulers, and closes the links that they report.
+    pub(super) fn close_dead_links(&mut self) {
+        let groups = [&self.siblings, &self.peers];
+        let dead_ids =
+            groups.map(|group| group.scheduler.update(SendScheduler::handle_tick)).concat();
+        let error = io::Error::new(io::ErrorKind::TimedOut, "no answer to a ping");
+        for id in dead_ids {
+            let has_link = |state: &EndpointState| state.links.iter().any(|link| link.id == id);
+            if let Some((&endpoint, _)) = self.endpoints.iter().find(|(_, state)| has_link(state)) {
+                self.close_link(endpoint, id, &error);
+            }
+        }
+    }
+
+    /// Closes the links that are no longer admitted, and restarts all dialers.
+    pub(super) fn apply_policy(&mut self) {
+        let handshaker = self.connector.handshaker.clone();
+        let links = self.endpoints.values().flat_map(|state| &state.links);
+        let refused_links: Vec<_> = links
+            .filter_map(|link| {
+                Some((link.remote, link.id, handshaker.admit_node(link.remote).err()?))
+            })
+            .collect();
+        for (remote, id, refusal) in refused_links {
+            self.close_link(self.get_endpoint(remote), id, &io::Error::other(refusal));
+        }
+        let local = handshaker.local;
+        let siblings = (0..handshaker.replica_count).filter(|&replica| replica != local.replica);
+        let peers = handshaker.committee.members().filter(|&member| member != local.member);
+        for endpoint in siblings.map(Endpoint::Sibling).chain(peers.map(Endpoint::Peer)) {
+            self.restart_dialers(endpoint, Duration::ZERO);
+        }
+    }
+
+    /// If `endpoint` has no link that sends, dials its other admitted nodes after `delay`.
+    fn restart_dialers(&mut self, endpoint: Endpoint, delay: Duration) {
+        let limits = endpoint.get_limits();
+        let state = self.endpoints.entry(endpoint).or_insert_with(|| EndpointState::new(limits));
+        if state.get_sending_link().is_some() {
+            return;
+        }
+        let handshaker = &self.connector.handshaker;
+        let member = match endpoint {
+            Endpoint::Peer(member) => member,
+            Endpoint::Sibling(_) => handshaker.local.member,
+        };
+        let is_target = |remote: NodeId| match endpoint {
+            Endpoint::Peer(_) => state.links.iter().all(|link| link.remote != remote),
+            Endpoint::Sibling(replica) => remote.replica == replica,
+        };
+        let start = Instant::now() + delay;
+        state.dialers = std::iter::zip(0.., &self.addresses[member.index()])
+            .map(|(replica, address)| (NodeId { member, replica }, address))
+            .filter(|&(remote, _)| is_target(remote) && handshaker.admit_node(remote).is_ok())
+            .map(|(remote, address)| {
+                (remote, self.connector.spawn_dialer(remote, address.clone(), start))
+            })
+            .collect();
+    }
+}
