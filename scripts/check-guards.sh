@@ -86,7 +86,8 @@ check_guard reads-wait-for-commit $leader/clients.rs \
     '_ => context.after_commit(action),' \
     'Work::Other(Request::GetPayment { .. }) => context.gate.push_read(action), _ => context.after_commit(action),'
 check_guard confirmed-feed-end $leader/clients.rs '!call.is_confirmed' 'false'
-check_guard forgotten-batch kupari-protocol/src/state.rs 'it.amount == request.amount' 'false'
+check_guard forgotten-batch kupari-protocol/src/state/holds.rs \
+    'payment == (request.payee, request.amount)' 'false'
 check_guard launch-deadline $leader/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
 check_guard missing-range kupari-protocol/src/state/coverage.rs \
     'self.complete_sequence.max(1)' 'self.next_sequence.max(1)'

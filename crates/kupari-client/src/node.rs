@@ -162,6 +162,11 @@ impl NodeClient {
         fetch_json(self.create_request(Method::POST, &["v1", "payments", id, "cancel"])).await
     }
 
+    /// States that the payment `id`, which waits on `confirmation`, was neither cancelled nor paid.
+    pub async fn confirm_payment(&self, id: &str) -> Result<Payment, NodeError> {
+        fetch_json(self.create_request(Method::POST, &["v1", "payments", id, "confirm"])).await
+    }
+
     /// Returns up to `limit` events after the cursor `after`, or from the beginning. Waits up to
     /// `wait` for the first. See also [`LATEST_CURSOR`](crate::api::LATEST_CURSOR).
     pub async fn get_events(
@@ -218,7 +223,7 @@ impl NodeClient {
         send(self.create_request(Method::POST, &["v1", "settlements"])).await.map(drop)
     }
 
-    /// Stops refusing payments to `payee` as possible duplicates of unrecovered ones.
+    /// Ends the holds and refusals that the unrecovered payments to `payee` cause.
     pub async fn reconcile_payee(&self, payee: &str) -> Result<(), NodeError> {
         let path = ["v1", "unrecovered", payee, "reconcile"];
         send(self.create_request(Method::POST, &path)).await.map(drop)

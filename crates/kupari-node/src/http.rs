@@ -209,6 +209,7 @@ fn create_router() -> Router<Arc<Api>> {
             post(payments::submit_bulk).get(payments::get_payment_named_bulk),
         )
         .route("/v1/payments/{id}", get(payments::get_payment))
+        .route("/v1/payments/{id}/confirm", post(payments::confirm_payment))
         .route("/v1/payments/{id}/cancel", post(payments::cancel_payment))
         .route("/v1/unrecovered/{payee}/reconcile", post(payments::reconcile_payee))
         .route("/v1/events", get(events::get_events))

@@ -87,14 +87,19 @@ pub enum Request {
     GetMemberStatus,
     /// Answered with [`Response::Listing`].
     List(ListQuery),
-    /// Stops refusing payments to `payee` as [`Failure::PossibleDuplicate`]. Answered with
-    /// [`Response::Done`].
+    /// Stops the forgotten payments to `payee` from causing [`HoldReason::Confirmation`] and
+    /// [`Failure::PossibleDuplicate`]. Answered with [`Response::Done`].
     Reconcile {
         /// A member, or the ledger.
         payee: MemberId,
     },
     /// Replaces or removes the low-balance alert. Answered with [`Response::Balance`].
     SetBalanceAlert(Option<BalanceAlert>),
+    /// Ends the [`HoldReason::Confirmation`] of a payment. Answered with [`Response::Payment`] in any status.
+    Confirm {
+        /// The payment's id.
+        id: String,
+    },
 }
 
 impl Request {

@@ -5,7 +5,7 @@
 //! |---|---|
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
 //! | Never signing twice | `gate`, `rules`, `payer`, `recovery` |
-//! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `peers` |
+//! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers` |
 //! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
@@ -44,6 +44,7 @@ mod relay;
 mod rules;
 mod shares;
 mod status;
+mod wall_clock;
 
 use std::io;
 use std::sync::Arc;
@@ -203,6 +204,7 @@ impl Leader {
 
     pub fn handle_ledger_view(&mut self, view: &Arc<LedgerView>, clock: &LedgerClock) {
         self.ranking.set_clock(clock.clone());
+        self.context.clock.set_ledger_clock(clock.clone());
         // A forked ledger may lack a deposit that has been spent. It counts as an outage.
         let observed = self.context.state().ledger();
         if view.height > observed.height && !view.reverts(observed) {
@@ -272,6 +274,7 @@ impl Leader {
         self.finisher.advance(context, &self.ranking);
         self.catch_up.advance(context);
         self.auditor.advance(context);
+        context.effects.extend(context.clock.poll_broadcast(context.now).map(Effect::Broadcast));
         context.gate.flush(context.now.monotonic_ms, replica);
         Ok(())
     }
@@ -298,7 +301,13 @@ impl Leader {
                     let get_status = |context: &Context| {
                         status::get_member_status(context, &self.payer, &self.ranking)
                     };
-                    self.clients.handle_released(context, committed, call, get_status)?;
+                    self.clients.handle_released(
+                        context,
+                        committed,
+                        call,
+                        &self.backfill,
+                        get_status,
+                    )?;
                 }
             }
         }

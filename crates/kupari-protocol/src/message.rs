@@ -104,4 +104,9 @@ pub enum PeerMessage {
     Shard(Shard),
     /// Asks for a `RelayedBundle` with this [`Bundle::compute_digest`].
     FetchBundle(Digest),
+    /// Lets the receiver check its own clock and the ledger's.
+    Time {
+        /// What the sender's own clock shows.
+        unix_ms: u64,
+    },
 }

@@ -7,6 +7,7 @@ mod coverage;
 mod delivery;
 mod evidence;
 mod history_sink;
+mod holds;
 mod locks;
 mod logged_batch;
 mod outbox;
@@ -16,6 +17,7 @@ mod rollback;
 mod snapshot;
 mod v2;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -27,12 +29,13 @@ use kupari_types::{Batch, Committee, Cut, MemberId};
 
 pub(crate) use coverage::Coverage;
 pub(crate) use history_sink::HistorySink;
+pub(crate) use holds::Holds;
 pub(crate) use locks::LockSlot;
 pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
 
-use crate::api::{BalanceAlert, MissingRange, PaymentRequest};
-use crate::message::Direction;
+use crate::api::{BalanceAlert, MissingRange};
+use crate::message::{Direction, ReceiptGap};
 
 /// What the member must still do because all of its disks may be a restored backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,6 +62,14 @@ pub struct MemberState {
     outgoing: Vec<Coverage>,
     /// Outgoing payments whose ids nobody could provide, at most one range per payee.
     unrecovered: Vec<MissingRange>,
+    /// By counterparty, the span of all ranges that were reported as a sum.
+    gaps: BTreeMap<(Direction, MemberId), ReceiptGap>,
+    /// The queued payments that a client has confirmed since the latest rollback, and some finished ones.
+    confirmed: BTreeSet<QueueIndex>,
+    /// The payees that an operator has reconciled since then.
+    reconciled_payees: BTreeSet<MemberId>,
+    /// The payers with which the feed has not caught up since then.
+    repeated_payers: BTreeSet<MemberId>,
     ledger: Arc<LedgerView>,
     /// Verified.
     evidence: Vec<FraudProof>,
@@ -83,6 +94,10 @@ impl MemberState {
             incoming: vec![Coverage::default(); member_count],
             outgoing: vec![Coverage::default(); member_count + 1],
             unrecovered: Vec::new(),
+            gaps: BTreeMap::new(),
+            confirmed: BTreeSet::new(),
+            reconciled_payees: BTreeSet::new(),
+            repeated_payers: BTreeSet::new(),
             ledger: Arc::new(LedgerView::from_genesis(committee)),
             evidence: Vec::new(),
             recovery: None,
@@ -182,22 +197,18 @@ impl MemberState {
         &self.unrecovered
     }
 
-    /// Returns whether `request` may be a retry of one of the [`MemberState::unrecovered`] payments.
-    pub(crate) fn is_possible_duplicate(&self, request: &PaymentRequest) -> bool {
-        let mut ranges = self.unrecovered.iter();
-        ranges.any(|it| it.counterparty == request.payee && request.amount <= it.amount)
+    /// Returns the payments with `counterparty` that the history has only as a sum, if any.
+    pub(crate) fn get_gap(
+        &self,
+        direction: Direction,
+        counterparty: MemberId,
+    ) -> Option<ReceiptGap> {
+        self.gaps.get(&(direction, counterparty)).copied()
     }
 
-    /// Returns whether `request` may be in a batch whose ids the member has lost, and can still get
-    /// back: a saved one, or a forgotten one that recovery adopted. Such a payment must neither be
-    /// batched nor fail.
-    pub(crate) fn is_held_for_recovery(&self, request: &PaymentRequest) -> bool {
-        let pending_header = self.outbox.pending().map(|pending| &pending.header);
-        let forgotten = self.get_lock(self.member).filter(|it| Some(it.header()) != pending_header);
-        self.get_uncovered_amount(Direction::Outgoing, request.payee) > 0
-            || forgotten.is_some_and(|batch| {
-                batch.payments().iter_payee(request.payee).any(|it| it.amount == request.amount)
-            })
+    /// Returns whether the next payments of `payer` in the feed may have been in it before a rollback.
+    pub(crate) fn may_repeat_payer(&self, payer: MemberId) -> bool {
+        self.repeated_payers.contains(&payer)
     }
 
     /// Returns the largest outflow of `payer` that the cut and the ledger's deposits fund.
@@ -218,6 +229,16 @@ impl MemberState {
             Direction::Incoming => &self.incoming[counterparty.index()],
             Direction::Outgoing => &self.outgoing[counterparty.index()],
         }
+    }
+
+    /// Returns the sum of all saved payments in `direction` that are not in the history.
+    pub(crate) fn sum_uncovered(&self, direction: Direction) -> i128 {
+        let count = match direction {
+            Direction::Incoming => self.incoming.len(),
+            Direction::Outgoing => self.outgoing.len(),
+        };
+        let counterparties = (0..).map(MemberId).take(count);
+        counterparties.map(|other| i128::from(self.get_uncovered_amount(direction, other))).sum()
     }
 
     /// Returns the sum of the saved payments with `counterparty` that are not in the history.

@@ -47,6 +47,7 @@ enum CallKind {
     Cancel(usize, u8),
     /// Reuses an accepted id with another reference.
     ConflictingSubmit,
+    Confirm,
     Events {
         generation: u32,
         start_index: usize,
@@ -171,6 +172,12 @@ impl Simulation {
         let request = Request::Cancel { id: payment.request.remittance.id.clone() };
         let kind = CallKind::Cancel(index, payment.get_rank());
         self.send_request(group, 1, request, kind);
+    }
+
+    /// Confirms a held payment, even one that is paid: no confirmation may pay an unchanged retry.
+    fn confirm_payment(&mut self, group: GroupId, index: usize) {
+        let id = self.groups[group].client.payments[index].request.remittance.id.clone();
+        self.send_request(group, 1, Request::Confirm { id }, CallKind::Confirm);
     }
 
     fn look_up_payment(&mut self, group: GroupId, index: usize) {
@@ -316,7 +323,11 @@ impl Simulation {
             {
                 Ok(())
             }
-            (CallKind::ConflictingSubmit | CallKind::Receipt { .. }, _) if !is_intact => Ok(()),
+            (CallKind::ConflictingSubmit | CallKind::Confirm | CallKind::Receipt { .. }, _)
+                if !is_intact =>
+            {
+                Ok(())
+            }
             (CallKind::Other, Ok(response)) => {
                 if let Response::Balance(balance) = response {
                     self.groups[group].client.latest_balance = Some(balance);

@@ -128,7 +128,8 @@ pub async fn execute_run(
     }
 
     let result_file = ResultFile::create(&result_path, path)?;
-    let (outcomes, submit_result) = submit::submit_rows(client, &rows, wait).await;
+    let (outcomes, submit_result) =
+        submit::submit_rows(client, &rows, wait, args.confirm_rolled_back).await;
     let write_result = result_file.write_rows(&rows, &outcomes);
     let summary = Summary::new(&rows, &outcomes, &result_path);
     println!("{}", if is_json { serde_json::to_string(&summary)? } else { summary.to_string() });

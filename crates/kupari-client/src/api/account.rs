@@ -51,10 +51,11 @@ pub struct Balance {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub shortfall_minor: u128,
-    /// The part of `saved_minor` that was received, and whose events will follow `cursor`.
-    #[serde(with = "minor_units")]
-    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
-    pub unreported_minor: u128,
+    /// The part of `saved_minor` whose events will follow `cursor`: incoming minus outgoing payments.
+    /// It is negative only after a rollback.
+    #[serde(with = "signed_minor_units")]
+    #[schema(value_type = String, pattern = "^(0|-?[1-9][0-9]*)$")]
+    pub unreported_minor: i128,
     /// The latest ledger block that the member has seen.
     pub ledger_height: u64,
     /// The position in the event feed. The figures include every payment up to it and, apart from

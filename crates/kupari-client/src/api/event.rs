@@ -45,6 +45,12 @@ pub enum EventData {
     /// Incoming payments are saved and credited, but only their sum is known.
     #[serde(rename = "payment.missing_range")]
     MissingRange(MissingRange),
+    /// The details of an incoming payment arrived late. An earlier event has reported its amount.
+    #[serde(rename = "payment.details_received")]
+    DetailsReceived(ReceivedPayment),
+    /// Outgoing payments that the member forgot in a rollback are saved, but only their sum is known.
+    #[serde(rename = "payment.unrecovered_range")]
+    UnrecoveredRange(MissingRange),
     /// An outgoing payment is saved.
     #[serde(rename = "payment.saved")]
     Saved(Payment),
@@ -63,7 +69,7 @@ pub enum EventData {
     /// The available balance was low, and has reached the alert's `restored_at_minor`.
     #[serde(rename = "balance.restored")]
     BalanceRestored(BalanceCrossing),
-    /// The member continues from an older state. Submit every unfinished payment again.
+    /// The member continues from an older state. Submit and confirm every unfinished payment.
     #[serde(rename = "member.rolled_back")]
     RolledBack(Rollback),
 }
@@ -74,6 +80,8 @@ impl EventData {
         match self {
             Self::Received(_) => "payment.received",
             Self::MissingRange(_) => "payment.missing_range",
+            Self::DetailsReceived(_) => "payment.details_received",
+            Self::UnrecoveredRange(_) => "payment.unrecovered_range",
             Self::Saved(_) => "payment.saved",
             Self::Refused(_) => "payment.refused",
             Self::Cancelled(_) => "payment.cancelled",
@@ -148,6 +156,6 @@ pub struct BalanceCrossing {
 /// state, except for the saved ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rollback {
-    /// The number of payments in the older state's queue. None is paid until it is submitted again.
+    /// The number of payments in the older state's queue. None is paid until it is confirmed.
     pub queued_count: u32,
 }

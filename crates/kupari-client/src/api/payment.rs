@@ -260,9 +260,9 @@ impl PaymentStatus {
 }
 
 /// `funds`: the amount exceeds the available balance. `earlier_payment`: the previous batch is not
-/// certified yet. `recovery`: the member is recovering its history. `process_after`: that time
-/// has not come. `confirmation`: it predates a rollback, and must be submitted again. `quorum`:
-/// endorsements.
+/// certified yet. `recovery`: the payee has not returned the ids that the member lost. `process_after`:
+/// that time has not come. `confirmation`: after a rollback, the member does not know whether the id
+/// was cancelled or paid. `quorum`: endorsements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]

@@ -66,8 +66,11 @@ impl Reader<'_> {
                 let range = MissingRange { payer, sequences, amount: range.amount_minor };
                 session.lock_history().members[usize::from(member)].missing_ranges.push(range);
             }
-            EventData::BalanceLow(_) | EventData::BalanceRestored(_) | EventData::RolledBack(_) => {
-            }
+            EventData::DetailsReceived(_)
+            | EventData::UnrecoveredRange(_)
+            | EventData::BalanceLow(_)
+            | EventData::BalanceRestored(_)
+            | EventData::RolledBack(_) => {}
             EventData::Saved(payment)
             | EventData::Refused(payment)
             | EventData::Cancelled(payment)

@@ -27,6 +27,7 @@ use super::{
         payments::get_payment,
         payments::get_payment_named_bulk,
         payments::cancel_payment,
+        payments::confirm_payment,
         payments::reconcile_payee,
         search::list_payments,
         statements::list_statements,

@@ -270,6 +270,30 @@ pub(super) async fn cancel_payment(
     }
 }
 
+/// Confirm a held payment
+///
+/// States that the payment was neither cancelled nor paid before a rollback, and so releases it if it
+/// has `waiting_on: confirmation`. Returns the payment in any status. Requires the `pay` scope, or
+/// `admin` for the payee `ledger`.
+#[utoipa::path(
+    post, path = "/v1/payments/{id}/confirm", tag = "payments",
+    params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
+    responses((status = 200, description = "The payment.", body = Payment)),
+)]
+pub(super) async fn confirm_payment(
+    api: ApiState,
+    caller: Caller,
+    _: Query<NoParameters>,
+    Path(id): Path<String>,
+) -> Result<Json<Payment>, ApiError> {
+    caller.require_scope(Scope::Pay)?;
+    let payment = call_for_payment(&api, Request::GetPayment { id }).await?;
+    if payment.payee == Genesis::LEDGER_NAME {
+        caller.require_scope(Scope::Admin)?;
+    }
+    call_for_payment(&api, Request::Confirm { id: payment.id }).await.map(Json)
+}
+
 async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiError> {
     match api.call(request).await {
         Ok(Response::Payment(view)) => Ok(convert_payment(&api.node, view)),
@@ -281,15 +305,14 @@ async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiErr
     }
 }
 
-/// Resume payments to a payee with unrecovered payments
+/// Reconcile the unrecovered payments to a payee
 ///
-/// After a loss of all disks, a payment that fits the payee's sum in `member_status.unrecovered` is
-/// refused as `possible_duplicate`. Call this once no client will repeat an id from that range,
-/// which would then be paid again. Requires the `admin` scope.
+/// While `member_status.unrecovered` lists a payee, every payment needs a confirmation. Call this once
+/// no client will repeat an id from that range, which could then be paid again. Requires the `admin` scope.
 #[utoipa::path(
     post, path = "/v1/unrecovered/{payee}/reconcile", tag = "payments",
     params(("payee" = String, Path, description = "A member's name, or `ledger` for withdrawals.")),
-    responses((status = 202, description = "The range is no longer listed.", body = Acknowledgement)),
+    responses((status = 202, description = "The range holds no other payee's payments.", body = Acknowledgement)),
 )]
 pub(super) async fn reconcile_payee(
     api: ApiState,

@@ -2,11 +2,11 @@
 
 use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails};
 use kupari_protocol::api::{
-    BalanceCrossing, Cursor, Event, EventBody, Failure, MissingRange, PaymentStatus, PaymentView,
-    Priority, WaitingOn,
+    BalanceCrossing, Cursor, Event, EventBody, Failure, HoldReason, MissingRange, PaymentStatus,
+    PaymentView, Priority, WaitingOn,
 };
-use kupari_types::MemberId;
 use kupari_types::encoding::{decode, encode};
+use kupari_types::{MemberId, Remittance};
 
 use crate::clock::to_timestamp;
 use crate::handle::NodeHandle;
@@ -69,9 +69,9 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
             payment.waiting_on = Some(match waiting_on {
                 WaitingOn::Funds => json::WaitingOn::Funds,
                 WaitingOn::EarlierPayment => json::WaitingOn::EarlierPayment,
-                WaitingOn::Recovery => json::WaitingOn::Recovery,
+                WaitingOn::Hold(HoldReason::Recovery) => json::WaitingOn::Recovery,
                 WaitingOn::ProcessAfter => json::WaitingOn::ProcessAfter,
-                WaitingOn::Confirmation => json::WaitingOn::Confirmation,
+                WaitingOn::Hold(HoldReason::Confirmation) => json::WaitingOn::Confirmation,
             });
         }
         PaymentStatus::Pending { sequence } => {
@@ -108,22 +108,25 @@ pub(super) fn convert_range(
 }
 
 pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
+    let convert_received = |payer, sequence, amount_minor, remittance: Option<Remittance>| {
+        let details = RemittanceDetails::new(remittance.as_ref());
+        let (id, reference) = remittance.map(|texts| (texts.id, texts.reference)).unzip();
+        let (payer, currency) = (get_name(node, payer), node.committee().currency());
+        json::ReceivedPayment { payer, sequence, amount_minor, currency, id, reference, details }
+    };
     let data = match event.body {
         EventBody::Received { payer, sequence, amount, remittance } => {
-            let details = RemittanceDetails::new(remittance.as_ref());
-            let (id, reference) = remittance.map(|it| (it.id, it.reference)).unzip();
-            let payer = get_name(node, payer);
-            let payment = json::ReceivedPayment {
-                payer,
-                sequence,
-                amount_minor: amount,
-                currency: node.committee().currency(),
-                id,
-                reference,
-                details,
-            };
-            EventData::Received(payment)
+            EventData::Received(convert_received(payer, sequence, amount, remittance))
         }
+        EventBody::DetailsReceived { payer, sequence, amount, remittance } => {
+            EventData::DetailsReceived(convert_received(payer, sequence, amount, Some(remittance)))
+        }
+        EventBody::Unrecovered(range) => EventData::UnrecoveredRange(convert_range(
+            node,
+            node.member(),
+            range.counterparty,
+            &range,
+        )),
         EventBody::Missing(range) => {
             EventData::MissingRange(convert_range(node, range.counterparty, node.member(), &range))
         }
@@ -163,14 +166,17 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
 fn format_event_id(data: &EventData, cursor: &str) -> String {
     let kind = data.get_type();
     match data {
-        EventData::Received(it) => format!("{kind}:{}:{}", it.payer, it.sequence),
-        EventData::MissingRange(it) => {
-            format!("{kind}:{}:{}-{}", it.payer, it.first_sequence, it.last_sequence)
+        EventData::Received(payment) | EventData::DetailsReceived(payment) => {
+            format!("{kind}:{}:{}", payment.payer, payment.sequence)
         }
-        EventData::Saved(it)
-        | EventData::Refused(it)
-        | EventData::Cancelled(it)
-        | EventData::Expired(it) => format!("{kind}:{}", it.id),
+        EventData::MissingRange(range @ json::MissingRange { payer: counterparty, .. })
+        | EventData::UnrecoveredRange(range @ json::MissingRange { payee: counterparty, .. }) => {
+            format!("{kind}:{counterparty}:{}-{}", range.first_sequence, range.last_sequence)
+        }
+        EventData::Saved(payment)
+        | EventData::Refused(payment)
+        | EventData::Cancelled(payment)
+        | EventData::Expired(payment) => format!("{kind}:{}", payment.id),
         EventData::BalanceLow(_) | EventData::BalanceRestored(_) | EventData::RolledBack(_) => {
             format!("{kind}:{cursor}")
         }

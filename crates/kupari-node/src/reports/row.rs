@@ -75,7 +75,7 @@ impl From<Row<'_>> for PaymentView {
 
 /// Returns whether `entry` adds details to a part of the feed that an earlier entry reported.
 pub(super) fn is_late(entry: &HistoryEntry) -> bool {
-    matches!(entry.body, HistoryBody::ReceivedLate(_))
+    matches!(entry.body, HistoryBody::ReceivedLate(_) | HistoryBody::DetailsReceived(_))
 }
 
 /// Returns the payments of `entry` in the order of the feed, each saved one with its batch's header.

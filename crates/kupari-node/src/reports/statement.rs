@@ -3,12 +3,14 @@
 //! A payment belongs to the first matured cut that contains its sequence number, so payer and
 //! payee put it in the same statement whenever each learned of it.
 //!
-//! # Why a statement never changes
+//! # When a statement is complete
 //!
 //! The history reports each pair's payments in sequence order, as details or as a sum, and amounts
 //! are positive. So once it accounts for a cut's total of a pair, it has passed the pair's last
-//! payment in that cut, and no later entry belongs to the period. [`Period::check_complete`]
-//! waits for that. Details that arrive late are left out, because their sum is already listed.
+//! payment in that cut. [`Period::check_complete`] waits for that. From then on the statement changes
+//! only if details arrive late: they complete an entry, or replace a part of an `undetailed` one.
+
+mod payments;
 
 use std::borrow::Cow;
 use std::io;
@@ -18,12 +20,10 @@ use std::sync::Arc;
 use kupari_client::api::{
     Direction, EntryKind, RemittanceDetails, StatementEntry, StatementSummary,
 };
-use kupari_protocol::api::{Listing, PaymentStatus};
+use kupari_protocol::api::Listing;
 use kupari_types::ledger::{SettledAccount, SettledPair, Settlement};
 use kupari_types::{Committee, MemberId};
 
-use super::index::SCAN_BUFFER_BYTES;
-use super::row::{is_late, list_rows};
 use super::{IndexView, ReportError};
 use crate::clock::to_timestamp;
 
@@ -97,12 +97,13 @@ impl Period {
         }
     }
 
-    /// Succeeds if the history of `listing` has every entry that the statement will ever have.
+    /// Succeeds unless `listing` shows that details of the period's own payments are on their way.
     pub fn check_complete(&self, listing: &Listing) -> Result<(), ReportError> {
-        for (counterparty, pair) in (0..).map(MemberId).zip(&self.closing_pairs) {
-            let get_total = |totals: &[u64]| totals.get(counterparty.index()).map_or(0, |&it| it);
-            if get_total(&listing.received_totals) < pair.received
-                || get_total(&listing.sent_totals) < pair.sent
+        let pairs = self.opening_pairs.iter().zip(&self.closing_pairs);
+        for (counterparty, (opening, closing)) in (0..).map(MemberId).zip(pairs) {
+            let get_total = |totals: &[u64]| totals.get(counterparty.index()).copied().unwrap_or(0);
+            if get_total(&listing.received_totals).max(opening.received) < closing.received
+                || get_total(&listing.sent_totals).max(opening.sent) < closing.sent
             {
                 let counterparty = self.committee.get_name(counterparty).to_owned();
                 return Err(ReportError::DetailsPending { counterparty });
@@ -172,53 +173,26 @@ impl Period {
                 [closing.received - opening.received, closing.sent - opening.sent]
             })
             .collect();
-        let overlaps_period = |(payer, sequences): &(MemberId, Range<u64>)| {
-            let period = self.get_sequences(*payer);
-            sequences.start.max(period.start) < sequences.end.min(period.end)
-        };
-        let mut scanner = view.history.create_scanner(SCAN_BUFFER_BYTES);
-        let segments = view.segments.iter().map(|segment| &segment.summary);
-        for segment in segments.filter(|it| it.sequences.iter().any(overlaps_period)) {
-            let mut offset = segment.start_offset;
-            while offset < segment.end.offset {
-                let (entry, next) = scanner.read_entry(offset)?;
-                offset = next.offset;
-                if is_late(&entry) {
-                    continue;
-                }
-                let saved_at = Some(to_timestamp(entry.time_ms));
-                for (header, row) in list_rows(&entry) {
-                    let PaymentStatus::Saved { sequence } = row.status else { continue };
-                    if header.is_none_or(|it| !self.get_sequences(it.payer).contains(&sequence)) {
-                        continue;
-                    }
-                    let is_outgoing = row.direction == Direction::Outgoing;
-                    let remainder =
-                        &mut remainders[row.counterparty.index()][usize::from(is_outgoing)];
-                    *remainder = remainder.checked_sub(row.amount).ok_or_else(|| {
-                        io::Error::other("the history's payments exceed a settled total")
-                    })?;
-                    let is_withdrawal = row.counterparty == self.committee.ledger_payee();
-                    let kind =
-                        if is_withdrawal { EntryKind::Withdrawal } else { EntryKind::Payment };
-                    let remittance = row.remittance.as_deref();
-                    let entry = writer.create_entry(
-                        kind,
-                        row.direction,
-                        row.counterparty,
-                        row.amount.into(),
-                    );
-                    (writer.write_entry)(&StatementEntry {
-                        sequence: Some(sequence),
-                        id: remittance.map(|it| Cow::from(&it.id)),
-                        reference: remittance.map(|it| Cow::from(&it.reference)),
-                        details: RemittanceDetails::new(remittance),
-                        saved_at,
-                        ..entry
-                    })?;
-                }
-            }
-        }
+        self.scan_payments(view, |sequence, row| {
+            let is_outgoing = row.direction == Direction::Outgoing;
+            let remainder = &mut remainders[row.counterparty.index()][usize::from(is_outgoing)];
+            *remainder = remainder
+                .checked_sub(row.amount)
+                .ok_or_else(|| io::Error::other("the history's payments exceed a settled total"))?;
+            let is_withdrawal = row.counterparty == self.committee.ledger_payee();
+            let kind = if is_withdrawal { EntryKind::Withdrawal } else { EntryKind::Payment };
+            let remittance = row.remittance.as_deref();
+            let entry =
+                writer.create_entry(kind, row.direction, row.counterparty, row.amount.into());
+            (writer.write_entry)(&StatementEntry {
+                sequence: Some(sequence),
+                id: remittance.map(|texts| Cow::from(&texts.id)),
+                reference: remittance.map(|texts| Cow::from(&texts.reference)),
+                details: RemittanceDetails::new(remittance),
+                saved_at: Some(to_timestamp(row.time_ms)),
+                ..entry
+            })
+        })?;
         Ok(remainders)
     }
 }

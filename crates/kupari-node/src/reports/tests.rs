@@ -168,7 +168,7 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
     };
     for number in 1..=5 {
         let earlier_listing = fixture.create_listing();
-        let undetailed_amount = fixture.append_entries(50);
+        assert!(fixture.append_entries(50) > 0, "no details arrived late");
         let settlement = fixture.settle(number);
         let period =
             Period::new(fixture.network.committee.clone(), MEMBER, &settlement, previous.as_ref());
@@ -180,7 +180,7 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
         let sum = |kind| {
             entries.iter().filter(|it| it.kind == kind).map(|it| it.amount_minor).sum::<u128>()
         };
-        assert_eq!(sum(EntryKind::Undetailed), undetailed_amount.into());
+        assert_eq!(sum(EntryKind::Undetailed), 0);
         assert_eq!(
             sum(EntryKind::Payment) + sum(EntryKind::Undetailed),
             summary.received_minor + summary.sent_minor

@@ -21,8 +21,8 @@ pub struct Balance {
     pub bond: u64,
     /// `available - queued`, or 0 if the ledger would not pay out a withdrawal.
     pub withdrawable: u128,
-    /// The saved incoming payments that are not in the feed yet.
-    pub unreported: u128,
+    /// The saved incoming payments that are not in the feed yet, minus the outgoing ones.
+    pub unreported: i128,
     /// The latest ledger block that the member has seen.
     pub ledger_height: u64,
     /// The end of the feed.

@@ -58,7 +58,8 @@ impl Event {
             text_bytes + 2 * count_json_bytes(&remittance.id)
         };
         let text_bytes = match &self.body {
-            EventBody::Received { remittance: Some(it), .. } => count_remittance_bytes(it),
+            EventBody::Received { remittance: Some(remittance), .. }
+            | EventBody::DetailsReceived { remittance, .. } => count_remittance_bytes(remittance),
             EventBody::Finished(view) => {
                 let entry_sizes = view.options.metadata.iter().map(|(key, value)| {
                     METADATA_ENTRY_BYTES + count_json_bytes(key) + count_json_bytes(value)
@@ -79,6 +80,10 @@ pub enum EventBody {
     Received { payer: MemberId, sequence: u64, amount: u64, remittance: Option<Remittance> },
     /// Incoming payments are saved, but only their sum is known.
     Missing(MissingRange),
+    /// The remittance of a payment whose amount an earlier `Received` or `Missing` has reported.
+    DetailsReceived { payer: MemberId, sequence: u64, amount: u64, remittance: Remittance },
+    /// Outgoing payments that the member forgot are saved, but only their sum is known.
+    Unrecovered(MissingRange),
     /// An outgoing payment is saved or failed.
     Finished(PaymentView),
     /// The available balance crossed a level of the [`BalanceAlert`].
@@ -115,8 +120,8 @@ pub struct BalanceCrossing {
     pub alert: BalanceAlert,
 }
 
-/// Saved payments between two members whose details could not be obtained. Other payments in the
-/// range may have been reported before it.
+/// Saved payments between two members whose details could not be obtained. An incoming range
+/// overlaps an earlier event only if its payer left out a receipt without saying so.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MissingRange {
     /// The other member.

@@ -25,7 +25,8 @@ pub struct Listing {
     pub history_end: HistoryPosition,
     /// For each payer, the sequence number below which its payments are settled.
     pub settled_next_sequences: Vec<u64>,
-    /// For each payer, the sum that the history has recorded or given up on.
+    /// For each payer, the sum that the history has recorded or given up on. `u64::MAX` if the payer
+    /// has been silent for so long that a statement no longer waits for it.
     pub received_totals: Vec<u64>,
     /// The same for each payee, the ledger last.
     pub sent_totals: Vec<u64>,

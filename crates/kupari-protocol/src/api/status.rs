@@ -32,4 +32,8 @@ pub struct MemberStatus {
     pub incomplete_feed_count: u16,
     /// Outgoing payments that the member lost with its disks and has not got back.
     pub unrecovered: Vec<MissingRange>,
+    /// Whether some of those are not reconciled, so that every payment needs a confirmation.
+    pub has_forgotten_ids: bool,
+    /// How far the leader's clock is ahead of the ledger's and the other members', or 0 if it is about right.
+    pub clock_error_ms: i64,
 }

@@ -45,11 +45,19 @@ pub enum WaitingOn {
     Funds,
     /// The member's previous batch is not certified yet.
     EarlierPayment,
-    /// The member lost its disks, and the payee has not yet said which payments it received.
-    Recovery,
     /// The payment's `process_after_ms` is in the future.
     ProcessAfter,
-    /// The payment predates a [`Rollback`](super::Rollback), and no client has submitted it again.
+    /// The member was [rolled back](super::Rollback).
+    Hold(HoldReason),
+}
+
+/// Why a payment is not batched even if it is due and funded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HoldReason {
+    /// The member has forgotten payments to this payee, which has not returned their ids yet.
+    Recovery,
+    /// The member may have forgotten that it cancelled this id, or paid it with other fields. A
+    /// [`Request::Confirm`](super::Request::Confirm) ends this hold.
     Confirmation,
 }
 
@@ -66,7 +74,6 @@ pub enum Failure {
     AccountClosed,
     /// Refused because the total paid to this payee would exceed `u64::MAX`.
     TotalOverflow,
-    /// Not signed again after a restore, because the chain holds a payment to this payee whose id
-    /// nobody could provide, and it may be this one.
+    /// Not signed after a rollback. The id may belong to an earlier payment that the member forgot.
     PossibleDuplicate,
 }

@@ -36,7 +36,7 @@ pub enum HistoryBody {
     Received(ReceiptGroup),
     /// Incoming payments were saved, but their details could not be obtained.
     Missing(MissingRange),
-    /// Details arrived after the feed had moved past them. This entry has no event.
+    /// What earlier versions wrote instead of `DetailsReceived`. This entry has no event.
     ReceivedLate(Receipt),
     /// The available balance became low, or stopped being low.
     Balance(BalanceCrossing),
@@ -44,6 +44,10 @@ pub enum HistoryBody {
     RolledBack(Rollback),
     /// A client cancelled this id before any payment had it. This entry has no event.
     CancelledId(String),
+    /// The details of incoming payments arrived after the feed had reported their amounts.
+    DetailsReceived(Receipt),
+    /// Outgoing payments that the member had lost did not come back with their ids.
+    Unrecovered(MissingRange),
 }
 
 /// How far the member has used a payment id. It only moves forward.
@@ -149,9 +153,9 @@ impl HistoryEntry {
     pub fn get_receipts(&self) -> &[Receipt] {
         match &self.body {
             HistoryBody::Received(group) => group.as_slice(),
-            HistoryBody::Recovered(receipt) | HistoryBody::ReceivedLate(receipt) => {
-                std::slice::from_ref(receipt)
-            }
+            HistoryBody::Recovered(receipt)
+            | HistoryBody::ReceivedLate(receipt)
+            | HistoryBody::DetailsReceived(receipt) => std::slice::from_ref(receipt),
             _ => &[],
         }
     }

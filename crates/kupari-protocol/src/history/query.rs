@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{MemberId, Receipt, SignedHeader};
+use kupari_types::{Header, MemberId, Receipt, SignedHeader, Transfer};
 
 use super::entry::{create_batch_key, create_cancelled_id_key, create_id_key};
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdState};
@@ -93,6 +93,16 @@ fn iter_events(
         }
         HistoryBody::Missing(range) => {
             Box::new([EventBody::Missing(*range)].into_iter().skip(skip_count))
+        }
+        HistoryBody::DetailsReceived(receipt) => {
+            Box::new(receipt.iter_transfers().skip(skip_count).filter_map(|transfer| {
+                let Transfer { sequence, amount, remittance } = transfer;
+                let (payer, remittance) = (receipt.payer(), remittance?.clone());
+                Some(EventBody::DetailsReceived { payer, sequence, amount, remittance })
+            }))
+        }
+        HistoryBody::Unrecovered(range) => {
+            Box::new([EventBody::Unrecovered(*range)].into_iter().skip(skip_count))
         }
         HistoryBody::RolledBack(rollback) => {
             Box::new([EventBody::RolledBack(*rollback)].into_iter().skip(skip_count))
@@ -191,6 +201,17 @@ pub(crate) fn find_signed_header(
 ) -> io::Result<Option<SignedHeader>> {
     let Some(start) = find_batches(history, payer, sequence, 1)?.pop() else { return Ok(None) };
     Ok(history.read(start)?.0.find_receipt(payer).map(|receipt| receipt.to_head().to_signed()))
+}
+
+/// Returns whether the history has the remittances of the incoming batch with this `header`.
+pub(crate) fn has_remittances(history: &mut dyn HistoryStore, header: &Header) -> io::Result<bool> {
+    let Some(start) = find_batches(history, header.payer, header.first_sequence, 1)?.pop() else {
+        return Ok(false);
+    };
+    let (entry, _) = history.read(start)?;
+    let receipt =
+        entry.find_receipt(header.payer).filter(|receipt| receipt.certified.header == *header);
+    Ok(receipt.is_some_and(|receipt| receipt.remittances.is_some()))
 }
 
 /// Returns the receipt of a payment that the member sent or received.

@@ -4,20 +4,25 @@
 //! to get its payment ids back. Receipts verify themselves, and the certified totals show whether
 //! any is missing, so a counterparty can withhold its own payments' details and nothing more.
 
+mod late_details;
+mod lost_payments;
+
 use std::collections::BTreeMap;
 use std::io;
 
 use kupari_types::{MemberId, MemberSet, Receipt};
 
+use self::late_details::deliver_late_details;
+pub(super) use self::lost_payments::refuse_possible_duplicates;
+use self::lost_payments::{finish_outgoing, recover_payments};
 use super::Committed;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
 use super::invalid::InvalidData;
 use super::page_check::VerifiedPage;
-use crate::api::{Failure, MissingRange};
 use crate::history::query::read_receipts;
 use crate::message::Direction::{self, Incoming, Outgoing};
-use crate::message::{PeerMessage, ReceiptPage, ReceiptQuery};
+use crate::message::{PeerMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
 use crate::state::Record;
 
 /// A remittance that is merely slower than its certificate arrives within this time.
@@ -38,6 +43,8 @@ struct Fetch {
     scanned_ms: u64,
     /// For outgoing payments: the end of the part of the chain that the member has lost.
     lost_until_sequence: u64,
+    /// What the counterparty's latest page said that it lacks.
+    gap: Option<ReceiptGap>,
     outstanding: Option<ReceiptQuery>,
     /// When the next query is due, or the outstanding one is repeated.
     query_ms: u64,
@@ -53,8 +60,8 @@ pub(super) struct Backfill {
     fetches: BTreeMap<(Direction, MemberId), Fetch>,
     /// The member's head index when its outgoing coverage was last compared with the cut.
     checked_index: Option<u64>,
-    /// Payers that were asked for the details in a hole of their feed.
-    hole_queries: MemberSet,
+    /// By payer, the `from_sequence` of the latest query for the details in a hole of its feed.
+    hole_queries: BTreeMap<MemberId, u64>,
     next_hole_scan_ms: u64,
 }
 
@@ -76,6 +83,20 @@ impl Backfill {
         (fetch.scanned_sequence <= sequence).then_some(fetch.scanned_ms)
     }
 
+    /// Returns where `payer` says that it lacks receipts.
+    pub fn get_gap(&self, payer: MemberId) -> Option<ReceiptGap> {
+        self.fetches.get(&(Incoming, payer))?.gap
+    }
+
+    /// Returns the counterparties from which the member has waited in vain for `details_timeout_ms`.
+    pub fn list_silent_counterparties(&self, context: &Context) -> MemberSet {
+        let is_silent = |fetch: &Fetch| {
+            fetch.progress.1.max(fetch.scanned_ms) + context.tuning.details_timeout_ms
+                <= context.now_ms()
+        };
+        self.fetches.iter().filter(|(_, fetch)| is_silent(fetch)).map(|(key, _)| key.1).collect()
+    }
+
     fn get_fetch(
         &mut self,
         context: &mut Context,
@@ -86,6 +107,7 @@ impl Backfill {
             scanned_sequence: 0,
             scanned_ms: 0,
             lost_until_sequence: context.state().cut().get_next_sequence(context.member),
+            gap: None,
             outstanding: None,
             query_ms: context.schedule(FIRST_QUERY_DELAY_MS),
             active_until_ms: 0,
@@ -96,11 +118,12 @@ impl Backfill {
 
     /// Makes the queries to `peer` due, but behind the older ones: peers that keep reconnecting
     /// could otherwise occupy all of `MAX_ACTIVE_QUERIES`.
-    pub fn handle_connected(&mut self, context: &Context, peer: MemberId) {
+    pub fn handle_connected(&mut self, context: &mut Context, peer: MemberId) {
         for direction in [Incoming, Outgoing] {
             let fetch = self.fetches.entry((direction, peer));
             fetch.and_modify(|fetch| fetch.query_ms = fetch.query_ms.min(context.now_ms()));
         }
+        self.query_hole(context, peer);
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -111,7 +134,6 @@ impl Backfill {
         self.send_queries(context);
         if context.poll_deadline(self.next_hole_scan_ms) {
             self.next_hole_scan_ms = context.schedule(context.tuning.details_timeout_ms / 4);
-            self.hole_queries = MemberSet::default();
             context.committee.members().for_each(|payer| self.query_hole(context, payer));
         }
     }
@@ -157,14 +179,15 @@ impl Backfill {
             finish_outgoing(
                 context,
                 ledger,
-                context.state().cut().get_next_sequence(context.member),
+                0..context.state().cut().get_next_sequence(context.member),
             );
         }
     }
 
     fn query_hole(&mut self, context: &mut Context, payer: MemberId) {
-        if let Some((from_sequence, _)) = context.state().get_coverage(Incoming, payer).hole {
-            self.hole_queries.insert(payer);
+        if let Some((start, _)) = context.state().get_coverage(Incoming, payer).hole {
+            let from_sequence = start.max(self.hole_queries.get(&payer).copied().unwrap_or(0));
+            self.hole_queries.insert(payer, from_sequence);
             let query = ReceiptQuery { direction: Incoming, from_sequence };
             context.send(payer, PeerMessage::ReceiptQuery(query));
         }
@@ -184,75 +207,90 @@ impl Backfill {
     pub fn is_expected(&self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
         let hole = context.state().get_coverage(Incoming, peer).hole;
         self.fetches.get(&(query.direction, peer)).is_some_and(|it| it.outstanding == Some(query))
-            || self.hole_queries.contains(peer)
+            || self.hole_queries.get(&peer) == Some(&query.from_sequence)
                 && query.direction == Incoming
-                && hole.is_some_and(|(start, _)| start == query.from_sequence)
+                && hole.is_some()
     }
 
     pub fn handle_page(
         &mut self,
         context: &mut Context,
+        committed: &mut Committed<'_>,
         peer: MemberId,
         page: VerifiedPage,
-    ) -> Result<(), InvalidData> {
+    ) -> io::Result<Result<(), InvalidData>> {
         let mut page = page.into_page();
         if !self.is_expected(context, peer, page.query) {
-            return Ok(());
+            return Ok(Ok(()));
         }
-        trim_page(context, peer, &mut page)?;
-        let ReceiptPage { query, receipts, next_sequence } = page;
-        let fetch = self.fetches.get_mut(&(query.direction, peer));
-        let Some(fetch) = fetch.filter(|fetch| fetch.outstanding == Some(query)) else {
-            self.fill_hole(context, peer, receipts, next_sequence);
-            return Ok(());
-        };
-        for receipt in receipts {
-            let state = context.state();
-            let covered_sequence = state.get_coverage(query.direction, peer).next_sequence;
-            if receipt.certified.header.first_sequence >= covered_sequence
-                && receipt.compute_amount()
-                    <= state.get_uncovered_amount(query.direction, peer).into()
-            {
-                context.record(Record::Deliver(receipt));
+        if let Err(invalid) = trim_page(context, peer, &mut page) {
+            return Ok(Err(invalid));
+        }
+        let key = (page.query.direction, peer);
+        match self.fetches.get_mut(&key).filter(|fetch| fetch.outstanding == Some(page.query)) {
+            Some(fetch) => {
+                if fetch.apply_page(context, peer, page) {
+                    self.fetches.remove(&key);
+                }
+            }
+            None => {
+                if let Some(next_sequence) = deliver_late_details(context, committed, peer, page)? {
+                    self.hole_queries.insert(peer, next_sequence);
+                    self.query_hole(context, peer);
+                }
             }
         }
-        (fetch.outstanding, fetch.active_until_ms) = (None, 0);
-        if next_sequence > fetch.scanned_sequence {
-            (fetch.scanned_sequence, fetch.scanned_ms) = (next_sequence, context.now_ms());
+        Ok(Ok(()))
+    }
+}
+
+impl Fetch {
+    /// Delivers the answer to the outstanding query. Returns whether that ends a recovery of ids.
+    fn apply_page(&mut self, context: &mut Context, peer: MemberId, page: ReceiptPage) -> bool {
+        let ReceiptPage { query, mut receipts, mut next_sequence, gap } = page;
+        let direction = query.direction;
+        let coverage = context.state().get_coverage(direction, peer);
+        self.gap = gap;
+        // The feed reports the sum of a gap before any later payment.
+        if let Some(gap) = gap
+            && direction == Incoming
+            && coverage.is_before_end(&gap)
+        {
+            receipts.retain(|receipt| receipt.certified.header.first_sequence < gap.first_sequence);
+            next_sequence = next_sequence.min(gap.first_sequence);
         }
-        fetch.query_ms = if next_sequence > query.from_sequence {
-            fetch.empty_page_count = 0;
+        for receipt in receipts {
+            let state = context.state();
+            if receipt.certified.header.first_sequence
+                >= state.get_coverage(direction, peer).next_sequence
+                && receipt.compute_amount() <= state.get_uncovered_amount(direction, peer).into()
+            {
+                match direction {
+                    Incoming => context.record(Record::Deliver(receipt)),
+                    Outgoing => recover_payments(context, receipt),
+                }
+            }
+        }
+        (self.outstanding, self.active_until_ms) = (None, 0);
+        if next_sequence > self.scanned_sequence {
+            (self.scanned_sequence, self.scanned_ms) = (next_sequence, context.now_ms());
+        }
+        self.query_ms = if next_sequence > query.from_sequence {
+            self.empty_page_count = 0;
             context.now_ms()
         } else {
-            fetch.empty_page_count = (fetch.empty_page_count + 1).min(8);
+            self.empty_page_count = (self.empty_page_count + 1).min(8);
             context
-                .schedule(QUERY_TIMEOUT_MS.min(EMPTY_PAGE_DELAY_MS << (fetch.empty_page_count - 1)))
+                .schedule(QUERY_TIMEOUT_MS.min(EMPTY_PAGE_DELAY_MS << (self.empty_page_count - 1)))
         };
-        let is_complete = context.state().get_uncovered_amount(query.direction, peer) == 0;
-        if query.direction == Outgoing
-            && (is_complete || next_sequence >= fetch.lost_until_sequence)
-        {
-            finish_outgoing(context, peer, fetch.lost_until_sequence);
-            self.fetches.remove(&(Outgoing, peer));
+        let is_finished = direction == Outgoing
+            && (context.state().get_uncovered_amount(Outgoing, peer) == 0
+                || next_sequence >= self.lost_until_sequence);
+        if is_finished {
+            let first_sequence = self.gap.map_or(0, |gap| gap.first_sequence);
+            finish_outgoing(context, peer, first_sequence..self.lost_until_sequence);
         }
-        Ok(())
-    }
-
-    fn fill_hole(
-        &mut self,
-        context: &mut Context,
-        payer: MemberId,
-        mut receipts: Vec<Receipt>,
-        next_sequence: u64,
-    ) {
-        let hole = context.state().get_coverage(Incoming, payer).hole;
-        let Some((start, end)) = hole.filter(|&(start, _)| next_sequence > start) else { return };
-        receipts.retain(|receipt| {
-            receipt.remittances.is_some()
-                && (start..end).contains(&receipt.certified.header.first_sequence)
-        });
-        context.record_lazily(Record::DeliverLate { payer, receipts, next_sequence });
-        self.query_hole(context, payer);
+        is_finished
     }
 }
 
@@ -275,28 +313,6 @@ fn trim_page(
     Ok(())
 }
 
-/// Ends the recovery of the payments to `payee`. If some of them remain without an id, a queued
-/// payment may be one of them, and is refused rather than paid a second time.
-fn finish_outgoing(context: &mut Context, payee: MemberId, end_sequence: u64) {
-    let amount = context.state().get_uncovered_amount(Outgoing, payee);
-    if amount > 0 {
-        let coverage = context.state().get_coverage(Outgoing, payee);
-        let last_sequence = end_sequence.max(coverage.next_sequence) - 1;
-        let first_sequence = coverage.get_first_unaccounted_sequence();
-        let range = MissingRange { counterparty: payee, first_sequence, last_sequence, amount };
-        context.record(Record::ReportMissing(Outgoing, range));
-    }
-    let state = context.state();
-    let queue = state.outbox().queue().iter();
-    let suspects = queue
-        .filter(|(_, it)| it.request.payee == payee && state.is_possible_duplicate(&it.request));
-    for queue_index in suspects.map(|(&queue_index, _)| queue_index).collect::<Vec<_>>() {
-        context.record(Record::Fail(queue_index, Failure::PossibleDuplicate));
-    }
-    context.is_queue_unblocked = true;
-    context.wake_at(0);
-}
-
 /// Answers `peer` from the committed history.
 pub(super) fn create_receipt_page(
     committed: &mut Committed<'_>,
@@ -309,14 +325,18 @@ pub(super) fn create_receipt_page(
     };
     let state = committed.state;
     let pair = state.get_pair(direction, peer);
-    let (receipts, page_end) = read_receipts(committed.history, pair, query.from_sequence)?;
-    // The member may still be fetching these very payments itself.
-    let known_end = match state.get_uncovered_amount(direction, peer) {
-        0 => state.cut().get_next_sequence(pair[0]),
-        _ => state.get_coverage(direction, peer).next_sequence,
+    let (mut receipts, page_end) = read_receipts(committed.history, pair, query.from_sequence)?;
+    // The member may still be fetching these very payments itself. A payer does not know until the
+    // end whether its payee has left one out, and so where its own gap is.
+    let coverage = state.get_coverage(direction, peer);
+    let known_end = match (state.get_uncovered_amount(direction, peer), direction) {
+        (0, _) => state.cut().get_next_sequence(pair[0]),
+        (_, Incoming) => coverage.next_sequence,
+        (_, Outgoing) => coverage.get_first_unaccounted_sequence(),
     };
+    receipts.retain(|receipt| receipt.certified.header.first_sequence < known_end);
     let next_sequence = page_end.unwrap_or(u64::MAX).min(known_end);
-    Ok(ReceiptPage { query, receipts, next_sequence })
+    Ok(ReceiptPage { query, receipts, next_sequence, gap: state.get_gap(direction, peer) })
 }
 
 #[cfg(test)]
@@ -336,7 +356,9 @@ mod tests {
         }
         for is_expected in [false, true] {
             context.now.monotonic_ms += FIRST_QUERY_DELAY_MS;
-            reconnecting_payers.iter().for_each(|&it| backfill.handle_connected(&context, it));
+            reconnecting_payers
+                .iter()
+                .for_each(|&payer| backfill.handle_connected(&mut context, payer));
             backfill.send_queries(&mut context);
             let is_queried = backfill.fetches[&(Incoming, *last_payer)].outstanding.is_some();
             assert_eq!(is_queried, is_expected);

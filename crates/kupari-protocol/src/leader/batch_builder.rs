@@ -9,8 +9,8 @@ use rand::RngExt;
 
 use super::context::Context;
 use crate::api::{Failure, FundsPolicy, Priority};
-use crate::history::split_payments;
-use crate::state::{Outbox, PendingBatch, QueueIndex, Record};
+use crate::history::{AcceptedPayment, split_payments};
+use crate::state::{Holds, Outbox, PendingBatch, QueueIndex, Record};
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
@@ -19,9 +19,7 @@ const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
 /// is not replicated: a new leader builds it again. A payment that has left the queue stays in it
 /// until it is reached, or until such entries outnumber the others.
 ///
-/// After a restore, the chain may contain a queued payment. Until its payee has answered, it is
-/// neither batched nor failed: it drops out of the index, and [`BatchBuilder::reset`] brings it back. An
-/// unconfirmed payment drops out in the same way, but it can fail.
+/// A held payment drops out of the index, and [`BatchBuilder::reset`] brings it back.
 #[derive(Default)]
 pub(super) struct BatchBuilder {
     /// The payments from this queue index on are in none of the next three collections yet.
@@ -37,6 +35,8 @@ pub(super) struct BatchBuilder {
     first_without_expiry: QueueIndex,
     expiries: Timers,
     next_expiry_check_ms: u64,
+    /// Whether the member had forgotten ids during a scan since the last reset.
+    had_forgotten_ids: bool,
     /// The latest header that was built here, and the parts that it commits to.
     built: Option<(Header, PaymentList, RemittanceSet)>,
 }
@@ -139,15 +139,10 @@ impl BatchBuilder {
     }
 
     fn scan_queue(&mut self, context: &Context) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
-        let (state, now_ms) = (context.state(), context.now.unix_ms);
-        let is_active = state.ledger().get_account(context.member).status == AccountStatus::Active;
-        let mut available = state.get_saved_balance();
-        if is_active {
-            self.collect_ready(state.outbox(), now_ms, available);
-        } else {
-            self.reset();
-            self.collect_ready(state.outbox(), u64::MAX, available);
-        }
+        let (state, time) = (context.state(), context.clock.get_bounds(context.now));
+        let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
+        self.had_forgotten_ids |= holds.has_forgotten_ids;
+        self.collect_ready(state.outbox(), time.earliest_ms, available);
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
         let mut totals = BTreeMap::<MemberId, u64>::new();
         let (mut remittance_bytes, mut examined_count) = (0, self.ready.len());
@@ -172,19 +167,17 @@ impl BatchBuilder {
                 examined_count = index;
                 break;
             }
-            if state.is_held_for_recovery(request) {
-                continue;
-            }
             let total =
                 totals.entry(payee).or_insert(state.cut().get_totals(context.member).get(payee));
-            if state.is_possible_duplicate(request) {
-                failures.push((queue_index, Failure::PossibleDuplicate));
-            } else if !is_active {
-                failures.push((queue_index, Failure::AccountClosed));
-            } else if payment.get_expiry_ms() <= now_ms {
-                failures.push((queue_index, Failure::Expired));
-            } else if state.outbox().is_unconfirmed(queue_index) {
+            if let Some(failure) =
+                find_failure(context, holds, time.earliest_ms, queue_index, payment)
+            {
+                failures.push((queue_index, failure));
+            } else if holds.find_reason(queue_index, request).is_some() {
                 continue;
+            } else if payment.get_expiry_ms() <= time.latest_ms {
+                // The clocks disagree on whether it has expired.
+                self.scheduled.push(0, queue_index);
             } else if u128::from(amount) > available {
                 match request.options.on_insufficient_funds {
                     FundsPolicy::Refuse => failures.push((queue_index, Failure::InsufficientFunds)),
@@ -204,29 +197,37 @@ impl BatchBuilder {
         (queue_indexes, failures)
     }
 
-    /// Fails the queued payments whose expiry time has passed.
+    /// Fails the queued payments that can never be paid, even while no batch can be built.
     pub fn expire_payments(&mut self, context: &mut Context) {
         if context.state().outbox().queue().is_empty()
             || !context.poll_deadline(self.next_expiry_check_ms)
         {
             return;
         }
-        self.next_expiry_check_ms = context.schedule(EXPIRY_CHECK_INTERVAL_MS);
-        self.remove_stale_entries(context.state().outbox());
-        for (&queue_index, payment) in
-            context.state().outbox().queue().range(self.first_without_expiry..)
-        {
-            self.first_without_expiry = queue_index + 1;
-            self.expiries.push(payment.get_expiry_ms(), queue_index);
+        let (state, now_ms) = (context.state(), context.clock.get_bounds(context.now).earliest_ms);
+        let (queue, holds) = (state.outbox().queue(), state.get_holds());
+        if !is_account_active(context) || self.had_forgotten_ids && !holds.has_forgotten_ids {
+            self.reset();
         }
-        while let Some(queue_index) = self.expiries.pop_due(context.now.unix_ms) {
-            let state = context.state();
-            if let Some(payment) = state.outbox().queue().get(&queue_index)
-                && !state.is_held_for_recovery(&payment.request)
-            {
-                context.record(Record::Fail(queue_index, Failure::Expired));
+        self.had_forgotten_ids |= holds.has_forgotten_ids;
+        self.remove_stale_entries(state.outbox());
+        let find_failure = |queue_index| {
+            let failure =
+                find_failure(context, holds, now_ms, queue_index, queue.get(&queue_index)?)?;
+            Some(Record::Fail(queue_index, failure))
+        };
+        let mut failures = Vec::new();
+        for (&queue_index, payment) in queue.range(self.first_without_expiry..) {
+            self.first_without_expiry = queue_index + 1;
+            match find_failure(queue_index) {
+                Some(failure) => failures.push(failure),
+                None => self.expiries.push(payment.get_expiry_ms(), queue_index),
             }
         }
+        failures
+            .extend(std::iter::from_fn(|| self.expiries.pop_due(now_ms)).filter_map(find_failure));
+        failures.into_iter().for_each(|failure| context.record(failure));
+        self.next_expiry_check_ms = context.schedule(EXPIRY_CHECK_INTERVAL_MS);
     }
 
     /// Keeps each collection within twice the length of the queue, in amortized constant time.
@@ -241,4 +242,29 @@ impl BatchBuilder {
             self.unfunded.retain(|candidate| queue.contains_key(&candidate.queue_index));
         }
     }
+}
+
+fn is_account_active(context: &Context) -> bool {
+    context.state().ledger().get_account(context.member).status == AccountStatus::Active
+}
+
+/// Returns why the queued `payment` fails at the Unix time `now_ms`, whatever the member's funds are.
+fn find_failure(
+    context: &Context,
+    holds: Holds<'_>,
+    now_ms: u64,
+    queue_index: QueueIndex,
+    payment: &AcceptedPayment,
+) -> Option<Failure> {
+    let failure = if context.state().is_possible_duplicate(&payment.request) {
+        Failure::PossibleDuplicate
+    } else if !is_account_active(context) {
+        Failure::AccountClosed
+    } else if payment.get_expiry_ms() <= now_ms {
+        Failure::Expired
+    } else {
+        return None;
+    };
+    (!context.state().is_held_for_recovery(&payment.request))
+        .then(|| holds.qualify_failure(queue_index, failure))
 }

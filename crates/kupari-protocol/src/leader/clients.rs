@@ -7,29 +7,29 @@
 //! Two answers wait for less. Events that follow a known cursor are right on any node, unless there
 //! are none, which asserts the end of the feed. The status must be available while a write is stuck.
 
+mod queue_changes;
 mod submit;
 mod views;
 
 use std::collections::BTreeMap;
 use std::io;
 
-use kupari_types::MAX_ID_BYTES;
-
+use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
 use submit::Submit;
-use views::{PaymentLookup, create_listing, get_balance};
+use views::{create_listing, get_balance, get_payment, get_receipt};
 
 use super::Committed;
+use super::backfill::Backfill;
 use super::context::Context;
 use super::gate::Action;
 use crate::api::{
-    COMMIT_TIMEOUT_MS, Cursor, EventStart, Failure, MAX_EVENT_LIMIT, MemberStatus, Request,
-    RequestError, Response,
+    COMMIT_TIMEOUT_MS, Cursor, EventStart, MAX_EVENT_LIMIT, MemberStatus, Request, RequestError,
+    Response,
 };
-use crate::history::query::{contains_cursor, find_receipt, read_events};
-use crate::history::{HistoryPosition, IdState};
-use crate::message::Direction;
+use crate::history::HistoryPosition;
+use crate::history::query::{contains_cursor, read_events};
 use crate::node_io::Origin;
-use crate::state::{Record, Recovery, Stage};
+use crate::state::{Record, Recovery};
 
 /// The number of calls, and of payments in them, beyond which submissions are turned away.
 const MAX_CALLS: usize = 20_000;
@@ -88,6 +88,7 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
         Request::Submit { .. }
         | Request::GetPayment { .. }
         | Request::Cancel { .. }
+        | Request::Confirm { .. }
         | Request::Reconcile { .. }
         | Request::SetBalanceAlert(_) => false,
     }
@@ -141,13 +142,11 @@ impl Clients {
                 return Ok(());
             }
             Request::Reconcile { payee } => {
-                // Until the payee has answered, the range to reconcile is not known.
-                if context.state().get_uncovered_amount(Direction::Outgoing, payee) > 0 {
-                    let reason = "the payee to return its receipts".to_owned();
-                    context.respond(origin, Err(RequestError::NotReady(reason)));
-                    return Ok(());
-                }
-                context.record(Record::Reconcile(payee));
+                reconcile_payee(context, payee);
+                Work::Other(request)
+            }
+            Request::Confirm { ref id } => {
+                confirm_payment(context, id);
                 Work::Other(request)
             }
             Request::SetBalanceAlert(alert) => {
@@ -185,6 +184,7 @@ impl Clients {
         context: &mut Context,
         committed: &mut Committed<'_>,
         id: CallId,
+        backfill: &Backfill,
         get_status: impl FnOnce(&Context) -> MemberStatus,
     ) -> io::Result<()> {
         let Some((mut call, _)) = self.gated.remove(&id) else { return Ok(()) };
@@ -198,16 +198,14 @@ impl Clients {
             Work::Submit(_) | Work::Events { .. } => {
                 return self.answer_or_wait(context, committed, call);
             }
-            Work::Other(Request::GetPayment { id } | Request::Cancel { id }) => {
-                let lookup = PaymentLookup::new(context, committed, [id.as_str()].into_iter())?;
-                lookup.find(id).map(|it| Response::Payment(it.view)).ok_or(RequestError::NotFound)
-            }
+            Work::Other(
+                Request::GetPayment { id } | Request::Cancel { id } | Request::Confirm { id },
+            ) => get_payment(context, committed, id)?.map(Response::Payment),
             Work::Other(Request::GetReceipt { payer, sequence }) => {
-                let receipt = find_receipt(committed.history, *payer, *sequence)?;
-                receipt.map(|it| Response::Receipt(Box::new(it))).ok_or(RequestError::NotFound)
+                get_receipt(context, committed, *payer, *sequence)?.map(Response::Receipt)
             }
             Work::Other(Request::List(query)) => {
-                Ok(Response::Listing(create_listing(context, committed, *query)))
+                Ok(Response::Listing(create_listing(context, committed, backfill, *query)))
             }
             Work::Other(Request::GetBalance | Request::SetBalanceAlert(_)) => {
                 Ok(Response::Balance(get_balance(context, committed)))
@@ -293,25 +291,4 @@ impl Clients {
             context.respond(call.origin, Err(RequestError::create_leader_change()));
         }
     }
-}
-
-/// Cancels a queued payment, unless the chain may contain it after a restore.
-///
-/// An unused id is cancelled too. A submission that got no definite answer may still be in a socket,
-/// a proxy or a sibling, and nothing but a record can keep it from being paid when it arrives.
-fn cancel_payment(
-    context: &mut Context,
-    committed: &mut Committed<'_>,
-    id: &str,
-) -> io::Result<()> {
-    let state = context.state();
-    if id.len() <= MAX_ID_BYTES && context.ids.find_state(committed.history, id)? == IdState::Unused
-    {
-        context.record(Record::CancelId(id.to_owned()));
-    } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
-        && !state.is_held_for_recovery(&payment.request)
-    {
-        context.record(Record::Fail(queue_index, Failure::Cancelled));
-    }
-    Ok(())
 }

@@ -14,6 +14,7 @@ use super::gate::{Action, Gate};
 use super::id_registry::IdRegistry;
 use super::peers::Peers;
 use super::recent::RecentBatches;
+use super::wall_clock::WallClock;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
@@ -28,6 +29,7 @@ pub(super) struct Context {
     pub member: MemberId,
     pub tuning: Tuning,
     pub now: Time,
+    pub clock: WallClock,
     /// Includes records that are not committed yet. Nothing that rests on it leaves the node,
     /// except through the gate or as data that verifies itself.
     state: MemberState,
@@ -61,6 +63,7 @@ impl Context {
         let super::LeaderOptions { committee, member, tuning, state, ids, rng, now } = options;
         Self {
             cadence: Cadence::new(&tuning, committee.member_count()),
+            clock: WallClock::new(&committee),
             peers: Peers::new(&committee, member),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
             conflicts: Conflicts::new(committee.member_count()),
@@ -96,6 +99,11 @@ impl Context {
 
     pub fn now_ms(&self) -> u64 {
         self.now.monotonic_ms
+    }
+
+    /// Returns the Unix time for records and answers.
+    pub fn get_timestamp_ms(&self) -> u64 {
+        self.clock.get_timestamp_ms(self.now)
     }
 
     /// Returns whether `deadline_ms` has passed. If not, the leader is advanced again by then.
@@ -140,10 +148,9 @@ impl Context {
         ) {
             self.cut_version += 1;
         }
-        let time = Some(Record::SetTime(self.now.unix_ms));
-        for record in
-            time.filter(|_| self.state.time_ms() != self.now.unix_ms).into_iter().chain([record])
-        {
+        let time_ms = self.get_timestamp_ms();
+        let time = Some(Record::SetTime(time_ms));
+        for record in time.filter(|_| self.state.time_ms() != time_ms).into_iter().chain([record]) {
             let mut note_entry = |entry: &_| self.ids.note_recorded(entry);
             self.state.apply(&record, &mut HistorySink::Preview(&mut note_entry));
             self.gate.push_record(record.shorten(&self.state), deadline_ms);

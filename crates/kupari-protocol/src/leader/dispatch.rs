@@ -18,7 +18,8 @@ impl Leader {
         self.context.peers.set_connected(peer, is_connected);
         if is_connected {
             self.catch_up.handle_connected(&mut self.context, peer);
-            self.backfill.handle_connected(&self.context, peer);
+            self.backfill.handle_connected(&mut self.context, peer);
+            self.context.send(peer, PeerMessage::Time { unix_ms: self.context.now.unix_ms });
             if let Some(recovery) = &mut self.lock_recovery {
                 recovery.schedule_query(peer, 0);
             }
@@ -103,6 +104,9 @@ impl Leader {
             }
             PeerMessage::ProbeReply { is_serving } => {
                 self.ranking.handle_probe_reply(from, is_serving);
+            }
+            PeerMessage::Time { unix_ms } => {
+                context.clock.handle_peer_time(context.now, from, unix_ms)
             }
             // Answers that nobody waits for.
             PeerMessage::CutReply(_) | PeerMessage::LockReport(_) | PeerMessage::ReceiptPage(_) => {

@@ -52,6 +52,9 @@ struct Inbox {
     undelivered: VecDeque<Undelivered>,
     /// The sum of their sizes. The queue is long while the feed catches up.
     undelivered_bytes: usize,
+    /// Whether the timeout for the payer's receipts is stopped, and when it last started again.
+    is_suspended: bool,
+    resumed_ms: u64,
 }
 
 pub(super) struct Feed {
@@ -147,8 +150,17 @@ impl Inbox {
             return !self.early.is_empty();
         }
         let stalled_since_ms = backfill.require_incoming(context, payer);
-        if context.poll_deadline(stalled_since_ms + context.tuning.details_timeout_ms) {
-            self.report_gap(context, payer);
+        if self.is_suspended {
+            self.resumed_ms = context.now_ms();
+        }
+        // A client may have seen these payments before a rollback, and would not recognize their sum
+        // by its event id. While no later payment waits behind them, nothing is gained by giving up.
+        self.is_suspended = context.state().may_repeat_payer(payer)
+            && self.undelivered.is_empty()
+            && !context.peers.is_reachable(payer, context.now_ms());
+        let deadline_ms = stalled_since_ms.max(self.resumed_ms) + context.tuning.details_timeout_ms;
+        if !self.is_suspended && context.poll_deadline(deadline_ms) {
+            self.report_gap(context, backfill, payer);
         }
         true
     }
@@ -178,7 +190,9 @@ impl Inbox {
         while let Some(next) = self.undelivered.front() {
             let coverage = *context.state().get_coverage(Incoming, payer);
             let header = &next.receipt.certified.header;
-            let is_covered = header.next_sequence() <= coverage.next_sequence;
+            // The coverage exceeds `total_before` if the payer overstated the sum of a gap.
+            let is_covered = header.next_sequence() <= coverage.next_sequence
+                || next.total_before < coverage.total;
             // A payer that is still sending earlier receipts has not withheld this remittance.
             let approach_ms = backfill.get_approach_ms(payer, header.first_sequence);
             let waiting_since_ms = next.applied_ms.max(approach_ms.unwrap_or(0));
@@ -195,18 +209,33 @@ impl Inbox {
         }
     }
 
-    /// Gives up on the payments before the first undelivered batch, or before the head.
-    fn report_gap(&mut self, context: &mut Context, payer: MemberId) {
+    /// Gives up on the payments up to the end of the payer's gap, the first undelivered batch or the
+    /// head. A payer that lies about its gap moves amounts between its own events, whose sum never
+    /// exceeds its certified total.
+    fn report_gap(&mut self, context: &mut Context, backfill: &Backfill, payer: MemberId) {
         let (cut, coverage) =
             (context.state().cut(), context.state().get_coverage(Incoming, payer));
         let (end_sequence, total) = match self.undelivered.front() {
             Some(next) => (next.receipt.certified.header.first_sequence, next.total_before),
             None => (cut.get_next_sequence(payer), cut.get_totals(payer).get(context.member)),
         };
+        let gap = backfill.get_gap(payer).filter(|gap| {
+            coverage.is_before_end(gap) && gap.next_sequence < end_sequence && gap.total <= total
+        });
+        let (end_sequence, total) =
+            gap.map_or((end_sequence, total), |gap| (gap.next_sequence, gap.total));
         if total > coverage.total {
+            // A payer whose pages passed the end has left out a receipt, which may be an earlier one.
+            let is_in_order = coverage.next_sequence < end_sequence
+                && backfill.get_approach_ms(payer, end_sequence - 1).is_some();
+            let unaccounted_sequence = coverage.get_first_unaccounted_sequence();
             let range = MissingRange {
                 counterparty: payer,
-                first_sequence: coverage.get_first_unaccounted_sequence(),
+                first_sequence: if is_in_order {
+                    coverage.next_sequence.max(1)
+                } else {
+                    unaccounted_sequence
+                },
                 last_sequence: end_sequence - 1,
                 amount: total - coverage.total,
             };

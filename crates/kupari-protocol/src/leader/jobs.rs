@@ -211,7 +211,7 @@ mod tests {
     fn page_waits_for_a_running_check_without_delaying_other_jobs() {
         let mut queue = JobQueue::new(4);
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
-        let page = ReceiptPage { query, receipts: Vec::new(), next_sequence: 0 };
+        let page = ReceiptPage { query, receipts: Vec::new(), next_sequence: 0, gap: None };
         queue.running_check_count = MAX_RUNNING_CHECKS;
         queue.push(MemberId(1), Job::CheckReceiptPage(page));
         queue.push(MemberId(2), create_request());

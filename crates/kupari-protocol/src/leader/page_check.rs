@@ -154,7 +154,8 @@ mod tests {
         };
         let receipts = (0..receipt_count).map(create_receipt).collect();
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
-        let page = ReceiptPage { query, receipts, next_sequence: cut.get_next_sequence(PAYER) };
+        let page =
+            ReceiptPage { query, receipts, next_sequence: cut.get_next_sequence(PAYER), gap: None };
         let checker = PageChecker::new(&context);
         (context, checker, page)
     }

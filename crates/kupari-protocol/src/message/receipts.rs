@@ -30,4 +30,17 @@ pub struct ReceiptPage {
     pub receipts: Vec<Receipt>,
     /// The sender has no other receipt between the query's sequence number and this one.
     pub next_sequence: u64,
+    /// Where the sender lacks receipts of this pair, whether or not the page gets there.
+    pub gap: Option<ReceiptGap>,
+}
+
+/// Sequence numbers among which a member lacks the receipts of some payments with a counterparty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptGap {
+    /// The first of them.
+    pub first_sequence: u64,
+    /// The one after the last.
+    pub next_sequence: u64,
+    /// The sum of all of the pair's payments below `next_sequence`.
+    pub total: u64,
 }

@@ -65,7 +65,9 @@ impl MemberState {
                     history.push(self.time_ms, || HistoryBody::ReceivedLate(receipt.clone()));
                 }
             }
-            Record::Reconcile(payee) => self.unrecovered.retain(|it| it.counterparty != *payee),
+            Record::Reconcile(payee) => self.reconcile_payee(*payee),
+            Record::ConfirmPayment(queue_index) => self.confirm_payment(*queue_index),
+            Record::AppendHistory(body) => history.push(self.time_ms, || body.clone()),
             Record::FinishAudit(payers) => {
                 payers.iter().for_each(|payer| self.locks[payer.index()].overtaken = None);
             }

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::api::MissingRange;
+use crate::message::ReceiptGap;
 
 /// The part of one pair's certified total, in one direction, that the history accounts for.
 ///
@@ -25,6 +26,11 @@ impl Coverage {
     /// Returns the first sequence number that a payment without details may have.
     pub fn get_first_unaccounted_sequence(&self) -> u64 {
         self.complete_sequence.max(1)
+    }
+
+    /// Returns whether a payment below the end of `gap` is not accounted for.
+    pub fn is_before_end(&self, gap: &ReceiptGap) -> bool {
+        self.next_sequence.max(1) < gap.next_sequence && self.total < gap.total
     }
 
     /// Accounts for `amount` more of the cut's `certified_total`.

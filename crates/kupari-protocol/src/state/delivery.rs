@@ -5,7 +5,7 @@ use kupari_types::Receipt;
 use super::{HistorySink, MemberState, Stage};
 use crate::api::MissingRange;
 use crate::history::HistoryBody;
-use crate::message::Direction;
+use crate::message::{Direction, ReceiptGap};
 
 impl MemberState {
     pub(super) fn deliver_incoming(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
@@ -15,6 +15,9 @@ impl MemberState {
         coverage.extend(header.next_sequence(), get_amount(receipt), certified_total);
         if receipt.remittances.is_none() {
             coverage.widen_hole(header.first_sequence);
+        }
+        if coverage.total == certified_total && self.recovery.is_none() {
+            self.repeated_payers.remove(&header.payer);
         }
         history.push_received(self.time_ms, receipt);
     }
@@ -36,12 +39,7 @@ impl MemberState {
         }
         history.push(self.time_ms, || HistoryBody::Recovered(receipt.clone()));
         if receipt.remittances.is_none() {
-            self.add_unrecovered(MissingRange {
-                counterparty: receipt.payee,
-                first_sequence: header.first_sequence,
-                last_sequence: header.next_sequence() - 1,
-                amount,
-            });
+            self.add_unrecovered(MissingRange::from_sent(receipt));
         }
     }
 
@@ -63,6 +61,13 @@ impl MemberState {
                 self.add_unrecovered(range);
             }
         }
+        let earlier = self.get_gap(direction, range.counterparty);
+        let gap = ReceiptGap {
+            first_sequence: earlier.map_or(range.first_sequence, |gap| gap.first_sequence),
+            next_sequence: range.last_sequence + 1,
+            total: self.get_coverage(direction, range.counterparty).total,
+        };
+        self.gaps.insert((direction, range.counterparty), gap);
     }
 
     fn add_unrecovered(&mut self, range: MissingRange) {
@@ -73,6 +78,19 @@ impl MemberState {
                 earlier.amount += range.amount;
             }
             None => self.unrecovered.push(range),
+        }
+    }
+}
+
+impl MissingRange {
+    /// Returns the range of the member's own payments in the delivered `receipt`.
+    pub(crate) fn from_sent(receipt: &Receipt) -> Self {
+        let header = &receipt.certified.header;
+        Self {
+            counterparty: receipt.payee,
+            first_sequence: header.first_sequence,
+            last_sequence: header.next_sequence() - 1,
+            amount: get_amount(receipt),
         }
     }
 }

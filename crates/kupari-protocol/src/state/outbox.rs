@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Header;
 
 use super::queued_ids::QueuedIds;
-use crate::api::PaymentRequest;
 use crate::history::AcceptedPayment;
 
 /// The position of a payment in the order of acceptance.
@@ -40,7 +39,7 @@ pub(crate) struct Outbox {
     #[borsh(skip)]
     queue_indexes_by_id: QueuedIds,
     next_queue_index: QueueIndex,
-    /// The payments from before a rollback that no client has submitted again. A lost write may
+    /// The payments from before a rollback that no client has confirmed. A lost write may
     /// have cancelled or refused any of them.
     unconfirmed: BTreeSet<QueueIndex>,
     /// Whether a payment was accepted or failed after the last header was built. Until the next
@@ -80,13 +79,6 @@ impl Outbox {
 
     pub fn has_unanchored_change(&self) -> bool {
         self.has_unanchored_change
-    }
-
-    /// Returns the queue index of the unconfirmed payment that equals `request`.
-    pub fn find_unconfirmed(&self, request: &PaymentRequest) -> Option<QueueIndex> {
-        let queue_index = self.queue_indexes_by_id.get(&request.remittance.id)?;
-        (self.is_unconfirmed(queue_index) && self.queue.get(&queue_index)?.request == *request)
-            .then_some(queue_index)
     }
 
     pub fn contains(&self, id: &str) -> bool {

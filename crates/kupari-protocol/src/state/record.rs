@@ -12,7 +12,7 @@ use kupari_types::{
 use super::logged_batch::LoggedBatch;
 use super::{MemberState, QueueIndex};
 use crate::api::{BalanceAlert, Failure, MissingRange};
-use crate::history::AcceptedPayment;
+use crate::history::{AcceptedPayment, HistoryBody};
 use crate::message::Direction;
 
 /// One change to a [`MemberState`]. The leader verifies everything in a record
@@ -70,16 +70,20 @@ pub(crate) enum Record {
     FinishLockRecovery,
     /// Ends [`Recovery::Skip`](super::Recovery::Skip).
     FinishRecovery,
-    /// Drops the unrecovered range of this payee, which the operator has reconciled.
+    /// Notes that the operator has reconciled the forgotten payments to this payee.
     Reconcile(MemberId),
     /// Replaces or removes the low-balance alert.
     SetBalanceAlert(Option<BalanceAlert>),
     /// Notes that the log came from a backup or a repair, and so may lack committed writes.
     ReportRollback,
-    /// Releases unconfirmed payments, which a client has submitted again.
+    /// What earlier versions wrote when a client submitted unconfirmed payments again.
     Confirm(Vec<QueueIndex>),
     /// Cancels an unused id, whose payment may still be on its way to the leader.
     CancelId(String),
+    /// Notes a client's statement that a queued payment was neither cancelled nor paid.
+    ConfirmPayment(QueueIndex),
+    /// Adds an entry to the history, and changes nothing else.
+    AppendHistory(HistoryBody),
 }
 
 impl Record {

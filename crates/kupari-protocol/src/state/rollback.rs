@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use kupari_types::MemberId;
+
 use super::{HistorySink, MemberState};
 use crate::api::{Failure, Rollback};
 use crate::history::HistoryBody;
@@ -13,6 +15,9 @@ impl MemberState {
         self.is_rollback_due = false;
         if !std::mem::replace(&mut self.is_rollback_reported, true) {
             self.outbox.require_confirmation();
+            self.confirmed.clear();
+            self.reconciled_payees.clear();
+            self.repeated_payers = (0..).map(MemberId).take(self.incoming.len()).collect();
             let rollback = Rollback { queued_count: self.outbox.queue().len() as u32 };
             history.push(self.time_ms, || HistoryBody::RolledBack(rollback));
         }
@@ -35,8 +40,8 @@ impl MemberState {
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::Remittance;
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{MemberId, Remittance};
 
     use super::*;
     use crate::api::{MissingRange, PaymentRequest};

@@ -35,6 +35,8 @@ struct Received {
     /// The sequence number and amount of each certified payment that the feed has passed over. The
     /// next missing range must account for them.
     omitted: Vec<(u64, u64)>,
+    /// The same of each payment that the feed has reported without its details.
+    undetailed: BTreeSet<(u64, u64)>,
 }
 
 impl Feed {
@@ -163,13 +165,14 @@ impl Simulation {
                 self.report.add_count("remittance missing", remittance.is_none().into());
                 let earlier = self.groups[group].client.feed.received.get(payer);
                 let is_in_order = earlier.is_none_or(|it| *sequence >= it.next_sequence);
-                let is_payer_intact = self.checker.is_intact(*payer);
+                let is_payer_honest = self.checker.is_honest(*payer);
                 let received = self.advance_feed(group, *payer, *sequence, *amount);
+                received.undetailed.extend(remittance.is_none().then_some((*sequence, *amount)));
                 // Only the payer can tell its payee that it has left out a receipt.
                 require!(
                     is_in_order
                         && received.omitted.pop() == Some((*sequence, *amount))
-                        && (received.omitted.is_empty() || !is_payer_intact),
+                        && (received.omitted.is_empty() || !is_payer_honest),
                     Feed,
                     "member {member} reported {event:?} after omitting {:?}",
                     received.omitted
@@ -177,16 +180,39 @@ impl Simulation {
             }
             EventBody::Missing(range) => {
                 self.report.increment("range missing");
+                let earlier = self.groups[group].client.feed.received.get(&range.counterparty);
+                let is_in_order =
+                    earlier.is_none_or(|earlier| range.first_sequence >= earlier.next_sequence);
+                let is_payer_honest = self.checker.is_honest(range.counterparty);
                 let received =
                     self.advance_feed(group, range.counterparty, range.last_sequence, range.amount);
                 let omitted = std::mem::take(&mut received.omitted);
+                received.undetailed.extend(&omitted);
                 let sequences = range.first_sequence..=range.last_sequence;
                 require!(
-                    omitted.iter().all(|(sequence, _)| sequences.contains(sequence))
+                    (!is_payer_honest
+                        || is_in_order
+                            && omitted.iter().all(|(sequence, _)| sequences.contains(sequence)))
                         && omitted.iter().map(|(_, amount)| amount).sum::<u64>() == range.amount,
                     Feed,
                     "member {member} reported {range:?} for {omitted:?}"
                 );
+            }
+            EventBody::DetailsReceived { payer, sequence, amount, remittance } => {
+                self.report.increment("details received late");
+                let received = self.groups[group].client.feed.received.entry(*payer).or_default();
+                let was_undetailed = received.undetailed.remove(&(*sequence, *amount));
+                require!(
+                    was_undetailed && remittance.id == create_id(*amount)
+                        || !self.checker.is_honest(*payer),
+                    Feed,
+                    "member {member} reported {event:?} for no payment that lacked these details"
+                );
+            }
+            EventBody::Unrecovered(_) => {
+                self.report.increment("range unrecovered");
+                let is_intact = self.checker.is_intact(member);
+                require!(!is_intact, Feed, "member {member} lost no write, but has {event:?}");
             }
             EventBody::RolledBack(_) => {
                 self.report.increment("rollback reported");

@@ -1,8 +1,8 @@
 //! The checks of what a payer's nodes say about its payments.
 
 use kupari_protocol::api::{
-    Failure, FundsPolicy, PaymentError, PaymentRequest, PaymentStatus, PaymentView, RequestError,
-    Response, WaitingOn,
+    Failure, FundsPolicy, HoldReason, PaymentError, PaymentRequest, PaymentStatus, PaymentView,
+    RequestError, Response, WaitingOn,
 };
 use kupari_types::ledger::AccountStatus;
 
@@ -129,10 +129,15 @@ impl Simulation {
         view: &PaymentView,
     ) -> Outcome {
         let member = self.groups[group].member;
+        if let PaymentStatus::Queued { waiting_on: WaitingOn::Hold(_), .. } = view.status {
+            self.confirm_payment(group, index);
+        }
         let payment = &mut self.groups[group].client.payments[index];
         let earlier = payment.status;
-        payment.is_awaiting_payee =
-            matches!(view.status, PaymentStatus::Queued { waiting_on: WaitingOn::Recovery, .. });
+        payment.is_awaiting_payee = matches!(
+            view.status,
+            PaymentStatus::Queued { waiting_on: WaitingOn::Hold(HoldReason::Recovery), .. }
+        );
         if get_rank(Some(view.status)) >= get_rank(earlier) {
             payment.status = Some(view.status);
         }

@@ -57,7 +57,7 @@ fn receipt_that_the_payer_leaves_out_is_within_the_missing_range() -> Outcome {
     simulation.start_member(MEMBER)?;
     simulation.run_for(5_000)?;
     let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
-    let page = ReceiptPage { query, receipts: receipts.split_off(1), next_sequence: 3 };
+    let page = ReceiptPage { gap: None, query, receipts: receipts.split_off(1), next_sequence: 3 };
     simulation.send_as_member(BYZANTINE, &[MEMBER], PeerMessage::ReceiptPage(page));
     simulation.run_for(5_000)?;
     assert_eq!(simulation.groups[MEMBER.index()].client.feed.get_received_total(BYZANTINE), 7);

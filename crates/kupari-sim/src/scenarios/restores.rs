@@ -159,10 +159,10 @@ fn retry_of_a_payment_in_a_forgotten_stranded_batch_is_not_refused() -> Outcome 
     let later = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
     let get_status =
         |it: &Simulation, index: usize| it.groups[PAYER.index()].client.payments[index].status;
-    let refusal = Some(PaymentStatus::Failed(Failure::AccountClosed));
-    simulation.wait_for("the refusal", |it| get_status(it, later) == refusal)?;
+    let is_refusal = |status| matches!(status, Some(PaymentStatus::Failed(_)));
+    simulation.wait_for("the refusal", |simulation| is_refusal(get_status(simulation, later)))?;
     simulation.run_for(10_000)?;
-    assert_ne!(get_status(&simulation, index), refusal);
+    assert!(!is_refusal(get_status(&simulation, index)));
     // A deposit funds the batch again.
     simulation.finish()?;
     assert!(simulation.checker.chains.is_certified(locked.header()));

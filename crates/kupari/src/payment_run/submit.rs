@@ -6,6 +6,7 @@ use kupari_client::api::{Payment, Problem, Submission};
 use kupari_client::{MemberClient, NodeError};
 
 use super::Row;
+use super::rollback::{confirm_payments, list_held_ids};
 
 /// Rows per request. It is well below the largest batch, and one request is in progress at a
 /// time, so the member's other payments never wait behind a run.
@@ -38,11 +39,13 @@ fn is_final(outcome: &Outcome) -> bool {
 }
 
 /// Submits `rows` in order, and repeats the unfinished ones until none has finished for `wait`.
+/// With `should_confirm`, it confirms the rows that the member holds after a rollback.
 /// Returns an outcome for each row, even if the run stops with an error.
 pub async fn submit_rows(
     client: &MemberClient,
     rows: &[Row],
     wait: Duration,
+    should_confirm: bool,
 ) -> (Vec<Outcome>, Result<(), NodeError>) {
     let mut outcomes: Vec<Outcome> = vec![None; rows.len()];
     let mut unfinished: Vec<usize> = (0..rows.len()).collect();
@@ -62,6 +65,7 @@ pub async fn submit_rows(
                 Ok(results) => results,
                 Err(error) => return (outcomes, Err(error)),
             };
+            let held_ids = if should_confirm { list_held_ids(&results) } else { Vec::new() };
             for (&index, result) in indexes.iter().zip(results) {
                 let result = result.map(|Submission { payment, replayed }| {
                     let replayed = match &outcomes[index] {
@@ -74,6 +78,9 @@ pub async fn submit_rows(
                 if is_final(&outcomes[index]) {
                     (finished_count, progressed_at) = (finished_count + 1, Instant::now());
                 }
+            }
+            if let Err(error) = confirm_payments(client, &held_ids).await {
+                return (outcomes, Err(error));
             }
             if printed_at.elapsed() >= PROGRESS_INTERVAL {
                 printed_at = Instant::now();

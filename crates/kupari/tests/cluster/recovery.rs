@@ -182,9 +182,10 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
         assert!(warnings.iter().any(|it| it.contains("unrecovered")), "{warnings:?}");
         cluster.assert_retries_are_replayed(&client, &[to_online]).await;
 
-        // The retry outlasts a failover in the queue, while payments to other members pass it.
+        // The retry outlasts a reconciliation and a failover, while payments to other members pass it.
         let retry = create_retry(&to_offline);
         client.call(|node| node.submit_payment(&retry, Duration::ZERO)).await.unwrap();
+        client.call(|node| node.reconcile_payee(&retry.payee)).await.unwrap();
         let leader = cluster.wait_until_in_sync(MEMBER).await;
         cluster.restart(&[leader]).await.unwrap();
         cluster.pay("later", MEMBER, 1, 5).await;
@@ -216,13 +217,23 @@ async fn late_retry_of_an_unrecovered_payment_is_refused_until_it_is_reconciled(
     assert!(withdraw("first", 30).await.status.is_saved());
     cluster.wipe(&nodes).unwrap();
     cluster.restart_and_wait(&nodes).await;
-    cluster.pay("to-a-member", MEMBER, 1, 30).await;
+    let larger = NewPayment {
+        payee: "ledger".into(),
+        ..cluster.create_payment("above-the-lost-sum", 1, 31)
+    };
+    let requests = [cluster.create_payment("to-a-member", 1, 30), larger];
+    for result in client.call(|node| node.submit_payments(&requests, Duration::ZERO)).await.unwrap()
+    {
+        assert_eq!(result.unwrap().payment.waiting_on, Some(WaitingOn::Confirmation));
+    }
+    client.call(|node| node.confirm_payment("above-the-lost-sum")).await.unwrap();
     let retry = withdraw("first", 30).await;
     assert_eq!(retry.refusal_reason, Some(RefusalReason::PossibleDuplicate), "{retry:?}");
     assert!(withdraw("above-the-lost-sum", 31).await.status.is_saved());
 
     client.call(|node| node.reconcile_payee("ledger")).await.unwrap();
     cluster.wait_for_member_status(MEMBER, "lists no range", |it| it.unrecovered.is_empty()).await;
+    cluster.pay("to-a-member", MEMBER, 1, 30).await;
     assert!(withdraw("second", 30).await.status.is_saved());
     assert!(withdraw("first", 30).await.status.is_failed());
 }

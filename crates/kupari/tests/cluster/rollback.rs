@@ -82,7 +82,7 @@ async fn list_rollbacks(cluster: &Cluster) -> Vec<u32> {
     events.filter_map(|event| get_queued_count(event.data)).collect()
 }
 
-/// Funds one of the two restored payments. Only the one that is submitted again may be paid.
+/// Funds one of the two restored payments. Only the one that is confirmed may be paid.
 async fn assert_queue_is_held(cluster: &Cluster, kept: &NewPayment) {
     let client = cluster.create_client(MEMBER);
     cluster.pay("funds", 2, MEMBER, 10).await;
@@ -91,10 +91,12 @@ async fn assert_queue_is_held(cluster: &Cluster, kept: &NewPayment) {
     let conflict = cluster.create_payment("cancelled", 2, DEPOSIT + 1);
     client.call(|node| node.submit_payment(&conflict, Duration::ZERO)).await.unwrap_err();
     for id in ["cancelled", "kept"] {
-        let payment = client.call(|node| node.get_payment(id)).await.unwrap();
+        let retry = NewPayment { id: id.to_owned(), ..kept.clone() };
+        let payment = submit_payment(&client, &retry, Duration::ZERO).await;
         assert_eq!(payment.waiting_on, Some(WaitingOn::Confirmation), "{payment:?}");
     }
     assert_eq!(list_rollbacks(cluster).await, [2]);
+    client.call(|node| node.confirm_payment(&kept.id)).await.unwrap();
     assert!(submit_payment(&client, kept, TIMEOUT).await.status.is_saved());
     cancel_payment(cluster, "cancelled").await;
 }

@@ -279,7 +279,10 @@ impl Cluster {
                     EventData::Refused(it) | EventData::Cancelled(it) | EventData::Expired(it) => {
                         failed.push((it.payer, Some(it.id)));
                     }
-                    EventData::MissingRange(range) => panic!("{range:?} has no details"),
+                    EventData::DetailsReceived(payment) => assert!(is_byzantine(&payment.payer)),
+                    EventData::MissingRange(range) | EventData::UnrecoveredRange(range) => {
+                        panic!("{range:?} has no details")
+                    }
                     EventData::BalanceLow(_)
                     | EventData::BalanceRestored(_)
                     | EventData::RolledBack(_) => {}

@@ -26,20 +26,19 @@ pub(super) struct Submit {
 }
 
 impl Submit {
-    /// Records the payments whose ids are new, and confirms the repeated ones that a rollback holds.
+    /// Records the payments whose ids are new. A repeat changes nothing, because it may be arbitrarily old.
     pub fn accept(
         context: &mut Context,
         committed: &mut Committed<'_>,
         payments: Vec<PaymentRequest>,
     ) -> io::Result<Self> {
-        let accepted_at_ms = context.now.unix_ms;
+        let accepted_at_ms = context.get_timestamp_ms();
         let create_payment = |request| Arc::new(AcceptedPayment { request, accepted_at_ms });
         let payments: Vec<_> = payments.into_iter().map(create_payment).collect();
         let outbox = context.state().outbox();
         let room = context.tuning.max_queued_payments.saturating_sub(outbox.queue().len());
         let mut text_bytes = outbox.queued_text_bytes();
         let mut accepted = Vec::new();
-        let mut confirmed_queue_indexes = Vec::new();
         let mut outcomes = Vec::with_capacity(payments.len());
         for payment in &payments {
             let (id, request) = (payment.id(), &payment.request);
@@ -48,16 +47,14 @@ impl Submit {
                 continue;
             }
             outcomes.push(match context.ids.find_state(committed.history, id)? {
-                IdState::Used => {
-                    confirmed_queue_indexes
-                        .extend(context.state().outbox().find_unconfirmed(request));
-                    Ok(true)
-                }
+                IdState::Used => Ok(true),
                 IdState::Cancelled => {
                     context.record(Record::Accept(vec![payment.clone()]));
                     let queue = context.state().outbox().queue();
                     let (&queue_index, _) = queue.last_key_value().expect("it was just accepted");
-                    context.record(Record::Fail(queue_index, Failure::Cancelled));
+                    let holds = context.state().get_holds();
+                    let failure = holds.qualify_failure(queue_index, Failure::Cancelled);
+                    context.record(Record::Fail(queue_index, failure));
                     Ok(false)
                 }
                 IdState::Unused
@@ -72,10 +69,6 @@ impl Submit {
                     Ok(false)
                 }
             });
-        }
-        if !confirmed_queue_indexes.is_empty() {
-            context.record_lazily(Record::Confirm(confirmed_queue_indexes));
-            context.is_queue_unblocked = true;
         }
         match accepted.len() {
             0 => {}

@@ -3,26 +3,26 @@
 use std::collections::HashMap;
 use std::io;
 
-use kupari_types::MemberId;
 use kupari_types::ledger::AccountStatus;
+use kupari_types::{MemberId, Receipt};
 
 use crate::api::{
     Balance, Cursor, ListQuery, Listing, MAX_LIST_LIMIT, PaymentError, PaymentRequest,
-    PaymentStatus, Submission, WaitingOn,
+    PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
 };
 use crate::history::AcceptedPayment;
-use crate::history::query::{OwnPayment, find_payments};
+use crate::history::query::{OwnPayment, find_payments, find_receipt};
 use crate::leader::Committed;
+use crate::leader::backfill::Backfill;
 use crate::leader::context::Context;
 use crate::message::Direction;
-use crate::state::{MemberState, QueueIndex, Stage};
+use crate::state::{Holds, MemberState, QueueIndex, Stage};
 
 pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balance {
     let (state, ledger) = (committed.state, committed.state.ledger());
     let account = ledger.get_account(context.member);
     let (available, queued) = (state.get_available_balance(), state.outbox().queued_amount());
     let can_withdraw = account.status == AccountStatus::Active && !ledger.is_halted;
-    let get_unreported = |payer| u128::from(state.get_uncovered_amount(Direction::Incoming, payer));
     Balance {
         available,
         pending_out: state.get_pending_amount(),
@@ -31,17 +31,56 @@ pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balan
         settled: account.settled,
         bond: account.bond,
         withdrawable: if can_withdraw { available.saturating_sub(queued) } else { 0 },
-        unreported: context.committee.members().map(get_unreported).sum(),
+        unreported: state.sum_uncovered(Direction::Incoming)
+            - state.sum_uncovered(Direction::Outgoing),
         ledger_height: ledger.height,
         cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
-        time_ms: context.now.unix_ms,
+        time_ms: context.get_timestamp_ms(),
         alert: state.balance_alert(),
     }
+}
+
+pub(super) fn get_payment(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    id: &str,
+) -> io::Result<Result<PaymentView, RequestError>> {
+    let lookup = PaymentLookup::new(context, committed, [id].into_iter())?;
+    Ok(match lookup.find(id) {
+        Some(payment) => Ok(payment.view),
+        None if lookup.holds.has_forgotten_ids => Err(RequestError::NotReady(
+            "the recovery or reconciliation of the payments that it forgot in a rollback, which may include this id".to_owned(),
+        )),
+        None => Err(RequestError::NotFound),
+    })
+}
+
+pub(super) fn get_receipt(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    payer: MemberId,
+    sequence: u64,
+) -> io::Result<Result<Box<Receipt>, RequestError>> {
+    let state = committed.state;
+    let is_fetching = || match payer == context.member {
+        true => state.sum_uncovered(Direction::Outgoing) > 0,
+        false => state.get_uncovered_amount(Direction::Incoming, payer) > 0,
+    };
+    let is_certified =
+        context.committee.contains(payer) && sequence < state.cut().get_next_sequence(payer);
+    Ok(match find_receipt(committed.history, payer, sequence)? {
+        Some(receipt) => Ok(Box::new(receipt)),
+        None if is_certified && is_fetching() => {
+            Err(RequestError::NotReady("receipts from the other party".to_owned()))
+        }
+        None => Err(RequestError::NotFound),
+    })
 }
 
 pub(super) fn create_listing(
     context: &Context,
     committed: &Committed<'_>,
+    backfill: &Backfill,
     query: ListQuery,
 ) -> Listing {
     let (state, accounts) = (committed.state, &committed.state.ledger().accounts);
@@ -52,9 +91,14 @@ pub(super) fn create_listing(
     let unfinished = payments
         .into_iter()
         .filter_map(|(queue_index, payment)| Some((queue_index, lookup.find(payment.id())?.view)));
+    let silent_counterparties = backfill.list_silent_counterparties(context);
     let list_totals = |direction, count| {
         let counterparties = (0..).map(MemberId).take(count);
-        counterparties.map(|it| state.get_coverage(direction, it).total).collect()
+        let get_total = |counterparty| match silent_counterparties.contains(counterparty) {
+            true => u64::MAX,
+            false => state.get_coverage(direction, counterparty).total,
+        };
+        counterparties.map(get_total).collect()
     };
     Listing {
         unfinished: unfinished.collect(),
@@ -69,6 +113,7 @@ pub(super) fn create_listing(
 pub(super) struct PaymentLookup<'a> {
     state: &'a MemberState,
     member: MemberId,
+    holds: Holds<'a>,
     unix_ms: u64,
     finished: HashMap<String, OwnPayment>,
 }
@@ -90,7 +135,8 @@ impl<'a> PaymentLookup<'a> {
         state: &'a MemberState,
         finished: HashMap<String, OwnPayment>,
     ) -> Self {
-        Self { state, member: context.member, unix_ms: context.now.unix_ms, finished }
+        let unix_ms = context.clock.get_bounds(context.now).earliest_ms;
+        Self { state, member: context.member, holds: state.get_holds(), unix_ms, finished }
     }
 
     pub fn find(&self, id: &str) -> Option<OwnPayment> {
@@ -119,10 +165,8 @@ impl<'a> PaymentLookup<'a> {
         let request = &payment.request;
         let available = self.state.get_available_balance().try_into().unwrap_or(u64::MAX);
         let shortfall = request.amount.saturating_sub(available);
-        let waiting_on = if self.state.is_held_for_recovery(request) {
-            WaitingOn::Recovery
-        } else if self.state.outbox().is_unconfirmed(queue_index) {
-            WaitingOn::Confirmation
+        let waiting_on = if let Some(reason) = self.holds.find_reason(queue_index, request) {
+            WaitingOn::Hold(reason)
         } else if request.options.process_after_ms.is_some_and(|due_ms| due_ms > self.unix_ms) {
             WaitingOn::ProcessAfter
         } else if shortfall > 0 {

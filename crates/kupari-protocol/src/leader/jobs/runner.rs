@@ -77,7 +77,9 @@ impl Leader {
                     Ok(())
                 }
                 Job::CheckReceiptPage(_) => Ok(()),
-                Job::ApplyReceiptPage(page) => self.backfill.handle_page(context, peer, page),
+                Job::ApplyReceiptPage(page) => {
+                    self.backfill.handle_page(context, committed, peer, page)?
+                }
             };
             if let Err(InvalidData(reason)) = result {
                 context.ban(peer, reason);

@@ -12,6 +12,7 @@ use kupari_devnet::NodeId;
 use crate::harness::{
     Cluster, DEPOSIT, TIMEOUT, expect_failure, expect_success, run_kupari, wait_until,
 };
+use crate::scenario::read_feed;
 
 /// Settles until the ledger has matured everything that `member` has saved.
 pub(super) async fn settle_member(cluster: &Cluster, member: u16) {
@@ -174,7 +175,7 @@ async fn payee_that_was_down_across_settlements_agrees_with_the_payer() {
 }
 
 #[tokio::test]
-async fn payments_without_details_are_a_sum_in_the_right_statement_and_stay_one() {
+async fn payments_without_details_are_a_sum_in_the_right_statement_until_those_arrive() {
     let cluster = Cluster::start(7).await;
     let [payer_nodes, payee_nodes] = [1, 3].map(|member| cluster.list_member_nodes(member));
     cluster.kill(&payee_nodes).unwrap();
@@ -183,8 +184,8 @@ async fn payments_without_details_are_a_sum_in_the_right_statement_and_stay_one(
         settle_member(&cluster, 1).await;
     }
     let payer_statements = read_statements(&cluster, 1).await;
-    let sent = list_entries(&payer_statements, Direction::Outgoing).into_iter();
-    let expected: Vec<_> = sent.map(|it| (it.0, EntryKind::Undetailed, "", it.3)).collect();
+    let sent = list_entries(&payer_statements, Direction::Outgoing);
+    let expected: Vec<_> = sent.iter().map(|it| (it.0, EntryKind::Undetailed, "", it.3)).collect();
     // The other members retain the batches only in memory.
     for peer in [0, 2, 4, 5, 6] {
         cluster.restart_and_wait(&cluster.list_member_nodes(peer)).await;
@@ -203,7 +204,16 @@ async fn payments_without_details_are_a_sum_in_the_right_statement_and_stay_one(
         (payee.call(|node| node.list_payments(&query)).await.unwrap().data.len() == 2).then_some(())
     })
     .await;
-    assert_eq!(read_statements(&cluster, 3).await[..statements.len()], statements);
+    assert_eq!(list_entries(&read_statements(&cluster, 3).await, Direction::Incoming), sent);
+    let events = read_feed(&payee, None).await;
+    let types = events
+        .iter()
+        .map(|event| event.data.get_type())
+        .filter(|kind| kind.starts_with("payment."));
+    assert_eq!(
+        Vec::from_iter(types),
+        ["payment.missing_range", "payment.details_received", "payment.details_received"]
+    );
 }
 
 #[tokio::test]

@@ -1,0 +1,50 @@
+//! Records the details of incoming payments that the feed has already reported without them.
+
+use std::io;
+
+use kupari_types::MemberId;
+
+use crate::history::HistoryBody;
+use crate::history::query::has_remittances;
+use crate::leader::Committed;
+use crate::leader::context::Context;
+use crate::message::Direction::Incoming;
+use crate::message::ReceiptPage;
+use crate::state::Record;
+
+/// Fills the oldest part of the hole in the feed of `payer` from `page`. Returns the sequence number
+/// to continue from, if the page made progress.
+///
+/// A batch is recorded at most once: only in the step that moves the hole past it, and only if the
+/// history lacks its remittances. The history can show that only for its committed part.
+pub(super) fn deliver_late_details(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    payer: MemberId,
+    page: ReceiptPage,
+) -> io::Result<Option<u64>> {
+    let committed_sequence = committed.state.get_coverage(Incoming, payer).next_sequence;
+    let next_sequence = page.next_sequence.min(committed_sequence);
+    let hole = context.state().get_coverage(Incoming, payer).hole;
+    let Some((start, end)) =
+        hole.filter(|&(start, _)| next_sequence > start.max(page.query.from_sequence))
+    else {
+        return Ok(None);
+    };
+    // A payer must not be able to cause a write with each empty page.
+    let mut needs_record = next_sequence >= end;
+    for receipt in page.receipts {
+        let header = &receipt.certified.header;
+        if receipt.remittances.is_some()
+            && (start..end.min(next_sequence)).contains(&header.first_sequence)
+            && !has_remittances(committed.history, header)?
+        {
+            context.record_lazily(Record::AppendHistory(HistoryBody::DetailsReceived(receipt)));
+            needs_record = true;
+        }
+    }
+    if needs_record {
+        context.record_lazily(Record::DeliverLate { payer, receipts: Vec::new(), next_sequence });
+    }
+    Ok(Some(next_sequence))
+}

@@ -1,0 +1,110 @@
+//! Which queued payments wait after a rollback, so that no id is paid twice.
+//!
+//! # The argument
+//!
+//! The cut shows how much the member's chain pays each payee, and the history accounts for the part
+//! whose ids it knows. A batch is built only on the chain's head, so every forgotten payment shows
+//! as a difference between the two before another is signed. While there is one, an id that looks new
+//! may be a forgotten one, whatever payee the request names now. So nothing is paid until the ids are
+//! back, unless a client states that its id is unpaid or an operator reconciles.
+//!
+//! A client cannot know that about a request whose answer it never got. Its confirmation therefore
+//! never releases a payment that could be a forgotten one unchanged.
+
+use kupari_types::MemberId;
+
+use super::{MemberState, QueueIndex};
+use crate::api::{Failure, HoldReason, PaymentRequest};
+use crate::message::Direction::Outgoing;
+
+/// The holds of one state. Creating it takes time linear in the number of members.
+#[derive(Clone, Copy)]
+pub(crate) struct Holds<'a> {
+    state: &'a MemberState,
+    pub has_forgotten_ids: bool,
+}
+
+impl Holds<'_> {
+    /// Returns why the queued payment at `queue_index` must not be batched, if so.
+    pub fn find_reason(
+        &self,
+        queue_index: QueueIndex,
+        request: &PaymentRequest,
+    ) -> Option<HoldReason> {
+        if self.state.is_held_for_recovery(request) {
+            Some(HoldReason::Recovery)
+        } else if self.state.outbox.is_unconfirmed(queue_index) || self.may_reuse_id(queue_index) {
+            Some(HoldReason::Confirmation)
+        } else {
+            None
+        }
+    }
+
+    /// Returns what to report for `failure`, which by itself says that the id was never paid. A
+    /// payment from before the rollback already had its id then, so no other payment can have it.
+    pub fn qualify_failure(&self, queue_index: QueueIndex, failure: Failure) -> Failure {
+        let is_unknown =
+            self.may_reuse_id(queue_index) && !self.state.outbox.is_unconfirmed(queue_index);
+        if is_unknown { Failure::PossibleDuplicate } else { failure }
+    }
+
+    fn may_reuse_id(&self, queue_index: QueueIndex) -> bool {
+        self.has_forgotten_ids && !self.state.confirmed.contains(&queue_index)
+    }
+}
+
+impl MemberState {
+    pub(crate) fn get_holds(&self) -> Holds<'_> {
+        Holds { state: self, has_forgotten_ids: self.has_forgotten_ids() }
+    }
+
+    /// Returns whether the member may have paid an id that it does not know, apart from the payments
+    /// that an operator has reconciled.
+    pub(crate) fn has_forgotten_ids(&self) -> bool {
+        let payees = (0..).map(MemberId).take(self.outgoing.len());
+        let unanswered = payees.filter(|&payee| self.get_uncovered_amount(Outgoing, payee) > 0);
+        unanswered
+            .chain(self.unrecovered.iter().map(|range| range.counterparty))
+            .chain(self.iter_forgotten_uncertified().map(|(payee, _)| payee))
+            .any(|payee| !self.reconciled_payees.contains(&payee))
+    }
+
+    /// Returns whether `request` may be a retry of one of the [`MemberState::unrecovered`] payments.
+    pub(crate) fn is_possible_duplicate(&self, request: &PaymentRequest) -> bool {
+        let mut ranges = self.unrecovered.iter();
+        ranges.any(|range| range.counterparty == request.payee && request.amount <= range.amount)
+    }
+
+    /// Returns whether `request` may be in a batch whose ids the member has lost, and can still get
+    /// back. Such a payment must neither be batched nor fail.
+    pub(crate) fn is_held_for_recovery(&self, request: &PaymentRequest) -> bool {
+        self.get_uncovered_amount(Outgoing, request.payee) > 0
+            || self
+                .iter_forgotten_uncertified()
+                .any(|payment| payment == (request.payee, request.amount))
+    }
+
+    /// Iterates over the payee and amount of each payment that the member signed, forgot, and
+    /// adopted from its endorsers.
+    fn iter_forgotten_uncertified(&self) -> impl Iterator<Item = (MemberId, u64)> {
+        let pending_header = self.outbox.pending().map(|pending| &pending.header);
+        let forgotten =
+            self.get_lock(self.member).filter(|lock| Some(lock.header()) != pending_header);
+        let payments = forgotten.into_iter().flat_map(|batch| batch.payments().iter());
+        payments.map(|payment| (payment.payee, payment.amount))
+    }
+
+    pub(super) fn confirm_payment(&mut self, queue_index: QueueIndex) {
+        self.outbox.confirm(queue_index);
+        self.confirmed.insert(queue_index);
+        let queue = self.outbox.queue();
+        if self.confirmed.len() > 2 * queue.len() {
+            self.confirmed.retain(|queue_index| queue.contains_key(queue_index));
+        }
+    }
+
+    pub(super) fn reconcile_payee(&mut self, payee: MemberId) {
+        self.unrecovered.retain(|range| range.counterparty != payee);
+        self.reconciled_payees.insert(payee);
+    }
+}
