@@ -13,19 +13,6 @@ const MIB: usize = 1 << 20;
 /// The largest message on a sibling link, which carries snapshots.
 const MAX_SIBLING_MESSAGE_BYTES: usize = 256 * MIB;
 
-/// The bytes that all peer links hold in large messages that are arriving. It is also the bytes that
-/// they hold in unsent messages with one recipient. Beyond it, the link with the oldest one is closed.
-pub(super) const PEER_POOL_BYTES: usize = 64 * MIB;
-/// The messages and pings per second that are read from all peers together, in equal shares. The rate
-/// of bundles falls with the size of the committee too, so an honest link stays within its share.
-pub(super) const PEER_FRAMES_PER_SECOND: u64 = 200_000;
-/// Enough for one batch of every member of the largest committee.
-pub(super) const PEER_BURST_FRAMES: u64 = 1_024;
-/// The bytes per second that are read from all peers together, in equal shares. At 300 members a
-/// share is 3.6 MB/s, which is every payment of the network at 700,000 per second.
-pub(super) const PEER_BYTES_PER_SECOND: u64 = 1 << 30;
-/// Enough for two of the largest messages.
-pub(super) const PEER_BURST_BYTES: u64 = 2 * MAX_PEER_MESSAGE_BYTES as u64;
 /// A link is closed when its socket takes nothing for this long, though its remote end keeps sending.
 pub(super) const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -159,7 +159,9 @@ impl Link {
         let (byte_count, cost) = (bytes.len(), bytes.len() + QUEUED_MESSAGE_OVERHEAD_BYTES);
         let permit = self.send_capacity.clone().try_acquire_many_owned(cost as u32);
         let _permit = permit.map_err(|_| io::Error::other("the send queue is full"))?;
-        let _lease = pool.map(|pool| pool.acquire_lease(cost, &self.eviction));
+        let _lease = pool.map(|pool| {
+            pool.for_owner(self.remote.member.0.into()).acquire_lease(cost, &self.eviction)
+        });
         let payload = Bytes::from_owner(QueuedMessage { bytes, _permit, _lease });
         self.scheduler.update(|scheduler, now_ms| {
             scheduler.enqueue(now_ms, self.id, traffic, byte_count, payload);

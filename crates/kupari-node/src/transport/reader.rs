@@ -53,8 +53,9 @@ pub(super) async fn read_frames(
         };
         let remaining_bytes = remaining_bytes as usize;
         let mut message = partial_messages[class as usize].take().unwrap_or_else(|| {
-            let budget = budget.as_ref().filter(|_| remaining_bytes > limits.receive_window_bytes);
-            let lease = budget.map(|(budget, _)| budget.receive_memory.acquire_lease(0, eviction));
+            let lease = budget.as_ref().and_then(|(budget, member)| {
+                budget.lease_memory(*member, remaining_bytes, eviction)
+            });
             PartialMessage { bytes: Vec::new(), message_bytes: remaining_bytes, lease }
         });
         message.check_chunk(remaining_bytes, limits.max_message_bytes)?;

@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 
+use futures_util::future::join_all;
+use kupari_types::ShareLimits;
+use tokio_util::io::StreamReader;
 use tokio_util::sync::CancellationToken;
 
+use super::super::budget::{BYTE_LIMITS, FRAME_LIMITS, PEER_POOL_BYTES};
 use super::super::hello::{HandshakeError, Refusal};
-use super::super::limits::{
-    PEER_BURST_BYTES, PEER_BURST_FRAMES, PEER_BYTES_PER_SECOND, PEER_FRAMES_PER_SECOND,
-    PEER_POOL_BYTES,
-};
 use super::super::reader::{Received, read_frames};
 use super::*;
 
@@ -63,38 +63,55 @@ async fn unread_answers_to_many_members_close_the_link_with_the_oldest() {
     assert_eq!(event, Some(Event::Link { endpoint: create_peer(1), is_connected: false }));
 }
 
-fn count_message(count: &Cell<u64>, received: &Received) {
-    count.set(count.get() + u64::from(matches!(received, Received::Message(_))));
-}
-
-#[tokio::test(start_paused = true)]
-async fn endless_small_frames_are_read_at_the_members_share_of_the_rate() {
-    let (budget, message_count) = (Some((PeerBudget::new(100), MemberId(1))), Cell::new(0u64));
-    let (empty_frames, eviction) = (tokio::io::repeat(0), CancellationToken::new());
-    let deliver = |received| count_message(&message_count, &received);
-    let reading = read_frames(empty_frames, &PEER_LIMITS, budget, &eviction, deliver);
-    assert!(timeout(Duration::from_secs(3), reading).await.is_err());
-    let expected = PEER_BURST_FRAMES + 3 * PEER_FRAMES_PER_SECOND / 100;
-    assert!(message_count.get().abs_diff(expected) <= 2, "{} frames", message_count.get());
-}
-
-#[tokio::test(start_paused = true)]
-async fn large_messages_are_read_at_the_members_share_of_the_byte_rate_across_its_links() {
-    const MESSAGE_BYTES: usize = 1 << 20;
-    let frames = encode_frames(&vec![0; MESSAGE_BYTES]).repeat(50);
-    let budget = PeerBudget::new(1_024);
-    let count_messages = async |member: u16| {
-        let (message_count, eviction) = (Cell::new(0u64), CancellationToken::new());
-        let deliver = |received| count_message(&message_count, &received);
+/// Reads `frames` again and again from each of `members` for `duration_ms`. Returns their message counts.
+async fn read_flood(
+    budget: &PeerBudget,
+    members: &[u16],
+    frames: &Bytes,
+    duration_ms: u64,
+) -> Vec<u64> {
+    let read_link = async |&member: &u16| {
+        let (message_count, eviction) = (Cell::new(0), CancellationToken::new());
+        let deliver = |received| {
+            message_count
+                .update(|count| count + u64::from(matches!(received, Received::Message(_))))
+        };
+        let reader =
+            StreamReader::new(futures_util::stream::repeat(frames.clone()).map(io::Result::Ok));
         let budget = Some((budget.clone(), MemberId(member)));
-        let reading = read_frames(&frames[..], &PEER_LIMITS, budget, &eviction, deliver);
-        assert!(timeout(Duration::from_millis(3_500), reading).await.is_err());
+        let reading = read_frames(reader, &PEER_LIMITS, budget, &eviction, deliver);
+        assert!(timeout(Duration::from_millis(duration_ms), reading).await.is_err());
         message_count.get()
     };
-    let expected = (PEER_BURST_BYTES + 3 * PEER_BYTES_PER_SECOND / 1_024) / MESSAGE_BYTES as u64;
-    assert_eq!(count_messages(1).await, expected);
-    assert_eq!(count_messages(1).await, 3);
-    assert_eq!(count_messages(2).await, expected);
+    join_all(members.iter().map(read_link)).await
+}
+
+/// Checks that 99 of 300 members get no more than `limits` permit, when a message costs `units`.
+async fn assert_flood_is_limited(limits: ShareLimits, message_bytes: usize, units: u64) {
+    let (budget, flooders) = (PeerBudget::new(300), Vec::from_iter(1..100));
+    let frames = Bytes::from(encode_frames(&vec![0; message_bytes]));
+    read_flood(&budget, &flooders, &frames, 1).await;
+    // These are new links, which inherit the debt.
+    let (counts, honest_counts) = tokio::join!(
+        read_flood(&budget, &flooders, &frames, 1_000),
+        read_flood(&budget, &[299], &frames, 1)
+    );
+    let expected_count = (limits.spare_per_second / 99 + limits.reserved_per_second / 300) / units;
+    assert!(
+        counts.iter().all(|count| count.abs_diff(expected_count) <= 3),
+        "{expected_count}: {counts:?}"
+    );
+    assert!(honest_counts[0] >= limits.reserved_burst / units);
+}
+
+#[tokio::test(start_paused = true)]
+async fn flooders_divide_the_spare_message_rate_and_do_not_delay_another_member() {
+    assert_flood_is_limited(FRAME_LIMITS, 1, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn flooders_divide_the_spare_byte_rate_and_do_not_delay_another_member() {
+    assert_flood_is_limited(BYTE_LIMITS, 16 << 10, 16 << 10).await;
 }
 
 #[tokio::test]
