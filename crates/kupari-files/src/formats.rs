@@ -1,6 +1,6 @@
 //! JSON and TOML files.
 
-use std::fs::{self, Permissions};
+use std::fs::Permissions;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path};
@@ -42,9 +42,9 @@ fn format_json<T: Serialize + ?Sized>(value: &T) -> Result<String> {
     Ok(serde_json::to_string_pretty(value)? + "\n")
 }
 
-/// Reads the UTF-8 file at `path`.
+/// Reads the file at `path` as UTF-8, or as its byte order mark says.
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    crate::table::read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 fn write_text(path: &Path, text: &str, mode: u32) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -22,12 +22,14 @@ pub fn create_key_file(path: &Path) -> Result<SecretKeys> {
 }
 
 /// Derives the keys from the seed at `path`. Refuses a file that other users can access.
+/// Like PostgreSQL, it lets root share a file with a group, which is how containers get secrets.
 pub fn read_key_file(path: &Path) -> Result<SecretKeys> {
     let name = path.display();
     let create_context = || format!("cannot read key file {name}");
-    let mode = fs::metadata(path).with_context(create_context)?.permissions().mode() & 0o777;
+    let metadata = fs::metadata(path).with_context(create_context)?;
+    let mode = metadata.mode() & 0o777;
     ensure!(
-        mode & 0o077 == 0,
+        is_private(mode, metadata.uid()),
         "key file {name} has mode {mode:04o}, which gives other users access; run chmod 600 on it"
     );
     let mut seed = [0; 32];
@@ -39,14 +41,25 @@ pub fn read_key_file(path: &Path) -> Result<SecretKeys> {
     Ok(SecretKeys::from_seed(&seed))
 }
 
+fn is_private(mode: u32, owner_id: u32) -> bool {
+    mode & if owner_id == 0 { 0o037 } else { 0o077 } == 0
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs::Permissions;
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 
     fn get_read_error(path: &Path) -> String {
         format!("{:#}", read_key_file(path).err().expect("the key file is refused"))
+    }
+
+    #[test]
+    fn only_root_may_let_a_group_read_a_key_file() {
+        assert!(is_private(0o440, 0) && is_private(0o640, 0) && is_private(0o600, 1_000));
+        assert!(!is_private(0o640, 1_000) && !is_private(0o660, 0) && !is_private(0o604, 0));
     }
 
     #[test]
@@ -66,7 +79,7 @@ mod tests {
         fs::write(&path, "abcdef").unwrap();
         let error = get_read_error(&path);
         assert!(error.contains("64 hexadecimal digits") && !error.contains("abcdef"), "{error}");
-        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
-        assert!(get_read_error(&path).contains("mode 0640"));
+        fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+        assert!(get_read_error(&path).contains("mode 0644"));
     }
 }

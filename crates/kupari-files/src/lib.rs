@@ -3,6 +3,7 @@
 //! Every error names the file.
 
 mod address_book;
+mod config_file;
 mod deny_list;
 mod durability;
 mod format_version;
@@ -13,6 +14,7 @@ mod registration;
 pub mod table;
 
 pub use address_book::{Address, AddressBook, MAX_REPLICA_COUNT};
+pub use config_file::read_config;
 pub use deny_list::{DenyList, DenyRule};
 pub use durability::sync_parent;
 pub use format_version::{FORMAT_FILE, declare_format_version, read_format_version};

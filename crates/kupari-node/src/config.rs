@@ -51,9 +51,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// Reads the file at `path`, and resolves relative paths against its directory.
+    /// Reads the file at `path` and the environment's settings. Resolves relative paths against the
+    /// file's directory.
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config: Self = kupari_files::read_toml(path)?;
+        let mut config: Self = kupari_files::read_config(path)?;
         let directory = path.parent().unwrap_or(path);
         let required_paths = [
             &mut config.genesis_file,

@@ -21,7 +21,7 @@ pub enum Args {
 }
 
 pub fn run(Args::Check { config, json }: Args) -> Result<()> {
-    let fields: HashMap<String, IgnoredAny> = kupari_files::read_toml(&config)?;
+    let fields: HashMap<String, IgnoredAny> = kupari_files::read_config(&config)?;
     if fields.contains_key("listen_address") && !fields.contains_key("member") {
         check_ledger_config(&config, json)
     } else {

@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
-use kupari_node::Config;
-use kupari_node::http::{Scope, TokenRecord, create_token};
+use kupari_node::http::{ApiConfig, Scope, TokenRecord, create_token};
 use serde_json::json;
 use toml_edit::{DocumentMut, Item};
 
@@ -94,7 +93,7 @@ pub fn run(args: Args) -> Result<()> {
             }
         }
         Action::List { config } => {
-            let records = Config::load(&config)?.api.tokens;
+            let records = read_records(&config)?;
             if args.json {
                 println!("{}", json!({ "data": records }));
             } else {
@@ -107,8 +106,19 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Reads only the file, whose other settings may come from the node's environment.
+fn read_records(path: &Path) -> Result<Vec<TokenRecord>> {
+    #[derive(serde::Deserialize)]
+    struct PartialConfig {
+        #[serde(default)]
+        api: ApiConfig,
+    }
+
+    Ok(kupari_files::read_toml::<PartialConfig>(path)?.api.tokens)
+}
+
 fn contains_token(path: &Path, name: &str) -> Result<bool> {
-    Ok(Config::load(path)?.api.tokens.iter().any(|record| record.name == name))
+    Ok(read_records(path)?.iter().any(|record| record.name == name))
 }
 
 /// Checks every file before it changes the first.
@@ -126,7 +136,7 @@ fn add_record(target: &Target, record: &TokenRecord) -> Result<()> {
 }
 
 fn edit_records(path: &Path, edit: impl FnOnce(&mut Vec<TokenRecord>)) -> Result<()> {
-    let mut records = Config::load(path)?.api.tokens;
+    let mut records = read_records(path)?;
     edit(&mut records);
     let tables = records.iter().map(|record| Ok(toml_edit::ser::to_document(record)?.into_table()));
     let tables = Item::ArrayOfTables(tables.collect::<Result<_>>()?);

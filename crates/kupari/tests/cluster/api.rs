@@ -1,6 +1,7 @@
 //! The node API and the commands that call it, as a member's own systems use them.
 
 mod commands;
+mod environment;
 mod errors;
 mod events;
 mod lifecycle;
@@ -9,6 +10,7 @@ mod monitoring;
 mod payment_runs;
 mod queue;
 mod rate_limits;
+mod receipts;
 mod remittance;
 mod tokens;
 

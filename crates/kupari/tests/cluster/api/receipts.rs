@@ -1,0 +1,45 @@
+//! Receipts as auditors get them: edited, or saved by another program.
+
+use kupari_client::api::{ErrorCode, NewPayment, Problem};
+use serde_json::json;
+
+use super::{FIRST_NODE, LONG_WAIT, create_request};
+use crate::harness::{Cluster, expect_failure, expect_success, run_kupari};
+
+#[tokio::test]
+async fn receipt_is_valid_only_if_all_that_it_shows_is_proven() {
+    let cluster = Cluster::start(4).await;
+    let client = cluster.create_client(1);
+    let request = NewPayment { invoice: "INV-1".into(), ..cluster.create_payment("a", 0, 900) };
+    let submission = client.call(|node| node.submit_payment(&request, LONG_WAIT)).await.unwrap();
+    let sequence = submission.payment.sequence.unwrap();
+    let receipt = client.call(|node| node.get_receipt("member-1", sequence)).await.unwrap();
+    let [path, genesis] =
+        ["receipt.json", "genesis.json"].map(|name| cluster.directory().join(name));
+    let verify_file = async |bytes: Vec<u8>| {
+        std::fs::write(&path, bytes).unwrap();
+        let [path, genesis] = [&path, &genesis].map(|path| path.to_str().unwrap());
+        run_kupari(["receipt", "verify", path, "--genesis", genesis]).await
+    };
+    let import_text = async |text: String| {
+        create_request(&cluster, FIRST_NODE, "POST /v1/receipts").body(text).send().await.unwrap()
+    };
+
+    let text = format!("\u{feff}{}", json!(receipt));
+    for bytes in [text.clone().into(), text.encode_utf16().flat_map(u16::to_le_bytes).collect()] {
+        let output = expect_success(verify_file(bytes).await);
+        assert!(output.contains("\"INV-1\"") && output.contains(&receipt.network_id), "{output}");
+    }
+    assert_eq!(import_text(text.clone()).await.status(), 202);
+
+    for field in
+        [r#""Invoice":"INV-2""#, r#""invoice":"INV-2""#, r#""leg":"2""#, r#""status":"settled""#]
+    {
+        for next_key in [r#""invoice":"#, r#""payer":"#] {
+            let edited = text.replace(next_key, &format!("{field},{next_key}"));
+            expect_failure(verify_file(edited.clone().into()).await);
+            let problem: Problem = import_text(edited).await.json().await.unwrap();
+            assert!(problem.status == 400 && problem.code != ErrorCode::MalformedBody, "{problem}");
+        }
+    }
+}
