@@ -6,6 +6,7 @@
 mod account;
 mod authorization;
 mod budget;
+mod checks;
 mod config;
 mod console;
 mod daily_statements;
@@ -27,6 +28,7 @@ mod server;
 mod slots;
 mod statements;
 mod token;
+mod token_info;
 mod views;
 mod volumes;
 
@@ -211,6 +213,7 @@ fn create_router() -> Router<Arc<Api>> {
         .route("/v1/payments/{id}", get(payments::get_payment))
         .route("/v1/payments/{id}/confirm", post(payments::confirm_payment))
         .route("/v1/payments/{id}/cancel", post(payments::cancel_payment))
+        .route("/v1/payment-checks", post(checks::check_payments))
         .route("/v1/unrecovered/{payee}/reconcile", post(payments::reconcile_payee))
         .route("/v1/events", get(events::get_events))
         .route("/v1/events/stream", get(events::stream_events))
@@ -227,6 +230,7 @@ fn create_router() -> Router<Arc<Api>> {
         .route("/v1/members", get(account::list_members))
         .route("/v1/settlements", post(account::request_settlement))
         .route("/v1/status", get(health::get_status))
+        .route("/v1/token", get(token_info::get_token_info))
         .route("/openapi.json", get(openapi::get_openapi))
         .merge(console::create_router())
         .merge(create_monitoring_router())

@@ -71,10 +71,27 @@ fn reject_token(detail: &str) -> ApiError {
 #[derive(Clone, Copy)]
 pub(super) struct Caller {
     token_hash: [u8; 32],
-    scope: Scope,
+    pub scope: Scope,
 }
 
 impl Caller {
+    fn authenticate(api: &Api, token: &str) -> Result<Self, ApiError> {
+        let caller = api.tokens.authenticate(hash_token(token))?;
+        assign_token(caller.token_hash)?;
+        api.request_quota.charge_units(caller.token_hash, 1)?;
+        Ok(caller)
+    }
+
+    /// Authenticates a token from a URL. Proxies log URLs, so it must not be able to pay.
+    pub(super) fn from_query_token(api: &Api, token: &str) -> Result<Self, ApiError> {
+        let caller = Self::authenticate(api, token)?;
+        if caller.scope == Scope::Read {
+            return Ok(caller);
+        }
+        let detail = format!("access_token must have the read scope, but has {}", caller.scope);
+        Err(ApiError::new(ErrorCode::InvalidParameter, "access_token", detail))
+    }
+
     pub(super) fn require_scope(&self, required: Scope) -> Result<(), ApiError> {
         if self.scope >= required {
             return Ok(());
@@ -101,10 +118,7 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let value = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         match value.and_then(|value| value.split_once(' ')) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
-                let caller = api.tokens.authenticate(hash_token(token.trim_start()))?;
-                assign_token(caller.token_hash)?;
-                api.request_quota.charge_units(caller.token_hash, 1)?;
-                Ok(caller)
+                Self::authenticate(api, token.trim_start())
             }
             _ => Err(reject_token("the header `Authorization: Bearer TOKEN` is required")),
         }

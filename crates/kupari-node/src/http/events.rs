@@ -2,11 +2,13 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
 use axum::response::sse::{self, Sse};
 use axum::response::{IntoResponse, Response as HttpResponse};
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use kupari_client::api::{ErrorCode, EventPage, LATEST_CURSOR};
 use kupari_protocol::api::{
     Cursor, EVENT_BYTES, Event, EventStart, MAX_EVENT_LIMIT, Request, RequestError, Response,
@@ -28,6 +30,10 @@ pub(super) const MAX_CALLS: usize = 2_048;
 const STREAM_PAGE_LIMIT: u32 = 1_000;
 /// The longest silence on a stream.
 const STREAM_WAIT_MS: u32 = 15_000;
+const RECONNECT_DELAY: Duration = Duration::from_secs(1);
+/// Keeps proxies from buffering, caching or compressing the stream.
+const STREAM_HEADERS: [(&str, &str); 2] =
+    [("x-accel-buffering", "no"), ("cache-control", "no-cache, no-transform")];
 const LAST_EVENT_ID: &str = "Last-Event-ID";
 
 #[derive(Deserialize, IntoParams)]
@@ -53,6 +59,9 @@ pub(super) struct StreamParameters {
     /// As for `/v1/events`. A `Last-Event-ID` header takes precedence.
     #[serde(default)]
     after: String,
+    /// A token with only the `read` scope, for an `EventSource`, which cannot set headers.
+    #[param(nullable = false)]
+    access_token: Option<String>,
 }
 
 struct Page {
@@ -118,7 +127,9 @@ pub(super) async fn get_events(
 /// Stream the event feed
 ///
 /// Server-sent events: `id` is the cursor, `event` the type and `data` the event as JSON. On a
-/// failure the stream ends with an `error` event that holds a problem; reconnect to any node.
+/// failure the stream ends with an `error` event that holds a problem; reconnect to any node. A
+/// retryable failure has that form even at the start, because an `EventSource` never reconnects
+/// after a status other than 200.
 #[utoipa::path(
     get, path = "/v1/events/stream", tag = "events", params(StreamParameters),
     responses((
@@ -128,10 +139,32 @@ pub(super) async fn get_events(
 )]
 pub(super) async fn stream_events(
     api: ApiState,
-    caller: Caller,
+    caller: Result<Caller, ApiError>,
     Query(parameters): Query<StreamParameters>,
     headers: HeaderMap,
 ) -> Result<HttpResponse, ApiError> {
+    let frames = match open_stream(api.0, caller, parameters, headers).await {
+        Ok(frames) => frames.left_stream(),
+        Err(ApiError(problem)) if problem.retryable => {
+            stream::iter([create_frame("error", &problem).retry(RECONNECT_DELAY)]).right_stream()
+        }
+        Err(error) => return Err(error),
+    };
+    Ok((STREAM_HEADERS, Sse::new(frames.map(Ok::<_, Infallible>))).into_response())
+}
+
+async fn open_stream(
+    api: Arc<Api>,
+    header_caller: Result<Caller, ApiError>,
+    parameters: StreamParameters,
+    headers: HeaderMap,
+) -> Result<impl Stream<Item = sse::Event>, ApiError> {
+    let caller = match &parameters.access_token {
+        Some(token) if !headers.contains_key(AUTHORIZATION) => {
+            Caller::from_query_token(&api, token)?
+        }
+        _ => header_caller?,
+    };
     let after = match headers.get(LAST_EVENT_ID) {
         Some(value) => parse_start(LAST_EVENT_ID, &String::from_utf8_lossy(value.as_bytes()))?,
         None => parse_start("after", &parameters.after)?,
@@ -139,12 +172,11 @@ pub(super) async fn stream_events(
     let reservation = api.read_budget.reserve(STREAM_PAGE_LIMIT as usize * EVENT_BYTES)?;
     // The first page precedes the response's headers, so a bad cursor gets an error status.
     let first_page = fetch_page(&api, &reservation, after, STREAM_PAGE_LIMIT, 0).await?;
-    let mut subscription = Subscription { api: api.0, caller, cursor: None, reservation };
+    let mut subscription = Subscription { api, caller, cursor: None, reservation };
     let first_frames = subscription.create_frames(first_page);
     // The stream is pulled, so a client that reads nothing holds one page and causes no work.
     let later_frames = stream::unfold(subscription, Subscription::fetch_frames);
-    let frames = stream::iter([first_frames]).chain(later_frames).flat_map(stream::iter);
-    Ok(Sse::new(frames.map(Ok::<_, Infallible>)).into_response())
+    Ok(stream::iter([first_frames]).chain(later_frames).flat_map(stream::iter))
 }
 
 struct Subscription {

@@ -11,8 +11,8 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{Modify, OpenApi};
 
 use super::{
-    account, daily_statements, events, health, metrics, payments, readiness, receipts, search,
-    statements,
+    account, checks, daily_statements, events, health, metrics, payments, readiness, receipts,
+    search, statements, token_info,
 };
 
 #[derive(OpenApi)]
@@ -29,6 +29,7 @@ use super::{
         payments::cancel_payment,
         payments::confirm_payment,
         payments::reconcile_payee,
+        checks::check_payments,
         search::list_payments,
         statements::list_statements,
         statements::get_statement,
@@ -42,6 +43,7 @@ use super::{
         account::remove_balance_alert,
         account::list_members,
         account::request_settlement,
+        token_info::get_token_info,
         health::get_status,
         health::check_liveness,
         readiness::check_readiness,

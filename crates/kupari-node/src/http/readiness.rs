@@ -6,7 +6,7 @@ use kupari_client::api::{
     CheckName, ErrorCode, Health, MemberStatus, Problem, ReadinessCheck, UnreadyProblem,
 };
 use serde::Deserialize;
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
 use super::error::create_problem_response;
@@ -20,6 +20,30 @@ use crate::handle::LocalStatus;
 pub(super) struct ReadinessParameters {
     /// If present, with any value or none, the response lists each check.
     verbose: Option<String>,
+    /// The default is `member`.
+    #[serde(default)]
+    #[param(inline)]
+    scope: ReadinessScope,
+}
+
+/// `member`: the member can pay. `node`: this node can serve requests, even if the network has no
+/// quorum. Load balancers need `node`.
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum ReadinessScope {
+    #[default]
+    Member,
+    Node,
+}
+
+impl ReadinessScope {
+    fn includes_check(self, name: CheckName) -> bool {
+        matches!(
+            (self, name),
+            (Self::Member, _)
+                | (_, CheckName::Storage | CheckName::Replication | CheckName::Leader)
+        )
+    }
 }
 
 /// Check that this node is in sync and the member can pay
@@ -35,9 +59,11 @@ pub(super) async fn check_readiness(
     api: ApiState,
     Query(parameters): Query<ReadinessParameters>,
 ) -> Response {
-    let status = get_shared_status(&api).await;
-    let checks = if parameters.verbose.is_some() { status.checks } else { Vec::new() };
-    let Some(reason) = status.waiting_on else {
+    let mut checks = get_shared_status(&api).await.checks;
+    checks.retain(|check| parameters.scope.includes_check(check.name));
+    let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
+    let checks = if parameters.verbose.is_some() { checks } else { Vec::new() };
+    let Some(reason) = waiting_on else {
         return Json(Health { healthy: true, checks }).into_response();
     };
     // This is not logged as an error, because a load balancer polls it.

@@ -1,0 +1,106 @@
+//! The comparison of payments with the member's earlier ones, before they are submitted.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::response::Response as HttpResponse;
+use kupari_client::api::{BulkRequest, Direction, Order, PaymentCheck, PaymentCheckList};
+use kupari_protocol::api::{Failure, PaymentError, PaymentRequest, PaymentStatus};
+
+use super::authorization::Caller;
+use super::error::ApiError;
+use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Query, read_body};
+use super::json::{parse_object, split_rows};
+use super::payments::convert_request;
+use super::search::{ROW_BYTES, convert_row, fetch_page};
+use super::{Api, ApiState};
+use crate::reports::{Filter, Fingerprint, FingerprintSet, Row, Search, SearchCursor};
+
+/// The number of matching payments that one page of the search holds.
+const PAGE_LIMIT: usize = 2_000;
+
+/// The newest payment with each fingerprint.
+type Matches = HashMap<Fingerprint, Arc<Row<'static>>>;
+
+/// Check payments against earlier ones
+///
+/// Takes the body of a bulk submission, and pays nothing. Each result says whether the row's id is
+/// in use, and whether its invoice has been paid under another id. A payment that is submitted
+/// during the call may not be considered.
+#[utoipa::path(
+    post, path = "/v1/payment-checks", tag = "payments", request_body = BulkRequest,
+    responses((status = 200, description = "One result for each row.", body = PaymentCheckList)),
+)]
+pub(super) async fn check_payments(
+    api: ApiState,
+    caller: Caller,
+    _: Query<NoParameters>,
+    body: Body,
+) -> Result<HttpResponse, ApiError> {
+    let (body, _reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.read_budget).await?;
+    let rows = split_rows(&body)?;
+    let _reservation = api.read_budget.reserve((rows.len() + PAGE_LIMIT) * ROW_BYTES)?;
+    let requests: Vec<_> = (rows.iter())
+        .map(|row| convert_request(&api, &caller, parse_object(row.get().as_bytes())?))
+        .collect();
+    let fingerprints = requests.iter().flatten().flat_map(list_fingerprints).collect();
+    let matches = find_matches(&api, Arc::new(fingerprints)).await?;
+    let checks = requests.into_iter().map(|request| match request {
+        Ok(request) => check_request(&api, &request, &matches),
+        Err(ApiError(problem)) => {
+            PaymentCheck { error: Some(problem.into()), ..PaymentCheck::default() }
+        }
+    });
+    api.read_budget.create_json_response(&PaymentCheckList { data: checks.collect() })
+}
+
+fn list_fingerprints(request: &PaymentRequest) -> Vec<Fingerprint> {
+    Fingerprint::list_all(request.payee, request.amount, &request.remittance)
+}
+
+async fn find_matches(api: &Api, fingerprints: Arc<FingerprintSet>) -> Result<Matches, ApiError> {
+    let filter = Filter {
+        direction: Some(Direction::Outgoing),
+        fingerprints: Some(fingerprints.clone()),
+        ..Filter::default()
+    };
+    let (mut matches, mut next_cursor) = (Matches::new(), Some(SearchCursor::new(Order::Newest)));
+    while let Some(cursor) = next_cursor {
+        let rows;
+        (rows, next_cursor) =
+            fetch_page(api, Search::new(filter.clone(), cursor, PAGE_LIMIT)).await?;
+        for row in rows.into_iter().map(Arc::new) {
+            for fingerprint in row.list_fingerprints() {
+                // A failed payment keeps its id, but has paid no invoice.
+                let is_relevant = matches!(fingerprint, Fingerprint::Id(_))
+                    || row.status == PaymentStatus::Failed(Failure::PossibleDuplicate)
+                    || !row.get_public_status().is_failed();
+                if is_relevant && fingerprints.contains(&fingerprint) {
+                    matches.entry(fingerprint).or_insert_with(|| row.clone());
+                }
+            }
+        }
+    }
+    Ok(matches)
+}
+
+fn check_request(api: &Api, request: &PaymentRequest, matches: &Matches) -> PaymentCheck {
+    let mut check = PaymentCheck::default();
+    let fingerprints = list_fingerprints(request);
+    let Some((fingerprint, row)) = fingerprints.iter().find_map(|key| matches.get_key_value(key))
+    else {
+        return check;
+    };
+    let payment = Some(Box::new(convert_row(&api.node, Row::clone(row))));
+    if let Fingerprint::Id(_) = fingerprint {
+        check.existing = payment;
+        check.error = request.find_different_field(&Row::clone(row).into(), true).map(|field| {
+            let (id, field) = (request.remittance.id.clone(), field.to_owned());
+            ApiError::from(PaymentError::IdConflict { id, field }).0.into()
+        });
+    } else {
+        check.duplicate_of = payment;
+    }
+    check
+}
