@@ -6,8 +6,8 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
+use encoding_rs::{Encoding, UTF_8};
 
-/// The size limit of [`read_text`].
 const MAX_FILE_BYTES: u64 = 256 * 1024 * 1024;
 /// The number of rows that are searched for the header.
 pub const MAX_TITLE_ROW_COUNT: usize = 50;
@@ -17,13 +17,24 @@ pub const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 
 /// Reads a file as UTF-8, or as its byte order mark says. Every line break becomes `\n`.
 pub fn read_text(path: &Path) -> Result<String> {
+    decode_text(&read_bytes(path)?, UTF_8)
+}
+
+/// Reads a file of at most 256 MiB.
+pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
     File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
-    let (text, _, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    Ok(bytes)
+}
+
+/// Decodes `bytes` as `encoding`, or as their byte order mark says. Every line break becomes `\n`.
+pub fn decode_text(bytes: &[u8], encoding: &'static Encoding) -> Result<String> {
+    let (text, encoding, has_errors) = encoding.decode(bytes);
     ensure!(
         !has_errors && !text.contains('\0'),
-        "the file is not UTF-8 text; save it as CSV UTF-8"
+        "the file is not {} text; save it as UTF-8 (in Excel, CSV UTF-8)",
+        encoding.name()
     );
     Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }

@@ -3,6 +3,7 @@
 mod amount;
 mod csv_file;
 mod pain_file;
+mod preview;
 mod results;
 mod rollback;
 mod submit;
@@ -12,12 +13,15 @@ use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use encoding_rs::{Encoding, UTF_8};
+use jiff::tz::TimeZone;
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_client::api::{NewPayment, Status, Timestamp};
+use kupari_client::api::{NewPayment, PaymentCheck, Status};
 use kupari_client::{MemberClient, NodeClient};
-use serde_json::json;
+use kupari_files::table::{decode_text, read_bytes};
 
+use self::preview::Preview;
 use self::results::{ResultFile, Summary, read_unpaid_ids};
 pub use self::submit::Accepted;
 use self::validate::Validator;
@@ -33,6 +37,10 @@ pub struct RunArgs {
     #[arg(long, value_name = "FILE")]
     #[arg(conflicts_with_all = ["payee", "amount", "id", "reference", "memo", "invoice", "shipment", "leg"])]
     file: Option<PathBuf>,
+    /// The file's encoding, such as windows-1252. The default is the one that it declares, or UTF-8.
+    #[arg(long, value_name = "NAME", value_parser = parse_encoding)]
+    #[arg(requires = "file", conflicts_with = "payee")]
+    encoding: Option<&'static Encoding>,
     /// Validate the file and print its count and total, but pay nothing.
     #[arg(long, requires = "file", conflicts_with = "payee")]
     dry_run: bool,
@@ -69,7 +77,7 @@ pub async fn execute_run(
     is_json: bool,
 ) -> Result<()> {
     let path = args.file.as_deref().context("--file is required")?;
-    let text = kupari_files::table::read_text(path)
+    let text = read_file(path, args.encoding)
         .with_context(|| format!("cannot read {}", path.display()))?;
     let Status { member: payer, currency, .. } = client.call(NodeClient::get_status).await?;
     if let Some(expected) = template.currency.filter(|&it| it != currency) {
@@ -79,10 +87,14 @@ pub async fn execute_run(
     }
     let mut validator =
         Validator::new(&payer, currency, client.call(NodeClient::list_members).await?, template);
-    let read_rows =
-        if pain_file::is_xml(&text) { pain_file::read_rows } else { csv_file::read_rows };
-    read_rows(&text, &mut validator).with_context(|| path.display().to_string())?;
-    let Validator { rows, errors, warnings, .. } = validator;
+    let is_xml = pain_file::is_xml(&text);
+    let result = if is_xml {
+        pain_file::read_rows(&text, &mut validator, &TimeZone::system())
+    } else {
+        csv_file::read_rows(&text, &mut validator)
+    };
+    result.with_context(|| path.display().to_string())?;
+    let Validator { mut rows, errors, warnings, template, .. } = validator;
     print_messages("error", &errors);
     ensure!(
         errors.is_empty(),
@@ -92,15 +104,16 @@ pub async fn execute_run(
     );
     print_messages("warning", &warnings);
 
-    let total: u128 = rows.iter().map(|row| u128::from(row.payment.amount_minor)).sum();
-    let mut preview =
-        format!("{} payments from {payer}, total {} {currency}", rows.len(), format_decimal(total));
-    let now = Some(Timestamp::now());
-    let scheduled_count = rows.iter().filter(|row| row.payment.process_after > now).count();
-    if scheduled_count > 0 {
-        preview += &format!(" ({scheduled_count} scheduled for later)");
+    let mut checks = preview::check_rows(client, &rows).await?;
+    if is_xml && preview::restore_submitted_options(&mut rows, &checks, &template) {
+        checks = preview::check_rows(client, &rows).await?;
     }
-    if let Some(expected) = args.control_total.filter(|&expected| u128::from(expected) != total) {
+    print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
+    print_messages("warning", &preview::describe_duplicate_rows(&rows, &checks));
+    let preview = Preview::new(payer, currency, &rows, &checks);
+    if let Some(expected) =
+        args.control_total.filter(|&expected| u128::from(expected) != preview.total_minor)
+    {
         bail!(
             "{preview}, but --control-total is {}; nothing was submitted",
             format_decimal(expected)
@@ -108,18 +121,20 @@ pub async fn execute_run(
     }
     let result_path = args.result_file.clone().unwrap_or_else(|| path.with_extension("result.csv"));
     if !args.confirm_rolled_back {
-        reject_rolled_back_rows(client, &rows, &result_path).await?;
+        reject_rolled_back_rows(&rows, &checks, &result_path, args.encoding.unwrap_or(UTF_8))?;
     }
     let available = client.call(NodeClient::get_balance).await?.available_minor;
-    if total > available {
+    if preview.new_minor > available {
         eprintln!(
             "warning: the total exceeds the available balance, {}",
             format_decimal(available)
         );
     }
     if args.dry_run {
-        let json = json!({"payment_count": rows.len(), "total_minor": total.to_string(), "currency": currency});
-        println!("{}", if is_json { json.to_string() } else { preview });
+        println!(
+            "{}",
+            if is_json { serde_json::to_string(&preview)? } else { preview.to_string() }
+        );
         return Ok(());
     }
     eprintln!("{preview}");
@@ -138,14 +153,30 @@ pub async fn execute_run(
     summary.check_success(wait.is_zero())
 }
 
-async fn reject_rolled_back_rows(
-    client: &MemberClient,
+fn parse_encoding(label: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .context("expected an encoding such as utf-8, windows-1252 or iso-8859-15")
+}
+
+fn read_file(path: &Path, encoding: Option<&'static Encoding>) -> Result<String> {
+    let bytes = read_bytes(path)?;
+    let encoding = match encoding {
+        Some(encoding) => encoding,
+        None => pain_file::find_declared_encoding(&bytes)?.unwrap_or(UTF_8),
+    };
+    decode_text(&bytes, encoding)
+        .map_err(|error| anyhow!("{error}, or pass its --encoding, such as windows-1252"))
+}
+
+fn reject_rolled_back_rows(
     rows: &[Row],
+    checks: &[PaymentCheck],
     result_path: &Path,
+    encoding: &'static Encoding,
 ) -> Result<()> {
-    let unpaid_ids = read_unpaid_ids(result_path)
+    let unpaid_ids = read_unpaid_ids(result_path, encoding)
         .with_context(|| format!("cannot read the earlier results in {}", result_path.display()))?;
-    let errors = rollback::describe_rolled_back_rows(client, rows, &unpaid_ids).await?;
+    let errors = rollback::describe_rolled_back_rows(rows, checks, &unpaid_ids);
     print_messages("error", &errors);
     ensure!(
         errors.is_empty(),

@@ -8,6 +8,7 @@ use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{
     Currency, FundsPolicy, NewPayment, Payment, Priority, Submission, Timestamp,
 };
+use kupari_client::time::parse_timestamp;
 
 use crate::connection::ConnectionArgs;
 use crate::payment_run::{Accepted, RunArgs, execute_run};
@@ -68,14 +69,14 @@ pub struct SubmitOptions {
     #[arg(long, default_value = "normal")]
     priority: Priority,
     /// Keep the payment queued until this time, in RFC 3339. Acceptance then counts as success.
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     process_after: Option<Timestamp>,
     /// A string that never leaves the member. Repeat the option for several.
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
     metadata: Vec<(String, String)>,
     /// When a payment that is still queued expires, in RFC 3339. The default is 24 hours after it
     /// is due.
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     expires_at: Option<Timestamp>,
     /// How long to wait for the status `saved`. With 0s, acceptance counts as success.
     #[arg(long, value_name = "DURATION", default_value = "30s")]

@@ -1,5 +1,7 @@
 //! The columns of a CSV payment file.
 
+mod ambiguity;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
@@ -7,6 +9,7 @@ use kupari_files::table::{
     DELIMITERS, MAX_TITLE_ROW_COUNT, Record, Records, normalize_column_name,
 };
 
+use self::ambiguity::{check_amount_boundaries, check_id};
 use super::validate::{Cells, Validator};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
@@ -31,6 +34,7 @@ const COLUMNS: [&[&str]; 12] = [
 /// A column named `metadata.KEY` holds the metadata value of `KEY` in lower case.
 const METADATA_PREFIX: &str = "metadata.";
 const REQUIRED_COLUMN_COUNT: usize = 3;
+const AMOUNT_COLUMN: usize = 2;
 
 /// The field index of each of [`COLUMNS`].
 type ColumnIndexes = [Option<usize>; COLUMNS.len()];
@@ -55,16 +59,22 @@ pub fn read_rows(text: &str, validator: &mut Validator) -> Result<()> {
             validator.warnings.push(format!("column {name:?} is ignored"));
         }
     }
+    let amount_index = indexes[AMOUNT_COLUMN].expect("find_columns requires the amount");
     let mut row_count = 0;
     for record in records {
         row_count += 1;
         ensure!(row_count <= MAX_ROW_COUNT, "the file exceeds {MAX_ROW_COUNT} rows; split it");
-        if let Err(error) = check_structure(&record, &header, &indexes) {
+        if let Err(error) = check_structure(&record, &header, amount_index)
+            .and_then(|()| check_amount_boundaries(&record, amount_index, validator.currency))
+        {
             validator.add_error(record.line, error);
             continue;
         }
         let [id, payee, amount, currency, priority, process_after, expires_at, texts @ ..] =
             indexes.map(|index| index.map_or("", |index| record.get_field(index)));
+        if let Err(error) = check_id(id) {
+            validator.add_error(record.line, error);
+        }
         let metadata = metadata_indexes
             .iter()
             .map(|(key, &index)| (&**key, record.get_field(index)))
@@ -135,14 +145,13 @@ fn find_columns(header: &Record) -> Result<ColumnIndexes> {
 }
 
 /// Rejects a row whose fields may not be the ones that its writer meant.
-fn check_structure(record: &Record, header: &Record, indexes: &ColumnIndexes) -> Result<()> {
+fn check_structure(record: &Record, header: &Record, amount_index: usize) -> Result<()> {
     record.check_quotes()?;
     let (field_count, expected_count) = (record.field_count(), header.field_count());
     let has_unnamed_value = (record.iter_fields().enumerate())
         .any(|(index, field)| !field.is_empty() && header.get_field(index).is_empty());
     // An unquoted `12,50` or `1,250.00` shifts the later fields, of which the last may be blank.
-    let [_, _, amount_index, ..] = indexes;
-    let next_field = amount_index.map_or("", |index| record.get_field(index + 1));
+    let next_field = record.get_field(amount_index + 1);
     let is_amount_split = next_field.starts_with(|character: char| character.is_ascii_digit())
         && (field_count > expected_count || has_unnamed_value);
     let has_excess_value = field_count > expected_count && has_unnamed_value;
@@ -222,6 +231,54 @@ mod tests {
     }
 
     #[test]
+    fn amount_that_a_comma_may_have_split_or_shifted_is_rejected() {
+        let header = "id,payee,net,amount,reference,memo,leg\n";
+        for cells in [
+            ",1,250.50",
+            ",1,250",
+            ",1250,50,Invoice 88",
+            ",1250,5",
+            ",1,250,000.00",
+            ",12,50,000",
+            ",1 250,50",
+            ",1.250.000,50",
+            ",€1,250.50",
+            ",1250,50 €",
+            ",1250,50 eur",
+            ",1, 250.50",
+            ",1,250.50 USD",
+            "1,200.00,900.00",
+            "1000,50,1240,62",
+        ] {
+            let errors = validate_text(&format!("{header}a,Acme,{cells}\n")).unwrap().errors;
+            assert!(errors.len() == 1 && errors[0].contains("ambiguous"), "{cells}: {errors:?}");
+        }
+        for (cells, expected) in [
+            (",\"1,250.50\"", 125_050),
+            (",1.00,250.50", 100),
+            (",\"1\",250.50", 100),
+            (",1,\"50\"", 100),
+            (",100,1100", 10_000),
+            (",1250,123", 125_000),
+            (",7,2 pallets", 700),
+            (",7,12/2027", 700),
+            ("2,250.50,Invoice 88", 25_050),
+        ] {
+            let validator = validate_text(&format!("{header}a,Acme,{cells}\n")).unwrap();
+            assert_eq!(validator.errors, [""; 0], "{cells}");
+            assert_eq!(validator.rows[0].payment.amount_minor, expected, "{cells}");
+        }
+        assert_eq!(validate_text("id;payee;amount;leg\na;Acme;1250;50\n").unwrap().errors, [""; 0]);
+    }
+
+    #[test]
+    fn ids_in_two_normal_forms_are_one_id() {
+        let text = format!("{HEADER}\u{e4},Acme,1,\na\u{308},Acme,1,\n");
+        let errors = validate_text(&text).unwrap().errors;
+        assert!(errors[0].ends_with("is also on line 2"), "{errors:?}");
+    }
+
+    #[test]
     fn truncated_file_and_other_currency_are_rejected() {
         let errors = validate_text(&format!("{HEADER}a,Acme,12")).unwrap().errors;
         assert!(errors[0].contains("may be truncated"), "{errors:?}");
@@ -255,7 +312,8 @@ mod tests {
     #[test]
     fn optional_columns_are_read_and_never_guessed() {
         let header = "key,payee,amount,Invoice No.,Shipment ID,leg,memo,Priority,Process after,expires_at,Metadata.Order\n";
-        let rows = "a,Acme,1,7,S1,2,toll,HIGH,2027-01-08 09:00+02:00,,x\nb,Acme,1,7,S1,2,,,,,\n";
+        let rows =
+            "a,Acme,1.00,7,S1,2,toll,HIGH,2027-01-08 09:00+02:00,,x\nb,Acme,1.00,#07,S1,2,,,,,\n";
         let validator = validate_text(&format!("{header}{rows}")).unwrap();
         let expected = NewPayment {
             id: "a".into(),

@@ -8,10 +8,12 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use encoding_rs::Encoding;
 use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::PaymentStatus;
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
-use kupari_files::table::{DELIMITERS, Records, read_text};
+use kupari_files::table::{DELIMITERS, Records, decode_text, read_bytes};
+use kupari_types::text::normalize_text;
 use serde::Serialize;
 
 use super::Row;
@@ -20,10 +22,12 @@ use super::submit::{Accepted, Outcome};
 const HEADER: [&str; 9] =
     ["line", "id", "payee", "amount", "reference", "status", "sequence", "replayed", "detail"];
 
-/// Returns the ids, with their formulas escaped, that the result file at `path` shows as accepted
-/// and not saved. A spreadsheet may have saved that file again. Any other file has no ids.
-pub fn read_unpaid_ids(path: &Path) -> Result<HashSet<String>> {
-    let text = if path.is_file() { read_text(path)? } else { String::new() };
+/// Returns the ids, escaped and normalized, that the result file at `path` shows as accepted
+/// and not saved. A spreadsheet may have saved that file again, in `encoding`. Any other file has
+/// no ids.
+pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashSet<String>> {
+    let text =
+        if path.is_file() { decode_text(&read_bytes(path)?, encoding)? } else { String::new() };
     let mut ids = HashSet::new();
     for delimiter in DELIMITERS {
         let mut records = Records::new(&text, delimiter);
@@ -33,7 +37,7 @@ pub fn read_unpaid_ids(path: &Path) -> Result<HashSet<String>> {
         let unpaid_records = records.filter(|record| {
             record.get_field(status).parse().is_ok_and(|status: PaymentStatus| !status.is_saved())
         });
-        ids.extend(unpaid_records.map(|record| record.get_field(id).to_owned()));
+        ids.extend(unpaid_records.map(|record| normalize_text(record.get_field(id)).into_owned()));
     }
     Ok(ids)
 }
@@ -99,6 +103,8 @@ pub struct Summary {
     unfinished_count: usize,
     /// The rows whose ids the member had accepted before this run.
     replayed_count: usize,
+    #[serde(with = "minor_units")]
+    replayed_minor: u128,
     /// The rows that the member had accepted either before this run or from an interrupted request.
     resent_count: usize,
     result_file: String,
@@ -113,6 +119,7 @@ impl Summary {
             summary.total_minor += amount;
             if let Some(Ok(Accepted { replayed, .. })) = outcome {
                 summary.replayed_count += usize::from(*replayed == Some(true));
+                summary.replayed_minor += if *replayed == Some(true) { amount } else { 0 };
                 summary.resent_count += usize::from(replayed.is_none());
             }
             match outcome.as_ref().map(|result| result.as_ref().map(|it| &it.payment)) {
@@ -156,6 +163,9 @@ impl fmt::Display for Summary {
             self.unfinished_count,
             self.replayed_count,
         )?;
+        if self.replayed_count > 0 {
+            write!(formatter, " (total {}, not paid again)", format_decimal(self.replayed_minor))?;
+        }
         if self.resent_count > 0 {
             let count = self.resent_count;
             write!(
@@ -177,9 +187,12 @@ mod tests {
         let [path, input_path] = ["result.csv", "input.csv"].map(|it| directory.path().join(it));
         std::fs::write(&path, "id,status\n".to_owned() + &"leg-1,cancelled\n".repeat(100))?;
         let file = ResultFile::create(&path, &input_path)?;
-        assert_eq!(read_unpaid_ids(&path)?, HashSet::from(["leg-1".to_owned()]));
+        assert_eq!(
+            read_unpaid_ids(&path, encoding_rs::UTF_8)?,
+            HashSet::from(["leg-1".to_owned()])
+        );
         file.write_rows(&[], &[])?;
-        assert_eq!(read_text(&path)?.trim_end(), HEADER.join(","));
+        assert_eq!(kupari_files::table::read_text(&path)?.trim_end(), HEADER.join(","));
         Ok(())
     }
 }

@@ -11,8 +11,8 @@ use super::rollback::{confirm_payments, list_held_ids};
 /// Rows per request. It is well below the largest batch, and one request is in progress at a
 /// time, so the member's other payments never wait behind a run.
 const CHUNK_ROW_COUNT: usize = 4_000;
-/// Below the node's limit on the body of a bulk request.
-const CHUNK_BYTES: usize = 4 << 20;
+/// With its separators, a request stays below nginx's default limit of 1 MiB.
+const CHUNK_BYTES: usize = 1_000_000;
 const CHUNK_WAIT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,6 +38,13 @@ fn is_final(outcome: &Outcome) -> bool {
     }
 }
 
+/// Returns the number of `rows` per request.
+pub fn compute_chunk_row_count(rows: &[Row]) -> usize {
+    let row_sizes =
+        rows.iter().flat_map(|row| serde_json::to_vec(&row.payment)).map(|json| json.len());
+    (CHUNK_BYTES / row_sizes.max().unwrap_or(1)).clamp(1, CHUNK_ROW_COUNT)
+}
+
 /// Submits `rows` in order, and repeats the unfinished ones until none has finished for `wait`.
 /// With `should_confirm`, it confirms the rows that the member holds after a rollback.
 /// Returns an outcome for each row, even if the run stops with an error.
@@ -51,9 +58,7 @@ pub async fn submit_rows(
     let mut unfinished: Vec<usize> = (0..rows.len()).collect();
     let (mut finished_count, mut progressed_at, mut printed_at) =
         (0, Instant::now(), Instant::now());
-    let row_sizes =
-        rows.iter().flat_map(|row| serde_json::to_vec(&row.payment)).map(|json| json.len());
-    let chunk_row_count = (CHUNK_BYTES / row_sizes.max().unwrap_or(1)).clamp(1, CHUNK_ROW_COUNT);
+    let chunk_row_count = compute_chunk_row_count(rows);
     loop {
         for indexes in unfinished.chunks(chunk_row_count) {
             let payments: Vec<_> =

@@ -5,13 +5,14 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use kupari_client::api::{Currency, Member, NewPayment, Timestamp};
-use kupari_client::spreadsheet::FORMULA_PREFIXES;
+use kupari_client::time::parse_timestamp;
 use kupari_node::clock::to_unix_ms;
 use kupari_protocol::api::PaymentOptions;
+use kupari_types::text::{normalize_text, simplify_text};
 use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS};
 
 use super::Row;
-use super::amount::{GROUP_SEPARATORS, parse_amount, strip_currency};
+use super::amount::{parse_amount, strip_currency};
 
 /// The text of one row. An absent column is empty.
 #[derive(Default)]
@@ -33,17 +34,17 @@ pub struct Validator {
     pub rows: Vec<Row>,
     pub errors: Vec<String>,
     pub warnings: Vec<String>,
-    payer: String,
-    currency: Currency,
+    pub payer: String,
+    pub currency: Currency,
+    /// The command's options, for the fields that a file does not have.
+    pub template: NewPayment,
     /// Names are unique in lower case, so a file may spell them in any case.
     names_by_lowercase: HashMap<String, String>,
-    template: NewPayment,
     lines_by_id: HashMap<String, u64>,
-    lines_by_purpose: HashMap<(&'static str, [String; 4]), u64>,
+    lines_by_purpose: HashMap<(&'static str, String, [String; 3]), u64>,
 }
 
 impl Validator {
-    /// `template` supplies the fields that a file does not have.
     pub fn new(
         payer: &str,
         currency: Currency,
@@ -65,9 +66,8 @@ impl Validator {
         }
     }
 
-    /// Returns the value of `--process-after`.
-    pub fn get_process_after(&self) -> Option<Timestamp> {
-        self.template.process_after
+    pub fn add_warning(&mut self, line: u64, warning: impl fmt::Display) {
+        self.warnings.push(format!("line {line}: {warning}"));
     }
 
     pub fn add_error(&mut self, line: u64, error: impl fmt::Display) {
@@ -103,22 +103,27 @@ impl Validator {
             "" => ("reference", &payment.reference),
             _ => ("invoice", &payment.invoice),
         };
-        let key = [&payment.payee, text, &payment.shipment, &payment.leg].map(String::clone);
+        let texts = [text, &payment.shipment, &payment.leg].map(|text| simplify_text(text));
         if !text.is_empty()
-            && let Some(previous) = self.lines_by_purpose.insert((column, key), line)
+            && let Some(previous) =
+                self.lines_by_purpose.insert((column, payment.payee.clone(), texts), line)
         {
             self.warnings
                 .push(format!("line {line} has the same payee and {column} as line {previous}"));
         }
     }
 
+    /// Returns the registered name of the member that `text` names.
+    pub fn find_member(&self, text: &str) -> Option<&str> {
+        self.names_by_lowercase.get(&text.to_ascii_lowercase()).map(String::as_str)
+    }
+
     /// Returns the registered name of another member.
     pub fn find_payee(&self, text: &str) -> Result<String> {
-        let lowercase = text.to_ascii_lowercase();
-        match self.names_by_lowercase.get(&lowercase) {
-            Some(name) if *name == self.payer => bail!("payee {name:?} is the payer"),
-            Some(name) => Ok(name.clone()),
-            None if lowercase == Genesis::LEDGER_NAME => {
+        match self.find_member(text) {
+            Some(name) if name == self.payer => bail!("payee {name:?} is the payer"),
+            Some(name) => Ok(name.to_owned()),
+            None if text.eq_ignore_ascii_case(Genesis::LEDGER_NAME) => {
                 bail!("a payment run cannot pay the ledger; use kupari withdraw")
             }
             None if text.is_empty() => bail!("payee is empty; delete any total or footer row"),
@@ -126,8 +131,6 @@ impl Validator {
         }
     }
 
-    /// Besides invalid ids, rejects those that a spreadsheet changes or has changed: a changed id
-    /// would be paid a second time.
     fn register_id(&mut self, line: u64, id: &str) -> Result<()> {
         ensure!(!id.is_empty(), "id is empty");
         ensure!(
@@ -136,16 +139,7 @@ impl Validator {
             id.len()
         );
         ensure!(!matches!(id, "." | ".."), "id must not be {id:?}");
-        ensure!(!id.starts_with(FORMULA_PREFIXES), "id {id:?} starts like a spreadsheet formula");
-        ensure!(
-            !(id.contains("E+") && id.replace(',', ".").parse::<f64>().is_ok()),
-            "id {id:?} is in scientific notation and has lost digits; format the column as text"
-        );
-        ensure!(
-            !is_formatted_number(id),
-            "id {id:?} looks like a number that a spreadsheet has formatted; format the column as text, or start each id with a letter"
-        );
-        match self.lines_by_id.insert(id.to_owned(), line) {
+        match self.lines_by_id.insert(normalize_text(id).into_owned(), line) {
             Some(previous) => bail!("id {id:?} is also on line {previous}"),
             None => Ok(()),
         }
@@ -160,16 +154,6 @@ impl Validator {
         );
         Ok(())
     }
-}
-
-/// Returns whether `text` is an integer with thousands separators or a zero fraction.
-fn is_formatted_number(text: &str) -> bool {
-    let groups: Vec<_> = text.split(GROUP_SEPARATORS).collect();
-    let [first, middle @ .., last] = &groups[..] else { return false };
-    let has_zero_fraction = matches!(*last, "0" | "00") && middle.iter().all(|it| it.len() == 3);
-    let is_grouped = first.len() <= 3 && groups[1..].iter().all(|it| it.len() == 3);
-    groups.iter().all(|it| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_digit()))
-        && (has_zero_fraction || is_grouped)
 }
 
 /// Returns `payment` with the texts and options of `cells`. An empty cell keeps the option.
@@ -207,7 +191,7 @@ fn read_optional_fields(cells: &Cells, mut payment: NewPayment) -> Result<NewPay
 
 /// A date, or a time without an offset, is refused: its instant depends on an unknown time zone.
 fn parse_time(column: &str, text: &str) -> Result<Option<Timestamp>> {
-    let time = Some(text).filter(|text| !text.is_empty()).map(str::parse).transpose().ok();
+    let time = Some(text).filter(|text| !text.is_empty()).map(parse_timestamp).transpose().ok();
     time.with_context(|| {
         format!(
             "{column} {} is not a time with a UTC offset; format the column as text, and write it \

@@ -3,7 +3,9 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use encoding_rs::WINDOWS_1252;
 use kupari_client::NodeClient;
+use kupari_client::api::Timestamp;
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -74,7 +76,75 @@ async fn result_file_gives_each_row_its_status() {
     assert_eq!(results.lines().skip(1).collect::<Vec<_>>(), expected);
 }
 
-/// Relays connections to `node_address` until the node begins its first response to a POST, and
+const PAIN_FILE: &str = include_str!("../../../../../docs/examples/pain.001.001.09.xml");
+
+/// Pays a file with `contents`. Returns whether that succeeded, and all of its output.
+async fn pay_file(cluster: &Cluster, contents: impl AsRef<[u8]>, options: &str) -> (bool, String) {
+    let path = cluster.directory().join("run.txt");
+    fs::write(&path, contents).unwrap();
+    let output =
+        cluster.run_as_member(0, &format!("pay {options} --file {}", path.display())).await;
+    (output.status.success(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
+}
+
+#[tokio::test]
+async fn pain_file_is_paid_on_its_dates_and_a_reused_id_is_announced() {
+    let cluster = Cluster::start(4).await;
+    let text = PAIN_FILE.replace("NOTPROVIDED", "RENT");
+    // Version 0.1.0 submitted this row without the file's date.
+    let arguments = "pay --id RENT --payee member-2 --amount 99 --reference RF18539007547034";
+    expect_success(cluster.run_as_member(0, arguments).await);
+    let (is_success, output) = pay_file(&cluster, &text, "--yes").await;
+    assert!(is_success && output.contains("only 1 new will be paid, total 1250.50"), "{output}");
+
+    let next_month = text.replace("<Dt>2024-01", "<Dt>2024-02");
+    let (_, output) = pay_file(&cluster, &next_month, "--dry-run").await;
+    assert!(output.contains("nothing new will be paid"), "{output}");
+    let (is_success, output) = pay_file(&cluster, &next_month, "--yes").await;
+    assert!(!is_success && output.contains("line 15 will not be paid"), "{output}");
+
+    let due_time = Timestamp::from_second(Timestamp::now().as_second() + 3_600).unwrap();
+    let later = (text.replace("<EndToEndId>", "<EndToEndId>\u{e4}").replace("UTF-8", "ISO-8859-1"))
+        .replace("<Dt>2024-01-05</Dt>", &format!("<DtTm>{due_time}</DtTm>"));
+    let (is_success, output) = pay_file(&cluster, WINDOWS_1252.encode(&later).0, "--yes").await;
+    assert!(is_success && output.contains("0 saved (total 0.00), 2 scheduled"), "{output}");
+    let client = cluster.create_client(0);
+    let payment = client.call(|node| node.get_payment("\u{e4}RENT")).await.unwrap();
+    assert_eq!(payment.private.process_after, Some(due_time));
+    assert_eq!(get_spent_amount(&cluster).await, 134_950);
+}
+
+#[tokio::test]
+async fn run_warns_of_each_invoice_that_an_earlier_payment_pays() {
+    let cluster = Cluster::start(4).await;
+    let header = "id;payee;amount;invoice;reference;process_after;expires_at\n";
+    let earlier_rows = "a;member-1;1;L\u{c4}-7;;;9999-12-31T23:59:59Z\nb;member-1;2;;Yard rent\n\
+        INV-9;member-1;3\nc;member-1;4;later;;2999-01-01T00:00Z\nd;member-1;5;void;;2999-01-01T00:00Z\n";
+    let bytes = WINDOWS_1252.encode(&format!("{header}{earlier_rows}")).0.into_owned();
+    let (is_success, output) = pay_file(&cluster, &bytes, "--yes").await;
+    assert!(!is_success && output.contains("--encoding"), "{output}");
+    let (is_success, output) = pay_file(&cluster, &bytes, "--yes --encoding windows-1252").await;
+    assert!(is_success, "{output}");
+    expect_success(cluster.run_as_member(0, "cancel --id d").await);
+
+    for (row, expected_id) in [
+        ("member-1;9;la\u{308} 7", Some("a")),
+        ("member-1;2;;YARD RENT", Some("b")),
+        ("member-1;3;inv9", Some("INV-9")),
+        ("member-1;4;later", Some("c")),
+        ("member-1;5;void", None),
+        ("member-2;1;L\u{c4}-7", None),
+        ("member-1;9;;Yard rent", None),
+    ] {
+        let (is_success, output) =
+            pay_file(&cluster, format!("{header}new;{row}\n"), "--dry-run").await;
+        let warning = output.split_once("may pay the same invoice as an earlier payment: id \"");
+        let id = warning.and_then(|(_, rest)| rest.split('"').next());
+        assert!(is_success && id == expected_id, "{row}: {output}");
+    }
+}
+
+/// Relays connections to `node_address` until the node begins its first response to a submission, and
 /// closes that connection instead. To a client, a change of leader has the same effect.
 async fn relay_until_post_response(listener: &TcpListener, node_address: &str) {
     let (mut request, mut response) = (vec![0; 1 << 16], vec![0; 1 << 16]);
@@ -85,7 +155,7 @@ async fn relay_until_post_response(listener: &TcpListener, node_address: &str) {
             tokio::select! {
                 result = client.read(&mut request) => {
                     let Ok(length @ 1..) = result else { break };
-                    is_post |= request.starts_with(b"POST ");
+                    is_post |= request.starts_with(b"POST /v1/payments/");
                     node.write_all(&request[..length]).await.unwrap();
                 }
                 result = node.read(&mut response) => {

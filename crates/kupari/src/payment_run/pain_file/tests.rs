@@ -1,0 +1,214 @@
+use kupari_client::api::{Currency, Member, NewPayment, Priority};
+
+use super::*;
+
+const FILE: &str = include_str!("../../../../../docs/examples/pain.001.001.09.xml");
+const HELSINKI: &str = "EET-2EEST,M3.5.0/3,M10.5.0/4";
+
+fn validate_text(text: &str) -> Result<Validator> {
+    validate_with_template(text, NewPayment::default())
+}
+
+fn validate_with_template(text: &str, template: NewPayment) -> Result<Validator> {
+    let members = (0..3).map(|index| Member { name: format!("member-{index}") });
+    let mut validator = Validator::new("member-0", Currency::DEFAULT, members.collect(), template);
+    read_rows(text, &mut validator, &TimeZone::posix(HELSINKI).unwrap()).map(|()| validator)
+}
+
+#[test]
+fn every_variant_and_every_spelling_of_an_amount_give_the_same_rows() {
+    let expected = [
+        ("INV-88", "member-1", 125_050, "Invoice 88 & leg 2"),
+        ("RUN-7/2", "member-2", 9_900, "RF18539007547034"),
+    ];
+    let namespace = "urn:iso:std:iso:20022:tech:xsd:pain.001.001.09";
+    let date = "<ReqdExctnDt><Dt>2024-01-05</Dt></ReqdExctnDt>";
+    for text in [
+        FILE.to_owned(),
+        FILE.replace("001.001.09", "001.003.03"),
+        FILE.replace("001.001.09", "001.001.12"),
+        FILE.replace(
+            namespace,
+            "http://www.six-interbank-clearing.com/de/pain.001.001.03.ch.02.xsd",
+        ),
+        FILE.replace(namespace, "ISO:pain.001.001.03:APC:STUZZA:payments:004"),
+        FILE.replace("<Document", "<Envelope><AppHdr/><Document") + "</Envelope>",
+        FILE.replace("CstmrCdtTrfInitn", "pain.001.001.02").replace("Ref>", "CdtrRef>"),
+        FILE.replace("member-1", "1234-5678").replace("Pori Warehouse", "member-1"),
+        FILE.replace("001.09", "001.03").replace(date, "<ReqdExctnDt>2024-01-05</ReqdExctnDt>"),
+        FILE.replace("1250.50", "+12<!-- -->50.50000").replace("99.00", "\n 99 "),
+    ] {
+        let validator = validate_text(&text).unwrap();
+        assert_eq!(validator.errors, [""; 0], "{text}");
+        let payments = validator.rows.iter().map(|row| &row.payment);
+        let fields = payments.map(|it| (&*it.id, &*it.payee, it.amount_minor, &*it.reference));
+        assert_eq!(fields.collect::<Vec<_>>(), expected, "{text}");
+    }
+}
+
+#[test]
+fn remittance_fills_each_field_and_drops_no_text() {
+    let create_document = |code: &str, number: &str| {
+        format!(
+            "<RfrdDocInf><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Nb>{number}</Nb></RfrdDocInf>"
+        )
+    };
+    let invoice = create_document("CINV", "88");
+    let untyped = "<RfrdDocInf><Nb>89</Nb></RfrdDocInf>";
+    let additional = "<AddtlRmtInf>shipment S-7</AddtlRmtInf><AddtlRmtInf>leg 2</AddtlRmtInf>";
+    let creditor = "<CdtrRefInf><Ref>RF18</Ref></CdtrRefInf><AddtlRmtInf>late</AddtlRmtInf>";
+    let others = create_document("BOLD", "B-1") + &create_document("CREN", "C-2");
+    for (remittance, expected) in [
+        (
+            format!("<Ustrd>a</Ustrd><Ustrd>b</Ustrd><Strd>{invoice}{additional}</Strd>"),
+            ["a", "b", "88", "S-7", "2"],
+        ),
+        (
+            format!("<Ustrd>a</Ustrd><Strd>{untyped}{creditor}</Strd>"),
+            ["RF18", "a late", "89", "", ""],
+        ),
+        (
+            format!("<Strd>{invoice}</Strd><Strd>{untyped}{others}</Strd>"),
+            ["", "C-2 88 89", "", "B-1", ""],
+        ),
+    ] {
+        let text = FILE.replace("<Ustrd>Invoice 88 &amp; leg 2</Ustrd>", &remittance);
+        let it = validate_text(&text).unwrap().rows.remove(0).payment;
+        assert_eq!([it.reference, it.memo, it.invoice, it.shipment, it.leg], expected);
+    }
+}
+
+#[test]
+fn invalid_element_is_reported_with_its_line() {
+    for (from, to, expected) in [
+        ("<NbOfTxs>2", "<NbOfTxs>3", "line 4: NbOfTxs is \"3\", but there are 2"),
+        ("1349.50</CtrlSum><Initg", "1349.51</CtrlSum><Initg", "line 4: CtrlSum is \"1349.51\""),
+        ("1349.50</CtrlSum>\n", "1</CtrlSum>\n", "line 8: CtrlSum is \"1\""),
+        ("1250.50", "1250.501", "line 15: InstdAmt \"1250.501\": more than two decimal places"),
+        ("1250.50", "1250,50", "line 15: InstdAmt \"1250,50\": expected digits"),
+        ("1250.50", "-1250.50", "line 15: InstdAmt \"-1250.50\": must be greater than 0"),
+        ("</Amt>", "</Amt><Amt/>", "line 15: Amt occurs more than once"),
+        ("<Id>member-1", "<Id>member-9", "line 15: payee \"member-9\" is not a member"),
+        ("EUR\">1250", "USD\">1250", "line 15: currency is \"USD\", but the network's"),
+        ("EUR\">99", "SEK\">99", "line 22: currency is \"SEK\""),
+        ("NOTPROVIDED<", "INV-88<", "line 22: id \"INV-88\" is also on line 15"),
+        ("<Id>member-0", "<Id>member-2", "line 8: the debtor is \"member-2\""),
+        ("<Dbtr><Nm>Oulu Freight", "<Dbtr><Nm>MEMBER-2", "line 8: the debtor is \"member-2\""),
+        ("Pori Warehouse", "member-2", "line 15: the creditor is both"),
+        ("<Dt>2024-01-05", "<Dt>05.01.2999", "line 8: ReqdExctnDt \"05.01.2999\" is not"),
+        ("<Dt>2024-01-05</Dt>", "<Date>2999-01-05</Date>", "line 8: ReqdExctnDt must have"),
+        (">TRF<", ">CHK<", "line 8: PmtMtd is \"CHK\""),
+    ] {
+        let errors = validate_text(&FILE.replacen(from, to, 1)).unwrap().errors;
+        assert!(errors.len() == 1 && errors[0].starts_with(expected), "{to}: {errors:?}");
+    }
+}
+
+fn read_first_payment(text: &str) -> NewPayment {
+    let mut validator = validate_text(text).unwrap();
+    assert_eq!(validator.errors, [""; 0], "{text}");
+    validator.rows.remove(0).payment
+}
+
+#[test]
+fn execution_date_or_time_schedules_the_payment() {
+    for (element, expected) in [
+        ("<Dt>2030-01-05</Dt>", "2030-01-04T22:00Z"),
+        ("2030-07-05", "2030-07-04T21:00Z"),
+        ("<Dt>2030-01-05-05:00</Dt>", "2030-01-05T05:00Z"),
+        ("<DtTm>2030-01-05T18:00:00Z</DtTm>", "2030-01-05T18:00Z"),
+        ("<DtTm>2030-01-05T18:00:00.000</DtTm>", "2030-01-05T16:00Z"),
+    ] {
+        let payment = read_first_payment(&FILE.replace("<Dt>2024-01-05</Dt>", element));
+        assert_eq!(payment.process_after, Some(expected.parse().unwrap()), "{element}");
+    }
+}
+
+#[test]
+fn process_after_can_only_delay_the_execution_date() {
+    for (time, expected) in
+        [("2024-01-03T09:00Z", "2024-01-04T22:00Z"), ("2024-01-05T09:00Z", "2024-01-05T09:00Z")]
+    {
+        let template = NewPayment { process_after: time.parse().ok(), ..NewPayment::default() };
+        let rows = validate_with_template(FILE, template).unwrap().rows;
+        assert_eq!(rows[0].payment.process_after, Some(expected.parse().unwrap()), "{time}");
+    }
+}
+
+#[test]
+fn priority_of_a_transaction_overrides_that_of_its_group() {
+    let text = FILE
+        .replace("</PmtMtd>", "</PmtMtd><PmtTpInf><InstrPrty>HIGH</InstrPrty></PmtTpInf>")
+        .replacen("</PmtId>", "</PmtId><PmtTpInf><InstrPrty>NORM</InstrPrty></PmtTpInf>", 1);
+    let rows = validate_text(&text).unwrap().rows;
+    assert!(rows.iter().map(|row| row.payment.priority).eq([Priority::Normal, Priority::High]));
+}
+
+#[test]
+fn ids_need_not_survive_a_spreadsheet() {
+    for id in ["24.001", "1001.0", "+358-1"] {
+        assert_eq!(read_first_payment(&FILE.replace("INV-88", id)).id, id);
+    }
+}
+
+#[test]
+fn misspelled_account_does_not_fall_back_to_the_name() {
+    let text = FILE.replace("member-1", "member-9").replace("Pori Warehouse", "member-1");
+    assert_eq!(
+        validate_text(&text).unwrap().errors,
+        ["line 15: payee \"member-9\" is not a member"]
+    );
+}
+
+#[test]
+fn many_invoices_fill_the_reference_and_the_memo_and_the_rest_is_a_warning() {
+    for (invoice_count, expected_count, warning_count) in [(12, 12, 0), (30, 18, 1)] {
+        let numbers: Vec<_> =
+            (0..invoice_count).map(|index| format!("INV-2024-{index:05}")).collect();
+        let elements = numbers
+            .iter()
+            .map(|number| format!("<Strd><RfrdDocInf><Nb>{number}</Nb></RfrdDocInf></Strd>"));
+        let text =
+            FILE.replace("<Ustrd>Invoice 88 &amp; leg 2</Ustrd>", &elements.collect::<String>());
+        let NewPayment { reference, memo, .. } = read_first_payment(&text);
+        assert_eq!(format!("{reference} {memo}"), numbers[..expected_count].join(" "));
+        assert_eq!(validate_text(&text).unwrap().warnings.len(), warning_count);
+    }
+}
+
+#[test]
+fn declaration_names_the_encoding() {
+    for (label, expected) in
+        [("ISO-8859-15", "ISO-8859-15"), ("latin1", "windows-1252"), ("utf-16", "UTF-8")]
+    {
+        let encoding = find_declared_encoding(FILE.replace("UTF-8", label).as_bytes()).unwrap();
+        assert_eq!(encoding.unwrap().name(), expected);
+    }
+    assert!(find_declared_encoding(FILE.replace("UTF-8", "EBCDIC").as_bytes()).is_err());
+    assert_eq!(find_declared_encoding(b"id,payee,amount\n\xe4").unwrap(), None);
+}
+
+#[test]
+fn fuzz_pain_file() {
+    let sum_amounts = |it: &Validator| it.rows.iter().map(|row| row.payment.amount_minor).sum();
+    let expected: u64 = sum_amounts(&validate_text(FILE).unwrap());
+    for text in kupari_types::testing::iter_text_mutations(FILE) {
+        // The control sum catches any change to an amount.
+        if let Some(valid_file) = validate_text(&text).ok().filter(|it| it.errors.is_empty()) {
+            assert_eq!(sum_amounts(&valid_file), expected, "{text:?}");
+        }
+    }
+}
+
+#[test]
+fn unusable_file_names_the_cause() {
+    for (text, expected) in [
+        (FILE[..FILE.len() / 2].to_owned(), "invalid XML"),
+        (FILE.replace("pain.001.001.09", "pain.008.001.08"), "pain.008.001.08"),
+        (FILE.replacen("<NbOfTxs>2</NbOfTxs>", "", 1), "NbOfTxs is missing"),
+        (FILE.replace("<Document", "<!DOCTYPE a [<!ENTITY b \"c\">]><Document"), "DTD"),
+    ] {
+        let error = format!("{:#}", validate_text(&text).err().expect(expected));
+        assert!(error.contains(expected), "{error}");
+    }
+}

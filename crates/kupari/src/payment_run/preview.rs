@@ -1,0 +1,144 @@
+//! What a run would pay, given the member's earlier payments.
+
+use std::fmt;
+
+use anyhow::Result;
+use kupari_client::MemberClient;
+use kupari_client::amount::{format_decimal, minor_units};
+use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
+use serde::Serialize;
+
+use super::Row;
+use super::submit::compute_chunk_row_count;
+
+/// Returns the member's check of each of `rows`.
+pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<PaymentCheck>> {
+    let mut checks = Vec::with_capacity(rows.len());
+    for chunk in rows.chunks(compute_chunk_row_count(rows)) {
+        let payments: Vec<_> = chunk.iter().map(|row| row.payment.clone()).collect();
+        checks.extend(client.call(|node| node.check_payments(&payments)).await?);
+    }
+    Ok(checks)
+}
+
+/// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
+/// the file said. Restores those in the rows that it submitted, so that they repeat without a
+/// conflict. Returns whether any row has changed.
+pub fn restore_submitted_options(
+    rows: &mut [Row],
+    checks: &[PaymentCheck],
+    template: &NewPayment,
+) -> bool {
+    let (options, mut has_changed) = ((template.priority, template.process_after), false);
+    for (Row { payment, .. }, check) in rows.iter_mut().zip(checks) {
+        if let Some(ListedPayment { private, .. }) = check.existing.as_deref()
+            && (private.priority, private.process_after) == options
+        {
+            has_changed |= (payment.priority, payment.process_after) != options;
+            (payment.priority, payment.process_after) = options;
+        }
+    }
+    has_changed
+}
+
+/// The figures that the user confirms.
+#[derive(Serialize)]
+pub struct Preview {
+    payer: String,
+    currency: Currency,
+    payment_count: usize,
+    #[serde(with = "minor_units")]
+    pub total_minor: u128,
+    /// The rows that the run would add to the member's payments.
+    new_count: usize,
+    #[serde(with = "minor_units")]
+    pub new_minor: u128,
+    /// The new rows that are due later.
+    scheduled_count: usize,
+    /// The new rows that seem to pay an invoice again.
+    duplicate_count: usize,
+}
+
+impl Preview {
+    pub fn new(payer: String, currency: Currency, rows: &[Row], checks: &[PaymentCheck]) -> Self {
+        let is_new = |check: &PaymentCheck| check.existing.is_none() && check.error.is_none();
+        let new_rows =
+            || rows.iter().zip(checks).filter_map(|(row, check)| is_new(check).then_some(row));
+        let get_amount = |row: &Row| u128::from(row.payment.amount_minor);
+        let now = Some(Timestamp::now());
+        Self {
+            payer,
+            currency,
+            payment_count: rows.len(),
+            total_minor: rows.iter().map(get_amount).sum(),
+            new_count: new_rows().count(),
+            new_minor: new_rows().map(get_amount).sum(),
+            scheduled_count: new_rows().filter(|row| row.payment.process_after > now).count(),
+            duplicate_count: checks.iter().filter(|check| check.duplicate_of.is_some()).count(),
+        }
+    }
+}
+
+impl fmt::Display for Preview {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { payer, currency, payment_count, new_count, .. } = self;
+        let [total, new_total] = [self.total_minor, self.new_minor].map(format_decimal);
+        write!(formatter, "{payment_count} payments from {payer}, total {total} {currency}")?;
+        if *new_count == 0 {
+            write!(formatter, "; every id was submitted before, so nothing new will be paid")?;
+        } else if new_count < payment_count {
+            let used_count = payment_count - new_count;
+            write!(
+                formatter,
+                "; {used_count} ids were submitted before, so only {new_count} new will be paid, \
+                total {new_total} {currency}"
+            )?;
+        }
+        if self.scheduled_count > 0 {
+            write!(formatter, " ({} scheduled for later)", self.scheduled_count)?;
+        }
+        if self.duplicate_count > 0 {
+            write!(formatter, "; {} may pay an invoice twice", self.duplicate_count)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns a warning for each row that the run will not pay.
+pub fn describe_unpayable_rows(rows: &[Row], checks: &[PaymentCheck]) -> Vec<String> {
+    let describe_row = |(Row { line, .. }, check): (&Row, &PaymentCheck)| {
+        let earlier = check.existing.as_deref().map(describe_payment);
+        Some(match (&check.error, earlier) {
+            (None, earlier) => format!(
+                "line {line} was already submitted, and will not be paid again: {}",
+                earlier?
+            ),
+            (Some(problem), None) => format!("line {line} will not be paid: {}", problem.detail),
+            (Some(problem), Some(earlier)) => format!(
+                "line {line} will not be paid: {}, already submitted: {earlier}",
+                problem.detail
+            ),
+        })
+    };
+    rows.iter().zip(checks).filter_map(describe_row).collect()
+}
+
+/// Returns a warning for each row that seems to repeat an earlier payment under a new id.
+pub fn describe_duplicate_rows(rows: &[Row], checks: &[PaymentCheck]) -> Vec<String> {
+    let describe_row = |(Row { line, .. }, check): (&Row, &PaymentCheck)| {
+        let earlier = describe_payment(check.duplicate_of.as_deref()?);
+        Some(format!("line {line} may pay the same invoice as an earlier payment: {earlier}"))
+    };
+    rows.iter().zip(checks).filter_map(describe_row).collect()
+}
+
+fn describe_payment(payment: &ListedPayment) -> String {
+    let ListedPayment { currency, payee, status, timestamp, details, .. } = payment;
+    let id = payment.id.as_deref().unwrap_or_default();
+    let invoice = match details.invoice.as_str() {
+        "" => String::new(),
+        invoice => format!(", invoice {invoice:?}"),
+    };
+    let amount = format_decimal(payment.amount_minor);
+    format!("id {id:?}{invoice}, {amount} {currency} to {payee}, {status}, {timestamp:.0}")
+}
