@@ -3,38 +3,29 @@
 //! Money is spendable as soon as its batch is applied. Only the event waits: for the remittance,
 //! which the payer sends separately, and for earlier payments that a merged cut skipped.
 
+mod early;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, Receipt, RemittanceProof};
 
+use self::early::{EarlyRemittances, estimate_memory_bytes};
 use super::backfill::Backfill;
 use super::context::Context;
-use super::fetch_queue::FetchReason;
 use super::recent::AppliedBatch;
 use crate::api::MissingRange;
 use crate::message::Direction::Incoming;
 use crate::state::Record;
 
-/// How many batches beyond its head a payer's remittances are kept for.
-const EARLY_INDEX_WINDOW: u64 = 4;
-/// The memory that one payer can always use.
-const PAYER_BYTES: usize = 64 << 10;
-/// The memory that all payers together can use beyond that.
-const SHARED_BYTES: usize = 32 << 20;
+/// The memory for payments that wait for earlier ones, or for their remittances.
+const MAX_UNDELIVERED_BYTES: usize = 32 << 20;
 
 /// An applied batch that pays the member.
 pub(super) struct IncomingBatch {
     pub applied: AppliedBatch,
     /// The payer's total for the member before this batch.
     pub total_before: u64,
-}
-
-struct EarlyRemittances {
-    proof: RemittanceProof,
-    byte_count: usize,
-    /// When the payer is asked for the certificate, if it has not arrived.
-    fetch_ms: u64,
 }
 
 struct Undelivered {
@@ -44,11 +35,9 @@ struct Undelivered {
     applied_ms: u64,
 }
 
-/// A payer with remittances or payments that are not in the history yet.
+/// A payer with payments that are not in the history yet.
 #[derive(Default)]
 struct Inbox {
-    /// By batch index: remittances that arrived before their batch was applied, as most do.
-    early: BTreeMap<u64, EarlyRemittances>,
     undelivered: VecDeque<Undelivered>,
     /// The sum of their sizes. The queue is long while the feed catches up.
     undelivered_bytes: usize,
@@ -59,8 +48,9 @@ struct Inbox {
 
 pub(super) struct Feed {
     inboxes: BTreeMap<MemberId, Inbox>,
-    /// Set while the inboxes hold only remittances whose batches are not applied. They then need no
-    /// scan before the cut version changes, or before this deadline.
+    early: EarlyRemittances,
+    /// Set while there is no inbox. Nothing then needs a scan before the cut version changes, or before
+    /// this deadline.
     idle: Option<(u64, u64)>,
 }
 
@@ -68,16 +58,9 @@ impl Feed {
     pub fn new(context: &Context) -> Self {
         Self {
             inboxes: context.committee.members().map(|payer| (payer, Inbox::default())).collect(),
+            early: EarlyRemittances::new(context.committee.member_count()),
             idle: None,
         }
-    }
-
-    /// Returns whether `payer` may use `byte_count` more. What is dropped can be fetched again.
-    fn has_room(&self, payer: MemberId, byte_count: usize) -> bool {
-        let payer_bytes = self.inboxes.get(&payer).map_or(0, Inbox::get_byte_count);
-        payer_bytes + byte_count <= PAYER_BYTES
-            || self.inboxes.values().map(Inbox::get_byte_count).sum::<usize>() + byte_count
-                <= SHARED_BYTES
     }
 
     pub fn handle_remittances(
@@ -88,15 +71,10 @@ impl Feed {
         proof: RemittanceProof,
         certificate_timeout_ms: u64,
     ) {
-        let byte_count = get_encoded_size(&proof);
-        let head_index = context.state().cut().get_index(payer);
-        if index <= head_index + EARLY_INDEX_WINDOW && self.has_room(payer, byte_count) {
-            let fetch_ms = context.now_ms() + certificate_timeout_ms;
-            let early = EarlyRemittances { proof, byte_count, fetch_ms };
-            self.inboxes.entry(payer).or_default().early.insert(index, early);
-            let idle = self.idle.filter(|_| index > head_index);
-            self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(fetch_ms)));
-        }
+        let fetch_ms = context.now_ms() + certificate_timeout_ms;
+        self.early.insert_proof(context, (payer, index), proof, fetch_ms);
+        let idle = self.idle.filter(|_| index > context.state().cut().get_index(payer));
+        self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(fetch_ms)));
     }
 
     pub fn advance(&mut self, context: &mut Context, backfill: &mut Backfill) {
@@ -114,40 +92,44 @@ impl Feed {
             let head = applied.head.as_ref().clone();
             let receipt = Receipt::new(head, applied.batch.payments(), context.member);
             let (payer, byte_count) = (receipt.payer(), get_encoded_size(&receipt));
-            let has_room = self.has_room(payer, byte_count);
-            let inbox = self.inboxes.entry(payer).or_default();
-            let applied_ms = context.now_ms();
-            if has_room {
-                inbox.undelivered_bytes += byte_count;
-                inbox.undelivered.push_back(Undelivered {
-                    receipt,
-                    total_before,
-                    byte_count,
-                    applied_ms,
-                });
-            }
+            let (inbox, applied_ms) = (self.inboxes.entry(payer).or_default(), context.now_ms());
+            inbox.undelivered_bytes += byte_count;
+            inbox.undelivered.push_back(Undelivered {
+                receipt,
+                total_before,
+                byte_count,
+                applied_ms,
+            });
         }
-        self.inboxes.retain(|&payer, inbox| inbox.advance(context, backfill, payer));
-        let is_covered = |&payer| context.state().get_uncovered_amount(Incoming, payer) == 0;
-        self.idle = self.inboxes.keys().all(is_covered).then(|| {
-            let early = self.inboxes.values().flat_map(|inbox| inbox.early.values());
-            (context.cut_version(), early.map(|it| it.fetch_ms).min().unwrap_or(u64::MAX))
+        self.early.attach_proofs(context, |(payer, index), proof| {
+            self.inboxes.get_mut(&payer).is_some_and(|inbox| inbox.attach_remittances(index, proof))
         });
+        self.inboxes.retain(|&payer, inbox| inbox.advance(context, backfill, payer));
+        self.limit_memory();
+        let deadline_ms = self.early.advance(context);
+        self.idle = self.inboxes.is_empty().then_some((context.cut_version(), deadline_ms));
+    }
+
+    /// Shortens the longest inbox. Payments that need not wait have left already, so a payer that
+    /// withholds details cannot displace them. What is dropped is fetched again.
+    fn limit_memory(&mut self) {
+        while self.inboxes.values().map(|inbox| inbox.undelivered_bytes).sum::<usize>()
+            > MAX_UNDELIVERED_BYTES
+            && let Some(inbox) =
+                self.inboxes.values_mut().max_by_key(|inbox| inbox.undelivered_bytes)
+            && let Some(dropped) = inbox.undelivered.pop_back()
+        {
+            inbox.undelivered_bytes -= dropped.byte_count;
+        }
     }
 }
 
 impl Inbox {
-    fn get_byte_count(&self) -> usize {
-        self.undelivered_bytes + self.early.values().map(|early| early.byte_count).sum::<usize>()
-    }
-
     /// Returns whether anything is still outstanding.
     fn advance(&mut self, context: &mut Context, backfill: &mut Backfill, payer: MemberId) -> bool {
-        self.attach_remittances(context, payer);
         self.deliver_ready(context, backfill, payer);
         if context.state().get_uncovered_amount(Incoming, payer) == 0 {
-            (self.undelivered, self.undelivered_bytes) = Default::default();
-            return !self.early.is_empty();
+            return false;
         }
         let stalled_since_ms = backfill.require_incoming(context, payer);
         if self.is_suspended {
@@ -165,25 +147,18 @@ impl Inbox {
         true
     }
 
-    fn attach_remittances(&mut self, context: &mut Context, payer: MemberId) {
-        let head_index = context.state().cut().get_index(payer);
-        for (index, early) in self.early.extract_if(..=head_index, |_, _| true) {
-            let has_index = |it: &&mut Undelivered| it.receipt.certified.header.index == index;
-            if let Some(undelivered) = self.undelivered.iter_mut().rev().find(has_index)
-                && undelivered.receipt.remittances.is_none()
-                && undelivered.receipt.matches_remittances(&early.proof)
-            {
-                undelivered.receipt.remittances = Some(early.proof);
-                undelivered.byte_count += early.byte_count;
-                self.undelivered_bytes += early.byte_count;
-            }
+    /// Returns whether `proof` has the missing remittances of the batch at `index`.
+    fn attach_remittances(&mut self, index: u64, proof: RemittanceProof) -> bool {
+        let has_index = |batch: &&mut Undelivered| batch.receipt.certified.header.index == index;
+        let Some(batch) = self.undelivered.iter_mut().rfind(has_index) else { return false };
+        if batch.receipt.remittances.is_some() || !batch.receipt.matches_remittances(&proof) {
+            return false;
         }
-        for (&index, early) in &mut self.early {
-            if context.poll_deadline(early.fetch_ms) {
-                early.fetch_ms = u64::MAX;
-                context.fetch_queue.push(payer, FetchReason::Heads(vec![(payer, index)]));
-            }
-        }
+        let byte_count = estimate_memory_bytes(&proof);
+        batch.receipt.remittances = Some(proof);
+        batch.byte_count += byte_count;
+        self.undelivered_bytes += byte_count;
+        true
     }
 
     fn deliver_ready(&mut self, context: &mut Context, backfill: &Backfill, payer: MemberId) {

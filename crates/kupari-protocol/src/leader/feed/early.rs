@@ -1,0 +1,174 @@
+//! Remittances that arrived before their batch was applied, as most do.
+//!
+//! They cannot be verified yet, so they expire, and a payer is charged for their memory until they
+//! prove genuine. When the memory is full, the payer with the highest charge loses its own. Whatever
+//! is dropped can be fetched again.
+
+use std::collections::BTreeMap;
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{MAX_BATCH_PAYMENTS, MemberId, Remittance, RemittanceProof, Usage};
+
+use crate::leader::context::Context;
+use crate::leader::fetch_queue::FetchReason;
+
+/// How many batches beyond its head a payer's remittances are kept for.
+const INDEX_WINDOW: u64 = 4;
+const MAX_MEMORY_BYTES: usize = 32 << 20;
+const LIFETIME_MS: u64 = 20_000;
+
+struct Entry {
+    proof: RemittanceProof,
+    memory_bytes: usize,
+    /// When the payer is asked for the certificate, if it has not arrived.
+    fetch_ms: u64,
+    expires_at_ms: u64,
+}
+
+pub(super) struct EarlyRemittances {
+    /// By payer and batch index.
+    entries: BTreeMap<(MemberId, u64), Entry>,
+    memory_bytes: usize,
+    unverified_bytes: Usage,
+}
+
+impl EarlyRemittances {
+    pub fn new(member_count: usize) -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            memory_bytes: 0,
+            unverified_bytes: Usage::new(member_count),
+        }
+    }
+
+    pub fn insert_proof(
+        &mut self,
+        context: &Context,
+        key: (MemberId, u64),
+        proof: RemittanceProof,
+        fetch_ms: u64,
+    ) {
+        let ((payer, index), now_ms) = (key, context.now_ms());
+        let memory_bytes = estimate_memory_bytes(&proof);
+        if index > context.state().cut().get_index(payer) + INDEX_WINDOW
+            || proof.group.remittances.len() > MAX_BATCH_PAYMENTS
+        {
+            return;
+        }
+        self.remove_entry(key);
+        self.entries.insert(
+            key,
+            Entry { proof, memory_bytes, fetch_ms, expires_at_ms: now_ms + LIFETIME_MS },
+        );
+        self.memory_bytes += memory_bytes;
+        self.unverified_bytes.add_units(now_ms, payer, memory_bytes as i64);
+        while self.memory_bytes > MAX_MEMORY_BYTES
+            && let Some(&key) = self
+                .entries
+                .keys()
+                .max_by_key(|(payer, _)| self.unverified_bytes.get_units(now_ms, *payer))
+        {
+            self.remove_entry(key);
+        }
+    }
+
+    /// Passes the proofs of applied batches to `attach`, which returns whether a proof is genuine.
+    pub fn attach_proofs(
+        &mut self,
+        context: &Context,
+        mut attach: impl FnMut((MemberId, u64), RemittanceProof) -> bool,
+    ) {
+        let cut = context.state().cut();
+        for (key, entry) in
+            self.entries.extract_if(.., |&(payer, index), _| index <= cut.get_index(payer))
+        {
+            self.memory_bytes -= entry.memory_bytes;
+            if attach(key, entry.proof) {
+                self.unverified_bytes.add_units(
+                    context.now_ms(),
+                    key.0,
+                    -(entry.memory_bytes as i64),
+                );
+            }
+        }
+    }
+
+    /// Asks for the certificates that are overdue, and drops expired proofs. Returns the next deadline.
+    pub fn advance(&mut self, context: &mut Context) -> u64 {
+        let mut deadline_ms = u64::MAX;
+        self.entries.retain(|&(payer, index), entry| {
+            if entry.fetch_ms <= context.now_ms() {
+                entry.fetch_ms = u64::MAX;
+                context.fetch_queue.push(payer, FetchReason::Heads(vec![(payer, index)]));
+            }
+            if entry.expires_at_ms <= context.now_ms() {
+                self.memory_bytes -= entry.memory_bytes;
+                return false;
+            }
+            deadline_ms = deadline_ms.min(entry.fetch_ms).min(entry.expires_at_ms);
+            true
+        });
+        context.wake_at(deadline_ms);
+        deadline_ms
+    }
+
+    fn remove_entry(&mut self, key: (MemberId, u64)) {
+        self.memory_bytes -= self.entries.remove(&key).map_or(0, |entry| entry.memory_bytes);
+    }
+}
+
+/// A short remittance is several times larger in memory than encoded.
+pub(super) fn estimate_memory_bytes(proof: &RemittanceProof) -> usize {
+    let item_bytes = size_of::<Remittance>() + size_of::<[String; 4]>();
+    size_of::<Entry>() + get_encoded_size(proof) + item_bytes * proof.group.remittances.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::RemittanceSet;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    fn create_proof(remittance_count: usize) -> RemittanceProof {
+        let remittance = Remittance::default();
+        let remittances = std::iter::repeat_n((MemberId(0), &remittance), remittance_count);
+        RemittanceSet::new(&[0; 16], remittances).into_proofs().next().unwrap().1
+    }
+
+    #[test]
+    fn unverified_remittances_are_bounded_expire_and_do_not_displace_another_payers() {
+        let mut context = Context::from_test_network(&TestNetwork::new(300, 0));
+        let (mut early, honest_key) = (EarlyRemittances::new(300), (MemberId(299), 1));
+        let filler = create_proof(600);
+        let fill_memory = |early: &mut EarlyRemittances, context: &Context| {
+            for key in (1..100)
+                .flat_map(|payer| (1..=2 * INDEX_WINDOW).map(move |index| (MemberId(payer), index)))
+            {
+                early.insert_proof(context, key, filler.clone(), u64::MAX);
+                assert!(early.memory_bytes <= MAX_MEMORY_BYTES);
+            }
+            assert!(early.memory_bytes > MAX_MEMORY_BYTES * 99 / 100);
+        };
+        for _ in 0..5 {
+            fill_memory(&mut early, &context);
+            context.now.monotonic_ms += LIFETIME_MS / 2;
+        }
+        early.insert_proof(&context, honest_key, create_proof(10_000), u64::MAX);
+        early.insert_proof(
+            &context,
+            (MemberId(100), 1),
+            create_proof(MAX_BATCH_PAYMENTS + 1),
+            u64::MAX,
+        );
+        fill_memory(&mut early, &context);
+        assert!(
+            early.entries.contains_key(&honest_key)
+                && !early.entries.contains_key(&(MemberId(100), 1))
+        );
+
+        context.now.monotonic_ms += LIFETIME_MS;
+        assert_eq!(early.advance(&mut context), u64::MAX);
+        assert_eq!((early.entries.len(), early.memory_bytes), (0, 0));
+    }
+}
