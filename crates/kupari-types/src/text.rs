@@ -16,10 +16,35 @@ pub fn normalize_text(text: &str) -> Cow<'_, str> {
     ComposingNormalizerBorrowed::new_nfc().normalize(text)
 }
 
+/// Returns the NFC form unless it is `text` itself.
+pub fn find_other_normal_form(text: &str) -> Option<String> {
+    match normalize_text(text) {
+        Cow::Owned(normalized) if normalized != text => Some(normalized),
+        _ => None,
+    }
+}
+
+/// Returns the NFD form.
+pub fn decompose_text(text: &str) -> Cow<'_, str> {
+    DecomposingNormalizerBorrowed::new_nfd().normalize(text)
+}
+
+/// Returns whether another text may be canonically equivalent to `text`. Only three ASCII characters
+/// have an equivalent, such as the Kelvin sign.
+pub fn may_have_equivalent(text: &str) -> bool {
+    text.bytes().any(|byte| matches!(byte, b'K' | b';' | b'`' | 0x80..))
+}
+
 /// Returns whether two texts are canonically equivalent.
 pub fn is_equivalent(left: &str, right: &str) -> bool {
     // Most texts are empty, and `memcmp` with AVX-512 is slow on their dangling pointers.
-    left.len() + right.len() == 0 || left == right || normalize_text(left) == normalize_text(right)
+    if left.len() + right.len() == 0 || left == right {
+        return true;
+    }
+    // Normalization never changes ASCII digits, and the ids of one batch mostly differ in the last.
+    let [left_digits, right_digits] =
+        [left, right].map(|text| text.bytes().rev().filter(u8::is_ascii_digit));
+    left_digits.eq(right_digits) && normalize_text(left) == normalize_text(right)
 }
 
 /// Returns the form for Unicode's compatibility caseless matching, in which `STRASSE` equals
@@ -74,6 +99,13 @@ mod tests {
                 simplify_text(left) == simplify_text(right),
             ];
             assert_eq!(actual, expected, "{left:?} and {right:?}");
+        }
+    }
+
+    #[test]
+    fn every_normalized_character_may_have_an_equivalent() {
+        for text in ('\u{80}'..=char::MAX).map(String::from) {
+            assert!(may_have_equivalent(&normalize_text(&text)), "{text:?}");
         }
     }
 

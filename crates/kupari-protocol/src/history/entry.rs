@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signature;
 use kupari_types::encoding::{DeltaCodec, get_encoded_size};
+use kupari_types::text::find_other_normal_form;
 use kupari_types::{
     CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceSet,
 };
@@ -141,6 +142,11 @@ pub(super) fn create_cancelled_id_key(id: &str) -> Vec<u8> {
     [&b"c"[..], &create_id_key(id)].concat()
 }
 
+/// Returns the key of an id that is not in NFC, whose NFC form is `normalized_id`.
+pub(super) fn create_spelling_key(normalized_id: &str) -> Vec<u8> {
+    [b"n", normalized_id.as_bytes()].concat()
+}
+
 /// Returns the key of a batch or, with a `payee`, of that payee's part of it. Keys sort by payer
 /// and then by sequence number, so the batch of a payment is the first key at or after its number.
 pub(super) fn create_batch_key(payer: MemberId, last_sequence: u64, payee: MemberId) -> Vec<u8> {
@@ -214,13 +220,17 @@ impl HistoryEntry {
 
     /// Returns the keys under which a [`HistoryStore`](super::HistoryStore) indexes this entry.
     pub fn get_index_keys(&self) -> Vec<Vec<u8>> {
+        let ids = self.get_payment_ids();
+        let normalized_ids = ids.iter().copied().filter_map(find_other_normal_form);
+        let spelling_keys = normalized_ids.map(|id| create_spelling_key(&id));
+        let id_keys = ids.iter().copied().map(create_id_key).chain(spelling_keys);
         if let HistoryBody::CancelledId(id) = &self.body {
-            return vec![create_id_key(id), create_cancelled_id_key(id)];
+            return id_keys.chain([create_cancelled_id_key(id)]).collect();
         }
         let batch_keys = self.iter_headers().map(|header| {
             let payee = self.get_receipts().first().map_or(header.payer, |receipt| receipt.payee);
             create_batch_key(header.payer, header.next_sequence().saturating_sub(1), payee)
         });
-        self.get_payment_ids().into_iter().map(create_id_key).chain(batch_keys).collect()
+        id_keys.chain(batch_keys).collect()
     }
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 
 use kupari_types::encoding::get_encoded_size;
+use kupari_types::text::is_equivalent;
 use kupari_types::{Header, MemberId, Receipt, SignedHeader, Transfer};
 
-use super::entry::{create_batch_key, create_cancelled_id_key, create_id_key};
+use super::entry::{create_batch_key, create_cancelled_id_key, create_id_key, create_spelling_key};
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdState};
 use crate::api::{
     Cursor, EVENT_BYTES, Event, EventBody, PaymentRequest, PaymentStatus, PaymentView,
@@ -124,6 +125,17 @@ pub(crate) fn find_id_state(history: &mut dyn HistoryStore, id: &str) -> io::Res
         latest if latest == history.find(&create_cancelled_id_key(id))? => IdState::Cancelled,
         Some(_) => IdState::Used,
     })
+}
+
+/// Returns an id of the history that is another spelling of `normalized_id`.
+pub(crate) fn find_id_spelling(
+    history: &mut dyn HistoryStore,
+    normalized_id: &str,
+) -> io::Result<Option<String>> {
+    let Some(start) = history.find(&create_spelling_key(normalized_id))? else { return Ok(None) };
+    let (entry, _) = history.read(start)?;
+    let mut ids = entry.get_payment_ids().into_iter();
+    Ok(ids.find(|id| is_equivalent(id, normalized_id)).map(str::to_owned))
 }
 
 /// Returns the finished own payments among `ids`. Reads and scans each entry once.

@@ -114,7 +114,7 @@ impl Clients {
         context: &mut Context,
         committed: &mut Committed<'_>,
         origin: Origin,
-        request: Request,
+        mut request: Request,
     ) -> io::Result<()> {
         let stages = [context.state().recovery(), committed.state.recovery()];
         if !stages.into_iter().flatten().all(|stage| is_allowed_in_recovery(&request, stage)) {
@@ -133,7 +133,7 @@ impl Clients {
             Request::GetEvents { after, limit, .. } => {
                 Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
             }
-            Request::Cancel { ref id } => {
+            Request::Cancel { ref mut id } => {
                 cancel_payment(context, committed, id)?;
                 Work::Other(request)
             }
@@ -145,7 +145,12 @@ impl Clients {
                 reconcile_payee(context, payee);
                 Work::Other(request)
             }
-            Request::Confirm { ref id } => {
+            Request::GetPayment { ref mut id } => {
+                context.ids.resolve_id(committed.history, id)?;
+                Work::Other(request)
+            }
+            Request::Confirm { ref mut id } => {
+                context.ids.resolve_id(committed.history, id)?;
                 confirm_payment(context, id);
                 Work::Other(request)
             }

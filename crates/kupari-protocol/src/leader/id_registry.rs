@@ -4,38 +4,92 @@
 //! history's index has it. Nothing in between moves it, so the answer does not depend on how far the
 //! payment has got, nor on the order in which certificates, commits and requests arrive. Only the
 //! leader accepts payments, so no id is accepted twice.
+//!
+//! Ids that differ only in Unicode normalization are spellings of one id. The first is stored, and
+//! [`IdRegistry::resolve_id`] puts it into each later request, so all other code compares bytes.
 
+use std::borrow::Cow;
 use std::io;
 
 use hashbrown::HashMap;
+use kupari_types::MAX_ID_BYTES;
+use kupari_types::text::{
+    decompose_text, find_other_normal_form, may_have_equivalent, normalize_text,
+};
 
-use crate::history::query::find_id_state;
+use crate::history::query::{find_id_spelling, find_id_state};
 use crate::history::{HistoryEntry, HistoryStore, IdState};
 use crate::state::Outbox;
 
 pub(crate) struct IdRegistry {
     /// The ids whose latest state the history's index does not have yet.
     unindexed: HashMap<Box<str>, IdState>,
+    /// Those of them that are not in NFC, by their NFC form.
+    spellings: HashMap<String, String>,
 }
 
 impl IdRegistry {
     /// `outbox` is the state after the whole log, and `unapplied_entries` are what the log has yet
     /// to add to the history.
     pub fn new(outbox: &Outbox, unapplied_entries: &[HistoryEntry]) -> Self {
-        let payments = outbox.list_payments(0, false, usize::MAX).into_iter();
-        let unindexed = payments.map(|(_, payment)| (payment.id().into(), IdState::Used)).collect();
-        let mut registry = Self { unindexed };
+        let mut registry = Self { unindexed: HashMap::new(), spellings: HashMap::new() };
+        for (_, payment) in outbox.list_payments(0, false, usize::MAX) {
+            registry.note_accepted(payment.id());
+        }
         unapplied_entries.iter().for_each(|entry| registry.note_recorded(entry));
         registry
     }
 
-    pub fn find_state(&self, history: &mut dyn HistoryStore, id: &str) -> io::Result<IdState> {
+    /// Returns the state of `id`, and replaces it with the spelling that is in use, if one is.
+    pub fn resolve_id(
+        &self,
+        history: &mut dyn HistoryStore,
+        id: &mut String,
+    ) -> io::Result<IdState> {
+        if id.len() > MAX_ID_BYTES {
+            return Ok(IdState::Unused);
+        }
+        // Version 0.1.0 may have accepted several spellings, each of which keeps its own payment.
+        let state = self.find_state(history, id)?;
+        if state != IdState::Unused || !may_have_equivalent(id) {
+            return Ok(state);
+        }
+        let normalized_id = normalize_text(id).into_owned();
+        let spellings = [
+            self.spellings.get(&*normalized_id).cloned(),
+            find_id_spelling(history, &normalized_id)?,
+            // An index that version 0.1.0 built has an id only under its own spelling.
+            Some(decompose_text(id).into_owned()),
+            Some(normalized_id),
+        ];
+        for spelling in spellings.into_iter().flatten() {
+            if spelling != *id
+                && let state = self.find_state(history, &spelling)?
+                && state != IdState::Unused
+            {
+                *id = spelling;
+                return Ok(state);
+            }
+        }
+        Ok(IdState::Unused)
+    }
+
+    /// Returns the spelling under which the outbox has `id`, if it has it.
+    pub fn get_queued_spelling<'a>(&'a self, id: &'a str) -> Cow<'a, str> {
+        if self.unindexed.contains_key(id) {
+            return id.into();
+        }
+        let normalized_id = normalize_text(id);
+        self.spellings.get(&*normalized_id).map_or(normalized_id, Cow::from)
+    }
+
+    fn find_state(&self, history: &mut dyn HistoryStore, id: &str) -> io::Result<IdState> {
         self.unindexed.get(id).map_or_else(|| find_id_state(history, id), |&state| Ok(state))
     }
 
     /// Takes the id of a payment that the leader is about to accept.
     pub fn note_accepted(&mut self, id: &str) {
-        self.unindexed.insert(id.into(), IdState::Used);
+        self.insert_id(id, IdState::Used);
     }
 
     /// Takes an entry that the history gets once its record is committed.
@@ -43,7 +97,7 @@ impl IdRegistry {
         let state = entry.get_id_state();
         for id in entry.get_payment_ids() {
             if self.unindexed.get(id) != Some(&state) {
-                self.unindexed.insert(id.into(), state);
+                self.insert_id(id, state);
             }
         }
     }
@@ -53,7 +107,15 @@ impl IdRegistry {
         for id in entry.get_payment_ids() {
             if self.unindexed.get(id) == Some(&entry.get_id_state()) {
                 self.unindexed.remove(id);
+                if let Some(normalized_id) = find_other_normal_form(id) {
+                    self.spellings.remove(&normalized_id);
+                }
             }
         }
+    }
+
+    fn insert_id(&mut self, id: &str, state: IdState) {
+        self.unindexed.insert(id.into(), state);
+        self.spellings.extend(find_other_normal_form(id).map(|key| (key, id.to_owned())));
     }
 }

@@ -13,6 +13,7 @@ mod rate_limits;
 mod receipts;
 mod remittance;
 mod tokens;
+mod unicode;
 
 use std::time::Duration;
 

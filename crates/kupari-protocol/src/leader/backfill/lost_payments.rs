@@ -11,12 +11,12 @@ use crate::message::Direction::Outgoing;
 use crate::state::{Record, Stage};
 
 /// Records the verified `receipt`. Its payments replace their queued retries, and a queued payment
-/// that has one of their ids with other fields is refused.
+/// that has one of their ids with other fields, or in another spelling, is refused.
 pub(super) fn recover_payments(context: &mut Context, receipt: Receipt) {
     for transfer in receipt.iter_transfers() {
         if let Some(remittance) = transfer.remittance
             && let Some((payment, Stage::Queued(queue_index))) =
-                context.state().outbox().find(&remittance.id)
+                context.state().outbox().find(&context.ids.get_queued_spelling(&remittance.id))
             && (payment.request.payee, payment.request.amount, &payment.request.remittance)
                 != (receipt.payee, transfer.amount, remittance)
         {

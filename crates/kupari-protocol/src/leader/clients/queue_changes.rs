@@ -18,10 +18,10 @@ use crate::state::{Record, Stage};
 pub(super) fn cancel_payment(
     context: &mut Context,
     committed: &mut Committed<'_>,
-    id: &str,
+    id: &mut String,
 ) -> io::Result<()> {
     let state = context.state();
-    if id.len() <= MAX_ID_BYTES && context.ids.find_state(committed.history, id)? == IdState::Unused
+    if context.ids.resolve_id(committed.history, id)? == IdState::Unused && id.len() <= MAX_ID_BYTES
     {
         context.record(Record::CancelId(id.to_owned()));
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)

@@ -33,20 +33,19 @@ impl Submit {
         payments: Vec<PaymentRequest>,
     ) -> io::Result<Self> {
         let accepted_at_ms = context.get_timestamp_ms();
-        let create_payment = |request| Arc::new(AcceptedPayment { request, accepted_at_ms });
-        let payments: Vec<_> = payments.into_iter().map(create_payment).collect();
         let outbox = context.state().outbox();
         let room = context.tuning.max_queued_payments.saturating_sub(outbox.queue().len());
         let mut text_bytes = outbox.queued_text_bytes();
         let mut accepted = Vec::new();
-        let mut outcomes = Vec::with_capacity(payments.len());
-        for payment in &payments {
-            let (id, request) = (payment.id(), &payment.request);
+        let mut rows = Vec::with_capacity(payments.len());
+        for mut request in payments {
             if let Err(error) = request.validate(&context.committee, context.member) {
-                outcomes.push(Err(error));
+                rows.push(Err(error));
                 continue;
             }
-            outcomes.push(match context.ids.find_state(committed.history, id)? {
+            let id_state = context.ids.resolve_id(committed.history, &mut request.remittance.id)?;
+            let payment = Arc::new(AcceptedPayment { request, accepted_at_ms });
+            let outcome = match id_state {
                 IdState::Used => Ok(true),
                 IdState::Cancelled => {
                     context.record(Record::Accept(vec![payment.clone()]));
@@ -63,21 +62,20 @@ impl Submit {
                     Err(PaymentError::QueueFull)
                 }
                 IdState::Unused => {
-                    text_bytes += request.count_text_bytes();
-                    context.ids.note_accepted(id);
+                    text_bytes += payment.request.count_text_bytes();
+                    context.ids.note_accepted(payment.id());
                     accepted.push(payment.clone());
                     Ok(false)
                 }
-            });
+            };
+            rows.push(outcome.map(|is_replay| (payment, is_replay)));
         }
         match accepted.len() {
             0 => {}
             1..MIN_EAGER_PAYMENT_COUNT => context.record_lazily(Record::Accept(accepted)),
             _ => context.record(Record::Accept(accepted)),
         }
-        let rows =
-            payments.into_iter().zip(outcomes).map(|(payment, outcome)| Ok((payment, outcome?)));
-        Ok(Self { rows: rows.collect(), finished_count: 0 })
+        Ok(Self { rows, finished_count: 0 })
     }
 
     pub fn row_count(&self) -> usize {
