@@ -49,3 +49,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: kupari, severity: critical}
             exp_annotations: {summary: Signed payments are not being certified.}
+
+  - name: the ledger restarts briefly, and later settlement stops
+    interval: 1m
+    input_series:
+      - {series: 'kupari_settlement_stalled{job="kupari", instance="a"}', values: 0 1 0 1x9}
+    alert_rule_test:
+      - {alertname: KupariSettlementStalled, eval_time: 7m}
+      - alertname: KupariSettlementStalled
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: kupari, instance: a, severity: critical}
+            exp_annotations: {summary: Node a reports that saved payments are not being settled.}

@@ -75,6 +75,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The latest ledger block of {{ $labels.instance }} is {{ $value }} intervals old.
+      - alert: KupariSettlementStalled
+        expr: kupari_settlement_stalled == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.instance }} reports that saved payments are not being settled.
       - alert: KupariChallengeUnanswered
         expr: kupari_unresolved_proofs > 0 or kupari_challenge_deadline_blocks < 10
         for: 2m

@@ -12,7 +12,6 @@ mod plan;
 use std::path::PathBuf;
 
 use clap::Parser;
-use kupari_ledger::Ledger;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
@@ -62,5 +61,5 @@ fn main() -> anyhow::Result<()> {
 
 #[tokio::main(worker_threads = 4)]
 async fn run_ledger(config_file: PathBuf) -> anyhow::Result<()> {
-    Ledger::open(&kupari_ledger::Config::load(&config_file)?)?.run().await
+    kupari_ledger::run_ledger(&kupari_ledger::Config::load(&config_file)?).await
 }

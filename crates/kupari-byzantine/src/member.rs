@@ -15,14 +15,14 @@ use kupari_client::LedgerClient;
 use kupari_files::{read_json, write_json};
 use kupari_node::Setup;
 use kupari_node::clock::read_time;
+use kupari_node::ledger_link::LedgerLink;
 use kupari_node::transport::{Endpoint, Event};
 use kupari_protocol::history::MemoryHistory;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, Tuning};
 use kupari_sim::{Behavior, is_censored};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::LedgerView;
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use self::attacks::Attacker;
 use self::links::Links;
@@ -30,7 +30,6 @@ use crate::evidence::ATTACK_LOG_FILE;
 use crate::plan::{PLAN_FILE, Plan};
 
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
-const LEDGER_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A protocol core whose writes complete at once.
 struct Core {
@@ -42,6 +41,7 @@ struct Member {
     /// None if the member is silent, and two if it runs twins.
     cores: Vec<Core>,
     links: Links,
+    ledger: LedgerLink,
     attacker: Attacker,
     /// The origin of the core's monotonic time.
     origin: Instant,
@@ -52,16 +52,13 @@ struct Member {
 pub async fn run_member(config_file: &Path) -> Result<()> {
     let setup = Arc::new(Setup::load(config_file)?);
     let plan: Plan = read_json(&setup.config.genesis_file.with_file_name(PLAN_FILE))?;
-    let ledger = LedgerClient::new(&setup.config.ledger_url, setup.committee.clone())?;
-    let (view_sender, mut views) = mpsc::channel(1);
-    tokio::spawn(follow_ledger(ledger, view_sender));
     let mut member = Member::start(&setup, &plan)?;
     let mut log_timer = tokio::time::interval(LOG_INTERVAL);
     loop {
         let deadline = member.advance()?;
         tokio::select! {
             event = member.links.transport.receive_event() => member.handle_event(event)?,
-            Some(view) = views.recv() => member.handle_input(|| Input::LedgerView(view.clone()))?,
+            Some(input) = member.ledger.inputs.recv() => member.handle_input(|| input.clone())?,
             _ = log_timer.tick() => {
                 let (path, log) = (config_file.with_file_name(ATTACK_LOG_FILE), member.links.log.clone());
                 tokio::task::spawn_blocking(move || write_json(&path, &log));
@@ -70,19 +67,6 @@ pub async fn run_member(config_file: &Path) -> Result<()> {
         }
         while let Some(event) = member.links.transport.try_receive_event() {
             member.handle_event(event)?;
-        }
-    }
-}
-
-async fn follow_ledger(ledger: LedgerClient, views: mpsc::Sender<Arc<LedgerView>>) -> Result<()> {
-    let mut height = None;
-    loop {
-        match ledger.wait_for_view(height).await {
-            Ok(view) => {
-                height = Some(view.height);
-                views.send(Arc::new(view)).await?;
-            }
-            Err(_) => sleep(LEDGER_RETRY_DELAY).await,
         }
     }
 }
@@ -106,7 +90,11 @@ impl Member {
             Ok(Core { node, write_count: 0 })
         };
         let cores = (0..core_count).map(create_core).collect::<Result<_>>()?;
-        Ok(Self { cores, links, attacker: Attacker::new(setup.clone(), plan), origin })
+        let client = LedgerClient::new(&setup.config.ledger_url, setup.committee.clone())?;
+        let genesis_view = LedgerView::from_genesis(&setup.committee).into();
+        let ledger =
+            LedgerLink::start(client.with_keys(setup.keys.clone()), setup.clone(), genesis_view);
+        Ok(Self { cores, links, ledger, attacker: Attacker::new(setup.clone(), plan), origin })
     }
 
     fn handle_input(&mut self, create_input: impl Fn() -> Input) -> Result<()> {
@@ -164,6 +152,10 @@ impl Member {
                     // A core hears only of the links that open after it began to lead.
                     Effect::SetLeading(is_leading) => {
                         self.links.transport.set_leading(is_leading);
+                        continue;
+                    }
+                    Effect::FetchLedgerHeads(head_indexes) => {
+                        self.ledger.fetch_heads(head_indexes);
                         continue;
                     }
                     Effect::CheckPage(check) => {

@@ -39,22 +39,27 @@ pub fn is_remote_plaintext_url(url: &str) -> bool {
 /// Creates a connection pool that uses no proxy and follows no redirect.
 ///
 /// Use this instead of `reqwest::Client::new`, which panics without a rustls crypto provider.
-#[expect(clippy::disallowed_methods, reason = "the provider is installed first")]
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
 pub fn create_http_client(roots: &TrustRoots) -> reqwest::Result<reqwest::Client> {
     // An error means that a provider is installed already.
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = reqwest::Client::builder()
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(CONNECT_TIMEOUT)
-        .pool_idle_timeout(IDLE_TIMEOUT);
+    let builder = create_client_builder();
     match roots {
         TrustRoots::None => builder.tls_certs_only([]),
         TrustRoots::System => builder,
         TrustRoots::Pem(pem) => builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?),
     }
     .build()
+}
+
+/// Returns the settings of every pool. The caller must configure TLS.
+#[expect(clippy::disallowed_methods, reason = "each caller supplies a crypto provider")]
+pub(crate) fn create_client_builder() -> reqwest::ClientBuilder {
+    reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .connect_timeout(CONNECT_TIMEOUT)
+        .pool_idle_timeout(IDLE_TIMEOUT)
 }
 
 #[cfg(test)]

@@ -1,30 +1,34 @@
 //! The client of the ledger's HTTP API.
 //!
-//! The link may be plain HTTP, so each result is checked against the ledger's signature and against
+//! The link may pass a proxy, so each result is checked against the ledger's signature and against
 //! the request. An error response is not signed, and never means that a transaction had no effect.
+
+mod connection;
+mod tls;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use kupari_types::crypto::Signer;
+use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{
     AccountList, Outcome, Problem, SettlementQuery, TransactionStatus,
 };
 use kupari_types::ledger::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerView, Settlement, SettlementList,
-    SignedTransaction, StatusAnswer, Transaction,
+    SignedTransaction, StatusAnswer, Transaction, UpdateAnswer, UpdateQuery,
 };
 use kupari_types::{Committee, Digest, MemberId};
-use reqwest::{RequestBuilder, Response, StatusCode};
+use reqwest::{RequestBuilder, StatusCode};
+
+use self::connection::Connection;
 
 /// How long the ledger holds a long poll before the client repeats it.
 const POLL_WAIT: Duration = Duration::from_secs(20);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
+/// How long after the end of its wait the response to an update query must begin.
+const UPDATE_RESPONSE_TIME: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// Above the size of any block.
-const MAX_RESPONSE_BYTES: usize = 32 << 20;
 
 /// Why a call to the ledger failed.
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +44,9 @@ pub enum LedgerError {
     InvalidSignature,
     #[error("the ledger rejected the transaction in block {height}: {reason}")]
     Rejected { height: u64, reason: String },
-    #[error("the transaction is not in a block after {0:?}; it is safe to repeat")]
+    #[error("the ledger, or a proxy in front of it, responded with HTTP {0}")]
+    UnexpectedStatus(StatusCode),
+    #[error("there is no result after {0:?}")]
     Timeout(Duration),
 }
 
@@ -50,6 +56,10 @@ impl LedgerError {
         match self {
             Self::Transport(error) => !error.is_builder(),
             Self::Refused(problem) => problem.retryable,
+            Self::UnexpectedStatus(status) => {
+                status.is_server_error()
+                    || [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(status)
+            }
             _ => false,
         }
     }
@@ -58,7 +68,7 @@ impl LedgerError {
 /// Who sends a transaction.
 #[derive(Clone, Copy)]
 pub enum Sender<'a> {
-    /// A member, with its keys.
+    /// A member, or [`MemberId::ISSUER`], with its keys.
     Member(MemberId, &'a dyn Signer),
     /// Anyone else. The ledger takes only a fraud proof from an outsider.
     Outsider,
@@ -67,27 +77,39 @@ pub enum Sender<'a> {
 /// A connection pool to one ledger. Clones share it.
 #[derive(Clone)]
 pub struct LedgerClient {
-    http: reqwest::Client,
-    base_url: String,
+    connection: Connection,
     committee: Arc<Committee>,
     /// The height of the latest view, to which new transactions refer.
     height: Arc<AtomicU64>,
 }
 
 impl LedgerClient {
-    /// Creates a client of the ledger at `base_url`. It connects on first use.
+    /// Creates a client of the ledger at `base_url`. It connects on first use. Except on a devnet, an
+    /// `http` URL of another machine is used with TLS.
     pub fn new(base_url: &str, committee: Arc<Committee>) -> Result<Self, LedgerError> {
-        let http = crate::create_http_client(&crate::TrustRoots::select_for_url(base_url))?;
-        let base_url = base_url.trim_end_matches('/').to_owned();
-        Ok(Self { http, base_url, committee, height: Arc::default() })
+        let connection = Connection::new(base_url, committee.clone())?;
+        Ok(Self { connection, committee, height: Arc::default() })
+    }
+
+    /// Reads with the credentials of `keys`: those of a member, the issuer or the ledger.
+    pub fn with_keys(self, keys: Arc<SecretKeys>) -> Self {
+        Self { connection: self.connection.with_keys(keys), ..self }
+    }
+
+    /// Returns a verified height that was the latest at some time during this call, if `nonce` is
+    /// random. It needs no credentials.
+    pub async fn get_height(&self, nonce: u64) -> Result<u64, LedgerError> {
+        let request = self.connection.create_get_request("height").query(&[("nonce", nonce)]);
+        let is_requested = |answer: &HeightAnswer| answer.nonce == nonce;
+        let HeightAnswer { height, .. } = self.fetch_statement(request, is_requested).await?;
+        self.height.store(height, Ordering::Relaxed);
+        Ok(height)
     }
 
     /// Returns a verified view that was the latest at some time during this call. `nonce` must be
     /// random.
     pub async fn get_current_view(&self, nonce: u64) -> Result<LedgerView, LedgerError> {
-        let request = self.create_get_request("height").query(&[("nonce", nonce)]);
-        let answer = self.fetch_statement(request, |it: &HeightAnswer| it.nonce == nonce).await?;
-        self.wait_for_view(answer.height.checked_sub(1)).await
+        self.wait_for_view(self.get_height(nonce).await?.checked_sub(1)).await
     }
 
     /// Returns the verified view of the latest block, unless the network replays an older one.
@@ -101,21 +123,13 @@ impl LedgerClient {
         &self,
         after_height: Option<u64>,
     ) -> Result<LedgerView, LedgerError> {
-        Ok(self.wait_for_signed_view(after_height).await?.0)
-    }
-
-    /// Like [`LedgerClient::wait_for_view`], but also returns the view's signed encoding.
-    pub async fn wait_for_signed_view(
-        &self,
-        after_height: Option<u64>,
-    ) -> Result<(LedgerView, Vec<u8>), LedgerError> {
         loop {
-            let mut request = self.create_get_request("view");
+            let mut request = self.connection.create_get_request("view");
             if let Some(height) = after_height {
                 request =
                     request.query(&[("after", height), ("wait_ms", POLL_WAIT.as_millis() as u64)]);
             }
-            let (status, body) = send_request(request).await?;
+            let (status, body) = self.connection.send_request(request).await?;
             if status == StatusCode::NO_CONTENT {
                 continue;
             }
@@ -126,20 +140,34 @@ impl LedgerClient {
                 return Err(LedgerError::Malformed(status));
             }
             self.height.store(view.height, Ordering::Relaxed);
-            return Ok((view, body));
+            return Ok(view);
         }
     }
 
-    /// Shows the ledger a `signed_view` that it published earlier. A ledger that no longer has that
-    /// block refuses the call and stops.
-    pub async fn confirm_view(&self, signed_view: Vec<u8>) -> Result<(), LedgerError> {
-        let url = format!("{}/v1/view/confirm", self.base_url);
-        send_request(self.http.post(url).body(signed_view)).await.map(drop)
+    /// Returns the unverified answer to `query`, or `None` if no block followed within its wait.
+    pub async fn fetch_update(
+        &self,
+        query: &UpdateQuery,
+    ) -> Result<Option<UpdateAnswer>, LedgerError> {
+        self.height.store(query.after.height, Ordering::Relaxed);
+        let request = self.connection.create_post_request("updates", encode(query));
+        let timeout = Duration::from_millis(query.wait_ms) + UPDATE_RESPONSE_TIME;
+        match self.connection.send_request_within(request, timeout).await? {
+            (StatusCode::NO_CONTENT, _) => Ok(None),
+            (status, body) => decode(&body).map(Some).map_err(|_| LedgerError::Malformed(status)),
+        }
+    }
+
+    /// Shows the ledger a `view` that it published earlier. A ledger that no longer has that block
+    /// refuses the call and stops.
+    pub async fn confirm_view(&self, view: &LedgerSigned<LedgerView>) -> Result<(), LedgerError> {
+        let request = self.connection.create_post_request("view/confirm", encode(view));
+        self.connection.send_request(request).await.map(drop)
     }
 
     /// Returns the verified block at `height`. The ledger retains only recent blocks.
     pub async fn get_block(&self, height: u64) -> Result<Block, LedgerError> {
-        let request = self.create_get_request(&format!("blocks/{height}"));
+        let request = self.connection.create_get_request(&format!("blocks/{height}"));
         self.fetch_statement(request, |block: &Block| block.height == height).await
     }
 
@@ -148,7 +176,7 @@ impl LedgerClient {
         &self,
         query: &SettlementQuery,
     ) -> Result<Vec<Settlement>, LedgerError> {
-        let request = self.create_get_request("settlements").query(query);
+        let request = self.connection.create_get_request("settlements").query(query);
         Ok(self
             .fetch_statement(request, |it: &SettlementList| it.query == *query)
             .await?
@@ -157,7 +185,8 @@ impl LedgerClient {
 
     /// Returns `GET /v1/accounts`, which is not signed.
     pub async fn get_accounts(&self) -> Result<AccountList, LedgerError> {
-        let (status, body) = send_request(self.create_get_request("accounts")).await?;
+        let (status, body) =
+            self.connection.send_request(self.connection.create_get_request("accounts")).await?;
         serde_json::from_slice(&body).map_err(|_| LedgerError::Malformed(status))
     }
 
@@ -169,7 +198,7 @@ impl LedgerClient {
     ) -> Result<TransactionStatus, LedgerError> {
         match self.post_transaction(sender, transaction).await {
             Err(LedgerError::Refused(problem)) if problem.code == Problem::STALE_REFERENCE => {
-                self.get_view().await?;
+                self.get_height(0).await?;
                 self.post_transaction(sender, transaction).await
             }
             result => result,
@@ -178,7 +207,7 @@ impl LedgerClient {
 
     /// Returns the outcome of a recent transaction, after waiting for a while if it is queued.
     pub async fn wait_for_outcome(&self, id: &Digest) -> Result<Outcome, LedgerError> {
-        let request = self.create_get_request(&format!("transactions/{id}"));
+        let request = self.connection.create_get_request(&format!("transactions/{id}"));
         let request = request.query(&[("wait_ms", POLL_WAIT.as_millis() as u64)]);
         Ok(self.fetch_status(request, id).await?.outcome)
     }
@@ -191,31 +220,43 @@ impl LedgerClient {
         transaction: &Transaction,
         timeout: Duration,
     ) -> Result<u64, LedgerError> {
+        Self::retry_call(timeout, || self.attempt_transaction(sender, transaction)).await
+    }
+
+    /// Repeats `call` after each transient error, for at most `timeout`.
+    pub async fn retry_call<T, F: Future<Output = Result<T, LedgerError>>>(
+        timeout: Duration,
+        call: impl Fn() -> F,
+    ) -> Result<T, LedgerError> {
         let start = Instant::now();
         loop {
             let remaining = timeout.saturating_sub(start.elapsed());
-            let attempt = self.attempt_transaction(sender, transaction);
-            match tokio::time::timeout(remaining, attempt).await {
+            match tokio::time::timeout(remaining, call()).await {
                 Err(_) => return Err(LedgerError::Timeout(timeout)),
-                Ok(Err(error)) if error.is_retryable() && remaining > 2 * RETRY_DELAY => {
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
+                Ok(Err(error)) if error.is_retryable() && remaining > 2 * RETRY_DELAY => {}
                 Ok(result) => return result,
             }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    async fn attempt_transaction(
+    /// Like [`LedgerClient::execute_transaction`], but fails at the first error.
+    pub async fn attempt_transaction(
         &self,
         sender: Sender<'_>,
         transaction: &Transaction,
     ) -> Result<u64, LedgerError> {
-        // The view also proves that this ledger belongs to the genesis file.
-        self.get_view().await?;
+        // The answer also proves that this ledger belongs to the genesis file.
+        self.get_height(0).await?;
         let TransactionStatus { id, mut outcome } =
             self.submit_transaction(sender, transaction).await?;
         loop {
             outcome = match outcome {
+                // An outsider may not read, but a repeated proof gets the outcome too.
+                Outcome::Queued if matches!(sender, Sender::Outsider) => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    self.submit_transaction(sender, transaction).await?.outcome
+                }
                 Outcome::Queued => self.wait_for_outcome(&id).await?,
                 Outcome::Applied { height } | Outcome::Redundant { height } => return Ok(height),
                 Outcome::Rejected { height, reason } => {
@@ -240,8 +281,7 @@ impl LedgerClient {
                 SignedTransaction { authorization: None, reference_height, transaction }
             }
         };
-        let url = format!("{}/v1/transactions", self.base_url);
-        let request = self.http.post(url).body(encode(&signed));
+        let request = self.connection.create_post_request("transactions", encode(&signed));
         self.fetch_status(request, &signed.compute_id(&self.committee)).await
     }
 
@@ -259,13 +299,9 @@ impl LedgerClient {
         request: RequestBuilder,
         is_requested: impl FnOnce(&T) -> bool,
     ) -> Result<T, LedgerError> {
-        let (status, body) = send_request(request).await?;
+        let (status, body) = self.connection.send_request(request).await?;
         let statement = self.verify_statement(status, &body)?;
         Some(statement).filter(is_requested).ok_or(LedgerError::Malformed(status))
-    }
-
-    fn create_get_request(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}/v1/{path}", self.base_url))
     }
 
     fn verify_statement<T: LedgerStatement + borsh::BorshDeserialize>(
@@ -276,26 +312,4 @@ impl LedgerClient {
         let signed: LedgerSigned<T> = decode(body).map_err(|_| LedgerError::Malformed(status))?;
         signed.verify(&self.committee).ok_or(LedgerError::InvalidSignature)
     }
-}
-
-/// Returns the status and body of a successful response.
-async fn send_request(request: RequestBuilder) -> Result<(StatusCode, Vec<u8>), LedgerError> {
-    let response = request.timeout(REQUEST_TIMEOUT).send().await?;
-    let status = response.status();
-    let body = read_body(response).await?;
-    if status.is_success() {
-        return Ok((status, body));
-    }
-    Err(serde_json::from_slice(&body).map_or(LedgerError::Malformed(status), LedgerError::Refused))
-}
-
-async fn read_body(mut response: Response) -> Result<Vec<u8>, LedgerError> {
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
-            return Err(LedgerError::Malformed(response.status()));
-        }
-        body.extend_from_slice(&chunk);
-    }
-    Ok(body)
 }

@@ -9,17 +9,11 @@
 //! is solvent whenever its certificate appears. After the window starts, honest members endorse
 //! only headers that are already reserved.
 
-use std::collections::VecDeque;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{AccountStatus, AccountView, NodeSet, Reservation, SettledAccount};
-use kupari_types::{Committee, Cut, Digest, Header, MemberId, MemberRecord};
+use kupari_types::{Committee, Cut, Header, MemberId};
 
 use crate::ExecutionError;
-
-/// The number of a member's latest deposit ids that the ledger remembers. It bounds only how late
-/// the sender may repeat a deposit; a replay by anyone else expires with its reference height.
-const REMEMBERED_DEPOSIT_COUNT: usize = 1_024;
 
 /// All that maturing needs of one member's part of a cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,57 +34,68 @@ impl Flows {
             next_sequence: cut.get_next_sequence(member),
         }
     }
+
+    /// Returns whether these flows, of `member`, are those of a prefix of its chain in `cut`.
+    pub(crate) fn is_covered(&self, cut: &Cut, member: MemberId) -> bool {
+        self.outflow <= cut.get_outflow(member)
+            && self.next_sequence <= cut.get_next_sequence(member)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Account {
     pub(crate) matured: Flows,
+    /// Locked like the bond. If rewards could be spent while bonds cannot, a member that leaves
+    /// would gain by cheating and having an accomplice report it.
     pub(crate) rewarded: u128,
     pub(crate) is_slashed: bool,
-    status: AccountStatus,
-    deposited: u128,
-    released: u128,
-    bond: u64,
-    closing_height: Option<u64>,
-    reservation: Option<Reservation>,
-    node_set: NodeSet,
-    recent_deposits: VecDeque<(Digest, u64)>,
+    pub(crate) status: AccountStatus,
+    pub(crate) wallet: u128,
+    pub(crate) deposited: u128,
+    pub(crate) released: u128,
+    pub(crate) bond: u64,
+    pub(crate) closing_height: Option<u64>,
+    pub(crate) reservation: Option<Reservation>,
+    pub(crate) node_set: NodeSet,
 }
 
 impl Account {
-    pub(crate) fn new(record: &MemberRecord) -> Self {
+    /// Rebuilds the account of `view` for a ledger without an accepted cut. The heads and locks
+    /// that protected the payees of a closing account are lost, so its window runs again, until
+    /// `closing_height`.
+    pub(crate) fn from_view(view: &AccountView, closing_height: u64) -> Self {
         Self {
-            matured: Flows { inflow: 0, outflow: 0, withdrawals: 0, next_sequence: 1 },
-            rewarded: 0,
-            is_slashed: false,
-            status: AccountStatus::Active,
-            deposited: record.deposit_minor.into(),
-            released: 0,
-            bond: record.bond_minor,
-            closing_height: None,
+            matured: Flows {
+                inflow: view.settled + view.settled_outflow + view.released - view.deposited,
+                outflow: view.settled_outflow,
+                withdrawals: (view.withdrawn - view.released) as u64,
+                next_sequence: view.settled_next_sequence,
+            },
+            rewarded: view.rewarded,
+            is_slashed: view.is_slashed,
+            status: view.status,
+            wallet: view.wallet,
+            deposited: view.deposited,
+            released: view.released,
+            bond: view.bond,
+            closing_height: view.closing_height.and(Some(closing_height)),
             reservation: None,
-            node_set: NodeSet::default(),
-            recent_deposits: VecDeque::new(),
+            node_set: view.node_set,
         }
     }
 
-    /// Returns whether the deposit is new.
-    pub(crate) fn add_deposit(&mut self, id: Digest, amount: u64) -> Result<bool, ExecutionError> {
-        if amount == 0 {
-            return Err(ExecutionError::ZeroDeposit);
-        }
-        match self.recent_deposits.iter().find(|(earlier_id, _)| *earlier_id == id) {
-            Some(&(_, earlier_amount)) if earlier_amount == amount => Ok(false),
-            Some(&(_, earlier_amount)) => Err(ExecutionError::DepositIdConflict { earlier_amount }),
-            None => {
-                if self.recent_deposits.len() == REMEMBERED_DEPOSIT_COUNT {
-                    self.recent_deposits.pop_front();
-                }
-                self.recent_deposits.push_back((id, amount));
-                self.deposited += u128::from(amount);
-                Ok(true)
-            }
-        }
+    /// Moves `amount` from the wallet to the deposit.
+    pub(crate) fn add_deposit(&mut self, amount: u64) -> Result<(), ExecutionError> {
+        let error = ExecutionError::InsufficientWallet { amount, wallet: self.wallet };
+        self.wallet = self.wallet.checked_sub(amount.into()).ok_or(error)?;
+        self.deposited += u128::from(amount);
+        Ok(())
+    }
+
+    /// Takes the `flows` of a cut that has matured, and moves its new withdrawals to the wallet.
+    pub(crate) fn mature_flows(&mut self, flows: Flows) {
+        self.wallet += u128::from(flows.withdrawals - self.matured.withdrawals);
+        self.matured = flows;
     }
 
     /// Compares and swaps the node set. Returns whether it changed.
@@ -159,9 +164,12 @@ impl Account {
     pub(crate) fn release_funds(&mut self, height: u64, accepted_outflow: u128) {
         if self.closing_height.is_some_and(|closing_height| closing_height <= height) {
             self.status = AccountStatus::Closed;
-            let committed = accepted_outflow.max(self.reservation.map_or(0, |it| it.outflow));
-            self.released +=
-                self.compute_outflow_limit(self.matured.inflow).saturating_sub(committed);
+            let reserve = self.reservation.map_or(0, |reservation| reservation.outflow);
+            // The matured outflow is the largest only while the accepted cut is lost.
+            let committed = accepted_outflow.max(reserve).max(self.matured.outflow);
+            let amount = self.compute_outflow_limit(self.matured.inflow).saturating_sub(committed);
+            self.released += amount;
+            self.wallet += amount;
         }
     }
 
@@ -182,12 +190,14 @@ impl Account {
         AccountView {
             status: self.status,
             is_slashed: self.is_slashed,
+            wallet: self.wallet,
             deposited: self.deposited,
             released: self.released,
             withdrawn: u128::from(self.matured.withdrawals) + self.released,
             // Not negative: the matured cut was solvent when it was accepted, and each release
             // since then left room for an outflow at least as large, out of an inflow no larger.
             settled: self.deposited + self.matured.inflow - self.matured.outflow - self.released,
+            settled_outflow: self.matured.outflow,
             bond: self.bond,
             rewarded: self.rewarded,
             accepted_index: accepted.get_index(member),

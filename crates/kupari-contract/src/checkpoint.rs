@@ -3,7 +3,7 @@
 //! The accepted cut is solvent, and so is an honest sender's. Their merge is then solvent too (see
 //! [`Cut`]), whatever was accepted in between, so nobody can invalidate an honest checkpoint.
 
-use kupari_types::{CertificateVerifier, Committee, Cut, CutEntry, SignedHeader};
+use kupari_types::{CertificateVerifier, Committee, Cut, CutEntry, MemberId, SignedHeader};
 
 use crate::ExecutionError;
 use crate::account::Account;
@@ -32,6 +32,13 @@ pub(crate) fn merge_entries(
             return Err(ExecutionError::ShrunkTotals(entry.payer()));
         }
         merged.merge_entry(entry);
+    }
+    // This can fail only while the accepted cut is lost. Every honest member has merged the
+    // matured cut, unless it has seen no block since that cut was accepted.
+    let is_uncovered =
+        |&payer: &MemberId| !accounts[payer.index()].matured.is_covered(&merged, payer);
+    if let Some(payer) = committee.members().find(is_uncovered) {
+        return Err(ExecutionError::BehindMaturedCut(payer));
     }
     // No inflow shrank, so only a payer whose head moved can have become insolvent.
     for payer in new_entries.iter().map(|entry| entry.payer()) {

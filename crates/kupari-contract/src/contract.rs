@@ -1,17 +1,18 @@
 //! The ledger's state, and the execution of one block.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
-    Block, FraudProof, FraudProofError, LedgerStatement, LedgerView, SettledAccount,
-    SettlementBlock, SignedTransaction, Transaction,
+    AccountView, Block, FraudProof, FraudProofError, LedgerStatement, LedgerView, Lineage,
+    SettlementBlock, SignedTransaction, Transaction, TransferKind, WalletTransfer,
 };
 use kupari_types::{CertificateVerifier, Committee, Cut, CutError, Digest, MemberId};
 
-use crate::account::{Account, Flows};
+use crate::account::Account;
+use crate::settlement::{MaturedCut, SettlementQueue};
+use crate::transfers::TransferLog;
 use crate::{AuthenticatedTransaction, checkpoint};
 
 /// The reporter gets one part in this many of a slashed bond. A Byzantine member can report itself through
@@ -31,46 +32,35 @@ pub enum ExecutionError {
     Insolvent { payer: MemberId, outflow: u128, limit: u128 },
     #[error("invalid fraud proof: {0}")]
     InvalidProof(#[from] FraudProofError),
-    #[error("deposit amount must be greater than 0")]
-    ZeroDeposit,
-    #[error("deposit id was already used with an amount of {earlier_amount} minor units")]
-    DepositIdConflict { earlier_amount: u64 },
+    #[error("the restored ledger needs every settled payment, but some of payer {0} are missing")]
+    BehindMaturedCut(MemberId),
+    #[error("amount must be greater than 0")]
+    ZeroAmount,
+    #[error("id was already used with an amount of {earlier_amount} minor units")]
+    IdConflict { earlier_amount: u64 },
+    #[error("amount is {amount} minor units, but the wallet has only {wallet}")]
+    InsufficientWallet { amount: u64, wallet: u128 },
+    #[error("the member has made its {quota} deposits, and gets one more per {block_count} blocks")]
+    DepositQuotaExceeded { quota: u64, block_count: u64 },
     #[error("node set has version {found}, but the next version is {expected}")]
     WrongNodeSetVersion { found: u64, expected: u64 },
 }
 
-/// Everything that the ledger must keep. Its size does not depend on the number of payments.
+/// Everything that the ledger must keep, except [`Contract::transfers`]. Its size does not depend
+/// on the number of payments.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ContractState {
-    height: u64,
-    time_ms: u64,
-    block_digest: Digest,
-    checkpoint_height: u64,
-    is_halted: bool,
-    forfeited: u128,
-    accounts: Vec<Account>,
+    pub(crate) height: u64,
+    pub(crate) time_ms: u64,
+    pub(crate) block_digest: Digest,
+    pub(crate) lineage: Lineage,
+    pub(crate) checkpoint_height: u64,
+    pub(crate) is_halted: bool,
+    pub(crate) forfeited: u128,
+    pub(crate) accounts: Vec<Account>,
     /// The merge of every accepted checkpoint.
-    accepted: Cut,
-    /// Earlier values of `accepted` that are in their challenge windows, oldest first.
-    pending: VecDeque<PendingCut>,
-    /// The number of cuts that have matured.
-    settlement_count: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct PendingCut {
-    checkpoint_height: u64,
-    maturity_height: u64,
-    flows: Vec<Flows>,
-}
-
-/// Every account after a block in which a cut matured.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MaturedCut {
-    /// The block.
-    pub block: SettlementBlock,
-    /// One entry per member, in member order.
-    pub accounts: Vec<SettledAccount>,
+    pub(crate) accepted: Cut,
+    pub(crate) settlements: SettlementQueue,
 }
 
 /// The result of [`Contract::execute_block`].
@@ -82,6 +72,8 @@ pub struct ExecutedBlock {
     pub view: Arc<LedgerView>,
     /// The outcome of every executed transaction, including those that are not in the block.
     pub statuses: Vec<TransactionStatus>,
+    /// Whether the challenge window of the accepted cut started in the block.
+    pub has_started_window: bool,
     /// The cut that matured in the block, if one did.
     pub matured: Option<MaturedCut>,
 }
@@ -91,30 +83,57 @@ pub struct Contract {
     committee: Arc<Committee>,
     verifier: CertificateVerifier,
     state: ContractState,
+    transfers: TransferLog,
 }
 
 impl Contract {
     /// Returns the contract before its first block.
     pub fn new(committee: Arc<Committee>) -> Self {
-        let state = ContractState {
-            height: 0,
-            time_ms: 0,
-            block_digest: *committee.network_id(),
-            checkpoint_height: 0,
-            is_halted: false,
-            forfeited: 0,
-            accounts: committee.genesis().members.iter().map(Account::new).collect(),
-            accepted: Cut::new(&committee),
-            pending: VecDeque::new(),
-            settlement_count: 0,
-        };
-        Self::from_state(committee, state)
+        let view = LedgerView::from_genesis(&committee);
+        Self::from_view(committee, &view, Vec::new())
     }
 
-    /// Resumes from a `state` that a contract of the same `committee` produced.
-    pub fn from_state(committee: Arc<Committee>, state: ContractState) -> Self {
+    /// Resumes from a `view` that a contract of the same `committee` produced, and those of the
+    /// `earlier_transfers` up to it that are known.
+    ///
+    /// A view has no cut, so the accepted cut is empty until a checkpoint covers the matured one.
+    /// Whatever had not matured is accepted again, with a new window.
+    pub fn from_view(
+        committee: Arc<Committee>,
+        view: &LedgerView,
+        mut earlier_transfers: Vec<WalletTransfer>,
+    ) -> Self {
+        let closing_height = compute_closing_height(&committee, view.height);
+        let accounts = view.accounts.iter();
+        let state = ContractState {
+            height: view.height,
+            time_ms: view.time_ms,
+            block_digest: view.block_digest,
+            lineage: view.lineage.clone(),
+            checkpoint_height: view.checkpoint_height,
+            is_halted: view.is_halted,
+            forfeited: view.forfeited,
+            accounts: accounts.map(|account| Account::from_view(account, closing_height)).collect(),
+            accepted: Cut::new(&committee),
+            settlements: SettlementQueue {
+                count: view.settlement_count,
+                time_ms: view.time_ms,
+                is_window_due: view.height > 0,
+                ..SettlementQueue::default()
+            },
+        };
+        earlier_transfers.extend(&view.recent_transfers);
+        Self::from_state(committee, state, earlier_transfers)
+    }
+
+    /// Resumes from the `state` and `transfers` of a contract of the same `committee`.
+    pub fn from_state(
+        committee: Arc<Committee>,
+        state: ContractState,
+        transfers: Vec<WalletTransfer>,
+    ) -> Self {
         let verifier = CertificateVerifier::new(committee.clone(), VERIFIED_CERTIFICATE_CAPACITY);
-        Self { committee, verifier, state }
+        Self { committee, verifier, state, transfers: TransferLog::new(transfers) }
     }
 
     /// Returns the state, for storage.
@@ -127,9 +146,14 @@ impl Contract {
         &self.state.accepted
     }
 
-    /// Returns the number of cuts that have matured.
-    pub fn get_settlement_count(&self) -> u64 {
-        self.state.settlement_count
+    /// Returns every deposit and credit, in execution order, for storage.
+    pub fn transfers(&self) -> &[WalletTransfer] {
+        self.transfers.as_slice()
+    }
+
+    /// Returns the lineage that the next views have. No rule reads it.
+    pub fn lineage_mut(&mut self) -> &mut Lineage {
+        &mut self.state.lineage
     }
 
     /// Returns the public state after the latest block.
@@ -141,9 +165,15 @@ impl Contract {
             time_ms: state.time_ms,
             block_digest: state.block_digest,
             checkpoint_height: state.checkpoint_height,
+            settlement_count: state.settlements.count,
             is_halted: state.is_halted,
             forfeited: state.forfeited,
-            accounts: accounts.map(|(id, it)| it.create_view(&state.accepted, id)).collect(),
+            accounts: accounts
+                .map(|(member, account)| account.create_view(&state.accepted, member))
+                .collect(),
+            lineage: state.lineage.clone(),
+            transfer_count: self.transfers().len() as u64,
+            recent_transfers: self.transfers.get_recent_transfers().to_vec(),
         }
     }
 
@@ -154,9 +184,9 @@ impl Contract {
         time_ms: u64,
         transactions: Vec<AuthenticatedTransaction>,
     ) -> ExecutedBlock {
-        self.state.height += 1;
-        self.state.time_ms = self.state.time_ms.max(time_ms);
-        let ContractState { height, time_ms, block_digest: previous, .. } = self.state;
+        let previous_view = self.create_view();
+        let (height, previous) = (previous_view.height + 1, previous_view.block_digest);
+        (self.state.height, self.state.time_ms) = (height, time_ms);
         let mut block = Block { height, time_ms, previous, transactions: Vec::new() };
         let mut statuses = Vec::with_capacity(transactions.len());
         for AuthenticatedTransaction { id, signed, .. } in transactions {
@@ -170,29 +200,21 @@ impl Contract {
             };
             statuses.push(TransactionStatus { id, outcome });
         }
-        let mut matured_checkpoint_height = None;
-        if !self.state.is_halted {
-            matured_checkpoint_height = self.mature_cuts();
-            for (member, account) in self.committee.members().zip(&mut self.state.accounts) {
-                account.release_funds(height, self.state.accepted.get_outflow(member));
-            }
-        }
         self.state.block_digest = block.compute_digest(&self.committee);
-        let matured = matured_checkpoint_height.map(|checkpoint_height| {
-            let ContractState { settlement_count: number, block_digest, .. } = self.state;
-            MaturedCut {
-                block: SettlementBlock { number, height, time_ms, block_digest, checkpoint_height },
-                accounts: self.state.accounts.iter().map(Account::create_settled_account).collect(),
-            }
-        });
-        ExecutedBlock { block, view: Arc::new(self.create_view()), statuses, matured }
+        let (mut matured, mut has_started_window) = (None, false);
+        if !self.state.is_halted {
+            matured = self.pay_out_funds();
+            has_started_window = self.start_window(&previous_view, matured.is_some());
+        }
+        let view = Arc::new(self.create_view());
+        ExecutedBlock { block, view, statuses, has_started_window, matured }
     }
 
     /// Returns whether the state changed. On an error it did not.
     fn execute_transaction(&mut self, signed: &SignedTransaction) -> Result<bool, ExecutionError> {
-        let closing_height = self.get_closing_height();
+        let closing_height = compute_closing_height(&self.committee, self.state.height);
         let ContractState { accepted, accounts, .. } = &mut self.state;
-        let get_sender = || signed.sender().expect("only fraud proofs are unsigned").index();
+        let get_sender = || signed.sender().expect("only fraud proofs are unsigned");
         match &signed.transaction {
             Transaction::SubmitCheckpoint { entries, locks } => {
                 let (committee, verifier) = (&self.committee, &mut self.verifier);
@@ -205,12 +227,39 @@ impl Contract {
                 Ok(has_advanced || has_reserved)
             }
             Transaction::SubmitFraudProof(proof) => self.slash_offenders(proof, signed.sender()),
-            Transaction::Deposit { id, amount } => accounts[get_sender()].add_deposit(*id, *amount),
-            Transaction::CloseAccount => Ok(accounts[get_sender()].start_closing(closing_height)),
+            Transaction::Deposit { id, amount } => {
+                self.execute_transfer(TransferKind::Deposit, get_sender(), *id, *amount)
+            }
+            Transaction::Credit { id, member, amount } => {
+                self.execute_transfer(TransferKind::Credit, *member, *id, *amount)
+            }
+            Transaction::CloseAccount => {
+                Ok(accounts[get_sender().index()].start_closing(closing_height))
+            }
             Transaction::Reconfigure { node_set } => {
-                accounts[get_sender()].replace_node_set(*node_set)
+                accounts[get_sender().index()].replace_node_set(*node_set)
             }
         }
+    }
+
+    fn execute_transfer(
+        &mut self,
+        kind: TransferKind,
+        member: MemberId,
+        id: Digest,
+        amount: u64,
+    ) -> Result<bool, ExecutionError> {
+        let transfer = WalletTransfer { height: self.state.height, member, kind, id, amount };
+        if !self.transfers.validate_transfer(&transfer)? {
+            return Ok(false);
+        }
+        let account = &mut self.state.accounts[member.index()];
+        match kind {
+            TransferKind::Deposit => account.add_deposit(amount)?,
+            TransferKind::Credit => account.wallet += u128::from(amount),
+        }
+        self.transfers.insert(transfer);
+        Ok(true)
     }
 
     /// A bond is slashed per account, not per proof, so no replay or re-encoding pays twice.
@@ -220,7 +269,7 @@ impl Contract {
         reporter: Option<MemberId>,
     ) -> Result<bool, ExecutionError> {
         proof.verify(&self.committee, &mut self.verifier)?;
-        let closing_height = self.get_closing_height();
+        let closing_height = compute_closing_height(&self.committee, self.state.height);
         let state = &mut self.state;
         let bonds: Vec<u64> = (proof.get_offenders().iter())
             .filter_map(|offender| state.accounts[offender.index()].slash_bond(closing_height))
@@ -239,30 +288,42 @@ impl Contract {
         Ok(starts_halt || !bonds.is_empty())
     }
 
-    /// Starts the challenge window of this block's cut, and settles the cut whose window ends.
-    /// Returns the block that accepted the latter.
-    fn mature_cuts(&mut self) -> Option<u64> {
-        let (committee, state) = (&self.committee, &mut self.state);
-        if state.checkpoint_height == state.height {
-            let window = committee.genesis().parameters.challenge_window_blocks;
-            let create_flows = |member| Flows::from_cut(committee, &state.accepted, member);
-            let flows = committee.members().map(create_flows).collect();
-            let maturity_height = state.height.saturating_add(window);
-            state.pending.push_back(PendingCut {
-                checkpoint_height: state.height,
-                maturity_height,
-                flows,
-            });
+    /// Matures the cut whose window ends in this block, and releases the funds of closed accounts.
+    fn pay_out_funds(&mut self) -> Option<MaturedCut> {
+        let ContractState { height, time_ms, block_digest, .. } = self.state;
+        let ContractState { accounts, accepted, settlements, .. } = &mut self.state;
+        let cut = settlements.pop_matured_cut(height, time_ms);
+        for (member, account) in self.committee.members().zip(accounts.iter_mut()) {
+            if let Some(cut) = &cut {
+                account.mature_flows(cut.flows[member.index()]);
+            }
+            account.release_funds(height, accepted.get_outflow(member));
         }
-        // A block adds at most one cut and the window is constant, so at most one is due.
-        let cut = state.pending.pop_front_if(|cut| cut.maturity_height <= state.height)?;
-        state.accounts.iter_mut().zip(cut.flows).for_each(|(it, flows)| it.matured = flows);
-        state.settlement_count += 1;
-        Some(cut.checkpoint_height)
+        let SettlementQueue { count: number, time_ms, .. } = *settlements;
+        let checkpoint_height = cut?.checkpoint_height;
+        Some(MaturedCut {
+            block: SettlementBlock { number, height, time_ms, block_digest, checkpoint_height },
+            accounts: accounts.iter().map(Account::create_settled_account).collect(),
+        })
     }
 
-    /// Returns the end of a closing window that starts in this block.
-    fn get_closing_height(&self) -> u64 {
-        self.state.height.saturating_add(self.committee.genesis().parameters.closing_window_blocks)
+    /// Starts a challenge window if the accepted cut has advanced, or if funds have moved since
+    /// `previous_view` and no settlement will show that. Returns whether it did.
+    fn start_window(&mut self, previous_view: &LedgerView, has_settled: bool) -> bool {
+        let view = self.create_view();
+        let get_funds = |account: &AccountView| (account.deposited, account.released, account.bond);
+        let previous_funds = previous_view.accounts.iter().map(get_funds);
+        let have_funds_moved = view.accounts.iter().map(get_funds).ne(previous_funds);
+        let LedgerView { height, checkpoint_height, .. } = view;
+        let ContractState { accepted, settlements, .. } = &mut self.state;
+        settlements.is_window_due |= checkpoint_height == height
+            || have_funds_moved && !has_settled && settlements.pending.is_empty();
+        !view.has_lost_cut()
+            && settlements.start_window(&self.committee, accepted, checkpoint_height, height)
     }
+}
+
+/// Returns the end of a closing window that starts in the block at `height`.
+fn compute_closing_height(committee: &Committee, height: u64) -> u64 {
+    height.saturating_add(committee.genesis().parameters.closing_window_blocks)
 }

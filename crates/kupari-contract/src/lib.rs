@@ -11,10 +11,14 @@ mod contract;
 mod limits;
 mod memory_ledger;
 mod mempool;
+mod settlement;
 mod transaction;
+mod transfers;
+pub mod v1;
 
-pub use contract::{Contract, ContractState, ExecutedBlock, ExecutionError, MaturedCut};
+pub use contract::{Contract, ContractState, ExecutedBlock, ExecutionError};
 pub use limits::{Limits, MAX_BLOCK_BYTES};
 pub use memory_ledger::MemoryLedger;
 pub use mempool::Mempool;
+pub use settlement::MaturedCut;
 pub use transaction::{AdmissionError, AuthenticatedTransaction};

@@ -1,7 +1,7 @@
 //! The size and work limits of a block, and the inclusion bound that follows from them.
 //!
 //! A block has three lanes with separate limits, so no kind of transaction displaces another:
-//! fraud proofs, account transactions (deposit, close, reconfigure) and checkpoints.
+//! fraud proofs, account transactions (credit, deposit, close, reconfigure) and checkpoints.
 
 use kupari_types::Committee;
 
@@ -12,6 +12,8 @@ pub const MAX_BLOCK_BYTES: usize = 16 << 20;
 pub(crate) const PROOF_LANE_BYTES: usize = 2 << 20;
 /// The account lane has room for this many transactions of every member, about 1 MiB in all.
 pub(crate) const ACCOUNT_TRANSACTIONS_PER_MEMBER: usize = 8;
+/// The account lane also has room for this many credits of the issuer.
+pub(crate) const CREDITS_PER_BLOCK: usize = 1_024;
 /// Holds the largest possible checkpoint of the largest committee.
 pub(crate) const CHECKPOINT_LANE_BYTES: usize = 12 << 20;
 
@@ -25,7 +27,7 @@ pub(crate) const QUEUED_CHECKPOINTS_PER_MEMBER: usize = 3;
 const MAX_QUEUED_CHECKPOINT_BYTES: usize = 512 << 20;
 
 /// Bounds a head with a 16-level Merkle path and a lock, without the signer bitmap and totals.
-const MAX_FIXED_BYTES_PER_PAYER: usize = 1_080;
+const MAX_FIXED_BYTES_PER_PAYER: usize = 1_122;
 /// Bounds the sender, signature, reference height and length prefixes.
 const MAX_ENVELOPE_BYTES: usize = 128;
 const MAX_VARINT_BYTES: usize = 10;
@@ -81,8 +83,9 @@ mod tests {
     #[test]
     fn block_fits_a_full_checkpoint_of_every_committee_size() {
         assert!((1..=MAX_MEMBER_COUNT).all(|count| Limits::new(count).checkpoints_per_block >= 1));
-        let account_lane_bytes =
-            MAX_MEMBER_COUNT * ACCOUNT_TRANSACTIONS_PER_MEMBER * (MAX_ENVELOPE_BYTES + 64);
+        let account_lane_bytes = (MAX_MEMBER_COUNT * ACCOUNT_TRANSACTIONS_PER_MEMBER
+            + CREDITS_PER_BLOCK)
+            * (MAX_ENVELOPE_BYTES + 64);
         assert!(PROOF_LANE_BYTES + account_lane_bytes + CHECKPOINT_LANE_BYTES < MAX_BLOCK_BYTES);
     }
 

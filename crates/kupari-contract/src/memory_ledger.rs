@@ -19,7 +19,11 @@ pub struct MemoryLedger {
 impl MemoryLedger {
     /// Returns the ledger before its first block.
     pub fn new(committee: Arc<Committee>) -> Self {
-        let contract = Contract::new(committee.clone());
+        Self::from_contract(committee.clone(), Contract::new(committee))
+    }
+
+    /// Returns the ledger after the latest block of `contract`, which belongs to `committee`.
+    pub fn from_contract(committee: Arc<Committee>, contract: Contract) -> Self {
         let view = Arc::new(contract.create_view());
         Self { mempool: Mempool::new(committee.clone(), view.clone()), committee, contract, view }
     }

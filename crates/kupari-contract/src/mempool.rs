@@ -11,11 +11,11 @@ use std::sync::Arc;
 
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{LedgerView, Transaction};
-use kupari_types::{Committee, Digest};
+use kupari_types::{Committee, Digest, MemberId};
 
 use self::checkpoint_lane::CheckpointLane;
 use self::proof_lane::ProofLane;
-use crate::limits::ACCOUNT_TRANSACTIONS_PER_MEMBER;
+use crate::limits::{ACCOUNT_TRANSACTIONS_PER_MEMBER, CREDITS_PER_BLOCK};
 use crate::{AdmissionError, AuthenticatedTransaction, ExecutedBlock};
 
 /// The number of blocks for which a `reference_height` is valid. An outcome is kept for as long
@@ -33,6 +33,8 @@ pub struct Mempool {
     start_height: u64,
     outcomes: HashMap<Digest, Outcome>,
     proofs: ProofLane,
+    /// In order of arrival.
+    credits: Vec<AuthenticatedTransaction>,
     /// Per member, in order of arrival.
     account_transactions: Vec<Vec<AuthenticatedTransaction>>,
     checkpoints: CheckpointLane,
@@ -45,6 +47,7 @@ impl Mempool {
             start_height: view.height,
             view,
             outcomes: HashMap::new(),
+            credits: Vec::new(),
             account_transactions: vec![Vec::new(); committee.member_count()],
             checkpoints: CheckpointLane::new(&committee),
             proofs: ProofLane::new(committee),
@@ -87,8 +90,14 @@ impl Mempool {
                 }
             }
             (_, Some(sender)) => {
-                let queue = &mut self.account_transactions[sender.index()];
-                if queue.len() == ACCOUNT_TRANSACTIONS_PER_MEMBER {
+                let (queue, quota) = match sender {
+                    MemberId::ISSUER => (&mut self.credits, CREDITS_PER_BLOCK),
+                    _ => (
+                        &mut self.account_transactions[sender.index()],
+                        ACCOUNT_TRANSACTIONS_PER_MEMBER,
+                    ),
+                };
+                if queue.len() == quota {
                     return Err(AdmissionError::QuotaExceeded);
                 }
                 queue.push(transaction);
@@ -108,6 +117,7 @@ impl Mempool {
     /// Checkpoints come last, so their locks count for a closing that starts in the same block.
     pub fn select_transactions(&mut self) -> Vec<AuthenticatedTransaction> {
         let mut selection = self.proofs.select_transactions();
+        selection.append(&mut self.credits);
         self.account_transactions.iter_mut().for_each(|queue| selection.append(queue));
         selection.extend(self.checkpoints.select_transactions(&self.view));
         selection

@@ -16,6 +16,10 @@ pub enum AdmissionError {
     Unsigned,
     #[error("signature is not valid for member {0} of this network")]
     InvalidSignature(MemberId),
+    #[error("a credit needs the signature of this network's issuer")]
+    NotIssuer,
+    #[error("member {0} does not exist")]
+    UnknownMember(MemberId),
     #[error("entries and locks must each name members in increasing order")]
     UnorderedPayers,
     #[error("reference_height is {found}, but must be from {min} to {max}")]
@@ -48,10 +52,19 @@ impl AuthenticatedTransaction {
             return Err(AdmissionError::TooLarge { max_bytes });
         }
         let id = signed.compute_id(committee);
-        match signed.authorization {
-            None if matches!(signed.transaction, Transaction::SubmitFraudProof(_)) => {}
-            None => return Err(AdmissionError::Unsigned),
-            Some((sender, signature)) => {
+        match (&signed.transaction, signed.authorization) {
+            (Transaction::SubmitFraudProof(_), None) => {}
+            (_, None) => return Err(AdmissionError::Unsigned),
+            (&Transaction::Credit { member, .. }, Some((sender, signature))) => {
+                let issuer_key = committee.genesis().get_issuer_key();
+                if sender != MemberId::ISSUER || !issuer_key.verify(&id, &signature) {
+                    return Err(AdmissionError::NotIssuer);
+                }
+                if !committee.contains(member) {
+                    return Err(AdmissionError::UnknownMember(member));
+                }
+            }
+            (_, Some((sender, signature))) => {
                 if !committee.verifier().verify_signatures(&[(sender, id, signature)]) {
                     return Err(AdmissionError::InvalidSignature(sender));
                 }

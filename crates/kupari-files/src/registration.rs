@@ -34,6 +34,8 @@ pub struct NetworkTerms {
     pub currency: Currency,
     /// The key that signs ledger blocks.
     pub ledger_key: PublicKey,
+    /// The key that credits wallets. With `None` it is `ledger_key`.
+    pub issuer_key: Option<PublicKey>,
     /// Ledger timing.
     pub parameters: Parameters,
 }
@@ -100,13 +102,14 @@ pub fn assemble_network(
         address_book.0.insert(name.clone(), registration.addresses);
         members.push(registration.member);
     }
-    let NetworkTerms { name, currency, ledger_key, parameters } = terms;
+    let NetworkTerms { name, currency, ledger_key, issuer_key, parameters } = terms;
     let format_version = Genesis::FORMAT_VERSION;
     let committee = Committee::new(Genesis {
         format_version,
         name,
         currency,
         ledger_key,
+        issuer_key,
         parameters,
         members,
     })?;
@@ -129,7 +132,7 @@ mod tests {
             Registration::sign(keys, name.clone(), member, vec![address])
         });
         let registrations = registrations.collect();
-        (NetworkTerms { name, currency, ledger_key, parameters }, registrations)
+        (NetworkTerms { name, currency, ledger_key, issuer_key: None, parameters }, registrations)
     }
 
     #[test]

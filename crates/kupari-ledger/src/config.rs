@@ -22,10 +22,13 @@ pub struct Config {
     /// default is `settlements` in `data_directory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settlement_directory: Option<PathBuf>,
-    /// Where the ledger serves HTTP.
+    /// Where the ledger serves HTTP, with and without TLS.
     pub listen_address: SocketAddr,
-    /// Views signed up to this Unix time do not prove a rollback. Set it after a fork, once
-    /// `data_directory` is the one to keep, because nodes still hold views of the other.
+    /// Whether other machines may read without TLS, as a proxy that terminates TLS must.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plaintext: bool,
+    /// A `data_directory` whose latest block is not after this Unix time is first completed by
+    /// [`restore_directory`](crate::restore_directory).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ignore_views_until_ms: Option<u64>,
 }

@@ -1,7 +1,10 @@
 //! The ledger's HTTP API. `docs/ledger.md` is the reference.
 
+mod access;
 mod problem;
 mod server;
+mod tls;
+mod updates;
 mod upload;
 
 use std::sync::Arc;
@@ -13,6 +16,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use kupari_contract::{AuthenticatedTransaction, Limits};
@@ -20,28 +24,31 @@ use kupari_pool::Pool;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{MAX_WAIT_MS, Outcome, SettlementQuery};
-use kupari_types::ledger::{HeightAnswer, LedgerSigned, LedgerStatement, LedgerView, StatusAnswer};
+use kupari_types::ledger::{HeightAnswer, LedgerSigned, LedgerStatement, StatusAnswer};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::io::ReaderStream;
 
+pub(crate) use self::access::AccessControl;
+use self::access::require_reader;
 use self::problem::ApiError;
 pub(crate) use self::server::accept_connections;
+pub(crate) use self::tls::create_tls_acceptor;
+pub(crate) use self::updates::create_restore_router;
 use self::upload::Upload;
 use crate::producer::Shared;
 
 const BINARY: &str = "application/octet-stream";
 /// Bounds the bodies that are being read, or wait for a thread.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
-/// Above the size of a view of the largest committee.
-const MAX_VIEW_BYTES: usize = 1 << 20;
 /// Bounds the threads that use the mempool, and so the bodies that are being decoded at once.
 const MAX_MEMPOOL_THREADS: usize = 4;
 /// Bounds the threads that read files. They are separate, so that they delay no transaction.
 const MAX_FILE_THREADS: usize = 2;
 
 struct Server {
+    access: Arc<AccessControl>,
     shared: Arc<Shared>,
     upload_memory: Pool,
     mempool_threads: Arc<Semaphore>,
@@ -64,23 +71,27 @@ impl Server {
 
 type ServerState = State<Arc<Server>>;
 
-pub(crate) fn create_router(shared: Arc<Shared>) -> Router {
+pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> Router {
     let server = Server {
+        access: access.clone(),
         shared,
         upload_memory: Pool::new(MAX_BUFFERED_BYTES),
         mempool_threads: Arc::new(Semaphore::new(MAX_MEMPOOL_THREADS)),
         file_threads: Arc::new(Semaphore::new(MAX_FILE_THREADS)),
     };
     Router::new()
-        .route("/livez", get(StatusCode::OK))
         .route("/v1/accounts", get(get_accounts))
-        .route("/v1/height", get(get_height))
         .route("/v1/view", get(get_view))
-        .route("/v1/view/confirm", post(confirm_view))
+        .route("/v1/updates", post(updates::get_update))
         .route("/v1/blocks/{height}", get(get_block))
         .route("/v1/settlements", get(list_settlements))
-        .route("/v1/transactions", post(submit_transaction))
         .route("/v1/transactions/{id}", get(get_transaction))
+        .route_layer(from_fn_with_state(access, require_reader))
+        // These reveal only the height, or concern a signed body that the caller already has.
+        .route("/livez", get(StatusCode::OK))
+        .route("/v1/height", get(get_height))
+        .route("/v1/transactions", post(submit_transaction))
+        .route("/v1/view/confirm", post(updates::confirm_view))
         .fallback(async || ApiError::UnknownPath)
         .with_state(Arc::new(server))
 }
@@ -114,7 +125,7 @@ async fn get_height(
     State(server): ServerState,
     query: Result<Query<HeightQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let (nonce, height) = (query?.nonce, server.shared.publication.borrow().height);
+    let (nonce, height) = (query?.nonce, server.shared.publication.borrow().view.height);
     Ok(create_signed_response(&server.shared, HeightAnswer { nonce, height }))
 }
 
@@ -129,30 +140,14 @@ async fn get_view(
 ) -> Result<Response, ApiError> {
     let query = query?;
     let mut publications = server.shared.publication.subscribe();
-    let next = publications.wait_for(|it| query.after.is_none_or(|height| it.height > height));
+    let next = publications
+        .wait_for(|latest| query.after.is_none_or(|height| latest.view.height > height));
     // A restarted node of a pair relies on this being the latest view, which no signature shows.
     let headers = [(CONTENT_TYPE, BINARY), (CACHE_CONTROL, "no-store")];
     Ok(match timeout_at(query.get_deadline(), next).await {
-        Ok(Ok(latest)) => (headers, latest.signed_view.clone()).into_response(),
+        Ok(Ok(latest)) => (headers, latest.encoded_view.clone()).into_response(),
         _ => StatusCode::NO_CONTENT.into_response(),
     })
-}
-
-async fn confirm_view(State(server): ServerState, body: Body) -> Result<StatusCode, ApiError> {
-    let upload = Upload::new(&server.upload_memory);
-    let bytes = upload.read_body(body, MAX_VIEW_BYTES).await?;
-    let compare_view = move |shared: &Shared| {
-        let view = decode::<LedgerSigned<LedgerView>>(&bytes).ok();
-        let view = view.and_then(|it| it.verify(&shared.committee)).ok_or_else(|| {
-            ApiError::InvalidRequest("body is not a view that this ledger signed".to_owned())
-        })?;
-        let height = shared.publication.borrow().height;
-        match shared.rollback.confirm_view(&shared.committee, height, &view) {
-            true => Ok(StatusCode::NO_CONTENT),
-            false => Err(ApiError::RolledBack(view.height)),
-        }
-    };
-    upload.run_until_evicted(server.run_blocking(&server.file_threads, compare_view)).await?
 }
 
 async fn get_block(
@@ -161,7 +156,7 @@ async fn get_block(
 ) -> Result<impl IntoResponse, ApiError> {
     let Path(height) = height?;
     // The file of a later block may exist, but it is not committed.
-    if height > server.shared.publication.borrow().height {
+    if height > server.shared.publication.borrow().view.height {
         return Err(ApiError::UnknownBlock(height));
     }
     let file = tokio::fs::File::open(server.shared.blocks.get_path(height)).await;
@@ -179,7 +174,7 @@ async fn list_settlements(
         return Err(ApiError::InvalidRequest(format!("member must be below {member_count}")));
     }
     let read_signed_list = move |shared: &Shared| {
-        let settlement_count = shared.publication.borrow().settlement_count;
+        let settlement_count = shared.publication.borrow().view.settlement_count;
         let list =
             shared.settlements.read_settlements(&query, settlement_count).map_err(|error| {
                 tracing::error!(error = format!("{error:#}"), "cannot read a settlement");

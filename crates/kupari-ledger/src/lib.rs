@@ -1,20 +1,28 @@
 //! The ledger process: the contract of `kupari-contract` with a clock, a disk and an HTTP API.
 
+mod clock;
 mod config;
 mod http;
 mod producer;
+mod restore;
 mod rollback;
 mod settlements;
 mod storage;
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use axum::Router;
+use kupari_types::Committee;
+use kupari_types::crypto::SecretKeys;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio_rustls::TlsAcceptor;
 
 pub use self::config::Config;
 use self::producer::Producer;
+pub use self::restore::{RestoreOptions, RestoreSummary, restore_directory};
 use self::rollback::RollbackDetector;
 use self::storage::Storage;
 
@@ -23,51 +31,57 @@ const LISTEN_BACKLOG: u32 = 4_096;
 /// Several for each node of the largest network.
 const MAX_CONNECTIONS: u64 = 16_384;
 
-/// A ledger that has recovered its state and bound its socket.
-pub struct Ledger {
-    producer: Producer,
+/// Produces blocks and serves the API until a write fails or a rollback is proved. It is safe to
+/// stop at any moment.
+pub async fn run_ledger(config: &Config) -> Result<()> {
+    let (committee, keys) = config.load_identity()?;
+    let committee = Arc::new(committee);
+    if let Some(time_ms) = config.ignore_views_until_ms {
+        let contract = Storage::from_config(config, &committee)?.read_contract(&committee)?;
+        if contract.create_view().time_ms <= time_ms {
+            let summary = restore_directory(config, RestoreOptions::default()).await?;
+            tracing::info!(?summary, "restored data_directory because of ignore_views_until_ms");
+        }
+    }
+    let mut storage = Storage::from_config(config, &committee)?;
+    let (contract, rollback) = (storage.read_contract(&committee)?, RollbackDetector::new(config));
+    rollback.check_marker(&contract.create_view())?;
+    let endpoint = Endpoint::bind(config, &committee, &keys)?;
+    let producer = Producer::new(committee, keys, contract, storage, rollback)?;
+    let shared = producer.get_shared();
+    let router = http::create_router(endpoint.access.clone(), shared.clone());
+    tokio::select! {
+        never = endpoint.serve(router) => match never {},
+        result = producer.run() => result,
+        result = shared.rollback.wait_for_rollback() => result,
+    }
+}
+
+/// The ledger's socket, and the rules for those who connect to it.
+struct Endpoint {
     listener: TcpListener,
+    tls: TlsAcceptor,
+    access: Arc<http::AccessControl>,
     max_connections: usize,
 }
 
-impl Ledger {
-    /// Opens the files and the socket of `config`. Call it inside a Tokio runtime.
-    pub fn open(config: &Config) -> Result<Self> {
-        let (committee, keys) = config.load_identity()?;
+impl Endpoint {
+    fn bind(config: &Config, committee: &Arc<Committee>, keys: &SecretKeys) -> Result<Self> {
         // Every node holds a connection or two.
         let max_node_count = kupari_files::MAX_REPLICA_COUNT * committee.member_count();
         let required_count = 2 * max_node_count as u64;
         // A request may also open a file, and the producer must always be able to.
         let spare_count = kupari_files::raise_open_file_limit(required_count) / 5 * 2;
         let max_connections = spare_count.clamp(required_count, MAX_CONNECTIONS) as usize;
-        let mut storage = Storage::open(&config.data_directory, *committee.network_id())?;
-        config
-            .settlement_directory
-            .iter()
-            .try_for_each(|it| storage.set_settlement_directory(it))?;
-        let rollback = RollbackDetector::new(config, storage.blocks.clone());
-        let producer = Producer::new(Arc::new(committee), keys, storage, rollback)?;
         let listener = bind_listener(config.listen_address)
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
-        Ok(Self { producer, listener, max_connections })
+        tracing::info!(address = %listener.local_addr()?, "ledger is listening");
+        let access = http::AccessControl::new(committee.clone(), config.allow_plaintext).into();
+        Ok(Self { listener, tls: http::create_tls_acceptor(keys)?, access, max_connections })
     }
 
-    /// Returns the bound address.
-    pub fn get_local_address(&self) -> Result<SocketAddr> {
-        Ok(self.listener.local_addr()?)
-    }
-
-    /// Produces blocks and serves the API until a write fails or a rollback is proved. It is safe
-    /// to stop at any moment.
-    pub async fn run(self) -> Result<()> {
-        tracing::info!(address = %self.get_local_address()?, "ledger is listening");
-        let shared = self.producer.get_shared();
-        let router = http::create_router(shared.clone());
-        tokio::select! {
-            never = http::accept_connections(self.listener, router, self.max_connections) => match never {},
-            result = self.producer.run() => result,
-            result = shared.rollback.wait_for_rollback() => result,
-        }
+    async fn serve(self, router: Router) -> Infallible {
+        http::accept_connections(self.listener, self.tls, router, self.max_connections).await
     }
 }
 

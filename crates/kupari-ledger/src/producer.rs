@@ -1,45 +1,75 @@
 //! The block loop: select, execute, commit, and only then publish.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use axum::body::Bytes;
 use kupari_contract::{Contract, Mempool};
-use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::AccountList;
-use kupari_types::ledger::{LedgerSigned, LedgerView};
+use kupari_types::ledger::{
+    AcceptedHeads, BlockId, LedgerSigned, LedgerView, SignedView, UpdateAnswer, UpdateQuery,
+};
+use kupari_types::{Committee, Cut};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
+use crate::clock::{BlockClock, Reading};
 use crate::rollback::RollbackDetector;
 use crate::settlements::SettlementDirectory;
 use crate::storage::{BlockDirectory, Storage};
 
-/// The latest durable state, encoded once for all readers.
-#[derive(Clone)]
+/// Every running node reconnects within this time after the ledger starts to listen.
+pub(crate) const RECONNECT_TIME: Duration = Duration::from_secs(5);
+
+/// The latest durable state, signed and encoded once for all readers.
 pub(crate) struct Publication {
-    pub(crate) height: u64,
-    pub(crate) settlement_count: u64,
-    pub(crate) signed_view: Bytes,
+    pub(crate) view: Arc<LedgerView>,
+    pub(crate) encoded_view: Bytes,
     pub(crate) accounts_json: Bytes,
+    signed_view: Arc<LedgerSigned<LedgerView>>,
+    accepted: Cut,
+    /// The views from this height on differ only in their stamps.
+    unchanged_height: u64,
 }
 
 impl Publication {
     fn new(
         committee: &Committee,
         keys: &SecretKeys,
-        view: &LedgerView,
-        settlement_count: u64,
-    ) -> Result<Self> {
-        Ok(Self {
-            height: view.height,
-            settlement_count,
-            signed_view: encode(&LedgerSigned::sign(committee, keys, view.clone())).into(),
-            accounts_json: serde_json::to_vec(&AccountList::from_view(committee, view))?.into(),
-        })
+        contract: &Contract,
+        previous: Option<&Self>,
+    ) -> Result<Arc<Self>> {
+        let view = contract.create_view();
+        let signed_view = Arc::new(LedgerSigned::sign(committee, keys, view.clone()));
+        let unchanged = previous.filter(|previous| previous.view.has_same_state(&view));
+        Ok(Arc::new(Self {
+            encoded_view: encode(&signed_view).into(),
+            accounts_json: serde_json::to_vec(&AccountList::from_view(committee, &view))?.into(),
+            signed_view,
+            accepted: contract.accepted_cut().clone(),
+            unchanged_height: unchanged.map_or(view.height, |previous| previous.unchanged_height),
+            view: view.into(),
+        }))
+    }
+
+    /// Answers `query`, which has at most one head index per member.
+    pub(crate) fn create_update(&self, shared: &Shared, query: &UpdateQuery) -> UpdateAnswer {
+        let is_unchanged = query.has_view
+            && query.after.height >= self.unchanged_height
+            && self.view.contains_block(query.after);
+        let view = match is_unchanged {
+            true => SignedView::create_unchanged(&self.signed_view),
+            false => SignedView::Whole(self.signed_view.clone()),
+        };
+        let heads = (!query.head_indexes.is_empty()).then(|| {
+            let block = self.view.get_block_id();
+            let heads = AcceptedHeads::select(block, &self.accepted, &query.head_indexes);
+            LedgerSigned::sign(&shared.committee, &shared.keys, heads)
+        });
+        UpdateAnswer { view, heads }
     }
 }
 
@@ -49,15 +79,24 @@ pub(crate) struct Shared {
     pub(crate) keys: SecretKeys,
     pub(crate) blocks: BlockDirectory,
     pub(crate) settlements: SettlementDirectory,
-    pub(crate) publication: watch::Sender<Publication>,
+    pub(crate) publication: watch::Sender<Arc<Publication>>,
     pub(crate) rollback: RollbackDetector,
     mempool: Mutex<Mempool>,
+    clock: Mutex<BlockClock>,
 }
 
 impl Shared {
+    pub(crate) fn get_publication(&self) -> Arc<Publication> {
+        self.publication.borrow().clone()
+    }
+
     /// Blocks while a fraud proof is verified, so call it outside the asynchronous threads.
     pub(crate) fn lock_mempool(&self) -> MutexGuard<'_, Mempool> {
         self.mempool.lock().expect("no holder of the mempool panics")
+    }
+
+    pub(crate) fn lock_clock(&self) -> MutexGuard<'_, BlockClock> {
+        self.clock.lock().expect("no holder of the clock panics")
     }
 }
 
@@ -68,20 +107,19 @@ pub(crate) struct Producer {
 }
 
 impl Producer {
+    /// Starts a new run after the latest block of `contract`.
     pub(crate) fn new(
         committee: Arc<Committee>,
         keys: SecretKeys,
+        mut contract: Contract,
         storage: Storage,
         rollback: RollbackDetector,
     ) -> Result<Self> {
-        let contract = match storage.read_state()? {
-            Some(state) => Contract::from_state(committee.clone(), state),
-            None => Contract::new(committee.clone()),
-        };
-        let view = Arc::new(contract.create_view());
-        rollback.check_marker(&committee, view.height)?;
-        let publication =
-            Publication::new(&committee, &keys, &view, contract.get_settlement_count())?;
+        let publication = Publication::new(&committee, &keys, &contract, None)?;
+        let view = publication.view.clone();
+        let run_id = rand::random_range(1..=u64::MAX);
+        contract.lineage_mut().start_run(BlockId { run_id, height: view.height + 1 });
+        let clock = BlockClock::new(committee.member_count(), view.time_ms, Instant::now().into());
         let shared = Shared {
             keys,
             rollback,
@@ -89,6 +127,7 @@ impl Producer {
             blocks: storage.blocks.clone(),
             publication: watch::Sender::new(publication),
             mempool: Mutex::new(Mempool::new(committee.clone(), view)),
+            clock: Mutex::new(clock),
             committee,
         };
         Ok(Self { shared: Arc::new(shared), contract, storage })
@@ -102,26 +141,33 @@ impl Producer {
     /// made up. So a window of k blocks lasts at least k intervals, which closing relies on.
     pub(crate) async fn run(mut self) -> Result<()> {
         let interval_ms = self.shared.committee.genesis().parameters.block_interval_ms;
-        let age_ms = read_unix_time_ms().saturating_sub(self.contract.create_view().time_ms);
-        let mut start = Instant::now() + Duration::from_millis(interval_ms.saturating_sub(age_ms));
+        let (interval, view) = (Duration::from_millis(interval_ms), self.contract.create_view());
+        let age_ms = Reading::read_system_clock().unix_ms.saturating_sub(view.time_ms);
+        let mut delay = Duration::from_millis(interval_ms.saturating_sub(age_ms));
+        if view.height > 0 {
+            // Nodes prove a rollback and report their clocks before there is a new block.
+            delay = delay.max(RECONNECT_TIME.min(interval));
+        }
+        let mut start = Instant::now() + delay;
         loop {
             sleep_until(start).await;
-            start = Instant::now() + Duration::from_millis(interval_ms);
-            self = tokio::task::spawn_blocking(|| self.produce_block()).await??;
+            start = Instant::now() + interval;
+            let time_ms = self.shared.lock_clock().choose_block_time(Reading::read_system_clock());
+            self = tokio::task::spawn_blocking(move || self.produce_block(time_ms)).await??;
         }
     }
 
-    fn produce_block(mut self) -> Result<Self> {
+    pub(crate) fn produce_block(mut self, time_ms: u64) -> Result<Self> {
         let Shared { committee, keys, settlements, .. } = &*self.shared;
         let start = Instant::now();
         let transactions = self.shared.lock_mempool().select_transactions();
-        let executed = self.contract.execute_block(read_unix_time_ms(), transactions);
+        let executed = self.contract.execute_block(time_ms, transactions);
         let height = executed.block.height;
         let block = LedgerSigned::sign(committee, keys, executed.block.clone());
         settlements.record_block(committee, &executed, self.contract.accepted_cut())?;
-        self.storage.commit_block(height, &block, self.contract.state())?;
-        let settlement_count = self.contract.get_settlement_count();
-        let publication = Publication::new(committee, keys, &executed.view, settlement_count)?;
+        self.storage.commit_block(height, &block, &self.contract)?;
+        let previous = self.shared.get_publication();
+        let publication = Publication::new(committee, keys, &self.contract, Some(&previous))?;
         // Under one lock, so a client that sees either the view or an outcome can see the other.
         let mut mempool = self.shared.lock_mempool();
         mempool.finish_block(&executed);
@@ -138,8 +184,4 @@ impl Producer {
         }
         Ok(self)
     }
-}
-
-pub(crate) fn read_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

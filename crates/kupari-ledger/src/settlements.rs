@@ -2,39 +2,43 @@
 //!
 //! A file is written before the block that it belongs to is committed. One that a crash leaves
 //! behind is not referred to by any committed settlement, and is replaced if its name is reused.
+//!
+//! A settlement with a missing or corrupt file is left out of every answer. The sums are
+//! cumulative, so a member that has no copy of it gets one statement for it and the next.
 
-use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_contract::{ExecutedBlock, MaturedCut};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{
-    MAX_DAILY_LIMIT, MAX_SETTLEMENT_LIMIT, SettledPair, Settlement, SettlementList,
+    LedgerView, MAX_DAILY_LIMIT, MAX_SETTLEMENT_LIMIT, SettledPair, Settlement, SettlementList,
 };
 use kupari_types::{Committee, Cut, MemberId, Totals};
 
-use crate::storage::{decode_checked, replace_checked_file};
+use crate::storage::{
+    decode_checked, read_file_if_present, remove_file_if_present, replace_checked_file,
+};
 
 /// Each payer's next sequence number and totals in an accepted cut.
 type CutTotals = Vec<(u64, Totals)>;
 
-/// Holds `HEIGHT.cut` for each block that accepted a cut, and `NUMBER.settlement`.
+/// Holds `HEIGHT.cut` for each block that accepted a cut with a window, and `NUMBER.settlement`.
 #[derive(Clone)]
 pub(crate) struct SettlementDirectory(pub(crate) PathBuf);
 
 impl SettlementDirectory {
-    /// Durably records the cut that `executed` accepted and the one that it matured, if any.
+    /// Durably records the cut whose window `executed` started and the one that it matured, if any.
     pub(crate) fn record_block(
         &self,
         committee: &Committee,
         executed: &ExecutedBlock,
         accepted: &Cut,
     ) -> Result<()> {
-        let height = executed.block.height;
-        if executed.view.checkpoint_height == height {
+        if executed.has_started_window {
+            let height = executed.view.checkpoint_height;
             let get_chain = |payer| (accepted.get_next_sequence(payer), accepted.get_totals(payer));
             let chains: Vec<_> = committee.members().map(get_chain).collect();
             self.write_file(format!("{height}.cut"), &chains)?;
@@ -56,32 +60,46 @@ impl SettlementDirectory {
         let limit = query.limit.min(if query.with_pairs { 2 } else { max_limit });
         let (mut number, mut before_ms) = (query.last.min(settlement_count), query.before_ms);
         let mut settlements = Vec::new();
-        for _ in 0..limit {
+        while (settlements.len() as u64) < limit {
             if let Some(time_ms) = before_ms {
                 number = self.count_settlements_before(time_ms, number)?;
             }
-            if number == 0 {
+            let Some(MaturedCut { block, accounts }) = self.find_matured_cut(number)? else {
                 break;
-            }
-            let MaturedCut { block, accounts } = self.read_matured_cut(number)?;
+            };
+            number = block.number - 1;
             let mut pairs = Vec::new();
             if query.with_pairs {
-                let chains = self.read_file(format!("{}.cut", block.checkpoint_height))?;
+                let name = format!("{}.cut", block.checkpoint_height);
+                let Some(chains) = self.read_file(name)? else { continue };
                 pairs = select_pairs(&chains, member);
             }
             settlements.push(Settlement { block, account: accounts[member.index()], pairs });
-            (number, before_ms) = (number - 1, query.is_daily.then(|| block.get_day_start_ms()));
+            before_ms = query.is_daily.then(|| block.get_day_start_ms());
         }
         Ok(SettlementList { query: *query, settlements })
     }
 
-    /// Returns how many of the first `count` settlements are before `time_ms`. Block times never
+    /// Removes what the blocks of `fork` from `fork_height` on have recorded.
+    pub(crate) fn remove_fork(&self, fork: &LedgerView, fork_height: u64) -> Result<()> {
+        for height in fork_height..=fork.checkpoint_height {
+            remove_file_if_present(&self.0.join(format!("{height}.cut")))?;
+        }
+        while let Some(cut) = self.find_matured_cut(fork.settlement_count)?
+            && cut.block.height >= fork_height
+        {
+            remove_file_if_present(&self.0.join(format!("{}.settlement", cut.block.number)))?;
+        }
+        Ok(std::fs::File::open(&self.0)?.sync_all()?)
+    }
+
+    /// Returns how many of the first `count` settlements are before `time_ms`. Their times never
     /// decrease, so this is a binary search.
     fn count_settlements_before(&self, time_ms: u64, count: u64) -> Result<u64> {
         let (mut low, mut high) = (0, count);
         while low < high {
             let middle = (low + high).div_ceil(2);
-            if self.read_matured_cut(middle)?.block.time_ms < time_ms {
+            if self.find_matured_cut(middle)?.is_none_or(|cut| cut.block.time_ms < time_ms) {
                 low = middle;
             } else {
                 high = middle - 1;
@@ -90,18 +108,22 @@ impl SettlementDirectory {
         Ok(low)
     }
 
-    fn read_matured_cut(&self, number: u64) -> Result<MaturedCut> {
-        self.read_file(format!("{number}.settlement"))
+    /// Returns the latest intact settlement up to `last_number`.
+    fn find_matured_cut(&self, last_number: u64) -> Result<Option<MaturedCut>> {
+        let read_cut = |number| self.read_file(format!("{number}.settlement")).transpose();
+        (1..=last_number).rev().find_map(read_cut).transpose()
     }
 
     fn write_file(&self, name: String, value: &impl BorshSerialize) -> Result<()> {
         replace_checked_file(&self.0.join(name), &encode(value))
     }
 
-    fn read_file<T: BorshDeserialize>(&self, name: String) -> Result<T> {
+    /// Returns `None` if the file is missing or corrupt. Any other error may be transient.
+    fn read_file<T: BorshDeserialize>(&self, name: String) -> Result<Option<T>> {
         let path = self.0.join(name);
-        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        decode_checked(&path, &bytes)
+        let Some(bytes) = read_file_if_present(&path)? else { return Ok(None) };
+        let result = decode_checked(&path, &bytes);
+        Ok(result.inspect_err(|error| tracing::error!(%error, "leaving out a settlement")).ok())
     }
 }
 
@@ -184,7 +206,7 @@ mod tests {
             settlements.record_block(committee, &executed, contract.accepted_cut()).unwrap();
             balances.push(executed.view.get_account(payer).settled);
         }
-        assert_eq!(contract.get_settlement_count(), 3);
+        assert_eq!(contract.create_view().settlement_count, 3);
 
         let read_settlement = |member: MemberId, last| {
             let query = SettlementQuery {

@@ -1,24 +1,31 @@
 //! The ledger's data directory.
 //!
 //! The state is small and does not grow with history, so every block replaces all of it. That
-//! rename is the commit point. There is no log to replay or repair: a restart reads one file.
+//! rename is the commit point. There is no log to replay or repair: a restart reads that file, and
+//! the ids of deposits and credits, which grow and are written before it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
-use kupari_contract::ContractState;
-use kupari_files::{declare_format_version, read_format_version, sync_parent};
-use kupari_types::Digest;
+use kupari_contract::{Contract, ContractState, v1};
+use kupari_files::{FORMAT_FILE, read_format_version, sync_parent};
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::{Block, LedgerSigned};
+use kupari_types::ledger::{Block, LedgerSigned, LedgerView, WalletTransfer};
+use kupari_types::{Committee, Digest};
 
+use crate::Config;
 use crate::settlements::SettlementDirectory;
 
 /// The version of every file format in the directory.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 3;
+/// Starts the state. One of version 1 starts with the network id.
+const STATE_MARKER: [u8; 8] = *b"state-v3";
+/// The number of transfers in each file of `transfers` but the last.
+const TRANSFERS_PER_FILE: usize = 1_024;
 /// The number of latest blocks that are kept for inspection. No rule reads them.
 const RETAINED_BLOCK_COUNT: u64 = 256;
 const STATE_FILE_NAME: &str = "state";
@@ -33,38 +40,62 @@ impl BlockDirectory {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0} belongs to another genesis file")]
+struct ForeignState(PathBuf);
+
 /// A data directory that this process has locked.
 pub(crate) struct Storage {
     pub(crate) blocks: BlockDirectory,
     pub(crate) settlements: SettlementDirectory,
     state_path: PathBuf,
+    transfer_directory: PathBuf,
+    /// The number of the contract's transfers that are in `transfer_directory`.
+    stored_transfer_count: usize,
     network_id: Digest,
     _lock: File,
 }
 
 impl Storage {
-    pub(crate) fn open(directory: &Path, network_id: Digest) -> Result<Self> {
+    /// Opens the directories that `config` names.
+    pub(crate) fn from_config(config: &Config, committee: &Committee) -> Result<Self> {
+        let mut storage = Self::open(&config.data_directory, *committee.network_id())?;
+        if let Some(path) = &config.settlement_directory {
+            storage.set_settlement_directory(path)?;
+        }
+        Ok(storage)
+    }
+
+    fn open(directory: &Path, network_id: Digest) -> Result<Self> {
         let name = directory.display();
-        let version = read_format_version(directory).unwrap_or(FORMAT_VERSION);
+        let declared_version = read_format_version(directory);
+        let version = declared_version.unwrap_or(FORMAT_VERSION);
         ensure!(
-            version == FORMAT_VERSION,
-            "{name} has format version {version}, but this program reads version {FORMAT_VERSION}"
+            [1, FORMAT_VERSION].contains(&version),
+            "{name} has format version {version}, but this program reads 1 and {FORMAT_VERSION}"
         );
         let blocks = BlockDirectory(directory.join("blocks"));
         let settlements = SettlementDirectory(directory.join("settlements"));
+        let transfer_directory = directory.join("transfers");
         let create_directory = || {
             fs::create_dir_all(&blocks.0)?;
             fs::create_dir_all(&settlements.0)?;
-            declare_format_version(directory, FORMAT_VERSION)?;
+            fs::create_dir_all(&transfer_directory)?;
             sync_parent(&directory.canonicalize()?)?;
             File::create(directory.join("lock"))
         };
         let lock = create_directory().with_context(|| format!("cannot create {name}"))?;
         lock.try_lock().with_context(|| format!("another ledger process is using {name}"))?;
+        if declared_version != Some(FORMAT_VERSION) {
+            let text = format!("{FORMAT_VERSION}\n");
+            replace_file(&directory.join(FORMAT_FILE), &[text.as_bytes()])?;
+        }
         Ok(Self {
             blocks,
             settlements,
             state_path: directory.join(STATE_FILE_NAME),
+            transfer_directory,
+            stored_transfer_count: 0,
             network_id,
             _lock: lock,
         })
@@ -72,7 +103,7 @@ impl Storage {
 
     /// Keeps the settlements in `path`. It is never created, so that a volume that is not mounted
     /// is an error.
-    pub(crate) fn set_settlement_directory(&mut self, path: &Path) -> Result<()> {
+    fn set_settlement_directory(&mut self, path: &Path) -> Result<()> {
         let (name, default_path) = (path.display(), &self.settlements.0);
         ensure!(path.is_dir(), "settlement_directory {name} does not exist");
         ensure!(
@@ -84,20 +115,74 @@ impl Storage {
         Ok(())
     }
 
-    /// Returns the committed state, or `None` before the first block.
-    pub(crate) fn read_state(&self) -> Result<Option<ContractState>> {
-        let name = self.state_path.display();
-        let bytes = match fs::read(&self.state_path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                ensure!(!self.has_later_blocks()?, "{name} is missing, but later blocks exist");
-                return Ok(None);
-            }
-            result => result.with_context(|| format!("cannot read {name}"))?,
+    /// Returns the contract after the committed block, or before the first one.
+    pub(crate) fn read_contract(&mut self, committee: &Arc<Committee>) -> Result<Contract> {
+        let (path, name) = (&self.state_path, self.state_path.display());
+        let Some(bytes) = read_file_if_present(path)? else {
+            ensure!(!self.has_later_blocks()?, "{name} is missing, but later blocks exist");
+            return Ok(Contract::new(committee.clone()));
         };
-        let (network_id, state): (Digest, ContractState) =
-            decode_checked(&self.state_path, &bytes)?;
-        ensure!(network_id == self.network_id, "{name} belongs to another genesis file");
-        Ok(Some(state))
+        let check_network = |network_id: Digest| {
+            ensure!(network_id == self.network_id, ForeignState(path.clone()));
+            Ok(())
+        };
+        if !verify_checksum(path, &bytes)?.starts_with(&STATE_MARKER) {
+            let (network_id, state): (_, v1::ContractState) = decode_checked(path, &bytes)?;
+            return check_network(network_id).map(|()| state.migrate(committee.clone()));
+        }
+        let (_, network_id, transfer_count, state): ([u8; 8], _, usize, ContractState) =
+            decode_checked(path, &bytes)?;
+        check_network(network_id)?;
+        let mut transfers = Vec::new();
+        for index in 0..transfer_count.div_ceil(TRANSFERS_PER_FILE) {
+            transfers.extend(self.read_transfer_file(index)?);
+        }
+        ensure!(
+            transfers.len() >= transfer_count,
+            "{} has {} transfers, but {name} refers to {transfer_count}",
+            self.transfer_directory.display(),
+            transfers.len()
+        );
+        transfers.truncate(transfer_count);
+        self.stored_transfer_count = transfer_count;
+        Ok(Contract::from_state(committee.clone(), state, transfers))
+    }
+
+    /// Like [`Storage::read_contract`], but returns `None` if the files are damaged.
+    pub(crate) fn read_intact_contract(
+        &mut self,
+        committee: &Arc<Committee>,
+    ) -> Result<Option<Contract>> {
+        match self.read_contract(committee) {
+            Err(error) if !error.is::<ForeignState>() => {
+                tracing::warn!(error = format!("{error:#}"), "ignoring the stored state");
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+
+    /// Returns the readable transfers among the first `transfer_count`.
+    pub(crate) fn read_intact_transfers(&self, transfer_count: usize) -> Vec<WalletTransfer> {
+        let indexes = 0..transfer_count.div_ceil(TRANSFERS_PER_FILE);
+        let files = indexes.filter_map(|index| self.read_transfer_file(index).ok());
+        files.flatten().take(transfer_count).collect()
+    }
+
+    /// Prepares to commit a contract that does not continue the stored one. `fork` is the stored
+    /// view, and the first height that it does not share with that contract.
+    pub(crate) fn discard_chain(&mut self, fork: Option<(&LedgerView, u64)>) -> Result<()> {
+        for entry in fs::read_dir(&self.blocks.0)? {
+            remove_file_if_present(&entry?.path())?;
+        }
+        self.stored_transfer_count = 0;
+        fork.map_or(Ok(()), |(view, height)| self.settlements.remove_fork(view, height))
+    }
+
+    fn read_transfer_file(&self, index: usize) -> Result<Vec<WalletTransfer>> {
+        let path = self.transfer_directory.join(index.to_string());
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        decode_checked(&path, &bytes)
     }
 
     /// Returns whether a block after the first was written, which implies a committed state.
@@ -107,22 +192,41 @@ impl Storage {
         Ok(fs::read_dir(&self.blocks.0)?.flatten().any(|entry| is_later(entry.path())))
     }
 
-    /// Makes the block at `height` and the `state` after it durable, atomically.
+    /// Makes the block at `height` and the `contract` after it durable, atomically.
     pub(crate) fn commit_block(
-        &self,
+        &mut self,
         height: u64,
         block: &LedgerSigned<Block>,
-        state: &ContractState,
+        contract: &Contract,
     ) -> Result<()> {
-        let expired_path = self.blocks.get_path(height.saturating_sub(RETAINED_BLOCK_COUNT));
-        match fs::remove_file(&expired_path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => {
-                result.with_context(|| format!("cannot remove {}", expired_path.display()))?
+        remove_file_if_present(&self.blocks.get_path(height.saturating_sub(RETAINED_BLOCK_COUNT)))?;
+        replace_file(&self.blocks.get_path(height), &[&encode(block)])?;
+        let transfer_count = contract.transfers().len();
+        if transfer_count > self.stored_transfer_count {
+            let files = contract.transfers().chunks(TRANSFERS_PER_FILE).enumerate();
+            for (index, transfers) in files.skip(self.stored_transfer_count / TRANSFERS_PER_FILE) {
+                let path = self.transfer_directory.join(index.to_string());
+                replace_checked_file(&path, &encode(transfers))?;
             }
         }
-        replace_file(&self.blocks.get_path(height), &[&encode(block)])?;
-        replace_checked_file(&self.state_path, &encode(&(self.network_id, state)))
+        self.stored_transfer_count = transfer_count;
+        let state = (STATE_MARKER, self.network_id, transfer_count, contract.state());
+        replace_checked_file(&self.state_path, &encode(&state))
+    }
+}
+
+pub(crate) fn remove_file_if_present(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// Returns the contents of the file at `path`, unless there is none.
+pub(crate) fn read_file_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
     }
 }
 
@@ -133,11 +237,15 @@ pub(crate) fn replace_checked_file(path: &Path, payload: &[u8]) -> Result<()> {
 
 /// Decodes the `bytes` that [`replace_checked_file`] wrote to `path`.
 pub(crate) fn decode_checked<T: BorshDeserialize>(path: &Path, bytes: &[u8]) -> Result<T> {
-    let name = path.display();
+    decode(verify_checksum(path, bytes)?)
+        .with_context(|| format!("cannot decode {}", path.display()))
+}
+
+fn verify_checksum<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a [u8]> {
     let (_, payload) = (bytes.split_first_chunk())
         .filter(|(checksum, payload)| u32::from_le_bytes(**checksum) == crc32fast::hash(payload))
-        .with_context(|| format!("{name} is corrupt: its checksum does not match"))?;
-    decode(payload).with_context(|| format!("cannot decode {name}"))
+        .with_context(|| format!("{} is corrupt: its checksum does not match", path.display()))?;
+    Ok(payload)
 }
 
 fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
@@ -155,34 +263,37 @@ fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use kupari_contract::Contract;
     use kupari_types::testing::TestNetwork;
 
     use super::*;
 
     fn commit_blocks(directory: &Path, block_count: u64) -> (Storage, Contract) {
         let network = TestNetwork::new(4, 100);
-        let storage = Storage::open(directory, *network.committee.network_id()).unwrap();
+        let mut storage = Storage::open(directory, *network.committee.network_id()).unwrap();
         let mut contract = Contract::new(network.committee.clone());
         for height in 1..=block_count {
             let block = contract.execute_block(height, Vec::new()).block;
             let block = LedgerSigned::sign(&network.committee, network.ledger_keys.as_ref(), block);
-            storage.commit_block(height, &block, contract.state()).unwrap();
+            storage.commit_block(height, &block, &contract).unwrap();
         }
         (storage, contract)
     }
 
-    fn get_read_error(storage: &Storage) -> String {
-        storage.read_state().unwrap_err().to_string()
+    fn read_state(storage: &mut Storage) -> Result<ContractState> {
+        Ok(storage.read_contract(&TestNetwork::new(4, 100).committee)?.state().clone())
+    }
+
+    fn get_read_error(storage: &mut Storage) -> String {
+        read_state(storage).unwrap_err().to_string()
     }
 
     #[test]
     fn disk_use_is_bounded_and_a_partial_write_is_ignored() {
         let directory = tempfile::tempdir().unwrap();
-        let (storage, contract) = commit_blocks(directory.path(), RETAINED_BLOCK_COUNT + 3);
+        let (mut storage, contract) = commit_blocks(directory.path(), RETAINED_BLOCK_COUNT + 3);
         assert_eq!(fs::read_dir(&storage.blocks.0).unwrap().count() as u64, RETAINED_BLOCK_COUNT);
         fs::write(storage.state_path.with_extension("tmp"), b"partial").unwrap();
-        assert_eq!(storage.read_state().unwrap().as_ref(), Some(contract.state()));
+        assert_eq!(read_state(&mut storage).unwrap(), *contract.state());
     }
 
     #[test]
@@ -190,13 +301,13 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (mut storage, _) = commit_blocks(directory.path(), 2);
         storage.network_id = Digest::default();
-        assert!(get_read_error(&storage).contains("another genesis file"));
+        assert!(get_read_error(&mut storage).contains("another genesis file"));
         let mut bytes = fs::read(&storage.state_path).unwrap();
         bytes[50] ^= 1;
         fs::write(&storage.state_path, bytes).unwrap();
-        assert!(get_read_error(&storage).contains("corrupt"));
+        assert!(get_read_error(&mut storage).contains("corrupt"));
         fs::remove_file(&storage.state_path).unwrap();
-        assert!(get_read_error(&storage).contains("missing"));
+        assert!(get_read_error(&mut storage).contains("missing"));
     }
 
     #[test]

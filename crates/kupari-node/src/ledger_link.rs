@@ -1,38 +1,63 @@
 //! Follows the ledger and submits to it in background tasks, so an outage never blocks the core.
 
-use std::sync::Arc;
-use std::time::Duration;
+mod follower;
+mod view_store;
 
-use kupari_client::{LedgerClient, Sender};
-use kupari_types::MemberId;
-use kupari_types::crypto::SecretKeys;
+use std::sync::Arc;
+
+use kupari_client::{LedgerClient, LedgerError, Sender};
+use kupari_protocol::Input;
+use kupari_protocol::watcher::LedgerLinkEvent;
+use kupari_types::ledger::api::{Outcome, Problem, TransactionStatus};
 use kupari_types::ledger::{LedgerView, Transaction};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
-use tracing::{debug, info, warn};
+use tracing::{debug, warn};
 
-use crate::backoff::Backoff;
+use self::follower::Follower;
+pub use self::view_store::ViewStore;
+use crate::Setup;
 
 const MAX_SUBMISSION_COUNT: usize = 8;
-const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(2));
 
 /// The connection to the ledger of one run of the core. Dropping it cancels its requests.
-pub(crate) struct LedgerLink {
-    /// Verified views of increasing height. The first is fetched after [`LedgerLink::start`].
-    pub views: mpsc::Receiver<Arc<LedgerView>>,
+pub struct LedgerLink {
+    /// What the core must be told. The first block is fetched after [`LedgerLink::start`], and each
+    /// descends from the one before.
+    pub inputs: mpsc::Receiver<Input>,
+    input_sender: mpsc::Sender<Input>,
+    head_requests: watch::Sender<Vec<u64>>,
     client: LedgerClient,
-    member: MemberId,
-    keys: Arc<SecretKeys>,
+    setup: Arc<Setup>,
     submissions: JoinSet<()>,
+    /// Counts the submitted checkpoints and fraud proofs.
+    submission_count: watch::Sender<u64>,
     _follower: AbortOnDropHandle<()>,
 }
 
 impl LedgerLink {
-    pub fn start(client: LedgerClient, member: MemberId, keys: Arc<SecretKeys>) -> Self {
-        let (sender, views) = mpsc::channel(1);
-        let _follower = AbortOnDropHandle::new(tokio::spawn(follow_ledger(client.clone(), sender)));
-        Self { views, client, member, keys, submissions: JoinSet::new(), _follower }
+    /// `observed` is the latest view in the member's state.
+    pub fn start(client: LedgerClient, setup: Arc<Setup>, observed: Arc<LedgerView>) -> Self {
+        let (input_sender, inputs) = mpsc::channel(1);
+        let head_requests = watch::Sender::default();
+        let follower = Follower::new(client.clone(), &setup, observed);
+        let task = tokio::spawn(follower.run(head_requests.subscribe(), input_sender.clone()));
+        Self {
+            inputs,
+            input_sender,
+            head_requests,
+            client,
+            setup,
+            submissions: JoinSet::new(),
+            submission_count: watch::Sender::default(),
+            _follower: AbortOnDropHandle::new(task),
+        }
+    }
+
+    /// Fetches the latest block with the accepted heads above `head_indexes`.
+    pub fn fetch_heads(&self, head_indexes: Vec<u64>) {
+        self.head_requests.send_replace(head_indexes);
     }
 
     /// Makes at most one attempt. The core repeats a transaction until a view shows its effect.
@@ -41,48 +66,60 @@ impl LedgerLink {
         if self.submissions.len() >= MAX_SUBMISSION_COUNT {
             return debug!("dropped a transaction because earlier ones are still in progress");
         }
-        let (client, member, keys) = (self.client.clone(), self.member, self.keys.clone());
+        let is_settlement = matches!(
+            transaction,
+            Transaction::SubmitCheckpoint { .. } | Transaction::SubmitFraudProof(_)
+        );
+        if is_settlement {
+            self.submission_count.send_modify(|count| *count += 1);
+        }
+        let mut later_submissions = self.submission_count.subscribe();
+        let (client, setup) = (self.client.clone(), self.setup.clone());
+        let inputs = self.input_sender.clone();
         self.submissions.spawn(async move {
-            match client.submit_transaction(Sender::Member(member, &*keys), &transaction).await {
-                Ok(status) => debug!(id = %status.id, "submitted a transaction"),
-                // `follow_ledger` reports an outage.
-                Err(error) if error.is_retryable() => debug!(%error, "cannot submit a transaction"),
-                Err(error) => warn!(%error, "cannot submit a transaction"),
+            // A failure to send means that the core has stopped.
+            let report = async |event| drop(inputs.send(Input::LedgerLink(event)).await);
+            let submit = async {
+                let sender = Sender::Member(setup.member, &*setup.keys);
+                let status = client.submit_transaction(sender, &transaction).await?;
+                debug!(id = %status.id, "submitted a transaction");
+                if !is_settlement {
+                    return Ok(());
+                }
+                report(LedgerLinkEvent::SubmissionQueued).await;
+                // Only the latest outcome is awaited, so that waiting displaces no submission.
+                tokio::select! {
+                    result = check_outcome(&client, status) => result,
+                    _ = later_submissions.changed() => Ok(()),
+                }
+            };
+            match submit.await {
+                // The member's earlier transactions are queued.
+                Err(LedgerError::Refused(problem)) if problem.code == Problem::QUOTA_EXCEEDED => {}
+                Err(error) => {
+                    let error = format!("{:#}", anyhow::Error::new(error));
+                    warn!(error, "cannot submit a transaction");
+                    if is_settlement {
+                        report(LedgerLinkEvent::SubmissionFailed(error)).await;
+                    }
+                }
+                Ok(()) => {}
             }
         });
     }
 }
 
-async fn follow_ledger(client: LedgerClient, views: mpsc::Sender<Arc<LedgerView>>) {
-    let (mut height, mut backoff, mut is_failing) = (None, POLL_BACKOFF, false);
-    let mut signed_view: Option<Vec<u8>> = None;
-    loop {
-        let fetch_view = async {
-            // The ledger may have restarted from an older copy, which only its own signature proves.
-            if is_failing && let Some(signed_view) = &signed_view {
-                client.confirm_view(signed_view.clone()).await?;
-            }
-            client.wait_for_signed_view(height).await
-        };
-        match fetch_view.await {
-            Ok((view, bytes)) => {
-                signed_view = Some(bytes);
-                if std::mem::take(&mut is_failing) {
-                    info!(height = view.height, "following the ledger again");
-                }
-                height = Some(view.height);
-                backoff.reset();
-                if views.send(Arc::new(view)).await.is_err() {
-                    return;
-                }
-            }
-            Err(error) => {
-                if !std::mem::replace(&mut is_failing, true) {
-                    let error = format!("{:#}", anyhow::Error::new(error));
-                    warn!(error, "cannot follow the ledger; retrying");
-                }
-                tokio::time::sleep(backoff.take_delay()).await;
-            }
-        }
+/// Fails if the ledger rejects the transaction. The follower reports an outage.
+async fn check_outcome(
+    client: &LedgerClient,
+    status: TransactionStatus,
+) -> Result<(), LedgerError> {
+    let mut outcome = Ok(status.outcome);
+    while matches!(outcome, Ok(Outcome::Queued)) {
+        outcome = client.wait_for_outcome(&status.id).await;
+    }
+    match outcome {
+        Ok(Outcome::Rejected { height, reason }) => Err(LedgerError::Rejected { height, reason }),
+        _ => Ok(()),
     }
 }

@@ -5,7 +5,7 @@ pub mod clock;
 mod config;
 pub mod handle;
 pub mod http;
-mod ledger_link;
+pub mod ledger_link;
 mod metrics;
 pub mod reports;
 mod runtime;

@@ -83,7 +83,8 @@ async fn serve_until_signal(
     let address = config.peer_listen_address;
     let listener = bind_listener(address)
         .with_context(|| format!("cannot listen on peer_listen_address {address}"))?;
-    let ledger = LedgerClient::new(&config.ledger_url, committee.clone())?;
+    let ledger =
+        LedgerClient::new(&config.ledger_url, committee.clone())?.with_keys(setup.keys.clone());
     let (handle, backend) = NodeHandle::new(committee.clone(), *member, config.replica);
     let shutdown = CancellationToken::new();
     let environment = Environment { volumes: list_volumes(config), shutdown: shutdown.clone() };

@@ -6,7 +6,7 @@
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
 //! | Never signing twice | `gate`, `rules`, `payer`, `recovery` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers` |
-//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher` |
+//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher`, `ledger_cut` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
@@ -34,6 +34,7 @@ mod id_registry;
 mod invalid;
 mod jobs;
 mod ledger_clock;
+mod ledger_cut;
 mod page_check;
 mod payer;
 mod peers;
@@ -51,7 +52,7 @@ use std::sync::Arc;
 
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::LedgerView;
+use kupari_types::ledger::LedgerUpdate;
 use kupari_types::{Committee, Digest, MemberId, Receipt, Time};
 use rand::rngs::StdRng;
 
@@ -81,6 +82,7 @@ use crate::history::{HistoryEntry, HistoryStore};
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
 use crate::state::{MemberState, Record, Recovery};
+use crate::watcher::SettlementStall;
 use crate::{Effect, Tuning};
 
 /// What a new leader starts from.
@@ -120,6 +122,7 @@ pub(crate) struct Leader {
     lock_recovery: Option<LockRecovery>,
     clients: Clients,
     jobs: JobQueue,
+    settlement_stall: Option<SettlementStall>,
 }
 
 impl Leader {
@@ -152,6 +155,7 @@ impl Leader {
             lock_recovery: needs_locks.then(|| LockRecovery::new(&mut context)),
             clients: Clients::default(),
             jobs: JobQueue::new(member_count),
+            settlement_stall: None,
             context,
         }
     }
@@ -202,14 +206,15 @@ impl Leader {
         self.context.effects
     }
 
-    pub fn handle_ledger_view(&mut self, view: &Arc<LedgerView>, clock: &LedgerClock) {
+    pub fn handle_ledger_update(&mut self, update: &LedgerUpdate, clock: &LedgerClock) {
         self.ranking.set_clock(clock.clone());
         self.context.clock.set_ledger_clock(clock.clone());
-        // A forked ledger may lack a deposit that has been spent. It counts as an outage.
-        let observed = self.context.state().ledger();
-        if view.height > observed.height && !view.reverts(observed) {
-            self.context.record_lazily(Record::ObserveLedger(view.clone()));
-        }
+        ledger_cut::observe_update(&mut self.context, update);
+    }
+
+    /// Sets what the member's status says. It is this node that submits a client's checkpoint.
+    pub fn set_settlement_stall(&mut self, stall: Option<SettlementStall>) {
+        self.settlement_stall = stall;
     }
 
     pub fn handle_request(
@@ -299,7 +304,12 @@ impl Leader {
                 Released::Send(to, message) => context.send(to, message),
                 Released::Answer(call) => {
                     let get_status = |context: &Context| {
-                        status::get_member_status(context, &self.payer, &self.ranking)
+                        status::get_member_status(
+                            context,
+                            &self.payer,
+                            &self.ranking,
+                            self.settlement_stall.as_ref(),
+                        )
                     };
                     self.clients.handle_released(
                         context,

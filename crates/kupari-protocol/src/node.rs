@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use kupari_replication::{Config, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::{LedgerView, ReplicaId, Transaction};
+use kupari_types::ledger::{LedgerUpdate, LedgerView, ReplicaId, Transaction};
 use kupari_types::{Committee, Digest, MemberId, MemberSet, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use forwarder::Forwarder;
+use ledger::LedgerHealth;
 use transfer::PageRequest;
 
 use crate::Tuning;
@@ -25,7 +26,7 @@ use crate::leader::{Committed, IdRegistry, Leader, LeaderOptions, LedgerClock};
 use crate::message::Bundle;
 use crate::node_io::{Effect, Input, Origin, SiblingMessage};
 use crate::state::{HistorySink, MemberState};
-use crate::watcher::{SettlementStatus, Watcher};
+use crate::watcher::{SettlementStall, SettlementStatus, Watcher};
 
 type Result<T = ()> = std::io::Result<T>;
 
@@ -67,6 +68,8 @@ pub struct NodeStatus {
     pub ledger_time_ms: u64,
     /// What the settlement watcher waits for.
     pub settlement: SettlementStatus,
+    /// Why saved payments are not being settled, if this node knows a reason.
+    pub settlement_stall: Option<SettlementStall>,
 }
 
 /// A deterministic node. It opens no socket and reads no clock; only the [`HistoryStore`] does I/O.
@@ -102,6 +105,7 @@ pub struct Node<H> {
     /// The latest block that this process has fetched.
     ledger_view: Option<Arc<LedgerView>>,
     ledger_clock: LedgerClock,
+    ledger_health: LedgerHealth,
     effects: VecDeque<Effect>,
 }
 
@@ -140,6 +144,7 @@ impl<H: HistoryStore> Node<H> {
             write_count: 0,
             reset_write_count: None,
             ledger_view: None,
+            ledger_health: LedgerHealth::default(),
             ledger_clock: LedgerClock::new(&committee),
             effects: VecDeque::new(),
             options,
@@ -186,7 +191,8 @@ impl<H: HistoryStore> Node<H> {
                 self.replica.handle_link(now, replica, is_connected);
             }
             Input::Request { id, request } => self.handle_request(Origin::Local(id), request)?,
-            Input::LedgerView(view) => self.handle_ledger_view(view),
+            Input::LedgerUpdate(update) => self.handle_ledger_update(update),
+            Input::LedgerLink(event) => self.handle_ledger_link_event(event),
             Input::PageChecked(checked) => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_checked_page(checked);
@@ -270,6 +276,7 @@ impl<H: HistoryStore> Node<H> {
             ledger_height: ledger.height,
             ledger_time_ms: ledger.time_ms,
             settlement: self.watcher.get_status(),
+            settlement_stall: self.find_settlement_stall(),
         }
     }
 
@@ -390,7 +397,8 @@ impl<H: HistoryStore> Node<H> {
         let leader =
             self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
         if let Some(view) = &self.ledger_view {
-            leader.handle_ledger_view(view, &self.ledger_clock);
+            let update = LedgerUpdate { view: view.clone(), entries: Vec::new() };
+            leader.handle_ledger_update(&update, &self.ledger_clock);
         }
         self.effects.push_back(Effect::SetLeading(true));
         Ok(())

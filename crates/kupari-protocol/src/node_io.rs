@@ -5,12 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::{Install, Write};
 use kupari_types::MemberId;
-use kupari_types::ledger::{LedgerView, ReplicaId, Transaction};
+use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
 
 use crate::api::{Request, RequestError, RequestId, Response};
 use crate::history::{HistoryEntry, HistoryPosition};
 use crate::leader::{CheckedPage, PageCheck};
 use crate::message::PeerMessage;
+use crate::watcher::LedgerLinkEvent;
 
 /// Something that happened outside the node.
 #[derive(Clone, Debug)]
@@ -27,7 +28,9 @@ pub enum Input {
     /// A client's call.
     Request { id: RequestId, request: Request },
     /// A ledger block that this process fetched, and whose signature it verified.
-    LedgerView(Arc<LedgerView>),
+    LedgerUpdate(LedgerUpdate),
+    /// The result of a call to the ledger. It affects only the status.
+    LedgerLink(LedgerLinkEvent),
     /// The first `count` [`Effect::Write`]s of this run are durable.
     WritesCompleted { count: u64 },
     /// The result of an [`Effect::CheckPage`] of this run.
@@ -50,6 +53,8 @@ pub enum Effect {
     Respond { id: RequestId, result: Result<Response, RequestError> },
     /// Sends a transaction to the ledger. The node repeats it until a block shows its effect.
     SubmitTransaction(Transaction),
+    /// Asks for an [`Input::LedgerUpdate`] with the accepted heads above these indexes, by payer.
+    FetchLedgerHeads(Vec<u64>),
     /// Whether this node should hold the member's links to other members.
     SetLeading(bool),
     /// Runs the check on any thread. Each result must come back as [`Input::PageChecked`], in any order.

@@ -172,6 +172,11 @@ impl MemberState {
         &self.ledger
     }
 
+    fn observe_view(&mut self, view: Arc<LedgerView>) {
+        self.ledger = view;
+        self.remove_resolved_evidence();
+    }
+
     pub(crate) fn time_ms(&self) -> u64 {
         self.time_ms
     }

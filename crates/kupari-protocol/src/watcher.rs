@@ -4,6 +4,7 @@
 //! no leader, sibling or quorum. The watcher keeps nothing durable and never learns whether a
 //! submission arrived: it repeats until a [`LedgerView`] shows the effect.
 
+mod stall;
 #[cfg(test)]
 mod tests;
 mod transactions;
@@ -15,6 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{LedgerView, ReplicaId, Transaction};
 use kupari_types::{Committee, MemberId, Parameters, Time};
 
+pub use self::stall::{LedgerLinkEvent, SettlementStall};
 pub use self::transactions::{SettlementState, create_checkpoint, iter_fraud_proofs};
 
 /// A checkpoint is stale if it lacks what this node had saved this many views before it. Under
@@ -37,6 +39,8 @@ const MAX_PROOFS_PER_BLOCK: usize = 16;
 pub struct SettlementStatus {
     /// The end of the current settlement interval, in milliseconds since the Unix epoch.
     pub next_settlement_ms: Option<u64>,
+    /// The block since which the ledger lacks a checkpoint that this node would submit.
+    pub due_since_height: Option<u64>,
     /// The block after which this node submits a checkpoint, unless another makes it unnecessary.
     pub next_submission_height: Option<u64>,
     /// The block after which this node last submitted a checkpoint.
@@ -60,6 +64,8 @@ type Outflows = Arc<[u128]>;
 struct Task {
     /// The task is done once the accepted cut has these.
     outflows: Outflows,
+    /// The block after which the first node submits.
+    start_height: u64,
     /// The block after which this node submits.
     due_height: u64,
     /// The block that ends the task's window.
@@ -134,6 +140,7 @@ impl Watcher {
     pub fn get_status(&self) -> SettlementStatus {
         let tasks = || self.tasks.iter().flatten();
         SettlementStatus {
+            due_since_height: tasks().map(|task| task.start_height).min(),
             next_submission_height: tasks().map(|task| task.due_height).min(),
             deadline_height: tasks().filter_map(|task| task.deadline_height).min(),
             checkpoint_height: self.checkpoint_height,
@@ -201,7 +208,7 @@ impl Watcher {
                 age_blocks.saturating_mul(block_interval_ms) >= settlement_interval_ms
             }
         };
-        if has_started && !is_covered(outflows, view) {
+        if (has_started || view.has_lost_cut()) && !is_covered(outflows, view) {
             self.tasks[Reason::Interval as usize] = Some(self.create_task(outflows, view.height));
         }
     }
@@ -257,7 +264,13 @@ impl Watcher {
 
     fn create_task(&self, outflows: &Outflows, start_height: u64) -> Task {
         let due_height = start_height.saturating_add(self.compute_tier());
-        Task { outflows: outflows.clone(), due_height, deadline_height: None, is_urgent: false }
+        Task {
+            outflows: outflows.clone(),
+            start_height,
+            due_height,
+            deadline_height: None,
+            is_urgent: false,
+        }
     }
 
     /// A node whose turn has come waits half a block. Its cut then has what the other nodes had

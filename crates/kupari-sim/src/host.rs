@@ -157,7 +157,7 @@ impl Simulation {
             is_syncing: false,
         });
         self.schedule_wake(id, 0);
-        self.send_ledger_view(host_id);
+        self.send_ledger_update(host_id, &[]);
         self.schedule_link_refresh();
         Ok(())
     }
@@ -287,6 +287,10 @@ impl Simulation {
                 self.handle_response(group, call, result)?;
             }
             Effect::SubmitTransaction(transaction) => self.send_transaction(id.host, transaction),
+            Effect::FetchLedgerHeads(head_indexes) => {
+                self.report.increment("fetch of the ledger's heads");
+                self.send_ledger_update(id.host, &head_indexes);
+            }
             Effect::CheckPage(check) => {
                 self.report.increment("page checked outside a step");
                 let input = Box::new(Input::PageChecked(check.run()));

@@ -3,10 +3,12 @@
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use kupari_contract::{AdmissionError, MemoryLedger};
+use kupari_contract::{AdmissionError, Contract, MemoryLedger};
 use kupari_protocol::Input;
 use kupari_types::ledger::api::Outcome as TransactionOutcome;
-use kupari_types::ledger::{LedgerView, SignedTransaction, Transaction};
+use kupari_types::ledger::{
+    AcceptedHeads, LedgerUpdate, LedgerView, SignedTransaction, Transaction,
+};
 use kupari_types::{Committee, Digest, MemberId};
 use rand::RngExt;
 
@@ -16,6 +18,8 @@ use crate::report::{Outcome, require, violation};
 use crate::simulation::{Event, START_UNIX_MS, Simulation};
 
 const MAX_DELAY_MS: u64 = 40;
+/// More than all deposits of a run.
+const OPENING_WALLET: u128 = u64::MAX as u128;
 
 pub(crate) struct Ledger {
     pub server: MemoryLedger,
@@ -27,8 +31,11 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub fn new(committee: &Arc<Committee>) -> Self {
+        let mut view = LedgerView::from_genesis(committee);
+        view.accounts.iter_mut().for_each(|account| account.wallet = OPENING_WALLET);
+        let contract = Contract::from_view(committee.clone(), &view, Vec::new());
         Self {
-            server: MemoryLedger::new(committee.clone()),
+            server: MemoryLedger::from_contract(committee.clone(), contract),
             is_down: false,
             disconnected_hosts: BTreeSet::new(),
             honest_submissions: HashSet::new(),
@@ -61,16 +68,21 @@ impl Simulation {
         self.checker.check_ledger(&executed.view, self.ledger.server.contract().accepted_cut())?;
         let host = self.rng.random_range(0..self.hosts.len());
         self.check_lone_settlement(host)?;
-        (0..self.hosts.len()).for_each(|host| self.send_ledger_view(host));
+        (0..self.hosts.len()).for_each(|host| self.send_ledger_update(host, &[]));
         Ok(())
     }
 
-    pub fn send_ledger_view(&mut self, host: HostId) {
+    /// Sends the latest block with the accepted heads above `head_indexes`.
+    pub fn send_ledger_update(&mut self, host: HostId, head_indexes: &[u64]) {
         if let Some(process) = &self.hosts[host].process
             && self.ledger.is_reachable(host)
         {
             let view = self.corrupt_ledger_view(self.hosts[host].member, self.ledger.view());
-            let event = Event::Deliver(process.id, Input::LedgerView(view).into());
+            let accepted = self.ledger.server.contract().accepted_cut();
+            let entries =
+                AcceptedHeads::select(view.get_block_id(), accepted, head_indexes).entries;
+            let input = Input::LedgerUpdate(LedgerUpdate { view, entries });
+            let event = Event::Deliver(process.id, input.into());
             self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
         }
     }

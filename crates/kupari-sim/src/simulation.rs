@@ -92,6 +92,7 @@ pub(crate) fn create_committee(config: &Config) -> Arc<Committee> {
         name: format!("simulation-{}", config.seed),
         currency: Currency::DEFAULT,
         ledger_key: PublicKey([0; 32]),
+        issuer_key: None,
         parameters: config.parameters,
         members: members.map(|(id, it)| create_member_record(id, it.deposit, BOND)).collect(),
     };

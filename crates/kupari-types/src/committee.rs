@@ -16,6 +16,9 @@ use crate::{Currency, Digest, Genesis, GenesisError, MAX_MEMBER_COUNT};
 pub struct MemberId(pub u16);
 
 impl MemberId {
+    /// The sender of the issuer's ledger transactions. No member or payee has this id.
+    pub const ISSUER: Self = Self(u16::MAX);
+
     /// Returns the id as a slice index.
     pub fn index(self) -> usize {
         usize::from(self.0)

@@ -17,6 +17,11 @@ use crate::{Digest, Domain, GenesisError, MemberId, MemberRecord, MemberSet};
 
 const ENDORSEMENT_TAG: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+/// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410, section 4).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// The DER that precedes an Ed25519 key in a PKCS #8 document (RFC 8410, section 7).
+const PRIVATE_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 macro_rules! define_byte_array {
     ($(#[$documentation:meta])* $name:ident, $length:literal) => {
@@ -99,9 +104,9 @@ impl SecretKeys {
         PublicKey(self.signing_key.verification_key().into())
     }
 
-    /// Returns the Ed25519 private key, which also authenticates TLS connections.
-    pub fn export_signing_key(&self) -> [u8; 32] {
-        self.signing_key.to_bytes()
+    /// Returns the Ed25519 private key as PKCS #8. It also authenticates TLS connections.
+    pub fn export_signing_key(&self) -> Vec<u8> {
+        [PRIVATE_KEY_PREFIX, &self.signing_key.to_bytes()].concat()
     }
 
     /// Returns the genesis record of the member that owns these keys.
@@ -130,6 +135,11 @@ impl Signer for SecretKeys {
 }
 
 impl PublicKey {
+    /// Returns the key as a SubjectPublicKeyInfo.
+    pub fn to_der(&self) -> Vec<u8> {
+        [PUBLIC_KEY_PREFIX, &self.0].concat()
+    }
+
     /// Returns whether `signature` is this key's signature of `message`.
     pub fn verify(&self, message: &Digest, signature: &Signature) -> bool {
         let signature = ed25519_zebra::Signature::from_bytes(&signature.0);

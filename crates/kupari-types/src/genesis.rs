@@ -11,6 +11,7 @@ use crate::{Currency, Digest, Domain};
 /// The largest supported committee.
 pub const MAX_MEMBER_COUNT: usize = 1024;
 const MAX_NAME_BYTES: usize = 64;
+const DEVNET_OPENING_WALLET: u128 = 10u128.pow(18);
 
 /// The definition of a network. Addresses are not part of it, so they can change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
@@ -24,6 +25,10 @@ pub struct Genesis {
     pub currency: Currency,
     /// The key that signs ledger blocks.
     pub ledger_key: PublicKey,
+    /// The key that credits wallets. With `None` it is `ledger_key`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub issuer_key: Option<PublicKey>,
     /// Ledger timing.
     pub parameters: Parameters,
     /// The members. A member's index in this list is its [`MemberId`](crate::MemberId).
@@ -85,6 +90,10 @@ pub enum GenesisError {
         "ledger_key is a member's signing_key, or has small order so that anyone can sign for it"
     )]
     InvalidLedgerKey,
+    #[error(
+        "issuer_key is a member's signing_key, or has small order so that anyone can sign for it"
+    )]
+    InvalidIssuerKey,
 }
 
 impl Genesis {
@@ -92,17 +101,44 @@ impl Genesis {
     pub const FORMAT_VERSION: u32 = 1;
     /// The payee name of a withdrawal. No member may use it.
     pub const LEDGER_NAME: &str = "ledger";
+    /// The name of every devnet, and of no other network.
+    pub const DEVNET_NAME: &str = "devnet";
 
-    /// Returns the hash of this file, which every signature covers.
+    /// Returns the hash of this file, which every signature covers. `issuer_key` is appended only
+    /// if present, so the id of a file without it stays the same.
     pub fn compute_network_id(&self) -> Digest {
-        Digest::compute(Domain::Genesis, self)
+        match self.issuer_key {
+            None => Digest::compute(Domain::Genesis, self),
+            Some(issuer_key) => Digest::compute(Domain::Genesis, &(self, issuer_key)),
+        }
     }
 
-    /// Checks the ledger's key and every member's keys, at about 1.5 ms per member.
+    /// Returns the key that credits wallets.
+    pub fn get_issuer_key(&self) -> PublicKey {
+        self.issuer_key.unwrap_or(self.ledger_key)
+    }
+
+    /// Returns whether this is a test network, whose wallets open funded and whose ledger anyone
+    /// may read.
+    pub fn is_devnet(&self) -> bool {
+        self.name == Self::DEVNET_NAME
+    }
+
+    /// Returns the balance of each member's wallet before the first block.
+    pub fn get_opening_wallet(&self) -> u128 {
+        if self.is_devnet() { DEVNET_OPENING_WALLET } else { 0 }
+    }
+
+    /// Checks the keys of the ledger, the issuer and every member, at about 1.5 ms per member.
     pub fn verify_keys(&self) -> Result<(), GenesisError> {
-        let is_member_key = self.members.iter().any(|it| it.signing_key == self.ledger_key);
-        if is_member_key || self.ledger_key.has_small_order() {
+        let is_invalid = |key: PublicKey| {
+            key.has_small_order() || self.members.iter().any(|member| member.signing_key == key)
+        };
+        if is_invalid(self.ledger_key) {
             return Err(GenesisError::InvalidLedgerKey);
+        }
+        if self.issuer_key.is_some_and(is_invalid) {
+            return Err(GenesisError::InvalidIssuerKey);
         }
         self.members.iter().try_for_each(verify_member_keys)
     }

@@ -1,13 +1,20 @@
 //! What members send to the ledger and read from it.
 
 pub mod api;
+mod credential;
 mod fraud_proof;
+mod lineage;
 mod settlement;
 mod signed;
+mod update;
+pub mod v1;
+mod view;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::credential::Credential;
 pub use self::fraud_proof::{FraudProof, FraudProofError};
+pub use self::lineage::{BlockId, Lineage};
 pub use self::settlement::{
     DAY_MS, MAX_DAILY_LIMIT, MAX_SETTLEMENT_LIMIT, SettledAccount, SettledPair, Settlement,
     SettlementBlock, SettlementList,
@@ -15,7 +22,9 @@ pub use self::settlement::{
 pub use self::signed::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer,
 };
-use crate::{Committee, CutEntry, Digest, Header, MemberId, SignedHeader};
+pub use self::update::{AcceptedHeads, LedgerUpdate, SignedView, UpdateAnswer, UpdateQuery};
+pub use self::view::{BlockStamp, LedgerView};
+use crate::{CutEntry, Digest, Header, MemberId, SignedHeader};
 
 /// The index of a node among its member's nodes: 0, 1 or 2.
 pub type ReplicaId = u8;
@@ -56,17 +65,22 @@ pub struct AccountView {
     pub status: AccountStatus,
     /// Whether the bond was slashed. Slashing starts the closing of an active account.
     pub is_slashed: bool,
+    /// The member's funds outside the network. Credits, withdrawals and releases add to it, and
+    /// deposits take from it.
+    pub wallet: u128,
     /// The sum of all deposits. It only grows.
     pub deposited: u128,
     /// The sum of all funds released by closing, without withdrawals. It only grows.
     pub released: u128,
-    /// The sum of all funds that left the ledger for this member.
+    /// The sum of all funds that withdrawals and releases have moved to the wallet.
     pub withdrawn: u128,
     /// The balance in the matured cut, without the bond.
     pub settled: u128,
+    /// The member's outflow in the matured cut.
+    pub settled_outflow: u128,
     /// The bond.
     pub bond: u64,
-    /// The sum of the rewards for fraud proofs. They are paid out, not added to `settled`.
+    /// The sum of the rewards for fraud proofs. They are locked, like the bond.
     pub rewarded: u128,
     /// The index of the member's head in the accepted cut.
     pub accepted_index: u64,
@@ -91,73 +105,28 @@ pub struct Reservation {
     pub outflow: u128,
 }
 
-/// The public state of the ledger after one block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LedgerView {
-    /// The height of the block; 0 for genesis.
-    pub height: u64,
-    /// The time of the block, in milliseconds since the Unix epoch; 0 for genesis.
-    pub time_ms: u64,
-    /// The digest of the block; the network id for genesis.
-    pub block_digest: Digest,
-    /// The latest block that advanced the accepted cut, or 0.
-    pub checkpoint_height: u64,
-    /// Whether conflicting certificates have stopped maturing and payouts.
-    pub is_halted: bool,
-    /// The sum of the slashed bonds, less the rewards.
-    pub forfeited: u128,
-    /// One entry per member, in member order.
-    pub accounts: Vec<AccountView>,
+/// The kind of a [`WalletTransfer`]. Each kind has its own ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum TransferKind {
+    /// See [`Transaction::Deposit`].
+    Deposit,
+    /// See [`Transaction::Credit`].
+    Credit,
 }
 
-impl LedgerView {
-    /// Returns the state before the first block.
-    pub fn from_genesis(committee: &Committee) -> Self {
-        let accounts = committee.genesis().members.iter().map(|member| AccountView {
-            status: AccountStatus::Active,
-            is_slashed: false,
-            deposited: member.deposit_minor.into(),
-            released: 0,
-            withdrawn: 0,
-            settled: member.deposit_minor.into(),
-            bond: member.bond_minor,
-            rewarded: 0,
-            accepted_index: 0,
-            accepted_outflow: 0,
-            settled_next_sequence: 1,
-            closing_height: None,
-            reservations: Vec::new(),
-            node_set: NodeSet::default(),
-        });
-        Self {
-            height: 0,
-            time_ms: 0,
-            block_digest: *committee.network_id(),
-            checkpoint_height: 0,
-            is_halted: false,
-            forfeited: 0,
-            accounts: accounts.collect(),
-        }
-    }
-
-    /// Returns the account of `member`, which must be in range.
-    pub fn get_account(&self, member: MemberId) -> &AccountView {
-        &self.accounts[member.index()]
-    }
-
-    /// Returns whether this view lacks an irreversible effect that `other` shows. If this one is
-    /// the later, the ledger has forked: it was started from an older copy of its data.
-    pub fn reverts(&self, other: &Self) -> bool {
-        let list_counters = |it: &AccountView| {
-            let flags = [it.is_slashed, it.closing_height.is_some()].map(u128::from);
-            let indexes = [it.accepted_index, it.settled_next_sequence, it.node_set.version];
-            let amounts = [it.deposited, it.released, it.withdrawn];
-            amounts.into_iter().chain(indexes.map(u128::from)).chain(flags)
-        };
-        let counters = self.accounts.iter().flat_map(list_counters);
-        let other_counters = other.accounts.iter().flat_map(list_counters);
-        counters.zip(other_counters).any(|(counter, other_counter)| counter < other_counter)
-    }
+/// A deposit or credit that the ledger has executed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WalletTransfer {
+    /// The block that executed it, or 0 if that was under format version 1.
+    pub height: u64,
+    /// The owner of the wallet.
+    pub member: MemberId,
+    /// The kind.
+    pub kind: TransferKind,
+    /// The id in the transaction.
+    pub id: Digest,
+    /// Minor units.
+    pub amount: u64,
 }
 
 impl AccountView {
@@ -196,7 +165,7 @@ pub enum Transaction {
     },
     /// Slashes a Byzantine member.
     SubmitFraudProof(FraudProof),
-    /// Adds to the sender's deposit.
+    /// Moves funds from the sender's wallet to its deposit.
     Deposit {
         /// Makes a repeat harmless.
         id: Digest,
@@ -209,5 +178,14 @@ pub enum Transaction {
     Reconfigure {
         /// The new value.
         node_set: NodeSet,
+    },
+    /// Adds to a wallet. Its sender is [`MemberId::ISSUER`], which sends nothing else.
+    Credit {
+        /// Makes a repeat harmless.
+        id: Digest,
+        /// The owner of the wallet.
+        member: MemberId,
+        /// Minor units.
+        amount: u64,
     },
 }

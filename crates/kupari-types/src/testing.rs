@@ -42,6 +42,7 @@ impl TestNetwork {
             name: "test".to_owned(),
             currency: Currency::DEFAULT,
             ledger_key: ledger_keys.get_public_key(),
+            issuer_key: None,
             parameters: Parameters {
                 block_interval_ms: 1_000,
                 settlement_interval_ms: 10_000,

@@ -65,7 +65,7 @@ pub enum Command {
     Settle(settle::Args),
     /// Submit fraud proofs, and a checkpoint that answers a stale one or a closing payer.
     Challenge(challenge::Args),
-    /// Add to the member's deposit on the ledger.
+    /// Move funds from the member's wallet on the ledger to its deposit.
     Deposit(deposit::Args),
     /// Close the member's account, which takes its funds out with nobody's help.
     Close(close::Args),
@@ -74,7 +74,7 @@ pub enum Command {
     /// Run one of a member's nodes.
     #[command(subcommand)]
     Node(node::Args),
-    /// Run the ledger.
+    /// Run or restore the ledger, credit a wallet, or list the accounts.
     #[command(subcommand)]
     Ledger(ledger::Args),
     /// Manage a member's or the ledger's key file.

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kupari_client::{LedgerClient, Sender};
+use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_devnet::{Devnet, Target};
 use kupari_node::Setup;
+use kupari_node::ledger_link::ViewStore;
 use kupari_node::storage::{Identity, read_stored_log};
 use kupari_protocol::MemberState;
-use kupari_types::Committee;
-use kupari_types::ledger::{LedgerView, Transaction};
+use kupari_types::crypto::SecretKeys;
+use kupari_types::ledger::{LedgerSigned, LedgerView, Transaction};
+use kupari_types::{Committee, MemberId};
 
 /// The options of every command that sends a transaction. Add with `#[command(flatten)]`.
 #[derive(clap::Args)]
@@ -59,31 +61,54 @@ pub struct LedgerSession<'a> {
     url: &'a str,
     sender: Sender<'a>,
     timeout: Duration,
+    /// The latest view of the member's node. A ledger that lacks its block is not used.
+    stored_view: Option<LedgerSigned<LedgerView>>,
 }
 
 impl<'a> LedgerSession<'a> {
     pub fn for_member(args: &'a LedgerArgs, setup: &'a Setup) -> Result<Self> {
         let url = args.ledger_url.as_ref().unwrap_or(&setup.config.ledger_url);
         let sender = Sender::Member(setup.member, setup.keys.as_ref());
-        let client = LedgerClient::new(url, setup.committee.clone())?;
-        Ok(Self { client, url, sender, timeout: args.timeout })
+        let client = LedgerClient::new(url, setup.committee.clone())?.with_keys(setup.keys.clone());
+        let stored_view = ViewStore::new(setup).read_view().map(|(_, signed)| signed);
+        Ok(Self { client, url, sender, timeout: args.timeout, stored_view })
     }
 
     pub fn for_outsider(args: &'a LedgerArgs, committee: Arc<Committee>) -> Result<Self> {
         let url = args.ledger_url.as_ref().context("--ledger-url is required without --config")?;
         let client = LedgerClient::new(url, committee)?;
-        Ok(Self { client, url, sender: Sender::Outsider, timeout: args.timeout })
+        Ok(Self { client, url, sender: Sender::Outsider, timeout: args.timeout, stored_view: None })
+    }
+
+    /// Returns a session that reads with `keys`, and sends as the issuer.
+    pub fn for_key_holder(
+        args: &'a LedgerArgs,
+        committee: Arc<Committee>,
+        keys: &'a Arc<SecretKeys>,
+    ) -> Result<Self> {
+        let session = Self::for_outsider(args, committee)?;
+        let sender = Sender::Member(MemberId::ISSUER, keys.as_ref());
+        Ok(Self { client: session.client.with_keys(keys.clone()), sender, ..session })
     }
 
     pub async fn get_view(&self) -> Result<LedgerView> {
-        let result = self.client.get_current_view(rand::random()).await;
-        result.with_context(|| format!("ledger {}", self.url))
+        self.call_ledger(async || self.client.get_current_view(rand::random()).await).await
     }
 
     /// Returns the height of the block that shows the effect of `transaction`.
     pub async fn execute_transaction(&self, transaction: &Transaction) -> Result<u64> {
-        let result = self.client.execute_transaction(self.sender, transaction, self.timeout).await;
-        result.with_context(|| format!("ledger {}", self.url))
+        self.call_ledger(async || self.client.attempt_transaction(self.sender, transaction).await)
+            .await
+    }
+
+    async fn call_ledger<T>(&self, call: impl AsyncFn() -> Result<T, LedgerError>) -> Result<T> {
+        let result = LedgerClient::retry_call(self.timeout, || async {
+            if let Some(view) = &self.stored_view {
+                self.client.confirm_view(view).await?;
+            }
+            call().await
+        });
+        result.await.with_context(|| format!("ledger {}", self.url))
     }
 }
 

@@ -73,6 +73,8 @@ pub struct Status {
     pub checks: Vec<ReadinessCheck>,
     /// Conditions that do not stop payments but need an operator's attention.
     pub warnings: Vec<String>,
+    /// Why this node or the leader cannot settle. Null if neither knows a reason.
+    pub settlement_stall: Option<String>,
     /// The number of members in the network.
     pub member_count: usize,
     /// The number of members that must endorse a payment.

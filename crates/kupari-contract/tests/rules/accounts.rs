@@ -1,19 +1,18 @@
 //! Deposits, node sets, authentication and replays.
 
 use kupari_contract::AdmissionError;
+use kupari_types::MemberId;
 use kupari_types::ledger::api::Outcome;
 use kupari_types::ledger::{NodeSet, SignedTransaction, SoleWriter, Transaction};
-use kupari_types::{Digest, MemberId};
 
 use crate::fixture::*;
-
-fn create_deposit(id: u8, amount: u64) -> Transaction {
-    Transaction::Deposit { id: Digest([id; 32]), amount }
-}
 
 #[test]
 fn deposit_is_idempotent_per_member() {
     let mut fixture = Fixture::new(4);
+    for member in [PAYER, PAYEE] {
+        fixture.assert_applied(MemberId::ISSUER, create_credit(1, member, u64::MAX));
+    }
     fixture.assert_applied(PAYER, create_deposit(1, 50));
     fixture.assert_redundant(PAYER, create_deposit(1, 50));
     fixture.assert_rejected(PAYER, create_deposit(1, 51), "already used");
@@ -59,6 +58,7 @@ fn transaction_needs_its_senders_signature() {
 fn replay_never_executes_or_uses_quota() {
     let mut fixture = Fixture::new(4);
     let signed = fixture.sign_transaction(PAYER, create_deposit(0, 5));
+    fixture.submit_transaction(MemberId::ISSUER, create_credit(0, PAYER, 5)).unwrap();
     for _ in 0..100 {
         assert_eq!(
             fixture.ledger.submit_transaction(signed.clone()).unwrap().outcome,
@@ -69,7 +69,7 @@ fn replay_never_executes_or_uses_quota() {
         (1..=8).map(|id| fixture.submit_transaction(PAYER, create_deposit(id, 5))).collect();
     assert!(results[..7].iter().all(Result::is_ok));
     assert_eq!(results[7], Err(AdmissionError::QuotaExceeded));
-    assert_eq!(fixture.produce_block().statuses.len(), 8);
+    assert_eq!(fixture.produce_block().statuses.len(), 1 + 8);
     for _ in 0..70 {
         match fixture.ledger.submit_transaction(signed.clone()) {
             Ok(status) => assert_eq!(status.outcome, Outcome::Applied { height: 1 }),

@@ -2,9 +2,9 @@
 
 use kupari_contract::{AdmissionError, ExecutedBlock, MemoryLedger};
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
-use kupari_types::ledger::{AccountView, FraudProof, SignedTransaction, Transaction};
+use kupari_types::ledger::{AccountView, FraudProof, SignedTransaction, Transaction, TransferKind};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, Cut, MemberId, SignedHeader};
+use kupari_types::{Batch, Cut, Digest, MemberId, SignedHeader};
 
 pub const DEPOSIT: u64 = 1_000;
 pub const CHALLENGE_WINDOW: u64 = 4;
@@ -17,6 +17,18 @@ pub const ENDORSER: MemberId = MemberId(3);
 pub struct Fixture {
     pub network: TestNetwork,
     pub ledger: MemoryLedger,
+}
+
+pub fn create_id(number: u64) -> Digest {
+    Digest::compute(kupari_types::Domain::DepositId, &number)
+}
+
+pub fn create_deposit(id: u64, amount: u64) -> Transaction {
+    Transaction::Deposit { id: create_id(id), amount }
+}
+
+pub fn create_credit(id: u64, member: MemberId, amount: u64) -> Transaction {
+    Transaction::Credit { id: create_id(id), member, amount }
 }
 
 impl Fixture {
@@ -83,7 +95,10 @@ impl Fixture {
         sender: MemberId,
         transaction: Transaction,
     ) -> SignedTransaction {
-        let keys = self.network.keys[sender.index()].as_ref();
+        let keys = match sender {
+            MemberId::ISSUER => self.network.ledger_keys.as_ref(),
+            _ => self.network.keys[sender.index()].as_ref(),
+        };
         SignedTransaction::sign(
             &self.network.committee,
             sender,
@@ -149,11 +164,19 @@ impl Fixture {
             funds_out +=
                 account.settled + u128::from(account.bond) + account.withdrawn + account.rewarded;
             assert!(
-                cut.get_outflow(member) + account.released
-                    <= account.deposited + cut.get_inflow(member)
+                view.has_lost_cut()
+                    || cut.get_outflow(member) + account.released
+                        <= account.deposited + cut.get_inflow(member)
             );
         }
         assert_eq!(funds_in, funds_out);
+        let transfers = self.ledger.contract().transfers().iter();
+        let credits = transfers.filter(|transfer| transfer.kind == TransferKind::Credit);
+        let opening_sum = u128::from(DEPOSIT) * view.accounts.len() as u128;
+        assert_eq!(
+            view.accounts.iter().map(|account| account.wallet + account.settled).sum::<u128>(),
+            opening_sum + credits.map(|credit| u128::from(credit.amount)).sum::<u128>()
+        );
         executed
     }
 

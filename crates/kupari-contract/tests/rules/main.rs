@@ -7,3 +7,6 @@ mod fixture;
 mod fraud;
 mod inclusion;
 mod properties;
+mod restore;
+mod settlements;
+mod wallets;

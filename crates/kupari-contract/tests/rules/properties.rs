@@ -159,6 +159,8 @@ impl Model {
                 (payer, Transaction::SubmitCheckpoint { entries: Vec::new(), locks })
             }
             Step::Deposit { sender, id, amount } => {
+                let credit = create_credit(id.into(), sender, amount / 2 * u64::from(id));
+                self.fixture.submit_transaction(MemberId::ISSUER, credit).unwrap();
                 (sender, Transaction::Deposit { id: Digest([id; 32]), amount })
             }
             Step::Close(sender) => (sender, Transaction::CloseAccount),
@@ -209,8 +211,9 @@ impl Model {
         let committee = &self.fixture.network.committee;
         let transactions = (executed.block.transactions.into_iter())
             .map(|signed| AuthenticatedTransaction::new(committee, signed).unwrap());
+        let state = decode(&encode(self.replica.state())).unwrap();
         self.replica =
-            Contract::from_state(committee.clone(), decode(&encode(self.replica.state())).unwrap());
+            Contract::from_state(committee.clone(), state, self.replica.transfers().into());
         let replayed = self.replica.execute_block(executed.block.time_ms, transactions.collect());
         assert_eq!(replayed.view, executed.view);
         self.views.push(executed.view);

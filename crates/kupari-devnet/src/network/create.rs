@@ -17,8 +17,8 @@ use kupari_files::{
 };
 use kupari_node::NetworkStamp;
 use kupari_node::http::{ApiConfig, Scope, create_token};
-use kupari_types::Committee;
 use kupari_types::crypto::PublicKey;
+use kupari_types::{Committee, Genesis};
 use serde::Serialize;
 
 use super::manifest::{MANIFEST_FILE, Manifest, Member, Server};
@@ -26,7 +26,6 @@ use super::process::DATA_DIRECTORY;
 use super::{DENY_FILE, DevnetOptions, Layout, Process, ports};
 use crate::NodeId;
 
-const NETWORK_NAME: &str = "devnet";
 const GENESIS_FILE: &str = "genesis.json";
 const ADDRESS_BOOK_FILE: &str = "addresses.json";
 const LEDGER_KEY_FILE: &str = "ledger/ledger.key";
@@ -45,9 +44,10 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
     let (members, registrations) = creator.create_members(member_ports, &ledger.url)?;
     let parameters = options.compute_parameters()?;
     let terms = NetworkTerms {
-        name: NETWORK_NAME.to_owned(),
+        name: Genesis::DEVNET_NAME.to_owned(),
         currency: options.currency,
         ledger_key,
+        issuer_key: None,
         parameters,
     };
     let (committee, address_book) = assemble_network(terms, registrations)?;
@@ -109,6 +109,7 @@ impl Creator<'_> {
             (self.options.refer_to_root(self.root, ".."), self.options.get_ledger_host());
         let config = kupari_ledger::Config {
             settlement_directory: None,
+            allow_plaintext: false,
             ignore_views_until_ms: None,
             genesis_file: root.join(GENESIS_FILE),
             key_file: root.join(LEDGER_KEY_FILE),
@@ -187,7 +188,8 @@ impl Creator<'_> {
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
         let record = keys.create_member_record(name.clone(), self.options.get_deposit(index), BOND);
-        let registration = Registration::sign(&keys, NETWORK_NAME.to_owned(), record, addresses);
+        let registration =
+            Registration::sign(&keys, Genesis::DEVNET_NAME.to_owned(), record, addresses);
         let key_file = self.options.refer_to_root(self.root, "").join(key_file);
         Ok((Member { index, name, token, key_file, nodes }, registration))
     }

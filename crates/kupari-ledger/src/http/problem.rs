@@ -3,9 +3,11 @@
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
 use kupari_contract::AdmissionError;
+use kupari_types::Digest;
+use kupari_types::ledger::Credential;
 use kupari_types::ledger::api::Problem;
 
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +28,14 @@ pub(super) enum ApiError {
     UnknownTransaction,
     #[error("the record of a settlement cannot be read")]
     UnreadableSettlement,
+    #[error("this call needs a credential of a member of network {network_id}")]
+    Unauthorized { network_id: Digest, challenge: Digest },
+    #[error("this call needs TLS; use an https URL with the same port")]
+    TlsRequired,
+    #[error("the ledger lacks block {0}, which this node has acted on")]
+    LostBlock(u64),
+    #[error("the ledger's data directory is being restored")]
+    Restoring,
     #[error("the ledger has lost block {0}, and stops until its data directory is restored")]
     RolledBack(u64),
     #[error("the ledger is shutting down")]
@@ -49,7 +59,7 @@ impl IntoResponse for ApiError {
         use AdmissionError::*;
         let (status, code, retryable) = match self {
             Self::Admission(TooLarge { .. }) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large", false),
-            Self::Admission(Unsigned | InvalidSignature(_)) => {
+            Self::Admission(Unsigned | InvalidSignature(_) | NotIssuer) => {
                 (StatusCode::FORBIDDEN, "invalid_signature", false)
             }
             Self::Admission(StaleReference { .. }) => {
@@ -59,9 +69,9 @@ impl IntoResponse for ApiError {
                 (StatusCode::UNPROCESSABLE_ENTITY, "invalid_proof", false)
             }
             Self::Admission(QuotaExceeded) => {
-                (StatusCode::TOO_MANY_REQUESTS, "quota_exceeded", true)
+                (StatusCode::TOO_MANY_REQUESTS, Problem::QUOTA_EXCEEDED, true)
             }
-            Self::Admission(UnorderedPayers) | Self::InvalidRequest(_) => {
+            Self::Admission(UnorderedPayers | UnknownMember(_)) | Self::InvalidRequest(_) => {
                 (StatusCode::BAD_REQUEST, "invalid_request", false)
             }
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),
@@ -73,6 +83,10 @@ impl IntoResponse for ApiError {
             Self::UnreadableSettlement => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "unreadable_settlement", false)
             }
+            Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, "unauthorized", false),
+            Self::TlsRequired => (StatusCode::FORBIDDEN, "tls_required", false),
+            Self::LostBlock(_) => (StatusCode::CONFLICT, Problem::UNKNOWN_BLOCK, true),
+            Self::Restoring => (StatusCode::SERVICE_UNAVAILABLE, "restoring", true),
             Self::RolledBack(_) => (StatusCode::SERVICE_UNAVAILABLE, "rolled_back", true),
             Self::ShuttingDown => (StatusCode::SERVICE_UNAVAILABLE, "shutting_down", true),
         };
@@ -82,6 +96,13 @@ impl IntoResponse for ApiError {
             detail: self.to_string(),
             retryable,
         };
-        (status, [(CONTENT_TYPE, "application/problem+json")], Json(problem)).into_response()
+        let challenge = match &self {
+            Self::Unauthorized { challenge, .. } => {
+                Some([(WWW_AUTHENTICATE, Credential::format_challenge(challenge))])
+            }
+            _ => None,
+        };
+        (status, challenge, [(CONTENT_TYPE, "application/problem+json")], Json(problem))
+            .into_response()
     }
 }

@@ -3,14 +3,19 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use kupari_pool::Pool;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
+
+use super::access::Channel;
+use super::tls::negotiate_tls;
 
 /// How long a connection may be idle or take to send a request's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -21,10 +26,13 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Serves up to `max_connections` until the future is dropped.
 pub(crate) async fn accept_connections(
     listener: TcpListener,
+    tls: TlsAcceptor,
     router: Router,
     max_connections: usize,
 ) -> Infallible {
     let (slots, mut tasks) = (Pool::new(max_connections), JoinSet::new());
+    let routers = [Channel::Confidential, Channel::RemotePlaintext]
+        .map(|channel| router.clone().layer(Extension(channel)));
     loop {
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
@@ -35,13 +43,7 @@ pub(crate) async fn accept_connections(
             }
         };
         while tasks.try_join_next().is_some() {}
-        // A failure only costs latency.
-        let _ = stream.set_nodelay(true);
-        let connection = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT)
-            .max_buf_size(MAX_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
+        let connection = serve_connection(stream, tls.clone(), routers.clone());
         let eviction = CancellationToken::new();
         let slot = slots.acquire_lease(1, &eviction);
         tasks.spawn(async move {
@@ -53,10 +55,28 @@ pub(crate) async fn accept_connections(
     }
 }
 
+async fn serve_connection(
+    stream: TcpStream,
+    tls: TlsAcceptor,
+    [confidential_router, plaintext_router]: [Router; 2],
+) -> anyhow::Result<()> {
+    stream.set_nodelay(true)?;
+    let is_local = stream.peer_addr()?.ip().to_canonical().is_loopback();
+    let stream = tokio::time::timeout(IDLE_TIMEOUT, negotiate_tls(&tls, stream)).await??;
+    let is_confidential = is_local || matches!(stream, Either::Right(_));
+    let router = if is_confidential { confidential_router } else { plaintext_router };
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    Ok(connection.await?)
+}
+
 #[cfg(test)]
 mod tests {
+    use kupari_types::crypto::SecretKeys;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpStream;
 
     use super::*;
 
@@ -64,7 +84,8 @@ mod tests {
     async fn idle_connections_do_not_lock_a_new_client_out() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(accept_connections(listener, Router::new(), 2));
+        let tls = crate::http::create_tls_acceptor(&SecretKeys::from_seed(&[0; 32])).unwrap();
+        tokio::spawn(accept_connections(listener, tls, Router::new(), 2));
         let mut streams = Vec::new();
         for _ in 0..3 {
             streams.push(TcpStream::connect(address).await.unwrap());

@@ -1,8 +1,8 @@
 //! The contract state that release 0.1.0 stored must open in every later version.
 
-use kupari_contract::{Contract, ContractState};
+use kupari_contract::v1::ContractState;
 use kupari_types::encoding::decode;
-use kupari_types::ledger::{AccountView, LedgerSigned, LedgerView};
+use kupari_types::ledger::{AccountView, LedgerSigned, LedgerView, v1};
 use kupari_types::{Digest, MemberId};
 
 use crate::signed::{read_committee, read_golden};
@@ -14,10 +14,11 @@ const STATE: &[u8] = include_bytes!("../../../../fixtures/0.1.0/ledger/ContractS
 #[test]
 fn released_state_keeps_its_funds_and_matures_its_checkpoint() {
     let committee = read_committee();
-    let (_, signed) = read_golden::<(Digest, LedgerSigned<LedgerView>)>("LedgerView");
-    let expected = signed.verify(&committee).unwrap();
+    let (_, signed) = read_golden::<(Digest, LedgerSigned<v1::LedgerView>)>("LedgerView");
+    let expected = signed.verify(&committee).unwrap().migrate();
     let state: ContractState = decode(STATE).unwrap();
-    let mut contract = Contract::from_state(committee.into(), state);
+    let mut contract = state.migrate(committee.into());
+    assert_eq!(contract.transfers().len(), 1);
 
     let view = contract.create_view();
     let get_chain = |view: &LedgerView| (view.height, view.block_digest, view.forfeited);

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_files::read_json;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{
-    Block, FraudProof, HeightAnswer, LedgerSigned, LedgerStatement, LedgerView, SettlementList,
-    SignedTransaction, StatusAnswer,
+    Block, FraudProof, HeightAnswer, LedgerSigned, LedgerStatement, SettlementList,
+    SignedTransaction, StatusAnswer, v1,
 };
 use kupari_types::{
     Batch, CertificateVerifier, Committee, CutEntry, Digest, Genesis, Receipt, ReceiptGroup,
@@ -87,7 +87,7 @@ fn released_ledger_signatures_verify() {
         assert_eq!(found, Some(digest), "{name}");
     }
     verify_golden::<Block>("Block");
-    verify_golden::<LedgerView>("LedgerView");
+    verify_golden::<v1::LedgerView>("LedgerView");
     verify_golden::<HeightAnswer>("HeightAnswer");
     verify_golden::<SettlementList>("SettlementList");
     for variant in ["Queued", "Applied", "Redundant", "Rejected"] {

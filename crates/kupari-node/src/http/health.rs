@@ -61,8 +61,10 @@ pub(super) async fn get_shared_status(api: &Api) -> Status {
 
 /// Combines this node's own status with the leader's view of the member.
 async fn collect_status(api: &Api) -> Status {
+    let mut leader_stall = None;
     let (member_status, member_waiting_on) = match api.call(Request::GetMemberStatus).await {
         Ok(Response::MemberStatus(status)) => {
+            leader_stall.clone_from(&status.settlement_stall);
             (Some(convert_member_status(&api.node, &status)), status.waiting_on)
         }
         Ok(_) => (None, Some(ApiError::unexpected_response().0.detail)),
@@ -80,6 +82,10 @@ async fn collect_status(api: &Api) -> Status {
     );
     let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
     let mut warnings = list_warnings(node.as_ref(), member_status.as_ref());
+    let local_stall = local.node.as_ref().and_then(|node| node.settlement_stall.as_ref());
+    let settlement_stall = local_stall.map(ToString::to_string).or(leader_stall);
+    warnings
+        .extend(settlement_stall.iter().map(|cause| format!("settlement has stopped: {cause}")));
     warnings.extend(local.repair.map(|damage| format!("repaired at start-up: {damage}")));
     warnings.extend(local.duplicate_siblings.iter().map(|(replica, source)| {
         format!("refused a duplicate of node {replica} at {source}; stop that process")
@@ -92,6 +98,7 @@ async fn collect_status(api: &Api) -> Status {
         waiting_on,
         checks,
         warnings,
+        settlement_stall,
         member_count: committee.member_count(),
         quorum_size: committee.quorum_size(),
         max_safe_outage_seconds: compute_max_safe_outage_seconds(committee.genesis().parameters),

@@ -143,6 +143,11 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
             "How long all nodes may be down",
             status.max_safe_outage_seconds as i64,
         ),
+        (
+            "settlement_stalled",
+            "1 if saved payments are not being settled",
+            status.settlement_stall.is_some().into(),
+        ),
         ("fault", "1 if an error has stopped this node", local.fault.is_some().into()),
         (
             "duplicate_nodes",

@@ -28,12 +28,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::hello::HandshakeError;
 
-/// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410, section 4).
-const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-/// The DER that precedes an Ed25519 key in a PKCS #8 document (RFC 8410, section 7).
-const PRIVATE_KEY_PREFIX: &[u8] =
-    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
 /// A TCP stream. rustls reads 4 KiB at a time, so a busy link saves system calls with a buffer.
 pub(super) type Socket = BufReader<TcpStream>;
 /// An authenticated stream.
@@ -53,10 +47,9 @@ impl Tls {
             kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         });
-        let private_key = [PRIVATE_KEY_PREFIX, &keys.export_signing_key()].concat();
         let identity = Arc::new(CertifiedKey::new(
             vec![encode_public_key(&keys.get_public_key())],
-            ring::sign::any_eddsa_type(&private_key.into())?,
+            ring::sign::any_eddsa_type(&keys.export_signing_key().into())?,
         ));
         let verifier = Arc::new(PossessionVerifier(provider.signature_verification_algorithms));
 
@@ -93,7 +86,7 @@ impl Tls {
 }
 
 fn encode_public_key(key: &PublicKey) -> CertificateDer<'static> {
-    [PUBLIC_KEY_PREFIX, &key.0].concat().into()
+    key.to_der().into()
 }
 
 fn check_remote_key(stream: Stream, key: &PublicKey) -> Result<Stream, HandshakeError> {

@@ -10,6 +10,8 @@ use super::MissingRange;
 pub struct MemberStatus {
     /// Why the member cannot pay, or `None` if it can.
     pub waiting_on: Option<String>,
+    /// Why the leading node cannot settle, or `None` if it knows no reason.
+    pub settlement_stall: Option<String>,
     /// Whether the member accepts payments into its queue. It may do so while it cannot pay.
     pub is_accepting: bool,
     /// Whether the member endorses bundles.

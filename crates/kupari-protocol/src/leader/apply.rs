@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{Batch, Certificate, CutEntry, Head, MemberId, MerkleTree};
+use kupari_types::ledger::AccountStatus;
+use kupari_types::{Batch, Certificate, CutEntry, Head, Header, MemberId, MerkleTree};
 
 use super::context::Context;
 use super::feed::IncomingBatch;
@@ -26,7 +27,8 @@ pub(super) fn apply_bundle(
     let get_funded_lock = |batch: &Arc<Batch>| {
         let header = batch.header();
         let lock = state.get_lock(header.payer).filter(|lock| lock.digest() == batch.digest());
-        lock.filter(|_| header.outflow <= state.get_outflow_limit(header.payer)).cloned()
+        let is_funded = header.outflow <= state.get_outflow_limit(header.payer);
+        lock.filter(|_| is_funded && is_safe_from_release(context, header)).cloned()
     };
     // The usual case: the member endorsed this bundle, so its siblings have the batches already.
     if let Some(locks) = bundle.batches.iter().map(get_funded_lock).collect::<Option<Vec<_>>>() {
@@ -107,6 +109,8 @@ pub(super) fn apply_certified(
         !context.check_conflicting_head(&entry.head) && !context.check_shrunk_totals(entry)
     });
     batches.retain(|(_, head)| !context.check_conflicting_head(head));
+    entries.retain(|entry| is_safe_from_release(context, entry.head.header()));
+    batches.retain(|(_, head)| is_safe_from_release(context, head.header()));
 
     for _ in 0..MAX_SOLVENCY_PASSES {
         let mut cut = context.state().cut().clone();
@@ -130,14 +134,33 @@ pub(super) fn apply_certified(
             if !entries.is_empty() {
                 tracing::info!(payer_count = entries.len(), "merged a peer's cut");
             }
-            context.merged_payers.extend(entries.iter().map(CutEntry::payer));
-            context.record(Record::Advance { entries, batches: batches.clone() });
-            let applied = batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head });
-            publish_applied(context, applied.collect());
+            record_advance(context, entries, batches);
             break;
         }
     }
     Ok(())
+}
+
+/// Returns whether no release that the member has missed can have taken the funds of `header`.
+/// Otherwise its funds may be inflow that the cut lacks, and the ledger would reject the whole cut.
+/// A refused header arrives again once the ledger has reserved or accepted it.
+fn is_safe_from_release(context: &Context, header: &Header) -> bool {
+    let account = context.state().ledger().get_account(header.payer);
+    header.outflow <= context.state().cut().get_outflow(header.payer)
+        || account.status == AccountStatus::Active && !context.is_ledger_view_stale()
+        || account.is_reserved(header)
+}
+
+/// Merges `entries` and then applies `batches`, which together leave the cut solvent.
+pub(super) fn record_advance(
+    context: &mut Context,
+    entries: Vec<CutEntry>,
+    batches: Vec<(Arc<Batch>, Arc<Head>)>,
+) {
+    context.merged_payers.extend(entries.iter().map(CutEntry::payer));
+    context.record(Record::Advance { entries, batches: batches.clone() });
+    let applied = batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head });
+    publish_applied(context, applied.collect());
 }
 
 /// Hands batches that were just applied, in this order, to the feed and to the recent batches.

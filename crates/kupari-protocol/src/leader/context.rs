@@ -144,7 +144,10 @@ impl Context {
     fn record_by(&mut self, record: Record, deadline_ms: u64) {
         if matches!(
             record,
-            Record::CertifyLocks { .. } | Record::Advance { .. } | Record::ObserveLedger(_)
+            Record::CertifyLocks { .. }
+                | Record::Advance { .. }
+                | Record::ObserveView(_)
+                | Record::ObserveUnchangedView(_)
         ) {
             self.cut_version += 1;
         }
@@ -197,14 +200,19 @@ impl Context {
         batch.header().index <= self.state.cut().get_index(batch.header().payer)
     }
 
-    /// Returns why the member endorses nothing at present, if so.
-    pub fn get_endorsement_blocker(&self) -> Option<&'static str> {
+    /// Returns whether the observed ledger block is older than half the closing window.
+    pub fn is_ledger_view_stale(&self) -> bool {
         let parameters = &self.committee.genesis().parameters;
         let window_ms =
             parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms);
+        self.now.unix_ms.saturating_sub(self.state.ledger().time_ms) > window_ms / 2
+    }
+
+    /// Returns why the member endorses nothing at present, if so.
+    pub fn get_endorsement_blocker(&self) -> Option<&'static str> {
         if self.state.recovery() == Some(Recovery::Locks) {
             Some("lock reports from a quorum of members")
-        } else if self.now.unix_ms.saturating_sub(self.state.ledger().time_ms) > window_ms / 2 {
+        } else if self.is_ledger_view_stale() {
             // A payer may have started closing unseen. An endorsement made now could reach the
             // ledger after that payer's funds are released.
             Some("a ledger block younger than half the closing window")

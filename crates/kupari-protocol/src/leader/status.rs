@@ -7,11 +7,13 @@ use super::payer::Payer;
 use super::ranking::Ranking;
 use crate::api::{MemberStatus, MissingRange};
 use crate::message::Direction::{Incoming, Outgoing};
+use crate::watcher::SettlementStall;
 
 pub(super) fn get_member_status(
     context: &Context,
     payer: &Payer,
     ranking: &Ranking,
+    settlement_stall: Option<&SettlementStall>,
 ) -> MemberStatus {
     let (state, members) = (context.state(), || context.committee.members());
     let next_sequence = state.cut().get_next_sequence(context.member);
@@ -27,6 +29,7 @@ pub(super) fn get_member_status(
     let pending_payments = state.outbox().pending().into_iter().flat_map(|it| &it.payments);
     MemberStatus {
         waiting_on: find_payment_blocker(context, payer),
+        settlement_stall: settlement_stall.map(SettlementStall::to_string),
         is_accepting: state.recovery().is_none(),
         is_endorsing: context.get_endorsement_blocker().is_none(),
         connected_member_count: context.peers.connected_count() as u16,

@@ -2,12 +2,30 @@
 
 use std::sync::Arc;
 
-use kupari_types::ledger::LedgerView;
+use kupari_types::ledger::{LedgerUpdate, LedgerView};
 
 use super::{Effect, Node, Result};
 use crate::history::HistoryStore;
 use crate::leader::Leader;
 use crate::state::HistorySink;
+use crate::watcher::{LedgerLinkEvent, SettlementStall};
+
+/// A missing block or checkpoint counts as a stall after this many block intervals. That exceeds
+/// the watcher's stagger plus the inclusion bound at 300 members.
+const STALL_BLOCK_COUNT: u64 = 20;
+/// The least such time, for networks with very short blocks.
+const MIN_STALL_MS: u64 = 10_000;
+
+/// What this process knows about its link to the ledger.
+#[derive(Default)]
+pub(super) struct LedgerHealth {
+    /// Why the latest block is missing or was refused.
+    fetch_stall: Option<SettlementStall>,
+    /// Why the latest submission failed, while the watcher still has something to submit.
+    submission_error: Option<String>,
+    /// The monotonic time at which the latest block arrived.
+    block_arrival_ms: u64,
+}
 
 impl<H: HistoryStore> Node<H> {
     pub(super) fn get_latest_ledger_view(&self) -> &Arc<LedgerView> {
@@ -18,22 +36,58 @@ impl<H: HistoryStore> Node<H> {
             .unwrap_or(replicated)
     }
 
-    pub(super) fn handle_ledger_view(&mut self, view: Arc<LedgerView>) {
-        // A forked ledger counts as an outage, for replication and the watcher too.
-        let observed = self.committed.ledger();
-        if view.height > observed.height && view.reverts(observed) {
-            return tracing::error!(
-                height = view.height,
-                observed_height = observed.height,
-                "ignoring a ledger block that reverts an earlier one; the ledger has lost data"
-            );
+    /// A forked ledger counts as an outage, for replication and the watcher too.
+    pub(super) fn handle_ledger_update(&mut self, update: LedgerUpdate) {
+        let (view, observed) = (&update.view, self.committed.ledger());
+        // A sibling may have observed a later block already.
+        if !view.may_follow(observed) && !observed.contains_block(view.get_block_id()) {
+            let stall = SettlementStall::LostBlock(observed.height);
+            tracing::error!(height = view.height, %stall, "ignoring a ledger block");
+            self.ledger_health.fetch_stall = Some(stall);
+            return;
+        }
+        self.ledger_health.fetch_stall = None;
+        if self.ledger_view.as_ref().is_none_or(|previous| previous.height < view.height) {
+            self.ledger_health.block_arrival_ms = self.now.monotonic_ms;
         }
         self.replica.handle_node_set(self.now, view.get_account(self.options.member).node_set);
         self.ledger_clock.handle_block(self.now.monotonic_ms, view.time_ms);
         if let Some(leader) = &mut self.leader {
-            leader.handle_ledger_view(&view, &self.ledger_clock);
+            leader.handle_ledger_update(&update, &self.ledger_clock);
         }
-        self.ledger_view = Some(view);
+        self.ledger_view = Some(update.view);
+    }
+
+    pub(super) fn handle_ledger_link_event(&mut self, event: LedgerLinkEvent) {
+        let health = &mut self.ledger_health;
+        match event {
+            LedgerLinkEvent::FetchFailed(error) => {
+                health.fetch_stall = Some(SettlementStall::FetchFailed(error));
+            }
+            LedgerLinkEvent::SubmissionFailed(error) => health.submission_error = Some(error),
+            LedgerLinkEvent::SubmissionQueued => health.submission_error = None,
+        }
+    }
+
+    /// The last two reasons rest on results instead of errors, so no cause goes unreported.
+    pub(super) fn find_settlement_stall(&self) -> Option<SettlementStall> {
+        let (health, view) = (&self.ledger_health, self.get_latest_ledger_view());
+        let block_interval_ms = self.committee.genesis().parameters.block_interval_ms;
+        let max_block_count = STALL_BLOCK_COUNT.max(MIN_STALL_MS / block_interval_ms);
+        let block_age_ms = self.now.monotonic_ms.saturating_sub(health.block_arrival_ms);
+        if view.is_halted {
+            Some(SettlementStall::Halted)
+        } else if let Some(stall) = &health.fetch_stall {
+            Some(stall.clone())
+        } else if let Some(error) = &health.submission_error {
+            Some(SettlementStall::SubmissionFailed(error.clone()))
+        } else if block_age_ms / block_interval_ms >= max_block_count {
+            Some(SettlementStall::NoNewBlock(view.height))
+        } else {
+            let is_overdue = |&height: &u64| view.height.saturating_sub(height) >= max_block_count;
+            let due_since_height = self.watcher.get_status().due_since_height;
+            due_since_height.filter(is_overdue).map(SettlementStall::Overdue)
+        }
     }
 
     /// A node without siblings never learns which entries of its log are committed, but must still
@@ -53,6 +107,14 @@ impl<H: HistoryStore> Node<H> {
             let state = self.leaderless_state.as_ref().map_or(&self.committed, |(_, state)| state);
             let transactions = self.watcher.advance(self.now, state, view);
             self.effects.extend(transactions.into_iter().map(Effect::SubmitTransaction));
+        }
+        let status = self.watcher.get_status();
+        if status.due_since_height.is_none() && status.unresolved_proof_count == 0 {
+            self.ledger_health.submission_error = None;
+        }
+        let stall = self.find_settlement_stall();
+        if let Some(leader) = &mut self.leader {
+            leader.set_settlement_stall(stall);
         }
         Ok(())
     }

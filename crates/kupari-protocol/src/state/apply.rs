@@ -72,9 +72,10 @@ impl MemberState {
                 payers.iter().for_each(|payer| self.locks[payer.index()].overtaken = None);
             }
             Record::KeepEvidence(proof) => self.keep_evidence(proof.clone()),
-            Record::ObserveLedger(view) => {
-                self.ledger = view.clone();
-                self.remove_resolved_evidence();
+            Record::ObserveLedger(view) => self.observe_view(view.migrate().into()),
+            Record::ObserveView(view) => self.observe_view(view.clone()),
+            Record::ObserveUnchangedView(stamp) => {
+                self.ledger = self.ledger.with_stamp(*stamp).into()
             }
             Record::FinishLockRecovery => {
                 // The member has forgotten what it endorsed at indexes that are now certified.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::{FraudProof, LedgerView};
+use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, v1};
 use kupari_types::{
     Batch, Certificate, CutEntry, Head, Header, MemberId, PaymentChunk, Receipt, RemittanceProof,
     SignedHeader,
@@ -64,8 +64,8 @@ pub(crate) enum Record {
     FinishAudit(Vec<MemberId>),
     /// Keeps a fraud proof until the ledger acts on it.
     KeepEvidence(FraudProof),
-    /// Takes a later ledger block.
-    ObserveLedger(Arc<LedgerView>),
+    /// `ObserveView` in released logs.
+    ObserveLedger(Arc<v1::LedgerView>),
     /// Ends [`Recovery::Locks`](super::Recovery::Locks).
     FinishLockRecovery,
     /// Ends [`Recovery::Skip`](super::Recovery::Skip).
@@ -84,6 +84,10 @@ pub(crate) enum Record {
     ConfirmPayment(QueueIndex),
     /// Adds an entry to the history, and changes nothing else.
     AppendHistory(HistoryBody),
+    /// Takes a later ledger block, whose accepted cut the member's cut covers.
+    ObserveView(Arc<LedgerView>),
+    /// An `ObserveView` of a view that differs from the observed one only in its stamp.
+    ObserveUnchangedView(BlockStamp),
 }
 
 impl Record {

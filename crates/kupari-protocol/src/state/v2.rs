@@ -1,10 +1,8 @@
 //! The state as data directory version 2 stored it. Its encoding never changes: before a type that
 //! it contains gets a new one, a copy of the old type moves here.
 
-use std::sync::Arc;
-
 use borsh::BorshDeserialize;
-use kupari_types::ledger::{FraudProof, LedgerView};
+use kupari_types::ledger::{FraudProof, v1};
 use kupari_types::{Committee, Cut, MemberId};
 
 use super::{Coverage, LockSlot, MemberState, Outbox, Recovery};
@@ -20,7 +18,7 @@ pub(super) struct State {
     incoming: Vec<Coverage>,
     outgoing: Vec<Coverage>,
     unrecovered: Vec<MissingRange>,
-    ledger: Arc<LedgerView>,
+    ledger: v1::LedgerView,
     evidence: Vec<FraudProof>,
     recovery: Option<Recovery>,
     is_rollback_due: bool,
@@ -38,7 +36,7 @@ impl State {
         state.incoming = self.incoming;
         state.outgoing = self.outgoing;
         state.unrecovered = self.unrecovered;
-        state.ledger = self.ledger;
+        state.ledger = self.ledger.migrate().into();
         state.evidence = self.evidence;
         state.recovery = self.recovery;
         state.is_rollback_due = self.is_rollback_due;

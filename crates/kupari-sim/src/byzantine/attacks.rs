@@ -26,6 +26,8 @@ pub(crate) struct Adversary {
     pub observations: Observations,
     /// The adversary's own bundles with their aggregators, until it reveals their certificates.
     proposals: Vec<(MemberId, Arc<Bundle>)>,
+    /// A bundle that the honest members cannot certify alone, until the ledger is shown it.
+    ledger_only_bundle: Option<Arc<Bundle>>,
 }
 
 impl Adversary {
@@ -50,6 +52,12 @@ impl Simulation {
         };
         self.schedule_with_jitter(MEAN_ATTACK_INTERVAL_MS, Event::RunAdversary);
         self.reveal_random_certificate();
+        if let Some(bundle) = self.adversary.ledger_only_bundle.clone()
+            && self.show_certificate_to_ledger(&bundle)
+        {
+            self.adversary.ledger_only_bundle = None;
+            self.report.increment("attack: certificate shown only to the ledger");
+        }
         let behaviors = &self.config.members[member.index()].behaviors;
         let behavior = *behaviors.choose(&mut self.rng).expect("a Byzantine member has one");
         // Slashing and closing end a payer's chain, so most runs should not start with them.
@@ -64,6 +72,7 @@ impl Simulation {
                 self.propose_to_random_members(member, vec![batch], 1.0);
                 "attack: overdraft"
             }
+            Behavior::HideCertificates if is_rare_attack_due => self.pay_for_ledger_only(member),
             Behavior::HideCertificates => {
                 let amount = self.get_balance(member).min(3 * AMOUNT_UNIT);
                 let batch = self.create_random_batch(member, amount);
@@ -133,6 +142,44 @@ impl Simulation {
             self.propose_to_random_members(aggregator, vec![batch], 0.7);
         }
         "attack: equivocation"
+    }
+
+    fn pay_for_ledger_only(&mut self, payer: MemberId) -> &'static str {
+        let batch = self.create_random_batch(payer, self.get_balance(payer).min(AMOUNT_UNIT));
+        let endorser_count = self.committee.quorum_size() - self.checker.byzantine.len();
+        let honest_members: Vec<_> = self.iter_honest_members().collect();
+        let endorsers: Vec<_> =
+            honest_members.sample(&mut self.rng, endorser_count).copied().collect();
+        self.adversary.ledger_only_bundle = Some(self.split_locks(batch, &endorsers));
+        "attack: split locks"
+    }
+
+    /// Proposes `batch` to `endorsers`, and a skip at its index to every other honest member. Its
+    /// certificate may then need Byzantine shares, and the two headers are no evidence.
+    pub fn split_locks(&mut self, batch: Arc<Batch>, endorsers: &[MemberId]) -> Arc<Bundle> {
+        let payer = batch.header().payer;
+        let others: Vec<_> =
+            self.iter_honest_members().filter(|member| !endorsers.contains(member)).collect();
+        let skip = self.create_batch(&self.checker.chains.cut().clone(), payer, &[]);
+        self.propose_bundle(payer, vec![skip], &others);
+        self.propose_bundle(payer, vec![batch], endorsers)
+    }
+
+    /// Submits the first batch of `bundle` as a checkpoint, if it is its payer's latest certified
+    /// one. Returns whether it is.
+    pub fn show_certificate_to_ledger(&mut self, bundle: &Bundle) -> bool {
+        let (batch, sender) = (&bundle.batches[0], self.checker.byzantine.iter().next());
+        let entry = self.checker.chains.cut().get_entry(batch.header().payer);
+        let entry = entry.filter(|entry| entry.head.header() == batch.header());
+        let (Some(entry), Some(certificate), Some(sender)) =
+            (entry, self.create_certificate(bundle), sender)
+        else {
+            return false;
+        };
+        let head = Head::new(batch, &certificate, &bundle.build_tree(), 0).into();
+        let entries = vec![CutEntry { head, ..entry }];
+        self.submit_as_member(sender, Transaction::SubmitCheckpoint { entries, locks: Vec::new() });
+        true
     }
 
     fn propose_seen_batches(&mut self, aggregator: MemberId) -> &'static str {
@@ -214,15 +261,7 @@ impl Simulation {
                 let message = PeerMessage::Certified(Box::new(head.certified));
                 self.send_as_member(aggregator, &recipients, message);
             }
-            2 => {
-                let entry = self.checker.chains.cut().get_entry(head.header().payer);
-                let totals =
-                    entry.filter(|it| it.head.header() == head.header()).map(|it| it.totals);
-                let entries =
-                    Vec::from_iter(totals.map(|totals| CutEntry { head: head.into(), totals }));
-                let checkpoint = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
-                self.submit_as_member(aggregator, checkpoint);
-            }
+            2 => drop(self.show_certificate_to_ledger(&bundle)),
             _ => {}
         }
     }

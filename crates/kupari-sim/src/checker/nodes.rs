@@ -135,7 +135,7 @@ impl Simulation {
         let transaction = AuthenticatedTransaction::new(&self.committee, signed)
             .map_err(|error| violation!(LoneSettlement, "checkpoint of {member}: {error}"))?;
         let contract_state = self.ledger.server.contract().state().clone();
-        let mut contract = Contract::from_state(self.committee.clone(), contract_state);
+        let mut contract = Contract::from_state(self.committee.clone(), contract_state, Vec::new());
         let outcome = contract.execute_block(0, vec![transaction]).statuses.remove(0).outcome;
         require!(
             !matches!(outcome, TransactionOutcome::Rejected { .. }),

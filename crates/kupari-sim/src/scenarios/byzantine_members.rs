@@ -112,6 +112,8 @@ fn certificate_shown_only_to_the_payee_settles_after_all_endorsers_restart() -> 
     for endorser in ENDORSERS {
         simulation.crash_member(endorser);
         simulation.start_member(endorser)?;
+        // Otherwise it would learn of the certificate from the payee's checkpoint.
+        simulation.ledger.disconnected_hosts.extend(simulation.get_hosts(endorser));
     }
     simulation.wait_for_settled_balance(PAYEE, DEPOSIT + AMOUNT)?;
     assert!(ENDORSERS.iter().all(|&it| simulation.get_lock(it, BYZANTINE).is_some()));

@@ -35,6 +35,9 @@ pub struct Account {
     /// The balance in the matured cut, without the bond.
     #[serde(with = "decimal")]
     pub settled_minor: u128,
+    /// The funds outside the network, which the member can deposit.
+    #[serde(with = "decimal", default)]
+    pub wallet_minor: u128,
     /// The bond.
     #[serde(with = "decimal")]
     pub bond_minor: u128,
@@ -44,7 +47,7 @@ pub struct Account {
     /// The sum of the matured withdrawals and of the releases after closing.
     #[serde(with = "decimal")]
     pub withdrawn_minor: u128,
-    /// The sum of the rewards for fraud proofs.
+    /// The sum of the rewards for fraud proofs. They are locked, like the bond.
     #[serde(with = "decimal")]
     pub rewarded_minor: u128,
     /// What closing holds back for a header that may have a hidden certificate.
@@ -92,6 +95,7 @@ impl Account {
                 AccountStatus::Closed => Status::Closed,
             },
             settled_minor: account.settled,
+            wallet_minor: account.wallet,
             bond_minor: account.bond.into(),
             deposited_minor: account.deposited,
             withdrawn_minor: account.withdrawn,
@@ -187,6 +191,10 @@ pub struct Problem {
 impl Problem {
     /// The `code` for a transaction that must be signed again with a recent `reference_height`.
     pub const STALE_REFERENCE: &str = "stale_reference_height";
+    /// The `code` for a node's block that the ledger lacks. The node must present its signed view.
+    pub const UNKNOWN_BLOCK: &str = "unknown_block";
+    /// The `code` for a transaction whose sender has too many others in the queue.
+    pub const QUOTA_EXCEEDED: &str = "quota_exceeded";
 }
 
 mod decimal {

@@ -61,7 +61,7 @@ fn compute_id(
 pub struct Block {
     /// The position in the chain, from 1.
     pub height: u64,
-    /// Milliseconds since the Unix epoch. Never less than the previous block's.
+    /// Milliseconds since the Unix epoch. It decreases only when a wrong time is corrected.
     pub time_ms: u64,
     /// The digest of the previous block, or the network id at height 1.
     pub previous: Digest,
@@ -117,8 +117,8 @@ impl LedgerStatement for HeightAnswer {
 /// A value with the ledger's signature, which has not been verified.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerSigned<T> {
-    value: T,
-    signature: Signature,
+    pub(super) value: T,
+    pub(super) signature: Signature,
 }
 
 impl<T: LedgerStatement> LedgerSigned<T> {

@@ -1,6 +1,7 @@
 //! `kupari deposit`.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use kupari_client::LedgerError;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_types::ledger::Transaction;
 use kupari_types::{Digest, Domain};
@@ -10,32 +11,61 @@ use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs};
 
 #[derive(clap::Args)]
 pub struct Args {
+    #[command(flatten)]
+    transfer: TransferArgs,
+    #[command(flatten)]
+    member: MemberArgs,
+}
+
+/// The options of a deposit or a credit.
+#[derive(clap::Args)]
+pub struct TransferArgs {
     /// The amount, with at most two decimal places, such as 1250.50.
     #[arg(long, value_parser = parse_decimal, allow_negative_numbers = true)]
     amount: u64,
-    /// The idempotency key: a repeat with the same id deposits nothing. Random by default.
+    /// The idempotency key: a repeat with the same id never moves funds again. Random by default.
     #[arg(long)]
     id: Option<String>,
     #[command(flatten)]
-    member: MemberArgs,
-    #[command(flatten)]
-    ledger: LedgerArgs,
+    pub ledger: LedgerArgs,
+}
+
+impl TransferArgs {
+    /// Executes the transaction of an id and an amount, and prints that the `kind` is `state`.
+    pub async fn execute_transfer(
+        &self,
+        session: &LedgerSession<'_>,
+        [kind, state]: [&str; 2],
+        create_transaction: impl FnOnce(Digest, u64) -> Transaction,
+    ) -> Result<()> {
+        let id = self.id.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()));
+        // Printed first, so that an interrupted command can be repeated safely.
+        eprintln!("submitting the {kind} with --id {id:?}");
+        let transaction = create_transaction(Digest::compute(Domain::DepositId, &id), self.amount);
+        let height = session.execute_transaction(&transaction).await.map_err(|error| {
+            let context = match error.downcast_ref() {
+                Some(LedgerError::Rejected { .. }) => format!("{kind} {id:?} is rejected"),
+                _ => format!(
+                    "{kind} {id:?} is not confirmed and may yet be executed; repeat the command \
+                     with --id {id:?}, which cannot move funds twice"
+                ),
+            };
+            error.context(context)
+        })?;
+        if self.ledger.json {
+            let amount = self.amount.to_string();
+            println!("{}", json!({ "id": id, "amount_minor": amount, "height": height }));
+        } else {
+            println!("{kind} of {} is {state} as of block {height}", format_decimal(self.amount));
+        }
+        Ok(())
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { amount, id, member, ledger }: Args) -> Result<()> {
+pub async fn run(Args { transfer, member }: Args) -> Result<()> {
     let setup = member.load_setup()?;
-    let id = id.unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()));
-    // Printed first, so that an interrupted deposit can be repeated safely.
-    eprintln!("submitting the deposit with --id {id:?}");
-    let deposit = Transaction::Deposit { id: Digest::compute(Domain::DepositId, &id), amount };
-    let session = LedgerSession::for_member(&ledger, &setup)?;
-    let height = (session.execute_transaction(&deposit).await)
-        .with_context(|| format!("deposit {id:?} is not confirmed"))?;
-    if ledger.json {
-        println!("{}", json!({ "id": id, "amount_minor": amount.to_string(), "height": height }));
-    } else {
-        println!("deposit of {} is spendable as of block {height}", format_decimal(amount));
-    }
-    Ok(())
+    let session = LedgerSession::for_member(&transfer.ledger, &setup)?;
+    let create_deposit = |id, amount| Transaction::Deposit { id, amount };
+    transfer.execute_transfer(&session, ["deposit", "spendable"], create_deposit).await
 }

@@ -58,6 +58,9 @@ pub struct AssembleArgs {
     /// The ledger's public key, as `kupari keys generate` prints it.
     #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
     ledger_key: PublicKey,
+    /// The public key of the issuer, which credits wallets. The default is --ledger-key.
+    #[arg(long, value_name = "HEX", value_parser = parse_public_key)]
+    issuer_key: Option<PublicKey>,
     /// The time between ledger blocks.
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     block_interval: Duration,
@@ -121,9 +124,8 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
             .div_ceil(block_interval_ms),
         closing_window_blocks: to_milliseconds(args.closing_window)?.div_ceil(block_interval_ms),
     };
-    let currency = args.currency;
-    let terms =
-        NetworkTerms { name: args.network, currency, ledger_key: args.ledger_key, parameters };
+    let AssembleArgs { currency, ledger_key, issuer_key, .. } = args;
+    let terms = NetworkTerms { name: args.network, currency, ledger_key, issuer_key, parameters };
     let registrations = args.records.iter().map(|path| read_json(path)).collect::<Result<_>>()?;
     let (committee, address_book) = assemble_network(terms, registrations)?;
 
@@ -134,6 +136,8 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
     if genesis_file.exists() {
         check_unchanged(&read_json(&genesis_file)?, committee.genesis())
             .with_context(|| format!("{} defines a different network", genesis_file.display()))?;
+    } else if committee.genesis().is_devnet() {
+        bail!("--network {:?} is reserved for kupari devnet", Genesis::DEVNET_NAME);
     }
     write_json(&genesis_file, committee.genesis())?;
     write_json(&directory.join("addresses.json"), &address_book)?;
@@ -154,6 +158,8 @@ fn check_unchanged(existing: &Genesis, new: &Genesis) -> Result<()> {
     ensure!(new.name == *name, "its --network is {name:?}");
     ensure!(new.currency == *currency, "its --currency is {currency}");
     ensure!(new.ledger_key == *ledger_key, "its --ledger-key is {}", hex::encode(ledger_key.0));
+    let issuer_key = existing.issuer_key.map_or("absent".to_owned(), |key| hex::encode(key.0));
+    ensure!(new.issuer_key == existing.issuer_key, "its --issuer-key is {issuer_key}");
     ensure!(new.parameters == *parameters, "its intervals and windows are {parameters:?}");
     let is_changed = |it: &&MemberRecord| !(members.contains(it) && new.members.contains(it));
     if let Some(MemberRecord { name, .. }) = members.iter().chain(&new.members).find(is_changed) {

@@ -1,8 +1,17 @@
 //! `kupari ledger`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use kupari_ledger::{Config, Ledger};
+use anyhow::{Context, Result, ensure};
+use kupari_client::amount::format_decimal;
+use kupari_files::read_key_file;
+use kupari_ledger::{Config, RestoreOptions, RestoreSummary, restore_directory, run_ledger};
+use kupari_types::ledger::Transaction;
+use kupari_types::ledger::api::AccountList;
+
+use super::deposit::TransferArgs;
+use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs, load_committee};
 
 #[derive(clap::Subcommand)]
 pub enum Args {
@@ -12,9 +21,132 @@ pub enum Args {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Complete a stopped ledger's old, damaged or empty data directory from the members' nodes.
+    Restore(RestoreArgs),
+    /// As the issuer, add to a member's wallet.
+    Credit(CreditArgs),
+    /// Print every member's settled balance, wallet and bond.
+    Accounts(AccountsArgs),
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The ledger's configuration file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// How many members must follow the restored chain. The default is a quorum.
+    #[arg(long, value_name = "COUNT")]
+    members: Option<usize>,
+    /// Go on although the directory lacks the ids of some deposits and credits.
+    #[arg(long)]
+    forget_ids: bool,
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("ledger_url", |url| url.required(true).help("The ledger")))]
+pub struct CreditArgs {
+    /// The network's genesis file.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The issuer's key file.
+    #[arg(long, value_name = "FILE")]
+    key_file: PathBuf,
+    /// The registered name of the wallet's owner.
+    #[arg(long, value_name = "NAME")]
+    member: String,
+    #[command(flatten)]
+    transfer: TransferArgs,
+}
+
+#[derive(clap::Args)]
+#[command(mut_arg("config", |config| config.required_unless_present("key_file")))]
+pub struct AccountsArgs {
+    /// The issuer's or the ledger's key file, instead of --config.
+    #[arg(long, value_name = "FILE", requires_all = ["genesis", "ledger_url"])]
+    #[arg(conflicts_with_all = ["config", "directory"])]
+    key_file: Option<PathBuf>,
+    /// The network's genesis file, for --key-file.
+    #[arg(long, value_name = "FILE", requires = "key_file")]
+    genesis: Option<PathBuf>,
+    #[command(flatten)]
+    member: MemberArgs,
+    #[command(flatten)]
+    ledger: LedgerArgs,
 }
 
 #[tokio::main(worker_threads = 4)]
-pub async fn run(Args::Run { config }: Args) -> anyhow::Result<()> {
-    Ledger::open(&Config::load(&config)?)?.run().await
+pub async fn run(args: Args) -> Result<()> {
+    match args {
+        Args::Run { config } => run_ledger(&Config::load(&config)?).await,
+        Args::Restore(RestoreArgs { config, members, forget_ids, json }) => {
+            let options = RestoreOptions { member_count: members, may_forget_ids: forget_ids };
+            restore_ledger(&config, options, json).await
+        }
+        Args::Credit(args) => credit_wallet(&args).await,
+        Args::Accounts(args) => print_accounts(&args).await,
+    }
+}
+
+async fn restore_ledger(config_file: &Path, options: RestoreOptions, is_json: bool) -> Result<()> {
+    let summary = restore_directory(&Config::load(config_file)?, options).await?;
+    if is_json {
+        println!("{}", serde_json::to_string(&summary)?);
+        return Ok(());
+    }
+    let RestoreSummary { height, member_count, discarded_block_count, forgotten_id_count } =
+        summary;
+    println!("restored block {height}, which {member_count} members follow; start the ledger");
+    if discarded_block_count > 0 {
+        println!("discarded {discarded_block_count} blocks of forks; repeat their credits");
+    }
+    if forgotten_id_count > 0 {
+        println!("forgot the ids of {forgotten_id_count} deposits and credits");
+    }
+    Ok(())
+}
+
+async fn credit_wallet(args: &CreditArgs) -> Result<()> {
+    let (committee, keys) =
+        (load_committee(&args.genesis)?, Arc::new(read_key_file(&args.key_file)?));
+    let genesis_name = args.genesis.display();
+    ensure!(
+        keys.get_public_key() == committee.genesis().get_issuer_key(),
+        "key file {} is not that of the issuer in {genesis_name}",
+        args.key_file.display()
+    );
+    let member = (committee.find_member(&args.member))
+        .with_context(|| format!("member {:?} is not in {genesis_name}", args.member))?;
+    let session = LedgerSession::for_key_holder(&args.transfer.ledger, committee, &keys)?;
+    let create_credit = |id, amount| Transaction::Credit { id, member, amount };
+    args.transfer.execute_transfer(&session, ["credit", "in the wallet"], create_credit).await
+}
+
+async fn print_accounts(args: &AccountsArgs) -> Result<()> {
+    let accounts = match args.genesis.as_ref().zip(args.key_file.as_ref()) {
+        Some((genesis, key_file)) => {
+            let (committee, keys) = (load_committee(genesis)?, Arc::new(read_key_file(key_file)?));
+            let session = LedgerSession::for_key_holder(&args.ledger, committee.clone(), &keys)?;
+            AccountList::from_view(&committee, &session.get_view().await?)
+        }
+        None => {
+            let setup = args.member.load_setup()?;
+            let view = LedgerSession::for_member(&args.ledger, &setup)?.get_view().await?;
+            AccountList::from_view(&setup.committee, &view)
+        }
+    };
+    if args.ledger.json {
+        println!("{}", serde_json::to_string(&accounts)?);
+        return Ok(());
+    }
+    println!("block {}", accounts.height);
+    for account in accounts.data {
+        let [settled, wallet, bond] =
+            [account.settled_minor, account.wallet_minor, account.bond_minor].map(format_decimal);
+        let status = format!("{:?}", account.status).to_lowercase();
+        println!("{}: {status}, settled {settled}, wallet {wallet}, bond {bond}", account.name);
+    }
+    Ok(())
 }

@@ -1,8 +1,9 @@
 //! `kupari settle`.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use kupari_client::NodeClient;
 use kupari_node::Setup;
 use kupari_protocol::MemberState;
@@ -11,6 +12,12 @@ use serde::Serialize;
 
 use crate::connection::ConnectionArgs;
 use crate::ledger_session::{LedgerArgs, LedgerSession, read_member_state};
+
+/// How long a node's submission is watched for a failure.
+const SUBMISSION_TIME: Duration = Duration::from_secs(2);
+/// How long a failure must last. A node takes up to 2 s to notice that an outage has ended.
+const STALL_TIME: Duration = Duration::from_secs(5);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |urls| urls.required_unless_present("config")))]
@@ -64,10 +71,26 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// Asks a running node to settle.
+/// Asks a running node to settle. Fails if its status then says that settlement has stopped.
 pub async fn request_settlement(connection: &ConnectionArgs) -> Result<Settlement> {
-    connection.create_client()?.call(NodeClient::request_settlement).await?;
-    Ok(Settlement::Requested)
+    let client = connection.create_client()?;
+    client.call(NodeClient::request_settlement).await?;
+    let (start, mut first_height) = (Instant::now(), None);
+    loop {
+        let status = client.call(NodeClient::get_status).await?;
+        let has_new_checkpoint = status.node.is_some_and(|node| {
+            node.last_checkpoint_height > Some(*first_height.get_or_insert(node.ledger_height))
+        });
+        match status.settlement_stall {
+            Some(cause) if start.elapsed() >= STALL_TIME => {
+                bail!("settlement has stopped, and the node keeps trying: {cause}")
+            }
+            None if has_new_checkpoint || start.elapsed() >= SUBMISSION_TIME => {
+                return Ok(Settlement::Requested);
+            }
+            _ => tokio::time::sleep(STATUS_POLL_INTERVAL).await,
+        }
+    }
 }
 
 /// Submits what `state` has beyond the ledger, and waits for its block.

@@ -1,5 +1,7 @@
 //! The steps of `docs/operations.md`, with no devnet: each firm has its own directory and key.
 
+mod ledger_access;
+
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::PathBuf;

@@ -6,6 +6,7 @@ mod evidence;
 mod link;
 mod process;
 mod rollback;
+mod stall;
 mod survivor;
 
 use std::sync::Arc;

@@ -27,12 +27,13 @@ async fn run_against_mock(
     create_answer: impl Fn(SignedTransaction) -> Vec<u8> + Clone + Send + Sync + 'static,
 ) -> String {
     let view = fetch_bytes(cluster, "view").await;
-    let height = fetch_bytes(cluster, "height?nonce=1").await;
+    let height = fetch_bytes(cluster, "height?nonce=0").await;
     let answer = move |body: Bytes| {
         std::future::ready(create_answer(kupari_types::encoding::decode(&body).unwrap()))
     };
     let router = Router::new()
         .route("/v1/view", get(view))
+        .route("/v1/view/confirm", post(async || ()))
         .route("/v1/height", get(height))
         .route("/v1/transactions", post(answer));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

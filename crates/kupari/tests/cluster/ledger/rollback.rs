@@ -64,26 +64,91 @@ async fn ledger_with_an_empty_or_old_directory_stops_until_it_is_restored() {
 }
 
 #[tokio::test]
-async fn restarted_nodes_ignore_a_fork_that_lacks_a_spent_deposit() {
-    let cluster = spend_deposit_and_remove_ledger_data().await;
-    let nodes = kill_members(&cluster, 0..4);
-    let heights = nodes.iter().map(|&node| read_state(&cluster, node).ledger().height);
-    let height = heights.max().unwrap();
+async fn restarted_nodes_stop_a_longer_fork_that_lacks_only_empty_blocks() {
+    let cluster = Cluster::start(4).await;
+    let data_directory = cluster.get_ledger_process().get_data_directory();
+    cluster.kill_ledger().unwrap();
+    copy_directory(&data_directory, &cluster.directory().join("old"));
     cluster.restart_ledger().await.unwrap();
-    wait_for_view(&cluster, "the fork is longer", |it| it.height > height).await;
+    let backup_height = cluster.ledger().get_view().await.unwrap().height;
+    for node in cluster.list_nodes() {
+        let client = cluster.create_node_client(node);
+        wait_until("the node has a block that the backup lacks", async || {
+            client.get_status().await.ok()?.node.filter(|node| node.ledger_height > backup_height)
+        })
+        .await;
+    }
+    let nodes = kill_members(&cluster, 0..4);
+    let height = cluster.ledger().get_view().await.unwrap().height;
+    cluster.kill_ledger().unwrap();
+    fs::remove_dir_all(&data_directory).unwrap();
+    copy_directory(&cluster.directory().join("old"), &data_directory);
+    cluster.restart_ledger().await.unwrap();
+    let deposit = Transaction::Deposit { id: Digest::default(), amount: TOP_UP };
+    execute_transaction(&cluster, 0, &deposit).await.unwrap();
+    let is_longer = |view: &LedgerView| view.height > height && view.settlement_count > 0;
+    wait_for_view(&cluster, "the fork is longer", is_longer).await;
+    cluster.kill_ledger().unwrap();
+
     cluster.restart(&nodes).await.unwrap();
+    assert_ledger_fails(&cluster).await;
+    cluster.pay("during", 0, 1, 1).await;
+    let balance = cluster.create_client(0).call(|node| node.get_balance()).await.unwrap();
+    assert!(balance.ledger_height <= height, "{balance:?}");
+    assert!(run_restore(&cluster).await["discarded_block_count"].as_u64() > Some(0));
+    // The fork's deposit is gone together with its id.
+    execute_transaction(&cluster, 0, &deposit).await.unwrap();
+    run_json_as_member(&cluster, 0, &["settle"]).await;
+    wait_for_settled_balance(&cluster, 0, DEPOSIT + TOP_UP - 1).await;
+}
 
-    cluster.pay("refund", 1, 0, TOP_UP).await;
-    cluster.pay("spent-again", 0, 1, TOP_UP).await;
-    let client = cluster.create_client(0);
-    let balance = client.call(|node| node.get_balance()).await.unwrap();
-    assert!(balance.saved_minor == 0 && balance.ledger_height <= height, "{balance:?}");
-
-    // The operator chooses the restored chain over the fork, whose views the nodes now hold.
-    restore_ledger_data(&cluster);
+/// Runs `kupari ledger restore`, starts the ledger, and returns the summary.
+async fn run_restore(cluster: &Cluster) -> Value {
     let config_file = cluster.get_ledger_process().get_config_file();
+    let arguments = ["ledger", "restore", "--config", config_file.to_str().unwrap()];
+    let summary = tokio::time::timeout(TIMEOUT, run_json_command(&arguments)).await.unwrap();
+    cluster.restart_ledger().await.unwrap();
+    summary
+}
+
+#[tokio::test]
+async fn ledger_without_any_backup_is_restored_from_restarted_nodes() {
+    const DEPOSIT_COMMAND: [&str; 5] = ["deposit", "--amount", "5.00", "--id", "top-up"];
+    let cluster = Cluster::start(4).await;
+    run_json_as_member(&cluster, 0, &DEPOSIT_COMMAND).await;
+    run_json_as_member(&cluster, 2, &["withdraw", "--amount", "0.07"]).await;
+    run_json_as_member(&cluster, 2, &["settle"]).await;
+    wait_for_settled_balance(&cluster, 2, DEPOSIT - 7).await;
+    let before = cluster.ledger().get_view().await.unwrap();
+    let client = cluster.create_client(2);
+    wait_until("a member has the settlement's block", async || {
+        let balance = client.call(|node| node.get_balance()).await.ok();
+        balance.filter(|balance| balance.ledger_height >= before.height)
+    })
+    .await;
+    cluster.pay("unsettled", 0, 1, DEPOSIT + TOP_UP).await;
+    cluster.kill_ledger().unwrap();
+    fs::remove_dir_all(cluster.get_ledger_process().get_data_directory()).unwrap();
+    cluster.restart(&kill_members(&cluster, 0..4)).await.unwrap();
+
+    assert_eq!(run_restore(&cluster).await["discarded_block_count"], 0);
+    run_json_as_member(&cluster, 0, &DEPOSIT_COMMAND).await;
+    // Nobody asks for this settlement.
+    wait_for_settled_balance(&cluster, 1, 2 * DEPOSIT + TOP_UP).await;
+    let after = cluster.ledger().get_view().await.unwrap();
+    assert!(after.may_follow(&before) && after.settlement_count > before.settlement_count);
+    let get_funds = |account: &AccountView| (account.wallet, account.deposited, account.withdrawn);
+    assert!(after.accounts.iter().map(get_funds).eq(before.accounts.iter().map(get_funds)));
+}
+
+#[tokio::test]
+async fn ignore_views_until_ms_completes_a_backup_instead_of_losing_a_deposit() {
+    let cluster = spend_deposit_and_remove_ledger_data().await;
+    let process = cluster.get_ledger_process();
+    copy_directory(&cluster.directory().join("old"), &process.get_data_directory());
     let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
-    let config = fs::read_to_string(&config_file).unwrap();
-    fs::write(config_file, format!("{config}ignore_views_until_ms = {time_ms}\n")).unwrap();
+    let config = fs::read_to_string(process.get_config_file()).unwrap();
+    let config = format!("{config}ignore_views_until_ms = {time_ms}\n");
+    fs::write(process.get_config_file(), config).unwrap();
     restart_ledger_and_settle(&cluster).await;
 }

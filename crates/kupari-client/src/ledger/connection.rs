@@ -1,0 +1,142 @@
+//! HTTP requests to the ledger, with TLS and credentials.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use kupari_types::Committee;
+use kupari_types::crypto::SecretKeys;
+use kupari_types::ledger::Credential;
+use reqwest::header::{AUTHORIZATION, WWW_AUTHENTICATE};
+use reqwest::{RequestBuilder, Response, StatusCode, Url};
+
+use super::LedgerError;
+use super::tls::create_tls_config;
+use crate::http::{create_client_builder, is_remote_plaintext_url};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
+/// Above the size of any block.
+const MAX_RESPONSE_BYTES: usize = 32 << 20;
+
+/// A connection pool. Clones share it.
+#[derive(Clone)]
+pub(super) struct Connection {
+    http: reqwest::Client,
+    base_url: String,
+    committee: Arc<Committee>,
+    keys: Option<Arc<SecretKeys>>,
+    /// The answer to the ledger's latest challenge.
+    credential: Arc<Mutex<Option<Credential>>>,
+}
+
+impl Connection {
+    pub fn new(base_url: &str, committee: Arc<Committee>) -> Result<Self, LedgerError> {
+        let tls_config = create_tls_config(committee.genesis().ledger_key);
+        let http = create_client_builder().tls_backend_preconfigured(tls_config).build()?;
+        // An invalid URL fails here, so that every later request can be cloned.
+        http.get(base_url).build()?;
+        let tls_url = convert_to_tls_url(base_url).filter(|_| !committee.genesis().is_devnet());
+        let base_url = tls_url.as_ref().map_or(base_url, Url::as_str).trim_end_matches('/').into();
+        Ok(Self { http, base_url, committee, keys: None, credential: Arc::default() })
+    }
+
+    pub fn with_keys(self, keys: Arc<SecretKeys>) -> Self {
+        Self { keys: Some(keys), credential: Arc::default(), ..self }
+    }
+
+    pub fn create_get_request(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}/v1/{path}", self.base_url))
+    }
+
+    pub fn create_post_request(&self, path: &str, body: Vec<u8>) -> RequestBuilder {
+        self.http.post(format!("{}/v1/{path}", self.base_url)).body(body)
+    }
+
+    /// Returns the status and body of a successful response. Answers a challenge on the way.
+    pub async fn send_request(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<(StatusCode, Vec<u8>), LedgerError> {
+        self.send_request_within(request, Duration::MAX).await
+    }
+
+    /// Like [`Connection::send_request`], but the response must begin within `timeout`.
+    pub async fn send_request_within(
+        &self,
+        request: RequestBuilder,
+        timeout: Duration,
+    ) -> Result<(StatusCode, Vec<u8>), LedgerError> {
+        let lock_credential = || self.credential.lock().expect("no holder panics");
+        let credential = *lock_credential();
+        let mut response = send_with_credential(&request, credential, timeout).await?;
+        if let Some(credential) = self.sign_challenge(&response) {
+            *lock_credential() = Some(credential);
+            response = send_with_credential(&request, Some(credential), timeout).await?;
+        }
+        let status = response.status();
+        let body = read_body(response).await?;
+        if status.is_success() {
+            return Ok((status, body));
+        }
+        let problem = serde_json::from_slice(&body);
+        Err(problem.map_or(LedgerError::UnexpectedStatus(status), LedgerError::Refused))
+    }
+
+    fn sign_challenge(&self, response: &Response) -> Option<Credential> {
+        let challenge = response.headers().get(WWW_AUTHENTICATE)?.to_str().ok()?;
+        Credential::sign_challenge(&self.committee, self.keys.as_ref()?, challenge)
+    }
+}
+
+/// Returns the `https` URL with the same port, if `url` would leave this machine without TLS.
+fn convert_to_tls_url(url: &str) -> Option<Url> {
+    let mut url = Url::parse(url).ok().filter(|_| is_remote_plaintext_url(url))?;
+    let port = url.port_or_known_default();
+    url.set_scheme("https").and_then(|()| url.set_port(port)).ok()?;
+    Some(url)
+}
+
+async fn send_with_credential(
+    request: &RequestBuilder,
+    credential: Option<Credential>,
+    timeout: Duration,
+) -> Result<Response, LedgerError> {
+    let mut request = request.try_clone().expect("no body is a stream").timeout(REQUEST_TIMEOUT);
+    if let Some(credential) = credential {
+        request = request.header(AUTHORIZATION, credential.to_string());
+    }
+    Ok(tokio::time::timeout(timeout, request.send())
+        .await
+        .or(Err(LedgerError::Timeout(timeout)))??)
+}
+
+async fn read_body(mut response: Response) -> Result<Vec<u8>, LedgerError> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
+            return Err(LedgerError::Malformed(response.status()));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn url_of_another_machine_gets_tls_on_the_same_port() {
+        let committee = TestNetwork::new(1, 0).committee;
+        for (url, expected) in [
+            ("http://ledger.example:7000/", "https://ledger.example:7000"),
+            ("http://ledger.example/prefix", "https://ledger.example:80/prefix"),
+            ("https://ledger.example", "https://ledger.example"),
+            ("http://127.0.0.1:7000", "http://127.0.0.1:7000"),
+        ] {
+            assert_eq!(Connection::new(url, committee.clone()).unwrap().base_url, expected);
+        }
+        assert!(Connection::new("not a URL", committee).is_err());
+    }
+}

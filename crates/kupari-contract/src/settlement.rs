@@ -1,0 +1,88 @@
+//! The challenge windows of accepted cuts, and the numbered settlements that end them.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::ledger::{SettledAccount, SettlementBlock};
+use kupari_types::{Committee, Cut, Parameters};
+
+use crate::account::Flows;
+
+/// There may be this many settlements, and [`SETTLEMENTS_PER_INTERVAL`] more per settlement interval
+/// since genesis. Each is stored for good, and one member could otherwise cause one per block.
+const INITIAL_SETTLEMENT_QUOTA: u64 = 64;
+const SETTLEMENTS_PER_INTERVAL: u64 = 8;
+/// The most blocks for which the quota delays a settlement.
+const MAX_BLOCKS_PER_SETTLEMENT: u64 = 15;
+
+/// Every account after a block in which a cut matured.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MaturedCut {
+    /// The block.
+    pub block: SettlementBlock,
+    /// One entry per member, in member order.
+    pub accounts: Vec<SettledAccount>,
+}
+
+/// An earlier value of the accepted cut that is in its challenge window.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PendingCut {
+    /// The block that accepted the cut, or 0 for the empty cut.
+    pub(crate) checkpoint_height: u64,
+    maturity_height: u64,
+    pub(crate) flows: Vec<Flows>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SettlementQueue {
+    /// Oldest first.
+    pub(crate) pending: VecDeque<PendingCut>,
+    /// The number of cuts that have matured.
+    pub(crate) count: u64,
+    /// The time of the latest settlement. It never decreases, so each day's are consecutive.
+    pub(crate) time_ms: u64,
+    /// Whether the accepted cut or an account has a change that no pending cut will settle.
+    pub(crate) is_window_due: bool,
+}
+
+impl SettlementQueue {
+    /// Removes and counts the cut whose window ends in the block at `height` and `time_ms`. A block
+    /// starts at most one window and all are equally long, so at most one ends.
+    pub(crate) fn pop_matured_cut(&mut self, height: u64, time_ms: u64) -> Option<PendingCut> {
+        let cut = self.pending.pop_front_if(|cut| cut.maturity_height <= height)?;
+        self.count += 1;
+        self.time_ms = self.time_ms.max(time_ms);
+        Some(cut)
+    }
+
+    /// Starts the window of `accepted` at `height`, if one is due and within the quota. Returns
+    /// whether it did.
+    pub(crate) fn start_window(
+        &mut self,
+        committee: &Committee,
+        accepted: &Cut,
+        checkpoint_height: u64,
+        height: u64,
+    ) -> bool {
+        let Parameters {
+            block_interval_ms, settlement_interval_ms, challenge_window_blocks, ..
+        } = committee.genesis().parameters;
+        let blocks_per_settlement =
+            (settlement_interval_ms / block_interval_ms / SETTLEMENTS_PER_INTERVAL)
+                .clamp(1, MAX_BLOCKS_PER_SETTLEMENT);
+        let quota = INITIAL_SETTLEMENT_QUOTA + height / blocks_per_settlement;
+        // The second condition serves a ledger that was over the quota before there was one.
+        let is_within_quota = self.count + (self.pending.len() as u64) < quota
+            || height.is_multiple_of(blocks_per_settlement);
+        if !(is_within_quota && std::mem::take(&mut self.is_window_due)) {
+            return false;
+        }
+        let create_flows = |member| Flows::from_cut(committee, accepted, member);
+        self.pending.push_back(PendingCut {
+            checkpoint_height,
+            maturity_height: height.saturating_add(challenge_window_blocks),
+            flows: committee.members().map(create_flows).collect(),
+        });
+        true
+    }
+}

@@ -1,0 +1,143 @@
+//! Who may read the ledger: the members, the issuer and the ledger's operator, over TLS.
+//! Anyone may read a devnet's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::Next;
+use axum::response::Response;
+use kupari_types::ledger::Credential;
+use kupari_types::{Committee, Digest, Domain, MemberId};
+use tokio::time::Instant;
+
+use super::problem::ApiError;
+
+/// A challenge is issued for one period, and accepted for one more.
+const CHALLENGE_PERIOD: Duration = Duration::from_secs(900);
+
+/// Whether others can read a connection. Each request has one as an extension.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Channel {
+    /// It has TLS, or comes from the loopback address.
+    Confidential,
+    RemotePlaintext,
+}
+
+/// The member that sent an authorized request, if one did. It is an extension of the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Reader(Option<MemberId>);
+
+pub(crate) struct AccessControl {
+    pub(super) committee: Arc<Committee>,
+    allows_plaintext: bool,
+    /// Makes challenges unpredictable, so that no credential can be signed ahead of time.
+    secret: [u8; 32],
+    start: Instant,
+}
+
+impl AccessControl {
+    pub(crate) fn new(committee: Arc<Committee>, allows_plaintext: bool) -> Self {
+        Self { committee, allows_plaintext, secret: rand::random(), start: Instant::now() }
+    }
+
+    /// Returns the member of `reader`, or asks for a member's credential.
+    pub(super) fn require_member(&self, Reader(member): Reader) -> Result<MemberId, ApiError> {
+        member.ok_or_else(|| self.create_challenge())
+    }
+
+    fn authorize_request(&self, request: &Request) -> Result<Reader, ApiError> {
+        let header = request.headers().get(AUTHORIZATION);
+        let credential = header.and_then(|header| Credential::parse(header.to_str().ok()?));
+        let reader = credential.and_then(|credential| self.find_reader(&credential));
+        let is_confidential = request.extensions().get() == Some(&Channel::Confidential);
+        if self.committee.genesis().is_devnet() {
+            Ok(reader.unwrap_or(Reader(None)))
+        } else if is_confidential || self.allows_plaintext {
+            reader.ok_or_else(|| self.create_challenge())
+        } else {
+            Err(ApiError::TlsRequired)
+        }
+    }
+
+    /// Looks the key up at each request, so a credential ends when its key is replaced.
+    fn find_reader(&self, credential: &Credential) -> Option<Reader> {
+        let (genesis, key) = (self.committee.genesis(), credential.key);
+        let has_key = |member: &MemberId| genesis.members[member.index()].signing_key == key;
+        let member = self.committee.members().find(has_key);
+        let is_known =
+            member.is_some() || [genesis.ledger_key, genesis.get_issuer_key()].contains(&key);
+        let is_recent =
+            [0, 1].map(|age| self.compute_challenge(age)).contains(&credential.challenge);
+        (is_known && is_recent && credential.verify(&self.committee)).then_some(Reader(member))
+    }
+
+    fn create_challenge(&self) -> ApiError {
+        let network_id = *self.committee.network_id();
+        ApiError::Unauthorized { network_id, challenge: self.compute_challenge(0) }
+    }
+
+    /// Returns the challenge of `age` periods ago.
+    fn compute_challenge(&self, age: u64) -> Digest {
+        let period = self.start.elapsed().as_secs() / CHALLENGE_PERIOD.as_secs();
+        Digest::compute(Domain::LedgerChallenge, &(self.secret, period.saturating_sub(age)))
+    }
+}
+
+/// The middleware of every route that reveals more than the height.
+pub(super) async fn require_reader(
+    State(access): State<Arc<AccessControl>>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let reader = access.authorize_request(&request)?;
+    request.extensions_mut().insert(reader);
+    Ok(next.run(request).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::crypto::SecretKeys;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    fn create_request(channel: Channel, credential: Credential) -> Request {
+        let builder = Request::builder().header(AUTHORIZATION, credential.to_string());
+        builder.extension(channel).body(Default::default()).unwrap()
+    }
+
+    #[test]
+    fn read_needs_a_recent_credential_of_a_known_key_on_a_confidential_channel() {
+        let network = TestNetwork::new(4, 100);
+        let mut access = AccessControl::new(network.committee.clone(), false);
+        let challenge = Credential::format_challenge(&access.compute_challenge(0));
+        let sign = |committee: &Committee, keys: &SecretKeys| {
+            Credential::sign_challenge(committee, keys, &challenge).unwrap()
+        };
+        let credential = sign(&network.committee, &network.keys[2]);
+        let request = create_request(Channel::Confidential, credential);
+        assert_eq!(access.authorize_request(&request).unwrap(), Reader(Some(MemberId(2))));
+
+        let outsider = sign(&network.committee, &SecretKeys::from_seed(&[7; 32]));
+        let mut forged = outsider;
+        forged.key = credential.key;
+        let foreign = sign(&TestNetwork::new(4, 101).committee, &network.keys[2]);
+        for credential in [outsider, forged, foreign] {
+            let result =
+                access.authorize_request(&create_request(Channel::Confidential, credential));
+            assert!(matches!(result, Err(ApiError::Unauthorized { .. })));
+        }
+
+        let plaintext_request = create_request(Channel::RemotePlaintext, credential);
+        assert!(matches!(access.authorize_request(&plaintext_request), Err(ApiError::TlsRequired)));
+        access.allows_plaintext = true;
+        assert!(access.authorize_request(&plaintext_request).is_ok());
+
+        for is_accepted in [true, false] {
+            access.start -= CHALLENGE_PERIOD;
+            assert_eq!(access.authorize_request(&request).is_ok(), is_accepted);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Chooses the chain that a restored ledger continues.
+
+use std::sync::Arc;
+
+use kupari_types::MemberId;
+use kupari_types::ledger::{BlockId, LedgerView};
+
+/// The chains that the ledger has published, and which of them each member follows.
+///
+/// A candidate is signed by the ledger, so a Byzantine member can neither invent one nor fill the
+/// memory. Among a quorum of supporters, most are honest.
+pub(crate) struct ChainElection {
+    /// The latest known view of each fork.
+    candidates: Vec<Arc<LedgerView>>,
+    /// By member: the highest block that one of its nodes has acted on.
+    votes: Vec<BlockId>,
+}
+
+impl ChainElection {
+    pub(crate) fn new(member_count: usize) -> Self {
+        Self { candidates: Vec::new(), votes: vec![BlockId::default(); member_count] }
+    }
+
+    /// Returns whether a candidate contains `block`. If not, the node must present its view.
+    pub(crate) fn add_vote(&mut self, member: MemberId, block: BlockId) -> bool {
+        let vote = &mut self.votes[member.index()];
+        *vote = std::cmp::max_by_key(block, *vote, |block| block.height);
+        self.contains_block(block)
+    }
+
+    /// Takes a verified `view`.
+    pub(crate) fn add_candidate(&mut self, view: LedgerView) {
+        if !self.contains_block(view.get_block_id()) {
+            self.candidates.retain(|candidate| !view.contains_block(candidate.get_block_id()));
+            self.candidates.push(view.into());
+        }
+    }
+
+    /// Returns the candidate that most members follow, and their number. A tie goes to the longest.
+    pub(crate) fn find_winner(&self) -> Option<(Arc<LedgerView>, usize)> {
+        let count_supporters = |view: &LedgerView| {
+            self.votes.iter().filter(|&&vote| vote.height > 0 && view.contains_block(vote)).count()
+        };
+        let results = self.candidates.iter().map(|view| (view.clone(), count_supporters(view)));
+        results.max_by_key(|(view, supporter_count)| (*supporter_count, view.height))
+    }
+
+    pub(crate) fn candidates(&self) -> &[Arc<LedgerView>] {
+        &self.candidates
+    }
+
+    fn contains_block(&self, block: BlockId) -> bool {
+        self.candidates.iter().any(|candidate| candidate.contains_block(block))
+    }
+}

@@ -1,0 +1,72 @@
+//! The node's copy of the latest view that the ledger signed.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kupari_files::sync_parent;
+use kupari_types::Committee;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::{LedgerSigned, LedgerView, SignedView};
+
+use crate::Setup;
+
+/// Holds the latest [`SignedView::Whole`].
+const VIEW_FILE: &str = "ledger-view";
+/// Holds the latest [`SignedView::Unchanged`], which applies if its signature is valid.
+const STAMP_FILE: &str = "ledger-stamp";
+
+/// Two files in the data directory. The ledger's signature serves as their checksum.
+#[derive(Clone)]
+pub struct ViewStore {
+    committee: Arc<Committee>,
+    directory: PathBuf,
+}
+
+impl ViewStore {
+    /// Returns the store of the node of `setup`.
+    pub fn new(setup: &Setup) -> Self {
+        Self { committee: setup.committee.clone(), directory: setup.config.data_directory.clone() }
+    }
+
+    /// Returns the latest intact view, without and with its signature.
+    pub fn read_view(&self) -> Option<(LedgerView, LedgerSigned<LedgerView>)> {
+        let read_file = |name: &str, earlier: Option<&LedgerView>| {
+            let bytes = fs::read(self.directory.join(name)).ok()?;
+            let signed = decode::<SignedView>(&bytes).ok()?.expand(earlier)?;
+            Some((signed.clone().verify(&self.committee)?, signed))
+        };
+        let whole = read_file(VIEW_FILE, None)?;
+        let stamped = read_file(STAMP_FILE, Some(&whole.0));
+        stamped.into_iter().chain([whole]).max_by_key(|(view, _)| view.height)
+    }
+
+    /// Makes the verified `view` durable.
+    pub(super) fn write_view(&self, view: &SignedView) -> io::Result<()> {
+        match view {
+            // It has a fixed size within one sector, so overwriting it is atomic and takes one sync.
+            SignedView::Unchanged(..) => write_file(&self.directory.join(STAMP_FILE), view, false),
+            SignedView::Whole(_) => {
+                let path = self.directory.join(VIEW_FILE);
+                let temporary_path = path.with_extension("tmp");
+                write_file(&temporary_path, view, true)?;
+                fs::rename(temporary_path, &path)?;
+                // The sync of the directory then covers its creation too.
+                open_file(&self.directory.join(STAMP_FILE), false)?;
+                sync_parent(&path)
+            }
+        }
+    }
+}
+
+fn open_file(path: &Path, is_truncated: bool) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(is_truncated).mode(0o600).open(path)
+}
+
+fn write_file(path: &Path, view: &SignedView, is_truncated: bool) -> io::Result<()> {
+    let mut file = open_file(path, is_truncated)?;
+    file.write_all(&encode(view))?;
+    file.sync_data()
+}

@@ -1,0 +1,132 @@
+//! Certificates that only the ledger has seen, and releases that a member has missed.
+
+use std::sync::Arc;
+
+use kupari_protocol::PeerMessage;
+use kupari_protocol::message::Bundle;
+use kupari_types::ledger::{AccountStatus, Transaction};
+use kupari_types::{Batch, MemberId};
+
+use super::{BYZANTINE, DEPOSIT, create_config, start_network};
+use crate::report::Outcome;
+use crate::simulation::Simulation;
+
+const AMOUNT: u64 = 700;
+
+fn list_members(indexes: impl IntoIterator<Item = u16>) -> Vec<MemberId> {
+    indexes.into_iter().map(MemberId).collect()
+}
+
+fn create_next_batch(
+    simulation: &mut Simulation,
+    payer: MemberId,
+    payments: &[(MemberId, u64)],
+) -> Arc<Batch> {
+    simulation.create_batch(&simulation.checker.chains.cut().clone(), payer, payments)
+}
+
+/// Starts a network of single nodes, in which the Byzantine members have opened their chains too.
+fn start_with_open_chains(member_count: usize, byzantine_count: u16) -> Outcome<Simulation> {
+    let mut config = create_config(member_count, byzantine_count.into());
+    config.members.iter_mut().for_each(|member| member.node_count = 1);
+    let mut simulation = start_network(config)?;
+    let honest_members: Vec<_> = simulation.iter_honest_members().collect();
+    for payer in list_members(0..byzantine_count) {
+        let skip = create_next_batch(&mut simulation, payer, &[]);
+        let bundle = simulation.propose_bundle(payer, vec![skip], &honest_members);
+        simulation.run_for(300)?;
+        simulation.reveal_certificate(&bundle, &honest_members)?;
+    }
+    Ok(simulation)
+}
+
+/// Has only `endorsers` endorse a payment, so that the honest members cannot certify it alone.
+fn pay_in_secret(
+    simulation: &mut Simulation,
+    payer: MemberId,
+    payment: (MemberId, u64),
+    endorsers: &[MemberId],
+) -> Outcome<Arc<Bundle>> {
+    let batch = create_next_batch(simulation, payer, &[payment]);
+    let bundle = simulation.split_locks(batch, endorsers);
+    simulation.run_for(300)?;
+    Ok(bundle)
+}
+
+fn close_account(simulation: &mut Simulation, member: MemberId) -> Outcome {
+    simulation.submit_as_member(member, Transaction::CloseAccount);
+    simulation.wait_for("the end of the closing window", |simulation| {
+        simulation.ledger.view().get_account(member).status == AccountStatus::Closed
+    })?;
+    simulation.run_for(20_000)
+}
+
+#[test]
+fn certificate_that_only_the_ledger_has_reaches_the_payee() -> Outcome {
+    let (mut simulation, payee) = (start_with_open_chains(4, 1)?, MemberId(1));
+    let bundle = pay_in_secret(&mut simulation, BYZANTINE, (payee, 1), &list_members([1, 2]))?;
+    simulation.show_certificate_to_ledger(&bundle);
+    simulation.wait_for_settled_balance(payee, DEPOSIT + 1)?;
+    simulation.wait_for("the event", |simulation| {
+        simulation.groups[payee.index()].client.feed.get_received_total(BYZANTINE) == 1
+    })?;
+    assert!(!simulation.ledger.view().get_account(BYZANTINE).is_slashed);
+    Ok(())
+}
+
+#[test]
+fn restarted_member_pays_after_a_closed_account_had_ledger_only_inflow() -> Outcome {
+    let (closing_member, payee, offline_member) = (MemberId(1), MemberId(2), MemberId(6));
+    let (mut simulation, endorsers) = (start_with_open_chains(7, 1)?, list_members(1..=4));
+    let bundle = pay_in_secret(&mut simulation, BYZANTINE, (closing_member, 1), &endorsers)?;
+    simulation.show_certificate_to_ledger(&bundle);
+    simulation.crash_member(offline_member);
+    simulation.pay_and_wait(closing_member, payee)?;
+    close_account(&mut simulation, closing_member)?;
+    simulation.start_member(offline_member)?;
+    simulation.pay_and_wait(offline_member, payee)?;
+    simulation.finish()
+}
+
+#[test]
+fn saved_payment_settles_after_its_closed_payer_had_ledger_only_inflow() -> Outcome {
+    let (closing_payer, payee) = (MemberId(1), MemberId(2));
+    let (mut simulation, endorsers) = (start_with_open_chains(7, 2)?, list_members(2..=4));
+    let payment = pay_in_secret(&mut simulation, closing_payer, (payee, AMOUNT), &endorsers)?;
+    let inflow = pay_in_secret(&mut simulation, BYZANTINE, (closing_payer, 1), &endorsers)?;
+    simulation.show_certificate_to_ledger(&inflow);
+    close_account(&mut simulation, closing_payer)?;
+    simulation.reveal_certificate(&payment, &list_members(2..=6))?;
+    assert!(simulation.ledger.view().accounts.iter().all(|account| !account.is_slashed));
+    simulation.wait_for_settled_balance(payee, DEPOSIT + AMOUNT)
+}
+
+/// The survivor lacks the blocks that close the account, and sees only one of two certificates.
+#[test]
+fn member_with_an_old_ledger_view_keeps_a_cut_that_settles() -> Outcome {
+    let (closed_payer, payee, survivor) = (MemberId(1), MemberId(2), MemberId(6));
+    let (mut simulation, endorsers) = (start_with_open_chains(7, 2)?, list_members(2..=4));
+    let host = simulation.get_hosts(survivor)[0];
+    // The ledger must have the opening skip, to reserve the header after it.
+    let amount = simulation.pay_and_wait(payee, survivor)?;
+    simulation.wait_for_settled_balance(survivor, DEPOSIT + amount)?;
+    simulation.ledger.disconnected_hosts.insert(host);
+    simulation.set_filter(move |from, to, _| from == BYZANTINE || ![from, to].contains(&survivor));
+    close_account(&mut simulation, closed_payer)?;
+    let batch = create_next_batch(&mut simulation, closed_payer, &[(payee, AMOUNT)]);
+    let locks = vec![batch.signed().clone()];
+    simulation
+        .submit_as_member(BYZANTINE, Transaction::SubmitCheckpoint { entries: vec![], locks });
+    // No checkpoint is due during the rest.
+    let interval_ms = simulation.config.parameters.settlement_interval_ms;
+    simulation.run_for(2 * interval_ms + 3_000 - simulation.queue.now_ms() % interval_ms)?;
+    let inflow = simulation.propose_next_batch(&[(closed_payer, AMOUNT)], &endorsers)?;
+    simulation.reveal_certificate(&inflow, &endorsers)?;
+    let bundle = simulation.propose_bundle(BYZANTINE, vec![batch], &list_members([2, 3, 4, 6]));
+    simulation.run_for(300)?;
+    let certificate = simulation.create_certificate(&bundle).expect("a quorum has endorsed");
+    let message = PeerMessage::Certificate { certificate, time_ms: 0 };
+    simulation.send_as_member(BYZANTINE, &[survivor], message);
+    simulation.run_for(500)?;
+    simulation.check_lone_settlement(host)
+}

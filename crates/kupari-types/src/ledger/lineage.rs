@@ -1,0 +1,61 @@
+//! Tells whether one block descends from another, without the blocks between them.
+//!
+//! A **run** is the blocks of one ledger process, and has a random id. A process produces each
+//! height once, so a run id and a height identify a block and all its ancestors. A ledger that
+//! starts from an older copy of its data repeats heights under a new run id.
+
+use std::iter::once;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Identifies a block among those of all forks. The default is genesis.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockId {
+    /// The run that produced the block; 0 for genesis and under format version 1.
+    pub run_id: u64,
+    /// The height of the block.
+    pub height: u64,
+}
+
+/// The runs that produced a chain. It grows by 16 bytes with each start of the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    /// The first block of each run after run 0, in height order.
+    first_blocks: Vec<BlockId>,
+    /// The runs whose blocks outside this chain a restore has discarded.
+    truncated_run_ids: Vec<u64>,
+}
+
+impl Lineage {
+    /// Starts the run of `first_block`, which is the next block of the chain.
+    pub fn start_run(&mut self, first_block: BlockId) {
+        self.first_blocks.push(first_block);
+    }
+
+    /// Returns the id of the chain's block at `height`, if the chain is that long.
+    pub fn get_block_id(&self, height: u64) -> BlockId {
+        let first_block = self.first_blocks.iter().rfind(|first| first.height <= height);
+        BlockId { run_id: first_block.map_or(0, |first| first.run_id), height }
+    }
+
+    /// Returns the lowest height at which the two chains have different runs.
+    pub fn find_fork_height(&self, other: &Self) -> Option<u64> {
+        let heights = self.first_blocks.iter().chain(&other.first_blocks).map(|first| first.height);
+        heights.filter(|&height| self.get_block_id(height) != other.get_block_id(height)).min()
+    }
+
+    /// Discards the blocks of `fork` from `fork_height` on, and those that it had discarded.
+    pub fn discard_fork(&mut self, fork: &Self, fork_height: u64) {
+        let later_runs = fork.first_blocks.iter().filter(|first| first.height > fork_height);
+        let run_ids = once(fork.get_block_id(fork_height).run_id)
+            .chain(later_runs.map(|first| first.run_id))
+            .chain(fork.truncated_run_ids.iter().copied());
+        self.truncated_run_ids.extend(run_ids);
+        self.truncated_run_ids.sort_unstable();
+        self.truncated_run_ids.dedup();
+    }
+
+    pub(super) fn is_run_truncated(&self, block: BlockId) -> bool {
+        self.truncated_run_ids.contains(&block.run_id)
+    }
+}

@@ -1,0 +1,92 @@
+//! The bodies of `POST /v1/updates`, by which a node follows the ledger.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{BlockId, BlockStamp, LedgerSigned, LedgerStatement, LedgerView};
+use crate::crypto::Signature;
+use crate::{Cut, CutEntry, Domain, MemberId};
+
+/// A request for the latest block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpdateQuery {
+    /// The latest block that the node has acted on.
+    pub after: BlockId,
+    /// Whether the node has the signed view of `after`, and so can take [`SignedView::Unchanged`].
+    pub has_view: bool,
+    /// How long to wait for a block above `after`. With 0 the answer is the latest block.
+    pub wait_ms: u64,
+    /// The index of each payer's head in the member's cut, in member order. Empty, unless the
+    /// answer must have the accepted heads above these.
+    pub head_indexes: Vec<u64>,
+    /// The node's Unix time, against which the ledger checks its own clock.
+    pub time_ms: u64,
+}
+
+/// The answer to an [`UpdateQuery`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UpdateAnswer {
+    /// The view of the latest block.
+    pub view: SignedView,
+    /// Present if the query has `head_indexes`.
+    pub heads: Option<LedgerSigned<AcceptedHeads>>,
+}
+
+/// A signed view, whole or relative to an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SignedView {
+    /// The whole view.
+    Whole(Arc<LedgerSigned<LedgerView>>),
+    /// All that differs from the earlier view, and the signature of the whole.
+    Unchanged(BlockStamp, Signature),
+}
+
+impl SignedView {
+    /// Returns `view` relative to an earlier view with the same state.
+    pub fn create_unchanged(view: &LedgerSigned<LedgerView>) -> Self {
+        Self::Unchanged(view.value.get_stamp(), view.signature)
+    }
+
+    /// Returns the whole view, unless that takes an `earlier` view and there is none.
+    pub fn expand(&self, earlier: Option<&LedgerView>) -> Option<LedgerSigned<LedgerView>> {
+        Some(match *self {
+            Self::Whole(ref view) => LedgerSigned::clone(view),
+            Self::Unchanged(stamp, signature) => {
+                LedgerSigned { value: earlier?.with_stamp(stamp), signature }
+            }
+        })
+    }
+}
+
+/// A part of the accepted cut. The ledger's signature stands for the entries' certificates.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AcceptedHeads {
+    /// The block after which the accepted cut has `entries`.
+    pub block: BlockId,
+    /// In payer order.
+    pub entries: Vec<CutEntry>,
+}
+
+impl AcceptedHeads {
+    /// Selects the entries of the `accepted` cut of `block` that are above `head_indexes`, which has
+    /// at most one index per member.
+    pub fn select(block: BlockId, accepted: &Cut, head_indexes: &[u64]) -> Self {
+        let payers = (0..).map(MemberId).zip(head_indexes);
+        let ahead = payers.filter(|&(payer, &index)| accepted.get_index(payer) > index);
+        Self { block, entries: ahead.filter_map(|(payer, _)| accepted.get_entry(payer)).collect() }
+    }
+}
+
+impl LedgerStatement for AcceptedHeads {
+    const DOMAIN: Domain = Domain::LedgerHeads;
+}
+
+/// An [`UpdateAnswer`] whose signatures are verified.
+#[derive(Clone, Debug)]
+pub struct LedgerUpdate {
+    /// The view of the block.
+    pub view: Arc<LedgerView>,
+    /// The requested part of that block's accepted cut, in payer order.
+    pub entries: Vec<CutEntry>,
+}

@@ -1,0 +1,78 @@
+//! The view as members stored it before it had wallets and a lineage. Its encoding never changes:
+//! before a type that it contains gets a new one, a copy of the old type moves here.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{AccountStatus, LedgerStatement, Lineage, NodeSet, Reservation};
+use crate::{Digest, Domain};
+
+/// The first encoding of [`LedgerView`](super::LedgerView).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerView {
+    height: u64,
+    time_ms: u64,
+    block_digest: Digest,
+    checkpoint_height: u64,
+    is_halted: bool,
+    forfeited: u128,
+    accounts: Vec<AccountView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct AccountView {
+    status: AccountStatus,
+    is_slashed: bool,
+    deposited: u128,
+    released: u128,
+    withdrawn: u128,
+    settled: u128,
+    bond: u64,
+    rewarded: u128,
+    accepted_index: u64,
+    accepted_outflow: u128,
+    settled_next_sequence: u64,
+    closing_height: Option<u64>,
+    reservations: Vec<Reservation>,
+    node_set: NodeSet,
+}
+
+impl LedgerStatement for LedgerView {
+    const DOMAIN: Domain = Domain::LedgerView;
+}
+
+impl LedgerView {
+    /// Returns the current form. The fields that this one lacks are 0 or empty until the next block.
+    pub fn migrate(&self) -> super::LedgerView {
+        let accounts = self.accounts.iter().map(|account| super::AccountView {
+            status: account.status,
+            is_slashed: account.is_slashed,
+            wallet: 0,
+            deposited: account.deposited,
+            released: account.released,
+            withdrawn: account.withdrawn,
+            settled: account.settled,
+            settled_outflow: 0,
+            bond: account.bond,
+            rewarded: account.rewarded,
+            accepted_index: account.accepted_index,
+            accepted_outflow: account.accepted_outflow,
+            settled_next_sequence: account.settled_next_sequence,
+            closing_height: account.closing_height,
+            reservations: account.reservations.clone(),
+            node_set: account.node_set,
+        });
+        super::LedgerView {
+            height: self.height,
+            time_ms: self.time_ms,
+            block_digest: self.block_digest,
+            checkpoint_height: self.checkpoint_height,
+            settlement_count: 0,
+            is_halted: self.is_halted,
+            forfeited: self.forfeited,
+            accounts: accounts.collect(),
+            lineage: Lineage::default(),
+            transfer_count: 0,
+            recent_transfers: Vec::new(),
+        }
+    }
+}
