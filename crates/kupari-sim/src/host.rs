@@ -20,6 +20,9 @@ use crate::simulation::{Event, GroupId, START_UNIX_MS, Simulation};
 
 /// The number of consecutive steps without an input or a change of time that counts as a busy loop.
 const MAX_IDLE_STEP_COUNT: u32 = 5_000;
+/// In a run with stalls, their share after steps that leave work for the next one at once. Code
+/// tends to assume that nothing happens between two such steps.
+const UNFINISHED_STEP_STALL_PROBABILITY: f64 = 0.2;
 /// Long enough for results to overtake each other, and for the cut to change meanwhile.
 const MAX_PAGE_CHECK_MS: u64 = 50;
 
@@ -226,10 +229,11 @@ impl Simulation {
             "node {member}.{replica} is in a busy loop"
         );
         process.wake_ms = None;
-        if !self.is_healed
-            && self.config.stall_probability > 0.0
-            && self.rng.random_bool(self.config.stall_probability)
-        {
+        let stall_probability = match self.config.stall_probability {
+            probability if probability > 0.0 && delay_ms == 0 => UNFINISHED_STEP_STALL_PROBABILITY,
+            probability => probability,
+        };
+        if !self.is_healed && stall_probability > 0.0 && self.rng.random_bool(stall_probability) {
             let stall_ms = self.rng.random_range(1..=2 * self.config.estimate_finality_ms());
             process.stalled_until_ms = now_ms + stall_ms;
             self.report.increment("fault: stall between two steps");

@@ -8,6 +8,7 @@ use kupari_types::{Batch, MemberId, PaymentList};
 
 use super::{BYZANTINE, create_config, start_network};
 use crate::byzantine::Behavior;
+use crate::faults::FaultKind;
 use crate::report::Outcome;
 use crate::simulation::{START_UNIX_MS, Simulation, create_committee};
 
@@ -153,6 +154,7 @@ fn start_single_node_network(member_count: usize, rotation_ms: u64) -> Outcome<S
 #[test]
 fn payers_with_skewed_clocks_share_one_rotating_aggregator() -> Outcome {
     let mut simulation = start_single_node_network(10, 10_000)?;
+    simulation.config.fault_kinds = vec![FaultKind::SkewClock];
     for (host, step) in simulation.hosts.iter_mut().zip(-5..) {
         host.clock_offset_ms = step * 4_700;
     }
