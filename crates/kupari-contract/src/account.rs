@@ -10,7 +10,9 @@
 //! only headers that are already reserved.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::{AccountStatus, AccountView, NodeSet, Reservation, SettledAccount};
+use kupari_types::ledger::{
+    AccountStatus, AccountView, NodeSet, Reservation, SettledAccount, WriterRecord,
+};
 use kupari_types::{Committee, Cut, Header, MemberId};
 
 use crate::ExecutionError;
@@ -57,6 +59,7 @@ pub(crate) struct Account {
     pub(crate) closing_height: Option<u64>,
     pub(crate) reservation: Option<Reservation>,
     pub(crate) node_set: NodeSet,
+    pub(crate) writer_record: WriterRecord,
 }
 
 impl Account {
@@ -81,6 +84,7 @@ impl Account {
             closing_height: view.closing_height.and(Some(closing_height)),
             reservation: None,
             node_set: view.node_set,
+            writer_record: view.writer_record,
         }
     }
 
@@ -96,6 +100,26 @@ impl Account {
     pub(crate) fn mature_flows(&mut self, flows: Flows) {
         self.wallet += u128::from(flows.withdrawals - self.matured.withdrawals);
         self.matured = flows;
+    }
+
+    /// Compares and swaps the writer record. Returns whether it changed.
+    pub(crate) fn swap_writer_record(
+        &mut self,
+        expected: WriterRecord,
+        record: WriterRecord,
+    ) -> Result<bool, ExecutionError> {
+        if record == self.writer_record {
+            return Ok(false);
+        }
+        if expected != self.writer_record || record < expected {
+            return Err(ExecutionError::WrongWriterRecord {
+                current_ballot: self.writer_record.ballot,
+                expected_ballot: expected.ballot,
+                new_ballot: record.ballot,
+            });
+        }
+        self.writer_record = record;
+        Ok(true)
     }
 
     /// Compares and swaps the node set. Returns whether it changed.
@@ -206,6 +230,7 @@ impl Account {
             closing_height: self.closing_height,
             reservations: self.reservation.into_iter().collect(),
             node_set: self.node_set,
+            writer_record: self.writer_record,
         }
     }
 }

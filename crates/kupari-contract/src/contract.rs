@@ -42,6 +42,10 @@ pub enum ExecutionError {
     InsufficientWallet { amount: u64, wallet: u128 },
     #[error("the member has made its {quota} deposits, and gets one more per {block_count} blocks")]
     DepositQuotaExceeded { quota: u64, block_count: u64 },
+    #[error(
+        "the writer record of ballot {current_ballot} cannot be swapped from {expected_ballot} to {new_ballot}"
+    )]
+    WrongWriterRecord { current_ballot: u64, expected_ballot: u64, new_ballot: u64 },
     #[error("node set has version {found}, but the next version is {expected}")]
     WrongNodeSetVersion { found: u64, expected: u64 },
 }
@@ -235,6 +239,9 @@ impl Contract {
             }
             Transaction::CloseAccount => {
                 Ok(accounts[get_sender().index()].start_closing(closing_height))
+            }
+            &Transaction::SwapWriterRecord { expected, record } => {
+                accounts[get_sender().index()].swap_writer_record(expected, record)
             }
             Transaction::Reconfigure { node_set } => {
                 accounts[get_sender().index()].replace_node_set(*node_set)

@@ -67,6 +67,7 @@ impl ContractState {
             closing_height: account.closing_height,
             reservation: account.reservation,
             node_set: account.node_set,
+            writer_record: account.node_set.into(),
         });
         let state = crate::ContractState {
             height: self.height,

@@ -41,6 +41,7 @@ pub enum Domain {
     Bundle = 40,
     RelayRanking = 41,
     BundleShard = 42,
+    WitnessRequest = 60,
 }
 
 /// A SHA-256 output.

@@ -9,6 +9,7 @@ mod signed;
 mod update;
 pub mod v1;
 mod view;
+mod writer_record;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -24,6 +25,7 @@ pub use self::signed::{
 };
 pub use self::update::{AcceptedHeads, LedgerUpdate, SignedView, UpdateAnswer, UpdateQuery};
 pub use self::view::{BlockStamp, LedgerView};
+pub use self::writer_record::{ClaimKind, WriterRecord};
 use crate::{CutEntry, Digest, Header, MemberId, SignedHeader};
 
 /// The index of a node among its member's nodes: 0, 1 or 2.
@@ -94,6 +96,8 @@ pub struct AccountView {
     pub reservations: Vec<Reservation>,
     /// The member's node set.
     pub node_set: NodeSet,
+    /// The latest record for which a two-node member needed the ledger. Its witnesses may hold a higher one.
+    pub writer_record: WriterRecord,
 }
 
 /// A signed header of a closing payer that may have a certificate which the ledger has not seen.
@@ -187,5 +191,12 @@ pub enum Transaction {
         member: MemberId,
         /// Minor units.
         amount: u64,
+    },
+    /// Replaces the sender's [`AccountView::writer_record`], if that is `expected`.
+    SwapWriterRecord {
+        /// The record that the sender read.
+        expected: WriterRecord,
+        /// A higher record.
+        record: WriterRecord,
     },
 }

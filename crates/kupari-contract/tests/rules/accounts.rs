@@ -3,7 +3,7 @@
 use kupari_contract::AdmissionError;
 use kupari_types::MemberId;
 use kupari_types::ledger::api::Outcome;
-use kupari_types::ledger::{NodeSet, SignedTransaction, SoleWriter, Transaction};
+use kupari_types::ledger::{NodeSet, SignedTransaction, SoleWriter, Transaction, WriterRecord};
 
 use crate::fixture::*;
 
@@ -97,4 +97,20 @@ fn fuzz_signed_transaction() {
     kupari_types::testing::fuzz_decoder(&signed, |mutated| {
         assert!(fixture.ledger.submit_transaction(mutated).is_err());
     });
+}
+
+#[test]
+fn only_one_of_two_racing_writer_records_is_installed() {
+    let mut fixture = Fixture::new(4);
+    let create_record = |ballot| WriterRecord { ballot, ..WriterRecord::default() };
+    let create_swap = |expected, ballot| Transaction::SwapWriterRecord {
+        expected: create_record(expected),
+        record: create_record(ballot),
+    };
+    fixture.submit_transaction(PAYER, create_swap(0, 5)).unwrap();
+    fixture.assert_rejected(PAYER, create_swap(0, 6), "ballot 5 cannot be swapped from 0 to 6");
+    fixture.assert_rejected(PAYER, create_swap(5, 4), "from 5 to 4");
+    fixture.assert_redundant(PAYER, create_swap(0, 5));
+    assert_eq!(fixture.get_account(PAYER).writer_record, create_record(5));
+    fixture.assert_applied(PAYER, create_swap(5, 7));
 }

@@ -60,6 +60,7 @@ impl LedgerView {
             closing_height: account.closing_height,
             reservations: account.reservations.clone(),
             node_set: account.node_set,
+            writer_record: account.node_set.into(),
         });
         super::LedgerView {
             height: self.height,

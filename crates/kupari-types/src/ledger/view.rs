@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AccountStatus, AccountView, BlockId, Lineage, NodeSet, WalletTransfer};
+use super::{AccountStatus, AccountView, BlockId, Lineage, NodeSet, WalletTransfer, WriterRecord};
 use crate::{Committee, Digest, MemberId};
 
 /// The public state of the ledger after one block. A ledger that has lost its disk is rebuilt from
@@ -61,6 +61,7 @@ impl LedgerView {
             closing_height: None,
             reservations: Vec::new(),
             node_set: NodeSet::default(),
+            writer_record: WriterRecord::default(),
         });
         Self {
             height: 0,
