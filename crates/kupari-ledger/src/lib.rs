@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use axum::Router;
 use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
@@ -30,6 +30,8 @@ use self::storage::Storage;
 const LISTEN_BACKLOG: u32 = 4_096;
 /// Several for each node of the largest network.
 const MAX_CONNECTIONS: u64 = 16_384;
+/// The descriptors that connections never get: for the producer, and for requests that read files.
+const FILE_DESCRIPTOR_COUNT: u64 = 256;
 
 /// Produces blocks and serves the API until a write fails or a rollback is proved. It is safe to
 /// stop at any moment.
@@ -69,10 +71,14 @@ impl Endpoint {
     fn bind(config: &Config, committee: &Arc<Committee>, keys: &SecretKeys) -> Result<Self> {
         // Every node holds a connection or two.
         let max_node_count = kupari_files::MAX_REPLICA_COUNT * committee.member_count();
-        let required_count = 2 * max_node_count as u64;
-        // A request may also open a file, and the producer must always be able to.
-        let spare_count = kupari_files::raise_open_file_limit(required_count) / 5 * 2;
-        let max_connections = spare_count.clamp(required_count, MAX_CONNECTIONS) as usize;
+        let required_count = FILE_DESCRIPTOR_COUNT + 2 * max_node_count as u64;
+        let available_count = kupari_files::raise_open_file_limit(required_count);
+        let max_connections =
+            available_count.saturating_sub(FILE_DESCRIPTOR_COUNT).min(MAX_CONNECTIONS) as usize;
+        ensure!(
+            max_connections >= committee.member_count(),
+            "the open-file limit is {available_count}; raise the hard limit to at least {required_count}"
+        );
         let listener = bind_listener(config.listen_address)
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
         tracing::info!(address = %listener.local_addr()?, "ledger is listening");

@@ -3,6 +3,7 @@
 mod backoff;
 pub mod clock;
 mod config;
+mod descriptors;
 pub mod handle;
 pub mod http;
 pub mod ledger_link;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
 use kupari_client::LedgerClient;
-use kupari_files::{Routes, raise_open_file_limit};
+use kupari_files::Routes;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -22,8 +22,9 @@ use tracing::{error, info};
 
 use self::driver::Driver;
 use crate::backoff::Backoff;
+use crate::descriptors::fit_api_connections;
 use crate::handle::{HandleBackend, LocalStatus, NodeHandle};
-use crate::http::{Environment, Volume};
+use crate::http::{ApiConfig, Environment, Volume};
 use crate::storage::{Identity, Storage, StorageError};
 use crate::transport::{DuplicateNodeError, bind_listener};
 use crate::{Config, Setup, http};
@@ -33,8 +34,6 @@ const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::
 const STABLE_RUN_TIME: Duration = Duration::from_secs(60);
 /// How long an exit waits for each runtime's blocking work, such as name resolution.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// The descriptors for files, siblings and the ledger.
-const SPARE_DESCRIPTOR_COUNT: u64 = 256;
 /// Verifies receipts about as fast as the core stores them. Each thread keeps a few MB of heap.
 const PAGE_CHECK_THREAD_COUNT: usize = 2;
 
@@ -78,7 +77,8 @@ async fn serve_until_signal(
 
     let setup = Arc::new(Setup::new(config)?);
     let Setup { config, committee, member, .. } = &*setup;
-    raise_open_file_limit(count_required_descriptors(&setup));
+    let max_connections =
+        fit_api_connections(committee.member_count(), config.api.max_connections)?;
     let (route_sender, routes) = watch::channel(setup.load_routes()?);
     let address = config.peer_listen_address;
     let listener = bind_listener(address)
@@ -88,7 +88,7 @@ async fn serve_until_signal(
     let (handle, backend) = NodeHandle::new(committee.clone(), *member, config.replica);
     let shutdown = CancellationToken::new();
     let environment = Environment { volumes: list_volumes(config), shutdown: shutdown.clone() };
-    let api = http::serve(config.api.clone(), handle, environment);
+    let api = http::serve(ApiConfig { max_connections, ..config.api.clone() }, handle, environment);
     let api = AbortOnDropHandle::new(api_runtime.spawn(api));
     let reloader = reload_routes(setup.clone(), hangups, route_sender);
     let _reloader = AbortOnDropHandle::new(tokio::spawn(reloader));
@@ -225,11 +225,4 @@ fn list_volumes(config: &Config) -> Vec<Volume> {
     let index_directory = config.archive.as_ref().and_then(|it| it.index_directory.clone());
     let index = index_directory.map(|directory| Volume::new("index", directory));
     archive.chain(index).chain([Volume::new("data", config.data_directory.clone())]).collect()
-}
-
-fn count_required_descriptors(setup: &Setup) -> u64 {
-    // A new leader dials three nodes of every member, while that member may dial it.
-    4 * setup.committee.member_count() as u64
-        + u64::from(setup.config.api.max_connections.get())
-        + SPARE_DESCRIPTOR_COUNT
 }

@@ -43,6 +43,8 @@ pub(crate) async fn accept_connections(
             }
         };
         while tasks.try_join_next().is_some() {}
+        // An evicted connection keeps its descriptor until its task has ended.
+        while tasks.len() > max_connections && tasks.join_next().await.is_some() {}
         let connection = serve_connection(stream, tls.clone(), routers.clone());
         let eviction = CancellationToken::new();
         let slot = slots.acquire_lease(1, &eviction);

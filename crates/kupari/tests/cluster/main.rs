@@ -15,6 +15,7 @@ mod linearizability;
 mod payments;
 mod preload;
 mod recovery;
+mod resource_limits;
 mod retrying_load;
 mod rollback;
 mod runbook;

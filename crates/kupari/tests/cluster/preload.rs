@@ -12,20 +12,13 @@ use crate::harness::{EXECUTABLE, expect_success};
 /// Returns a handle to `devnet` that starts nodes with `preload.c` preloaded. The prefix of a
 /// node's fault files is the path of its configuration file.
 pub fn open_with_preload(devnet: &Devnet) -> Devnet {
-    let (library, executable) =
-        (devnet.directory().join("preload.so"), devnet.directory().join("preload.sh"));
+    let library = devnet.directory().join("preload.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/preload.c");
     expect_success(
         Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).output().unwrap(),
     );
     // LD_PRELOAD splits at spaces, so the library is named relative to the working directory.
-    let script = format!(
-        "#!/bin/sh\ncd \"${{0%/*}}\"\n\
-         FAULT_PREFIX=\"$4\" LD_PRELOAD=./preload.so exec '{EXECUTABLE}' \"$@\"\n"
-    );
-    fs::write(&executable, script).unwrap();
-    fs::set_permissions(&executable, fs::Permissions::from_mode(0o700)).unwrap();
-    Devnet::open(devnet.directory(), Launcher { executable, is_detached: false }).unwrap()
+    open_with_setup(devnet, r#"export FAULT_PREFIX="$4" LD_PRELOAD=./preload.so"#)
 }
 
 /// One of the faults that `preload.c` lists. It ends when this value is dropped.
@@ -46,4 +39,14 @@ impl Drop for InjectedFault {
     fn drop(&mut self) {
         fs::remove_file(&self.0).unwrap();
     }
+}
+
+/// Returns a handle to `devnet` that runs the shell command `setup` before each server that it starts,
+/// in the devnet's directory.
+pub fn open_with_setup(devnet: &Devnet, setup: &str) -> Devnet {
+    let executable = devnet.directory().join("launch.sh");
+    let script = format!("#!/bin/sh\ncd \"${{0%/*}}\"\n{setup}\nexec '{EXECUTABLE}' \"$@\"\n");
+    fs::write(&executable, script).unwrap();
+    fs::set_permissions(&executable, fs::Permissions::from_mode(0o700)).unwrap();
+    Devnet::open(devnet.directory(), Launcher { executable, is_detached: false }).unwrap()
 }

@@ -13,7 +13,7 @@ use crate::leader::context::Context;
 use crate::leader::fetch_queue::FetchReason;
 
 /// How many batches beyond its head a payer's remittances are kept for.
-const INDEX_WINDOW: u64 = 4;
+const INDEX_WINDOW: u64 = 32;
 const MAX_MEMORY_BYTES: usize = 32 << 20;
 const LIFETIME_MS: u64 = 20_000;
 
@@ -140,7 +140,7 @@ mod tests {
     fn unverified_remittances_are_bounded_expire_and_do_not_displace_another_payers() {
         let mut context = Context::from_test_network(&TestNetwork::new(300, 0));
         let (mut early, honest_key) = (EarlyRemittances::new(300), (MemberId(299), 1));
-        let filler = create_proof(600);
+        let filler = create_proof(75);
         let fill_memory = |early: &mut EarlyRemittances, context: &Context| {
             for key in (1..100)
                 .flat_map(|payer| (1..=2 * INDEX_WINDOW).map(move |index| (MemberId(payer), index)))
