@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::time::Duration;
 
 use rustix::fs::{CWD, Mode, OFlags, mkfifoat};
 use rustix::process::{Pid, Signal, kill_process};
@@ -63,7 +62,9 @@ async fn idle_connections_leave_storage_its_descriptors() {
         let descriptors = fs::read_dir(format!("/proc/{}/fd", process.get_pid().unwrap())).unwrap();
         assert!(descriptors.count() < OPEN_FILE_LIMIT - 200);
     }
-    cluster.run_faults(Duration::from_secs(1), Vec::new()).await;
+    cluster.pay("a", 0, 1, 5).await;
+    drop(streams);
+    cluster.pay("b", 1, 0, 5).await;
 }
 
 #[tokio::test]
