@@ -87,6 +87,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The ledger does not show this member's proof or checkpoint.
+      - alert: KupariPaymentsHeld
+        expr: max by (job) (kupari_holding_payments) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The member has lost payment ids, and pays only what is confirmed.
+      - alert: KupariClockWrong
+        expr: max by (job) (abs(kupari_clock_error_seconds)) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of the leading node differs from the network's.
       - alert: KupariFeedIncomplete
         expr: max by (job) (kupari_incomplete_feeds) > 0
         for: 10m

@@ -14,6 +14,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use self::feed::Feed;
 pub(crate) use self::payments::TrackedPayment;
+use crate::config::MAX_CLOCK_SKEW_MS;
 use crate::faults::FaultKind;
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{Event, GroupId, START_UNIX_MS, Simulation};
@@ -23,6 +24,8 @@ use crate::simulation::{Event, GroupId, START_UNIX_MS, Simulation};
 pub(crate) const AMOUNT_UNIT: u64 = 10_000;
 const MAX_PAYMENT_COUNT: usize = 150;
 const MAX_RETRY_COUNT: usize = 8;
+/// Beyond any skew, but within the offset of a broken clock.
+const EXPIRED_AGE_MS: u64 = 2 * MAX_CLOCK_SKEW_MS;
 const HEALED_INTERVAL_MS: u64 = 400;
 
 pub(crate) struct Client {
@@ -109,7 +112,12 @@ impl Simulation {
         // A member that was rolled back is asked again for payments that had finished.
         if !self.checker.is_intact(self.groups[group].member) {
             let index = (0..self.groups[group].client.payments.len()).choose(&mut self.rng);
-            self.submit_payments(group, index.as_slice());
+            match index {
+                Some(index) if is_generating && self.rng.random() => {
+                    self.redirect_payment(group, index)
+                }
+                _ => self.submit_payments(group, index.as_slice()),
+            }
         }
         self.poll_feed(group);
     }
@@ -143,9 +151,14 @@ impl Simulation {
                     let texts = ["leg", "memo", "invoice", "", "2"].map(str::to_owned);
                     request.remittance = Remittance::from_texts(create_id(request.amount), texts);
                 }
+                6 if self.rng.random_bool(0.2) => {
+                    options.expires_at_ms = Some(unix_ms - EXPIRED_AGE_MS)
+                }
                 _ => {}
             }
             request.options = options.into();
+            let is_expired = request.options.expires_at_ms.is_some_and(|time_ms| time_ms < unix_ms);
+            client.payments[index].is_created_expired = is_expired;
             indexes.push(index);
         }
         self.submit_payments(group, &indexes);
@@ -178,6 +191,25 @@ impl Simulation {
     fn confirm_payment(&mut self, group: GroupId, index: usize) {
         let id = self.groups[group].client.payments[index].request.remittance.id.clone();
         self.send_request(group, 1, Request::Confirm { id }, CallKind::Confirm);
+    }
+
+    /// Submits the id of a saved payment as a withdrawal. The chain checker fails if that is paid.
+    fn redirect_payment(&mut self, group: GroupId, index: usize) {
+        let (payment, payee) =
+            (&self.groups[group].client.payments[index], self.committee.ledger_payee());
+        if payment.get_saved_sequence().is_some() && payment.request.payee != payee {
+            // Nobody confirms it, so it must not occupy the queue for ever.
+            let expires_at_ms = Some(START_UNIX_MS + self.queue.now_ms() + 5_000);
+            let options = PaymentOptions { expires_at_ms, ..PaymentOptions::default() }.into();
+            let payments = vec![PaymentRequest { payee, options, ..payment.request.clone() }];
+            self.report.increment("saved id submitted with another payee");
+            self.send_request(
+                group,
+                1,
+                Request::Submit { payments, wait_ms: 0 },
+                CallKind::ConflictingSubmit,
+            );
+        }
     }
 
     fn look_up_payment(&mut self, group: GroupId, index: usize) {
@@ -259,6 +291,7 @@ impl Simulation {
     fn is_denied_after_recording(&self, member: MemberId, time_ms: u64, denied_ms: u64) -> bool {
         self.checker.is_intact(member)
             && !self.config.fault_kinds.contains(&FaultKind::SkewClock)
+            && !self.config.fault_kinds.contains(&FaultKind::BreakClock)
             && denied_ms > 0
             && self.groups[member.index()]
                 .hosts

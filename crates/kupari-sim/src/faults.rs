@@ -1,6 +1,6 @@
 //! Crash, network, clock, disk and ledger faults, kept within the fault model.
 
-use kupari_types::ledger::Transaction;
+use kupari_types::ledger::{DAY_MS, Transaction};
 use kupari_types::{Digest, MemberId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -27,6 +27,8 @@ pub(crate) enum FaultKind {
     PartitionMembers,
     PartitionNodes,
     SkewClock,
+    /// One clock, a node's or the ledger's, is off by up to a month, until the next such fault.
+    BreakClock,
     StallDisk,
     /// One node returns with an old or empty disk.
     LoseDisk,
@@ -51,6 +53,7 @@ impl FaultKind {
         Self::PartitionMembers,
         Self::PartitionNodes,
         Self::SkewClock,
+        Self::BreakClock,
         Self::StallDisk,
         Self::LoseDisk,
         Self::LoseDisk,
@@ -110,6 +113,26 @@ impl Simulation {
         self.queue.schedule(delay_ms, Event::Repair(repair));
     }
 
+    fn break_clock(&mut self, host: HostId) -> &'static str {
+        self.ledger.clock_offset_ms = 0;
+        for host in self
+            .hosts
+            .iter_mut()
+            .filter(|host| host.clock_offset_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS)
+        {
+            host.clock_offset_ms = 0;
+        }
+        let offsets_ms = [-30 * DAY_MS as i64, -60_000, 60_000, 30 * DAY_MS as i64];
+        let offset_ms = *offsets_ms.choose(&mut self.rng).expect("the list is not empty");
+        if self.rng.random_bool(0.2) {
+            self.ledger.clock_offset_ms = offset_ms;
+            "fault: wrong ledger clock"
+        } else {
+            self.hosts[host].clock_offset_ms = offset_ms;
+            "fault: wrong node clock"
+        }
+    }
+
     fn inject_fault(&mut self, kind: FaultKind, host: HostId) {
         let member = self.hosts[host].member;
         let siblings = self.groups[self.hosts[host].group].hosts.clone();
@@ -144,6 +167,7 @@ impl Simulation {
                 self.hosts[host].clock_offset_ms = self.rng.random_range(-limit_ms..=limit_ms);
                 "fault: clock skew"
             }
+            FaultKind::BreakClock => self.break_clock(host),
             FaultKind::StallDisk => {
                 let end_ms = self.queue.now_ms() + self.choose_duration_ms();
                 self.hosts[host].disk_stalled_until_ms = end_ms.min(self.config.fault_phase_ms);
@@ -286,6 +310,7 @@ impl Simulation {
     pub fn heal(&mut self) -> Outcome {
         tracing::info!("healing");
         self.is_healed = true;
+        self.ledger.clock_offset_ms = 0;
         let max_delay_ms = self.network.config.max_delay_ms;
         self.network.config = Config::create_fault_free(0, 1).network;
         self.network.config.max_delay_ms = max_delay_ms;

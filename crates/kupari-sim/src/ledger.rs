@@ -24,6 +24,7 @@ const OPENING_WALLET: u128 = u64::MAX as u128;
 pub(crate) struct Ledger {
     pub server: MemoryLedger,
     pub is_down: bool,
+    pub clock_offset_ms: i64,
     pub disconnected_hosts: BTreeSet<HostId>,
     /// The honest members' checkpoints and fraud proofs, none of which may be rejected.
     honest_submissions: HashSet<Digest>,
@@ -37,6 +38,7 @@ impl Ledger {
         Self {
             server: MemoryLedger::from_contract(committee.clone(), contract),
             is_down: false,
+            clock_offset_ms: 0,
             disconnected_hosts: BTreeSet::new(),
             honest_submissions: HashSet::new(),
         }
@@ -57,7 +59,10 @@ impl Simulation {
         if self.ledger.is_down {
             return Ok(());
         }
-        let executed = self.ledger.server.produce_block(START_UNIX_MS + self.queue.now_ms());
+        let executed = self.ledger.server.produce_block(
+            (START_UNIX_MS + self.queue.now_ms())
+                .saturating_add_signed(self.ledger.clock_offset_ms),
+        );
         for status in executed.statuses {
             tracing::info!(?status.outcome, "executed a transaction");
             let is_honest = self.ledger.honest_submissions.remove(&status.id);

@@ -10,6 +10,7 @@ mod cancel;
 mod challenge;
 mod close;
 mod config;
+mod confirm;
 mod demo;
 mod deposit;
 mod devnet;
@@ -49,6 +50,8 @@ pub enum Command {
     Pay(pay::Args),
     /// Cancel a payment that is still queued.
     Cancel(cancel::Args),
+    /// Release a payment that a rollback holds, if it was neither cancelled nor paid before.
+    Confirm(confirm::Args),
     /// Withdraw funds to the ledger, which pays them out after the next settlement.
     Withdraw(withdraw::Args),
     /// Print the member's funds.
@@ -92,7 +95,7 @@ pub enum Command {
     /// Install a backup in a stopped node's data directory.
     #[command(visible_alias = "recover")]
     Restore(restore::Args),
-    /// Resume payments to a payee after a loss of all disks left some of its payments unrecovered.
+    /// Resume payments after a loss of all disks left some payments to a payee unrecovered.
     Reconcile(reconcile::Args),
 }
 
@@ -106,6 +109,7 @@ impl Command {
             Self::BenchWorker(args) => bench_worker::run(args),
             Self::Soak(args) => soak::run(args),
             Self::Pay(args) => pay::run(args),
+            Self::Confirm(args) => confirm::run(args),
             Self::Cancel(args) => cancel::run(args),
             Self::Withdraw(args) => withdraw::run(args),
             Self::Balance(args) => balance::run(args),

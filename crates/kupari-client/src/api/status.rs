@@ -168,4 +168,8 @@ pub struct MemberStatus {
     pub incomplete_feed_count: u16,
     /// Outgoing payments whose details the member lost with its disks and has not recovered.
     pub unrecovered: Vec<MissingRange>,
+    /// Whether every payment waits on `confirmation`, because `unrecovered` is not reconciled.
+    pub holding_payments: bool,
+    /// How far the leading node's clock is ahead of the network's, or 0 if they are within 10 s.
+    pub clock_error_ms: i64,
 }

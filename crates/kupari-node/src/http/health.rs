@@ -125,7 +125,14 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
             _ => format!("the latest ledger block is {} intervals old", node.ledger_lag_blocks),
         });
     }
-    if member.is_some_and(|member| !member.unrecovered.is_empty()) {
+    if let Some(member) = member.filter(|member| member.clock_error_ms != 0) {
+        let seconds = member.clock_error_ms / 1_000;
+        warnings
+            .push(format!("the leading node's clock differs by {seconds:+} s from the network's"));
+    }
+    if member.is_some_and(|member| member.holding_payments) {
+        warnings.push("every payment needs a confirmation until the ids that a rollback lost are recovered or reconciled; see unrecovered".to_owned());
+    } else if member.is_some_and(|member| !member.unrecovered.is_empty()) {
         warnings.push("the details of some outgoing payments are lost; see unrecovered".to_owned());
     }
     warnings
@@ -190,6 +197,8 @@ fn convert_member_status(node: &NodeHandle, status: &core::MemberStatus) -> Memb
         oldest_queued_at: status.oldest_queued_ms.map(to_timestamp),
         oldest_pending_at: status.oldest_pending_ms.map(to_timestamp),
         incomplete_feed_count: status.incomplete_feed_count,
+        holding_payments: status.has_forgotten_ids,
+        clock_error_ms: status.clock_error_ms,
         unrecovered: unrecovered
             .map(|range| convert_range(node, node.member(), range.counterparty, range))
             .collect(),

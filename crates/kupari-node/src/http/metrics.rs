@@ -105,7 +105,7 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
     gauges.into_iter().chain(next_settlement).chain(challenge_deadline).chain(optional_gauges)
 }
 
-fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 7] {
+fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 9] {
     let quorum_margin = i64::from(member.connected_member_count) - quorum_size as i64;
     let pending_seconds = member
         .oldest_pending_at
@@ -117,6 +117,16 @@ fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 7] {
         ("pending_payments", "Signed and not saved yet", member.pending_count.into()),
         ("oldest_pending_seconds", "Age of the oldest pending payment", pending_seconds),
         ("next_sequence", "One past the last saved payment", member.next_sequence as i64),
+        (
+            "holding_payments",
+            "1 if forgotten ids hold every payment",
+            member.holding_payments.into(),
+        ),
+        (
+            "clock_error_seconds",
+            "The leader's clock minus the network's",
+            member.clock_error_ms / 1_000,
+        ),
         ("incomplete_feeds", "Payers ahead of the event feed", member.incomplete_feed_count.into()),
     ]
 }

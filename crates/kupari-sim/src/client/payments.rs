@@ -7,8 +7,12 @@ use kupari_protocol::api::{
 use kupari_types::ledger::AccountStatus;
 
 use crate::config::MAX_CLOCK_SKEW_MS;
+use crate::faults::FaultKind;
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{GroupId, START_UNIX_MS, Simulation};
+
+/// How early the manual allows a payment to become due or expire.
+const CLOCK_TOLERANCE_MS: u64 = 500;
 
 /// A payment, and the most advanced status that its client has seen.
 #[derive(Debug)]
@@ -16,6 +20,8 @@ pub(crate) struct TrackedPayment {
     pub request: PaymentRequest,
     pub status: Option<PaymentStatus>,
     pub is_cancel_requested: bool,
+    /// Its expiry time had passed when the client created it, so it must never be paid.
+    pub is_created_expired: bool,
     /// A cancellation found no payment with the id, which must therefore never be paid.
     pub is_id_cancelled: bool,
     /// When the latest call was sent that found no payment with the id, or 0.
@@ -58,6 +64,7 @@ impl TrackedPayment {
             request,
             status: None,
             is_cancel_requested: false,
+            is_created_expired: false,
             is_id_cancelled: false,
             denied_ms: 0,
             is_awaiting_payee: false,
@@ -103,6 +110,10 @@ impl Simulation {
                 Ok(view) => view,
                 Err(PaymentError::QueueFull) => None,
                 // The member forgot the id, and then accepted the client's conflicting request.
+                Err(PaymentError::IdConflict { field, .. }) if !is_intact && field == "payee" => {
+                    payment.status = Some(PaymentStatus::Failed(Failure::PossibleDuplicate));
+                    continue;
+                }
                 Err(PaymentError::IdConflict { .. }) if !is_intact => {
                     toggle_reference(&mut payment.request);
                     continue;
@@ -129,6 +140,16 @@ impl Simulation {
         view: &PaymentView,
     ) -> Outcome {
         let member = self.groups[group].member;
+        let is_redirected = view.payee != self.groups[group].client.payments[index].request.payee;
+        if is_redirected && !self.checker.is_intact(member) {
+            require!(
+                matches!(get_decision(view.status), None | Some(Err(Failure::PossibleDuplicate)))
+                    || !self.checker.is_honest(member),
+                Status,
+                "member {member} reported {view:?} for an id that it paid to another payee"
+            );
+            return Ok(());
+        }
         if let PaymentStatus::Queued { waiting_on: WaitingOn::Hold(_), .. } = view.status {
             self.confirm_payment(group, index);
         }
@@ -164,12 +185,16 @@ impl Simulation {
             Status,
             "member {member} changed {request:?} from {earlier:?} to {view:?}"
         );
-        let latest_clock_ms = START_UNIX_MS + self.queue.now_ms() + MAX_CLOCK_SKEW_MS;
+        // Skew affects many clocks at once. One broken clock must have no effect.
+        let has_skew = self.config.fault_kinds.contains(&FaultKind::SkewClock);
+        let tolerance_ms = CLOCK_TOLERANCE_MS + if has_skew { MAX_CLOCK_SKEW_MS } else { 0 };
+        let latest_clock_ms = START_UNIX_MS + self.queue.now_ms() + tolerance_ms;
         let is_early = request.options.process_after_ms.is_some_and(|it| it > latest_clock_ms);
         require!(
             (!is_intact
                 || (&view.remittance, &view.options) == (&request.remittance, &request.options))
-                && !(is_early && matches!(get_decision(view.status), Some(Ok(_)))),
+                && !((is_early || payment.is_created_expired)
+                    && matches!(get_decision(view.status), Some(Ok(_)))),
             Status,
             "member {member} did not follow the options of {request:?}: {view:?}"
         );
@@ -184,7 +209,9 @@ impl Simulation {
             PaymentStatus::Failed(Failure::PossibleDuplicate) => !is_intact,
             PaymentStatus::Failed(_) if !sequences.is_empty() && is_intact => false,
             PaymentStatus::Failed(Failure::Cancelled) => payment.is_cancel_requested,
-            PaymentStatus::Failed(Failure::Expired) => request.options.expires_at_ms.is_some(),
+            PaymentStatus::Failed(Failure::Expired) => {
+                request.options.expires_at_ms.is_some_and(|time_ms| time_ms <= latest_clock_ms)
+            }
             PaymentStatus::Failed(Failure::InsufficientFunds) => {
                 request.options.on_insufficient_funds == FundsPolicy::Refuse
             }

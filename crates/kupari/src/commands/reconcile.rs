@@ -21,10 +21,10 @@ pub async fn run(args: Args) -> Result<()> {
     let payee = &args.payee;
     ensure!(
         args.yes,
-        "afterwards, a retry of an unrecovered payment to {payee:?} is paid again; pass --yes to \
+        "afterwards, the id of an unrecovered payment to {payee:?} can be paid again; pass --yes to \
          confirm"
     );
     args.connection.create_client()?.call(|node| node.reconcile_payee(payee)).await?;
-    println!("new payments to {payee} are no longer refused as possible duplicates");
+    println!("the unrecovered payments to {payee} are reconciled");
     Ok(())
 }

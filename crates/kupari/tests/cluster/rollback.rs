@@ -1,5 +1,7 @@
 //! What a member's clients see after it has lost committed writes on every node.
 
+mod forgotten_ids;
+
 use std::fs;
 use std::time::Duration;
 

@@ -1,0 +1,105 @@
+//! What a member's feed reports when details are late or lost.
+
+use kupari_protocol::PeerMessage;
+use kupari_protocol::api::{Failure, PaymentStatus};
+use kupari_types::MemberId;
+use kupari_types::ledger::Transaction;
+
+use super::{create_config, start_network};
+use crate::disk::DiskImage;
+use crate::report::Outcome;
+use crate::simulation::Simulation;
+
+const PAYER: MemberId = MemberId(1);
+const PAYEE: MemberId = MemberId(2);
+
+/// Starts members that retain no batches, so that only a payer and its payee have its details.
+fn start_without_retention() -> Outcome<Simulation> {
+    let mut config = create_config(7, 0);
+    config.tuning.recent_bytes = 0;
+    config.tuning.details_timeout_ms = 10_000;
+    start_network(config)
+}
+
+impl Simulation {
+    fn restart_with_empty_disks(&mut self, member: MemberId) -> Outcome {
+        assert!(self.checker.permit_rollback(member));
+        for host in self.get_hosts(member) {
+            self.replace_disk(host, DiskImage::default());
+        }
+        self.start_member(member)
+    }
+
+    fn count_reports(&self, name: &str) -> u64 {
+        self.report.counts.get(name).copied().unwrap_or(0)
+    }
+}
+
+#[test]
+fn sum_of_a_payment_that_both_parties_lost_precedes_the_later_payments() -> Outcome {
+    let mut simulation = start_without_retention()?;
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.crash_member(PAYEE);
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.restart_with_empty_disks(PAYER)?;
+    simulation.run_for(5_000)?;
+    simulation.start_member(PAYEE)?;
+    simulation.wait_for("the payer to give up", |simulation| {
+        simulation.count_reports("range unrecovered") == 1
+    })?;
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.restart_with_empty_disks(PAYEE)?;
+    simulation.finish()?;
+    let counts =
+        ["range missing", "details received late"].map(|name| simulation.count_reports(name));
+    assert_eq!(counts, [2, 0]);
+    Ok(())
+}
+
+#[test]
+fn restored_payee_does_not_report_a_known_payment_as_a_sum_while_its_payer_is_offline() -> Outcome {
+    let mut simulation = start_without_retention()?;
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.crash_member(PAYER);
+    simulation.restart_with_empty_disks(PAYEE)?;
+    simulation.run_for(3 * simulation.config.tuning.details_timeout_ms)?;
+    simulation.finish()?;
+    assert!(simulation.groups[PAYEE.index()].client.feed.has_all_details());
+    Ok(())
+}
+
+#[test]
+fn late_details_have_one_event_each_and_details_in_between_have_none() -> Outcome {
+    let mut simulation = start_without_retention()?;
+    for is_late in [true, false, true] {
+        simulation.set_filter(move |_, _, message| match message {
+            PeerMessage::Remittances { .. } => !is_late,
+            message => !matches!(message, PeerMessage::ReceiptPage(_)),
+        });
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+        simulation.run_for(2 * simulation.config.tuning.details_timeout_ms)?;
+    }
+    simulation.finish()?;
+    let counts =
+        ["remittance missing", "details received late"].map(|name| simulation.count_reports(name));
+    assert_eq!(counts, [2, 2]);
+    Ok(())
+}
+
+#[test]
+fn queue_of_a_closing_account_fails_without_a_quorum() -> Outcome {
+    let mut simulation = start_network(create_config(4, 0))?;
+    simulation.set_filter(|from, _, _| from != PAYER);
+    let get_status = |simulation: &Simulation, index: usize| {
+        simulation.groups[PAYER.index()].client.payments[index].status
+    };
+    let first = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+    simulation.wait_for("a batch", |simulation| {
+        matches!(get_status(simulation, first), Some(PaymentStatus::Pending { .. }))
+    })?;
+    let queued = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 5_000);
+    simulation.wait_for("acceptance", |simulation| get_status(simulation, queued).is_some())?;
+    simulation.submit_as_member(PAYER, Transaction::CloseAccount);
+    let refusal = Some(PaymentStatus::Failed(Failure::AccountClosed));
+    simulation.wait_for("the refusal", |simulation| get_status(simulation, queued) == refusal)
+}

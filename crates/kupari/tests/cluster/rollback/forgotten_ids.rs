@@ -1,0 +1,95 @@
+//! A member loses every disk while one of its payees is offline.
+
+use std::time::Duration;
+
+use kupari_client::NodeClient;
+use kupari_client::api::{ErrorCode, EventData, PaymentStatus, RefusalReason, WaitingOn};
+
+use super::submit_payment;
+use crate::harness::{Cluster, DEPOSIT, expect_success, wait_until};
+use crate::scenario::{MEMBER, read_feed};
+
+const OFFLINE_PAYEE: u16 = 1;
+const ONLINE_PAYEE: u16 = 2;
+const AMOUNT: u64 = 500;
+
+/// Has the member pay `ids` to [`OFFLINE_PAYEE`], settle them, and forget them.
+async fn forget_payments(cluster: &Cluster, ids: &[&str]) {
+    for id in ids {
+        cluster.pay(id, MEMBER, OFFLINE_PAYEE, AMOUNT).await;
+    }
+    let has_arrived =
+        async || (cluster.list_received(OFFLINE_PAYEE).await.len() == ids.len()).then_some(());
+    wait_until("the payee has the ids", has_arrived).await;
+    cluster.settle_balance(MEMBER, MEMBER, (DEPOSIT - AMOUNT * ids.len() as u64).into()).await;
+    cluster.kill(&cluster.list_member_nodes(OFFLINE_PAYEE)).unwrap();
+    cluster.wipe(&cluster.list_member_nodes(MEMBER)).unwrap();
+    cluster.restart_and_wait(&cluster.list_member_nodes(MEMBER)).await;
+}
+
+#[tokio::test]
+async fn forgotten_id_is_neither_denied_nor_paid_to_another_payee() {
+    let cluster = Cluster::start(4).await;
+    let client = cluster.create_client(MEMBER);
+    forget_payments(&cluster, &["redirected", "cancelled"]).await;
+    let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
+    let not_ready = Some(ErrorCode::NotReady);
+    assert_eq!(leader.get_payment("redirected").await.unwrap_err().code(), not_ready);
+    assert_eq!(leader.cancel_payment("cancelled").await.unwrap_err().code(), not_ready);
+    assert_eq!(
+        leader.get_receipt(cluster.get_name(MEMBER), 1).await.unwrap_err().code(),
+        not_ready
+    );
+
+    let submit = async |id| {
+        submit_payment(&client, &cluster.create_payment(id, ONLINE_PAYEE, AMOUNT), Duration::ZERO)
+            .await
+    };
+    assert_eq!(submit("cancelled").await.refusal_reason, Some(RefusalReason::PossibleDuplicate));
+    for id in ["redirected", "urgent", "new"] {
+        assert_eq!(submit(id).await.waiting_on, Some(WaitingOn::Confirmation));
+    }
+    expect_success(cluster.run_as_member(MEMBER, "confirm --id urgent").await);
+    cluster.pay("urgent", MEMBER, ONLINE_PAYEE, AMOUNT).await;
+    assert_eq!(submit("new").await.status, PaymentStatus::Queued);
+
+    cluster.restart_and_wait(&cluster.list_member_nodes(OFFLINE_PAYEE)).await;
+    cluster.pay("new", MEMBER, ONLINE_PAYEE, AMOUNT).await;
+    for id in ["redirected", "cancelled"] {
+        let payment = client.call(|node| node.get_payment(id)).await.unwrap();
+        assert!(
+            payment.status.is_saved() && payment.payee == cluster.get_name(OFFLINE_PAYEE),
+            "{payment:?}"
+        );
+    }
+    let balance = client.call(NodeClient::get_balance).await.unwrap();
+    assert_eq!(balance.saved_minor, u128::from(DEPOSIT - 4 * AMOUNT));
+    let error = client.call(|node| node.get_payment("unused")).await.unwrap_err();
+    assert_eq!(error.code(), Some(ErrorCode::NotFound));
+}
+
+#[tokio::test]
+async fn balance_and_later_statements_are_right_before_the_payee_returns() {
+    let cluster = Cluster::start(4).await;
+    let client = cluster.create_client(MEMBER);
+    forget_payments(&cluster, &["old"]).await;
+    let start = client.call(NodeClient::get_balance).await.unwrap();
+    expect_success(cluster.run_as_member(MEMBER, "reconcile --payee member-1 --yes").await);
+    cluster.pay("new", MEMBER, ONLINE_PAYEE, 7).await;
+    let expected = DEPOSIT - AMOUNT - 7;
+    cluster.settle_balance(MEMBER, MEMBER, expected.into()).await;
+    let query = Default::default();
+    let number = client.call(|node| node.list_statements(&query)).await.unwrap().data[0].number;
+    let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
+    assert_eq!(leader.get_statement(number).await.unwrap().entries[0].id.as_deref(), Some("new"));
+
+    cluster.restart_and_wait(&cluster.list_member_nodes(OFFLINE_PAYEE)).await;
+    cluster.pay("old", MEMBER, OFFLINE_PAYEE, AMOUNT).await;
+    let mut balance = start.saved_minor as i128 - start.unreported_minor;
+    for event in read_feed(&client, Some(start.cursor)).await {
+        if let EventData::Saved(payment) = event.data {
+            balance -= i128::from(payment.amount_minor);
+        }
+    }
+    assert_eq!(balance, expected.into());
+}
