@@ -68,8 +68,6 @@ pub struct MemberState {
     confirmed: BTreeSet<QueueIndex>,
     /// The payees that an operator has reconciled since then.
     reconciled_payees: BTreeSet<MemberId>,
-    /// The payers with which the feed has not caught up since then.
-    repeated_payers: BTreeSet<MemberId>,
     ledger: Arc<LedgerView>,
     /// Verified.
     evidence: Vec<FraudProof>,
@@ -97,7 +95,6 @@ impl MemberState {
             gaps: BTreeMap::new(),
             confirmed: BTreeSet::new(),
             reconciled_payees: BTreeSet::new(),
-            repeated_payers: BTreeSet::new(),
             ledger: Arc::new(LedgerView::from_genesis(committee)),
             evidence: Vec::new(),
             recovery: None,
@@ -209,11 +206,6 @@ impl MemberState {
         counterparty: MemberId,
     ) -> Option<ReceiptGap> {
         self.gaps.get(&(direction, counterparty)).copied()
-    }
-
-    /// Returns whether the next payments of `payer` in the feed may have been in it before a rollback.
-    pub(crate) fn may_repeat_payer(&self, payer: MemberId) -> bool {
-        self.repeated_payers.contains(&payer)
     }
 
     /// Returns the largest outflow of `payer` that the cut and the ledger's deposits fund.

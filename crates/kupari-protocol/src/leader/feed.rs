@@ -137,7 +137,7 @@ impl Inbox {
         }
         // A client may have seen these payments before a rollback, and would not recognize their sum
         // by its event id. While no later payment waits behind them, nothing is gained by giving up.
-        self.is_suspended = context.state().may_repeat_payer(payer)
+        self.is_suspended = context.state().may_repeat_events()
             && self.undelivered.is_empty()
             && !context.peers.is_reachable(payer, context.now_ms());
         let deadline_ms = stalled_since_ms.max(self.resumed_ms) + context.tuning.details_timeout_ms;
@@ -214,7 +214,7 @@ impl Inbox {
                 last_sequence: end_sequence - 1,
                 amount: total - coverage.total,
             };
-            context.record(Record::ReportMissing(Incoming, range));
+            context.record(Record::ReportRange(Incoming, range));
             context.wake_at(0);
         }
     }

@@ -65,7 +65,9 @@ impl MemberState {
                     history.push(self.time_ms, || HistoryBody::ReceivedLate(receipt.clone()));
                 }
             }
-            Record::Reconcile(payee) => self.reconcile_payee(*payee),
+            Record::Reconcile(payee) => self.remove_unrecovered(*payee),
+            Record::ReconcilePayee(payee) => self.reconcile_payee(*payee),
+            Record::ReportRange(direction, range) => self.report_range(*direction, *range, history),
             Record::ConfirmPayment(queue_index) => self.confirm_payment(*queue_index),
             Record::AppendHistory(body) => history.push(self.time_ms, || body.clone()),
             Record::FinishAudit(payers) => {

@@ -16,9 +16,6 @@ impl MemberState {
         if receipt.remittances.is_none() {
             coverage.widen_hole(header.first_sequence);
         }
-        if coverage.total == certified_total && self.recovery.is_none() {
-            self.repeated_payers.remove(&header.payer);
-        }
         history.push_received(self.time_ms, receipt);
     }
 
@@ -60,6 +57,18 @@ impl MemberState {
                 self.outgoing[range.counterparty.index()].skip_range(&range);
                 self.add_unrecovered(range);
             }
+        }
+    }
+
+    pub(super) fn report_range(
+        &mut self,
+        direction: Direction,
+        range: MissingRange,
+        history: &mut HistorySink<'_>,
+    ) {
+        self.report_missing(direction, range, history);
+        if direction == Direction::Outgoing {
+            history.push(self.time_ms, || HistoryBody::Unrecovered(range));
         }
         let earlier = self.get_gap(direction, range.counterparty);
         let gap = ReceiptGap {

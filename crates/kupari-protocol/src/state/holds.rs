@@ -103,8 +103,12 @@ impl MemberState {
         }
     }
 
-    pub(super) fn reconcile_payee(&mut self, payee: MemberId) {
+    pub(super) fn remove_unrecovered(&mut self, payee: MemberId) {
         self.unrecovered.retain(|range| range.counterparty != payee);
+    }
+
+    pub(super) fn reconcile_payee(&mut self, payee: MemberId) {
+        self.remove_unrecovered(payee);
         self.reconciled_payees.insert(payee);
     }
 }

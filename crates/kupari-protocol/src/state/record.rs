@@ -70,7 +70,7 @@ pub(crate) enum Record {
     FinishLockRecovery,
     /// Ends [`Recovery::Skip`](super::Recovery::Skip).
     FinishRecovery,
-    /// Notes that the operator has reconciled the forgotten payments to this payee.
+    /// What earlier versions wrote instead of `ReconcilePayee`.
     Reconcile(MemberId),
     /// Replaces or removes the low-balance alert.
     SetBalanceAlert(Option<BalanceAlert>),
@@ -88,6 +88,10 @@ pub(crate) enum Record {
     ObserveView(Arc<LedgerView>),
     /// An `ObserveView` of a view that differs from the observed one only in its stamp.
     ObserveUnchangedView(BlockStamp),
+    /// A `ReportMissing` that has an event in both directions, and that receipt pages mention.
+    ReportRange(Direction, MissingRange),
+    /// Notes that the operator has reconciled the forgotten payments to this payee.
+    ReconcilePayee(MemberId),
 }
 
 impl Record {

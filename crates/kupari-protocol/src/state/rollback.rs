@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use kupari_types::MemberId;
-
 use super::{HistorySink, MemberState};
 use crate::api::{Failure, Rollback};
 use crate::history::HistoryBody;
@@ -17,10 +15,14 @@ impl MemberState {
             self.outbox.require_confirmation();
             self.confirmed.clear();
             self.reconciled_payees.clear();
-            self.repeated_payers = (0..).map(MemberId).take(self.incoming.len()).collect();
             let rollback = Rollback { queued_count: self.outbox.queue().len() as u32 };
             history.push(self.time_ms, || HistoryBody::RolledBack(rollback));
         }
+    }
+
+    /// Returns whether clients may know incoming payments that the feed has yet to report.
+    pub(crate) fn may_repeat_events(&self) -> bool {
+        self.is_rollback_reported
     }
 
     /// Every other failure tells the client that the payment was never paid, which is unknown for a
@@ -40,8 +42,8 @@ impl MemberState {
 
 #[cfg(test)]
 mod tests {
-    use kupari_types::Remittance;
     use kupari_types::testing::TestNetwork;
+    use kupari_types::{MemberId, Remittance};
 
     use super::*;
     use crate::api::{MissingRange, PaymentRequest};

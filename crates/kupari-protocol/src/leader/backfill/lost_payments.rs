@@ -39,8 +39,7 @@ pub(super) fn finish_outgoing(context: &mut Context, payee: MemberId, sequences:
         let first_sequence =
             coverage.get_first_unaccounted_sequence().max(sequences.start.min(last_sequence));
         let range = MissingRange { counterparty: payee, first_sequence, last_sequence, amount };
-        context.record(Record::ReportMissing(Outgoing, range));
-        context.record(Record::AppendHistory(HistoryBody::Unrecovered(range)));
+        context.record(Record::ReportRange(Outgoing, range));
     }
     refuse_possible_duplicates(context, payee);
 }

@@ -47,5 +47,5 @@ pub(super) fn confirm_payment(context: &mut Context, id: &str) {
 /// Refuses the retries that are queued already, because nothing identifies them afterwards.
 pub(super) fn reconcile_payee(context: &mut Context, payee: MemberId) {
     refuse_possible_duplicates(context, payee);
-    context.record(Record::Reconcile(payee));
+    context.record(Record::ReconcilePayee(payee));
 }
