@@ -118,3 +118,20 @@ fn slow_catch_up_keeps_the_reference_of_a_batch_that_waits_behind_it() -> Outcom
     assert!(simulation.groups[MEMBER.index()].client.feed.has_all_details());
     simulation.finish()
 }
+
+/// A certificate can overtake its batch's log entry while the leader is stalled between two steps.
+#[test]
+fn id_that_is_repeated_every_millisecond_at_a_stalling_leader_is_paid_once() -> Outcome {
+    let mut config = create_config(4, 0);
+    config.stall_probability = 0.001;
+    let mut simulation = start_network(config)?;
+    // A payer that is also the aggregator cannot get a certificate while it is stalled.
+    for payer in [1, 2].repeat(40) {
+        let index = simulation.groups[payer].client.add_payment(MemberId(3), 1);
+        for _ in 0..150 {
+            simulation.submit_payments(payer, &[index]);
+            simulation.run_for(1)?;
+        }
+    }
+    simulation.finish()
+}
