@@ -1,6 +1,8 @@
 //! The way back from a lost disk: continues from the latest view that the members' nodes hold.
 
 mod election;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -51,79 +53,108 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
         (1..=max_count).contains(&required_count),
         "the member count is {required_count}, but must be 1 to {max_count}"
     );
-    let (committee, rollback) = (Arc::new(committee), RollbackDetector::new(config));
-    let mut storage = Storage::from_config(config, &committee)?;
-    let stored = storage.read_intact_contract(&committee)?;
-    let stored_view = stored.as_ref().map(Contract::create_view);
+    let restore = Restore::open(config, committee.into(), keys)?;
+    let election = Arc::new(Mutex::new(restore.create_election()));
+    run_election(config, &restore, &election, required_count).await?;
+    restore.commit_winner(&*election.lock().await, options.may_forget_ids)
+}
 
-    let mut election = ChainElection::new(max_count);
-    let known_views = stored_view.clone().into_iter().chain(rollback.read_lost_view());
-    known_views.for_each(|view| election.add_candidate(view));
-    let election = Arc::new(Mutex::new(election));
-    let (view, member_count) =
-        run_election(config, &committee, &keys, &election, required_count).await?;
+/// A locked data directory that is being restored.
+struct Restore {
+    committee: Arc<Committee>,
+    keys: SecretKeys,
+    storage: Storage,
+    rollback: RollbackDetector,
+    /// The directory's own contract, unless its files are damaged.
+    stored: Option<Contract>,
+}
 
-    let mut contract = match stored {
-        Some(contract) if stored_view.as_ref() == Some(&view) => contract,
-        _ => {
-            let fork_height = stored_view.as_ref().map(|fork| find_fork_height(&view, fork));
-            let mut transfers = storage.read_intact_transfers(view.transfer_count as usize);
-            transfers.retain(|transfer| transfer.height < fork_height.unwrap_or(view.height + 1));
-            let contract = Contract::from_view(committee.clone(), &view, transfers);
-            let missing_count = count_missing_ids(&view, &contract);
-            ensure!(
-                missing_count == 0 || options.may_forget_ids,
-                "data_directory lacks the ids of {missing_count} deposits and credits, so a \
-                 repeat of one would move funds again. Start from a later backup, or pass \
-                 --forget-ids to kupari ledger restore"
-            );
-            storage.discard_chain(stored_view.as_ref().zip(fork_height))?;
-            contract
-        }
-    };
-    let mut discarded_block_count = 0;
-    for fork in election.lock().await.candidates().iter().filter(|&fork| *fork != view) {
-        let fork_height = find_fork_height(&view, fork);
-        contract.lineage_mut().discard_fork(&fork.lineage, fork_height);
-        discarded_block_count += fork.height + 1 - fork_height;
+impl Restore {
+    fn open(config: &Config, committee: Arc<Committee>, keys: SecretKeys) -> Result<Self> {
+        let mut storage = Storage::from_config(config, &committee)?;
+        let stored = storage.read_intact_contract(&committee)?;
+        Ok(Self { committee, keys, storage, rollback: RollbackDetector::new(config), stored })
     }
-    let forgotten_id_count = count_missing_ids(&view, &contract);
-    // The restored state differs from the published one at this height, so it takes a new block.
-    let producer = Producer::new(committee, keys, contract, storage, rollback)?;
-    let producer = producer.produce_block(view.time_ms).context("cannot commit the restore")?;
-    producer.get_shared().rollback.remove_marker()?;
-    let height = view.height;
-    Ok(RestoreSummary { height, member_count, discarded_block_count, forgotten_id_count })
+
+    /// Returns an election whose candidates are the views in the directory.
+    fn create_election(&self) -> ChainElection {
+        let mut election = ChainElection::new(self.committee.member_count());
+        let views = self.stored.iter().map(Contract::create_view);
+        views.chain(self.rollback.read_lost_view()).for_each(|view| election.add_candidate(view));
+        election
+    }
+
+    /// Makes the directory continue the winner of `election`, and discards the other candidates.
+    fn commit_winner(
+        mut self,
+        election: &ChainElection,
+        may_forget_ids: bool,
+    ) -> Result<RestoreSummary> {
+        let (view, member_count) = election.find_winner().context("no node presented a view")?;
+        let mut contract = match self.stored.take_if(|stored| stored.create_view() == *view) {
+            Some(contract) => contract,
+            None => self.rebuild_contract(&view, may_forget_ids)?,
+        };
+        let mut discarded_block_count = 0;
+        for fork in election.candidates().iter().filter(|&fork| *fork != view) {
+            let fork_height = find_fork_height(&view, fork);
+            contract.lineage_mut().discard_fork(&fork.lineage, fork_height);
+            discarded_block_count += fork.height + 1 - fork_height;
+        }
+        let (height, forgotten_id_count) = (view.height, count_missing_ids(&view, &contract));
+        // The restored state differs from the published one at this height, so it takes a new block.
+        let producer =
+            Producer::new(self.committee, self.keys, contract, self.storage, self.rollback)?;
+        let producer = producer.produce_block(view.time_ms).context("cannot commit the restore")?;
+        producer.get_shared().rollback.remove_marker()?;
+        Ok(RestoreSummary { height, member_count, discarded_block_count, forgotten_id_count })
+    }
+
+    /// Returns the contract after `view`. Changes the directory only if that succeeds.
+    fn rebuild_contract(&mut self, view: &LedgerView, may_forget_ids: bool) -> Result<Contract> {
+        let stored_view = self.stored.as_ref().map(Contract::create_view);
+        let fork_height = stored_view.as_ref().map(|fork| find_fork_height(view, fork));
+        let mut transfers = self.storage.read_intact_transfers(view.transfer_count as usize);
+        transfers.retain(|transfer| transfer.height < fork_height.unwrap_or(view.height + 1));
+        let contract = Contract::from_view(self.committee.clone(), view, transfers);
+        let missing_count = count_missing_ids(view, &contract);
+        ensure!(
+            missing_count == 0 || may_forget_ids,
+            "data_directory lacks the ids of {missing_count} deposits and credits, so a repeat of \
+             one would move funds again. Start from a later backup, or pass --forget-ids to \
+             kupari ledger restore"
+        );
+        self.storage.discard_chain(stored_view.as_ref().zip(fork_height))?;
+        Ok(contract)
+    }
 }
 
 /// Collects votes until every running node has had time to vote, and `required_count` members
-/// follow one chain. Returns its latest view and the number of those members.
+/// follow one chain.
 async fn run_election(
     config: &Config,
-    committee: &Arc<Committee>,
-    keys: &SecretKeys,
+    restore: &Restore,
     election: &Arc<Mutex<ChainElection>>,
     required_count: usize,
-) -> Result<(Arc<LedgerView>, usize)> {
-    let endpoint = Endpoint::bind(config, committee, keys)?;
+) -> Result<()> {
+    let endpoint = Endpoint::bind(config, &restore.committee, &restore.keys)?;
     let router = http::create_restore_router(endpoint.access.clone(), election.clone());
-    let wait_for_winner = async {
-        let mut has_enough_votes = false;
+    let wait_for_votes = async {
+        let mut had_enough_votes = false;
         loop {
             // The node that has the latest block may connect after those that make up the count.
-            sleep(if has_enough_votes { RECONNECT_TIME } else { RECONNECT_TIME / 5 }).await;
-            let winner = election.lock().await.find_winner();
-            let member_count = winner.as_ref().map_or(0, |(_, member_count)| *member_count);
+            sleep(if had_enough_votes { RECONNECT_TIME } else { RECONNECT_TIME / 5 }).await;
+            let member_count = election.lock().await.find_winner().map_or(0, |(_, count)| count);
             tracing::info!(member_count, required_count, "collecting the members' latest blocks");
-            match winner.filter(|_| member_count >= required_count) {
-                Some(winner) if has_enough_votes => return winner,
-                winner => has_enough_votes = winner.is_some(),
+            let has_enough_votes = member_count >= required_count;
+            if std::mem::replace(&mut had_enough_votes, has_enough_votes) && has_enough_votes {
+                return;
             }
         }
     };
     tokio::select! {
         never = endpoint.serve(router) => match never {},
-        winner = wait_for_winner => Ok(winner),
+        () = wait_for_votes => Ok(()),
     }
 }
 

@@ -18,13 +18,13 @@ pub(super) enum ApiError {
     InvalidRequest(String),
     #[error("the body did not arrive in time")]
     BodyTimeout,
-    #[error("too many uploads are in progress; it is safe to submit the transaction again")]
+    #[error("too many uploads are in progress")]
     Overloaded,
     #[error("no such path")]
     UnknownPath,
     #[error("block {0} does not exist yet or is no longer retained")]
     UnknownBlock(u64),
-    #[error("the transaction is neither queued nor recent; it is safe to submit it again")]
+    #[error("the transaction is neither queued nor recent")]
     UnknownTransaction,
     #[error("the record of a settlement cannot be read")]
     UnreadableSettlement,

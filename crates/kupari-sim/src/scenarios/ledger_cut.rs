@@ -1,9 +1,11 @@
-//! Certificates that only the ledger has seen, and releases that a member has missed.
+//! Certificates that only the ledger has seen, releases that a member has missed, and checkpoints
+//! that never arrive.
 
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::Bundle;
+use kupari_protocol::watcher::SettlementStall;
 use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{Batch, MemberId};
 
@@ -129,4 +131,26 @@ fn member_with_an_old_ledger_view_keeps_a_cut_that_settles() -> Outcome {
     simulation.send_as_member(BYZANTINE, &[survivor], message);
     simulation.run_for(500)?;
     simulation.check_lone_settlement(host)
+}
+
+#[test]
+fn settlement_that_stops_without_any_error_is_reported() -> Outcome {
+    let (mut simulation, payee) = (start_with_open_chains(4, 0)?, MemberId(1));
+    let host = simulation.get_hosts(payee)[0];
+    let get_stall = |simulation: &Simulation| {
+        simulation.hosts[host].process.as_ref()?.node.get_status().settlement_stall
+    };
+    simulation.pay_and_wait(MemberId(0), payee)?;
+    assert_eq!(get_stall(&simulation), None);
+    // Blocks still arrive, but every transaction is lost.
+    simulation.network.config.loss_probability = 1.0;
+    simulation.wait_for("an overdue checkpoint", |simulation| {
+        matches!(get_stall(simulation), Some(SettlementStall::Overdue(_)))
+    })?;
+    simulation.network.config.loss_probability = 0.0;
+    simulation.wait_for("the checkpoint", |simulation| get_stall(simulation).is_none())?;
+    simulation.ledger.is_down = true;
+    simulation.wait_for("an overdue block", |simulation| {
+        matches!(get_stall(simulation), Some(SettlementStall::NoNewBlock(_)))
+    })
 }

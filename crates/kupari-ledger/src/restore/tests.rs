@@ -1,0 +1,100 @@
+//! Restores of a real directory, with the members' votes given directly.
+
+use kupari_contract::AuthenticatedTransaction;
+use kupari_types::ledger::{SignedTransaction, Transaction};
+use kupari_types::testing::TestNetwork;
+use kupari_types::{Digest, Domain, Genesis, MemberId};
+use tempfile::TempDir;
+
+use super::*;
+
+const LEDGER_SEED: [u8; 32] = [9; 32];
+
+/// One data directory of the ledger of four members.
+struct Directory {
+    committee: Arc<Committee>,
+    config: Config,
+    _directory: TempDir,
+}
+
+impl Directory {
+    fn new() -> Self {
+        let ledger_key = SecretKeys::from_seed(&LEDGER_SEED).get_public_key();
+        let genesis = Genesis { ledger_key, ..TestNetwork::new(4, 0).committee.genesis().clone() };
+        let directory = tempfile::tempdir().unwrap();
+        let config = serde_json::json!({
+            "genesis_file": "", "key_file": "", "listen_address": "127.0.0.1:0",
+            "data_directory": directory.path(),
+        });
+        Self {
+            committee: Committee::from_verified_keys(genesis).unwrap().into(),
+            config: serde_json::from_value(config).unwrap(),
+            _directory: directory,
+        }
+    }
+
+    fn open(&self) -> Restore {
+        let keys = SecretKeys::from_seed(&LEDGER_SEED);
+        Restore::open(&self.config, self.committee.clone(), keys).unwrap()
+    }
+
+    /// Runs the ledger for one block, which credits 1 to member 0 under each of `ids`.
+    fn execute_credits(&self, ids: std::ops::Range<u64>) -> Arc<LedgerView> {
+        let Restore { committee, keys, storage, rollback, stored } = self.open();
+        let producer = Producer::new(committee, keys, stored.unwrap(), storage, rollback).unwrap();
+        let (shared, issuer) = (producer.get_shared(), SecretKeys::from_seed(&LEDGER_SEED));
+        let height = shared.get_publication().view.height;
+        for id in ids.map(|id| Digest::compute(Domain::DepositId, &id)) {
+            let credit = Transaction::Credit { id, member: MemberId(0), amount: 1 };
+            let signed =
+                SignedTransaction::sign(&self.committee, MemberId::ISSUER, &issuer, height, credit);
+            let transaction = AuthenticatedTransaction::new(&self.committee, signed).unwrap();
+            shared.lock_mempool().admit_transaction(transaction).unwrap();
+        }
+        producer.produce_block(1).unwrap();
+        shared.get_publication().view.clone()
+    }
+
+    /// Restores the directory, while each member presents its entry of `views`.
+    fn restore(&self, views: [&LedgerView; 4], may_forget_ids: bool) -> Result<RestoreSummary> {
+        let restore = self.open();
+        let mut election = restore.create_election();
+        for (member, view) in self.committee.members().zip(views) {
+            if !election.add_vote(member, view.get_block_id()) {
+                election.add_candidate(view.clone());
+            }
+        }
+        restore.commit_winner(&election, may_forget_ids)
+    }
+}
+
+#[test]
+fn ids_beyond_the_recent_ones_come_from_the_directory_or_are_forgotten_explicitly() {
+    let (directory, empty_directory) = (Directory::new(), Directory::new());
+    directory.execute_credits(0..1_000);
+    let view = directory.execute_credits(900..1_100);
+    let error = empty_directory.restore([&view; 4], false).unwrap_err().to_string();
+    assert!(error.contains("the ids of 76 deposits and credits"), "{error}");
+    assert_eq!(empty_directory.restore([&view; 4], true).unwrap().forgotten_id_count, 76);
+
+    std::fs::write(directory.config.data_directory.join("state"), "damaged").unwrap();
+    assert_eq!(directory.restore([&view; 4], false).unwrap().forgotten_id_count, 0);
+    directory.execute_credits(0..10);
+    assert_eq!(directory.execute_credits(1_090..1_101).accounts[0].wallet, 1_101);
+}
+
+#[test]
+fn block_that_turns_up_after_a_restore_is_discarded_by_the_next_one() {
+    let (lost_directory, directory) = (Directory::new(), Directory::new());
+    let common_view = lost_directory.execute_credits(0..1);
+    let late_view = [1..2, 2..3, 3..4].map(|ids| lost_directory.execute_credits(ids))[2].clone();
+    directory.restore([&common_view; 4], false).unwrap();
+    let view = directory.execute_credits(10..20);
+    assert!(late_view.height > view.height && !view.may_follow(&late_view));
+
+    let summary = directory.restore([&view, &view, &view, &late_view], false).unwrap();
+    assert_eq!((summary.member_count, summary.discarded_block_count), (3, 3));
+    let next_view = directory.execute_credits(0..0);
+    assert!(next_view.may_follow(&view) && next_view.may_follow(&late_view));
+    assert_eq!(next_view.accounts[0].wallet, 11);
+}
