@@ -70,7 +70,9 @@ check_guard lock-floor $leader/rules.rs \
     'header.index > context.state().get_lock_slot(header.payer).floor' 'true'
 check_guard locked-payments $leader/rules.rs 'lock.payments() != batch.payments()' 'false'
 check_guard closing-reserve kupari-contract/src/account.rs \
-    'self.reservation.map_or(0, |it| it.outflow)' '0'
+    'self.reservation.map_or(0, |reservation| reservation.outflow)' '0'
+check_guard ledger-cut $leader/ledger_cut.rs '> cut.get_index(payer)' '== u64::MAX'
+check_guard missed-release $leader/apply.rs '|| account.is_reserved(header)' '|| true'
 check_guard accepted-index kupari-types/src/ledger.rs 'header.index <= self.accepted_index' 'false'
 check_guard decided-reservation kupari-protocol/src/watcher/transactions.rs \
     'it.index <= state.cut().get_index(payer)' 'false'
