@@ -5,7 +5,7 @@
 //! |---|---|
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
 //! | Never signing twice | `gate`, `rules`, `payer`, `recovery` |
-//! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers` |
+//! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
 //! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher`, `ledger_cut` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
@@ -35,6 +35,7 @@ mod invalid;
 mod jobs;
 mod ledger_clock;
 mod ledger_cut;
+mod link_reports;
 mod page_check;
 mod payer;
 mod peers;
@@ -45,6 +46,7 @@ mod relay;
 mod rules;
 mod shares;
 mod status;
+mod topology;
 mod wall_clock;
 
 use std::io;
@@ -76,6 +78,7 @@ use ranking::Ranking;
 pub use ranking::rank_aggregators;
 use recovery::LockRecovery;
 use relay::Relay;
+use topology::LinkReporter;
 
 use crate::api::{Request, RequestError};
 use crate::history::{HistoryEntry, HistoryStore};
@@ -109,6 +112,7 @@ pub(crate) struct Leader {
     term: Term,
     context: Context,
     ranking: Ranking,
+    link_reporter: LinkReporter,
     payer: Payer,
     aggregator: Aggregator,
     relay: Relay,
@@ -142,6 +146,7 @@ impl Leader {
         Self {
             term,
             ranking: Ranking::new(&context.committee),
+            link_reporter: LinkReporter::new(context.member),
             payer: Payer::default(),
             aggregator: Aggregator::new(&context),
             relay: Relay::default(),
@@ -262,6 +267,9 @@ impl Leader {
         self.run_jobs(committed)?;
         while let Some(bundle) = self.relay.take_decoded(&self.context) {
             self.handle_relayed_bundle(&bundle);
+        }
+        if self.catch_up.apply_early_bundle(&mut self.context) {
+            self.context.wake_at(0);
         }
 
         let context = &mut self.context;

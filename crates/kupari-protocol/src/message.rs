@@ -5,6 +5,7 @@
 
 mod bundle;
 mod catch_up;
+mod links;
 mod receipts;
 mod recovery;
 mod relay;
@@ -21,6 +22,7 @@ use kupari_types::{
 
 pub use self::bundle::*;
 pub use self::catch_up::*;
+pub use self::links::*;
 pub use self::receipts::*;
 pub use self::recovery::*;
 pub use self::relay::*;
@@ -70,8 +72,8 @@ pub enum PeerMessage {
     Certified(Box<CertifiedHeader>),
     /// Says that the sender's heads have at least these indexes.
     Announce(Vec<(MemberId, u64)>),
-    /// Asks for the part of the receiver's cut that is ahead of these head indexes, in member order.
-    CutRequest(Vec<u64>),
+    /// Asks for the part of the receiver's cut that the sender lacks.
+    CutRequest(CutRequest),
     /// Answers a `CutRequest`.
     CutReply(CutUpdate),
     /// Asks for the locks that the recovering sender lacks.
@@ -109,4 +111,20 @@ pub enum PeerMessage {
         /// What the sender's own clock shows.
         unix_ms: u64,
     },
+    /// Tells an aggregator that too few shards of its bundle have arrived.
+    MissingShards {
+        /// The bundle's [`Bundle::compute_digest`].
+        digest: Digest,
+        /// A bit for each missing shard index.
+        mask: u64,
+    },
+    /// Publishes what the sender has measured about its links.
+    LinkReport {
+        /// The measurements.
+        report: Arc<LinkReport>,
+        /// If set, asks for a `LinkReportAck` with this value.
+        nonce: Option<u64>,
+    },
+    /// Answers a `LinkReport`.
+    LinkReportAck(u64),
 }

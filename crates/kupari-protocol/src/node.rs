@@ -184,6 +184,12 @@ impl<H: HistoryStore> Node<H> {
                     leader.handle_peer_link(member, is_connected);
                 }
             }
+            Input::RoundTrips(mut round_trips_ms) => {
+                round_trips_ms.retain(|&(member, _)| is_peer(member));
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_round_trips(&round_trips_ms);
+                }
+            }
             Input::SiblingMessage { from, message } => {
                 self.handle_sibling_message(from, message)?
             }

@@ -21,6 +21,8 @@ pub enum Input {
     PeerMessage { from: MemberId, message: PeerMessage },
     /// The link to another member closed, or a new connection to it opened.
     PeerLink { member: MemberId, is_connected: bool },
+    /// The recent least round trip to each connected member, in milliseconds. At least once a second.
+    RoundTrips(Vec<(MemberId, u32)>),
     /// A message from another node of this member.
     SiblingMessage { from: ReplicaId, message: SiblingMessage },
     /// The link to another node of this member closed or opened.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kupari_node::Setup;
 use kupari_protocol::api::{FundsPolicy, PaymentOptions, PaymentRequest, Request};
-use kupari_protocol::message::{Bundle, Direction, ReceiptQuery, Summary};
+use kupari_protocol::message::{Bundle, CutRequest, CutScope, Direction, ReceiptQuery, Summary};
 use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
 use kupari_sim::Behavior;
 use kupari_types::{Batch, Cut, Digest, MemberId, MemberSet, PaymentList, Remittance, Time};
@@ -194,7 +194,10 @@ impl Attacker {
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let batch = links.observations.batches.choose(&mut links.rng).cloned();
         let request = match links.rng.random_range(0..5) {
-            0 => PeerMessage::CutRequest(summary.indexes),
+            0 => PeerMessage::CutRequest(CutRequest {
+                indexes: summary.indexes,
+                scope: CutScope::Full,
+            }),
             1 => PeerMessage::LockQuery { nonce: links.rng.random(), summary },
             2 => PeerMessage::ReceiptQuery(query),
             3 => PeerMessage::Probe,

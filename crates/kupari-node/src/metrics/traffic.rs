@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use kupari_types::{Committee, MemberId};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -23,6 +24,7 @@ pub(crate) struct TrafficMetrics {
     received_bytes: Labeled<Counter>,
     queued_bytes: Labeled<Gauge>,
     uplink_delay: Gauge<f64, AtomicU64>,
+    round_trips: Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>>,
 }
 
 impl TrafficMetrics {
@@ -45,6 +47,15 @@ impl TrafficMetrics {
         self.uplink_delay.set(Duration::from_millis(report.uplink_delay_ms).as_secs_f64());
     }
 
+    /// Replaces all round trips, so that a member that has disconnected has none.
+    pub fn set_round_trips(&self, committee: &Committee, round_trips_ms: &[(MemberId, u32)]) {
+        self.round_trips.clear();
+        for &(peer, round_trip_ms) in round_trips_ms {
+            let labels = [("peer", committee.get_name(peer).to_owned())];
+            self.round_trips.get_or_create(&labels).set(f64::from(round_trip_ms) / 1e3);
+        }
+    }
+
     pub fn register(&self, registry: &mut Registry) {
         for (name, description, counter) in [
             ("peer_sent_messages", "Messages sent to other members", &self.sent_messages),
@@ -56,6 +67,11 @@ impl TrafficMetrics {
             registry.register(name, description, counter.clone());
         }
         registry.register("peer_queued_bytes", "Unsent bytes", self.queued_bytes.clone());
+        registry.register(
+            "peer_round_trip_seconds",
+            "Shortest of the last three round trips to a member",
+            self.round_trips.clone(),
+        );
         registry.register(
             "uplink_delay_seconds",
             "Median queueing delay of the links to other members",

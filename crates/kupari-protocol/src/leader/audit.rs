@@ -18,6 +18,8 @@ use crate::state::Record;
 
 /// Evidence is not urgent, and every member that was away has overtaken locks.
 const PEER_SPACING_MS: u64 = 100;
+/// The locks of 200 payers are 47 KB, which at the usual spacing would fill a thin link.
+const OVERLOADED_PEER_SPACING_MS: u64 = 2_000;
 /// Checking a header takes a lookup in the history, and counts like an answer of this size.
 pub(super) const AUDIT_BYTES_PER_HEADER: usize = 4 << 10;
 
@@ -53,6 +55,7 @@ impl Auditor {
         context.send(peer, PeerMessage::Audit(self.headers.clone()));
         self.next_send_ms = context.schedule(match self.sent_count == member_count {
             true => 2 * context.tuning.details_timeout_ms,
+            false if context.cadence.is_overloaded() => OVERLOADED_PEER_SPACING_MS,
             false => PEER_SPACING_MS,
         });
         if self.sent_count == 2 * member_count {

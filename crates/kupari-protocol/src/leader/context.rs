@@ -14,6 +14,7 @@ use super::gate::{Action, Gate};
 use super::id_registry::IdRegistry;
 use super::peers::Peers;
 use super::recent::RecentBatches;
+use super::topology::Topology;
 use super::wall_clock::WallClock;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
@@ -37,6 +38,7 @@ pub(super) struct Context {
     pub ids: IdRegistry,
     pub cadence: Cadence,
     pub peers: Peers,
+    pub topology: Topology,
     pub recent: RecentBatches,
     pub conflicts: Conflicts,
     pub fetch_queue: FetchQueue,
@@ -65,6 +67,7 @@ impl Context {
             cadence: Cadence::new(&tuning, committee.member_count()),
             clock: WallClock::new(&committee),
             peers: Peers::new(&committee, member),
+            topology: Topology::new(committee.member_count()),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
             conflicts: Conflicts::new(committee.member_count()),
             fetch_queue: FetchQueue::default(),
@@ -221,12 +224,9 @@ impl Context {
         }
     }
 
-    /// Returns the next reachable peer that may still be ahead of the cut.
-    pub fn pop_fetch_peer(&mut self) -> Option<MemberId> {
-        let mut peers = std::iter::from_fn(|| self.fetch_queue.pop(self.state.cut()));
-        peers.find(|&peer| {
-            peer != self.member && self.peers.is_reachable(peer, self.now.monotonic_ms)
-        })
+    pub fn list_reachable_peers(&self) -> Vec<MemberId> {
+        let peers = self.committee.members().filter(|&member| member != self.member);
+        peers.filter(|&peer| self.peers.is_reachable(peer, self.now_ms())).collect()
     }
 
     pub fn has_quorum_connected(&self) -> bool {

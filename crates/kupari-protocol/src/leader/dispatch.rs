@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kupari_types::{Certificate, MemberId};
 
 use super::Leader;
-use super::catch_up::{handle_announcement, handle_certified};
+use super::catch_up::{EarlyBundle, handle_announcement, handle_certified};
 use super::invalid::{InvalidData, check_member_list, check_payer_order};
 use super::jobs::Job;
 use crate::message::{Bundle, PeerMessage};
@@ -16,7 +16,9 @@ use crate::message::{Bundle, PeerMessage};
 impl Leader {
     pub fn handle_peer_link(&mut self, peer: MemberId, is_connected: bool) {
         self.context.peers.set_connected(peer, is_connected);
+        self.catch_up.requests.handle_link_change(self.context.now_ms(), peer);
         if is_connected {
+            self.resend_link_report(peer);
             self.catch_up.handle_connected(&mut self.context, peer);
             self.backfill.handle_connected(&mut self.context, peer);
             self.context.send(peer, PeerMessage::Time { unix_ms: self.context.now.unix_ms });
@@ -56,7 +58,23 @@ impl Leader {
             }
             PeerMessage::RelayedBundle(bundle) => self.handle_relayed_bundle(&bundle),
             PeerMessage::Shard(shard) => self.relay.handle_shard(context, from, shard),
-            PeerMessage::FetchBundle(digest) => self.relay.handle_fetch(context, from, &digest),
+            PeerMessage::FetchBundle(digest) => {
+                if let Some(bundle) = self.relay.handle_fetch(from, &digest) {
+                    self.jobs.push(from, Job::SendBundle(bundle));
+                }
+            }
+            PeerMessage::MissingShards { digest, mask } => {
+                self.relay.handle_missing_shards(context.now_ms(), from, &digest, mask);
+            }
+            PeerMessage::LinkReport { report, nonce } => {
+                context.topology.store_report(from, report)?;
+                if let Some(nonce) = nonce.filter(|_| from != context.member) {
+                    context.send(from, PeerMessage::LinkReportAck(nonce));
+                }
+            }
+            PeerMessage::LinkReportAck(nonce) => {
+                self.link_reporter.handle_ack(context.now_ms(), &context.topology, from, nonce);
+            }
             PeerMessage::Endorse { root, endorsement } => {
                 self.aggregator.handle_endorsement(from, &root, endorsement);
             }
@@ -70,11 +88,13 @@ impl Leader {
             PeerMessage::Announce(heads) => {
                 handle_announcement(context, from, heads)?;
             }
-            PeerMessage::CutRequest(indexes) => {
-                check_member_list(context, &indexes)?;
-                self.jobs.push(from, Job::AnswerCutRequest(indexes));
+            PeerMessage::CutRequest(request) => {
+                check_member_list(context, &request.indexes)?;
+                self.jobs.push(from, Job::AnswerCutRequest(request));
             }
-            PeerMessage::CutReply(update) if self.catch_up.take_request(from) => {
+            PeerMessage::CutReply(update)
+                if self.catch_up.requests.handle_answer(context.now_ms(), from) =>
+            {
                 self.jobs.push(from, Job::ApplyUpdate(update));
             }
             PeerMessage::LockQuery { nonce, summary } => {
@@ -117,7 +137,7 @@ impl Leader {
 
     /// Treats `bundle` as a message from each aggregator that announced it, whoever sent the copy.
     pub(super) fn handle_relayed_bundle(&mut self, bundle: &Arc<Bundle>) {
-        for announced in self.relay.handle_copy(&self.context, &self.ranking, bundle) {
+        for announced in self.relay.handle_copy(&self.context, bundle) {
             let (aggregator, notice_ms) = (announced.aggregator, announced.notice_ms);
             let result =
                 self.endorser.handle_bundle(&self.context, aggregator, bundle.clone(), notice_ms);
@@ -171,6 +191,12 @@ impl Leader {
                 self.ranking.mark_stalling(context, aggregator);
             }
             self.relay.note_signers(&certificate.signers);
+        }
+        if !bundle.batches.iter().all(|batch| context.is_applied(batch)) {
+            let certificate = certificate.clone();
+            self.catch_up.early_bundles.push(EarlyBundle { aggregator, bundle, certificate });
+        } else if has_honest_payer {
+            self.catch_up.requests.handle_applied_bundle();
         }
         if sets_turn {
             self.ranking.align_turn(context, time_ms);

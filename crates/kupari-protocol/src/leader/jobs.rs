@@ -10,11 +10,12 @@ use kupari_types::{MemberId, RateLimit, SignedHeader};
 
 use super::page_check::VerifiedPage;
 use crate::message::{
-    CutUpdate, Direction, LockReport, MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery, Summary,
+    Bundle, CutRequest, CutUpdate, Direction, LockReport, MAX_PEER_MESSAGE_BYTES, ReceiptPage,
+    ReceiptQuery, Summary,
 };
 
 pub(super) enum Job {
-    AnswerCutRequest(Vec<u64>),
+    AnswerCutRequest(CutRequest),
     ApplyUpdate(CutUpdate),
     AnswerLockQuery { nonce: u64, summary: Summary },
     ApplyLockReport(LockReport),
@@ -22,6 +23,7 @@ pub(super) enum Job {
     CheckReceiptPage(ReceiptPage),
     ApplyReceiptPage(VerifiedPage),
     Audit(Arc<Vec<SignedHeader>>),
+    SendBundle(Arc<Bundle>),
 }
 
 /// The share of one step of the leader that each kind of job takes, out of this total.
@@ -51,6 +53,7 @@ impl Job {
             Self::CheckReceiptPage(page) => (peer, 5, Some(page.query.direction)),
             Self::ApplyReceiptPage(page) => (peer, 6, Some(page.get_page().query.direction)),
             Self::Audit(_) => (peer, 7, None),
+            Self::SendBundle(_) => (peer, 8, None),
         }
     }
 
@@ -67,7 +70,9 @@ impl Job {
 
     fn get_byte_count(&self) -> usize {
         match self {
-            Self::AnswerCutRequest(indexes) => get_encoded_size(indexes),
+            Self::AnswerCutRequest(request) => get_encoded_size(request),
+            // All requesters share the bundle's memory.
+            Self::SendBundle(_) => 0,
             Self::AnswerLockQuery { summary, .. } => get_encoded_size(summary),
             Self::ApplyUpdate(update) => get_encoded_size(update),
             Self::ApplyLockReport(report) => get_encoded_size(report),
@@ -81,7 +86,7 @@ impl Job {
     fn get_cost(&self) -> u32 {
         match self {
             Self::AnswerLockQuery { .. } | Self::ApplyLockReport(_) => 1,
-            Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) => 8,
+            Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) | Self::SendBundle(_) => 8,
             Self::CheckReceiptPage(_) => 2,
             Self::ApplyReceiptPage(page) => 1 + page.get_page().receipts.len() as u32 / 3,
             Self::ApplyUpdate(_) | Self::Audit(_) => STEP_BUDGET,

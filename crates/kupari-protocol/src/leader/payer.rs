@@ -31,7 +31,8 @@ use super::ranking::Ranking;
 use crate::message::PeerMessage;
 use crate::state::{Record, Recovery};
 
-const MAX_HEDGE_MS: u64 = 8_000;
+/// Short enough for a payer to be back within 5 s of the end of an outage.
+const MAX_HEDGE_MS: u64 = 4_000;
 /// A batch that just misses a bundle sees it, its certificate and the next bundle before its own
 /// certificate. An aggregator that needs more steps than that is passing the batch over.
 const MAX_EXTENSION_COUNT: u32 = 3;

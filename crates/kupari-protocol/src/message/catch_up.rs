@@ -6,6 +6,27 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode_member_list;
 use kupari_types::{CutEntry, Head, PaymentList};
 
+/// Asks for the part of the receiver's cut that the sender lacks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CutRequest {
+    /// The indexes of the sender's heads, in member order.
+    #[borsh(deserialize_with = "decode_member_list")]
+    pub indexes: Vec<u64>,
+    /// How much of an answer the sender's link can take.
+    pub scope: CutScope,
+}
+
+/// Limits the answer to a [`CutRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CutScope {
+    /// Every missing batch that the receiver still has.
+    Full,
+    /// For each payer, the missing batches or its head with totals, whichever is smaller.
+    Compact,
+    /// Like `Full`, but the answer is empty if it would exceed 16 KiB.
+    Small,
+}
+
 /// Brings the receiver's cut up to the sender's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CutUpdate {

@@ -1,10 +1,9 @@
 //! How a large bundle travels through relays.
 
-use std::ops::Range;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use kupari_types::{Digest, MerkleProof};
+use kupari_types::encoding::decode_member_list;
+use kupari_types::{Digest, MemberSet, MerkleProof};
 
 /// What an aggregator sends to every member instead of a large bundle.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,8 +43,9 @@ pub struct Shard {
 /// What an aggregator asks of a relay.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RelayTask {
-    /// The shard to forward.
-    pub shard: Shard,
-    /// The indexes of the members to forward it to.
-    pub recipients: Range<u16>,
+    /// The shards to forward.
+    #[borsh(deserialize_with = "decode_member_list")]
+    pub shards: Vec<Shard>,
+    /// The members to forward them to.
+    pub recipients: MemberSet,
 }

@@ -13,6 +13,10 @@ use super::TICK_MS;
 /// A link that keeps receiving is still pinged after this many intervals, to measure it.
 const MEASUREMENT_INTERVAL_COUNT: u64 = 2;
 const RECENT_SAMPLE_COUNT: usize = 3;
+/// The interval while the samples are few, or the latest one suggests that the path has become longer.
+const CONFIRMATION_INTERVAL_MS: u64 = 1_000;
+/// With half the known round trip, the least increase that suggests so.
+const MIN_PATH_CHANGE_MS: u64 = 20;
 /// The shortest round trip is remembered for one to two such periods, so a longer route is learned.
 const MIN_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 
@@ -150,8 +154,16 @@ impl PingTracker {
             self.unanswered_ms += TICK_MS;
         } else if self.silence_ms >= timing.interval_ms
             || self.since_ping_ms >= MEASUREMENT_INTERVAL_COUNT * timing.interval_ms
+            || self.since_ping_ms >= CONFIRMATION_INTERVAL_MS && self.needs_confirmation()
         {
             self.request_ping(0);
         }
+    }
+
+    fn needs_confirmation(&self) -> bool {
+        self.recent_samples_ms.len() < RECENT_SAMPLE_COUNT
+            || self.round_trip.is_some_and(|RoundTrip { latest_ms, recent_min_ms, .. }| {
+                latest_ms > recent_min_ms * 3 / 2 + MIN_PATH_CHANGE_MS
+            })
     }
 }

@@ -1,6 +1,6 @@
 //! Relays that drop or alter the bundles that they should forward.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -63,23 +63,27 @@ fn members_fetch_only_if_fewer_shards_arrive_than_decoding_needs() -> Outcome {
 }
 
 #[test]
-fn member_without_shards_gets_the_bundle_from_a_backup() -> Outcome {
+fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> Outcome {
     let mut simulation = start_relaying_network(0)?;
-    let (payee, sources, mut aggregator) = (MemberId(2), Rc::new(Cell::new((0, 0))), None);
-    let counts = sources.clone();
+    let (payee, sources, mut aggregator) = (MemberId(2), Rc::new(RefCell::new(Vec::new())), None);
+    let observed_sources = sources.clone();
     simulation.set_filter(move |from, to, message| {
-        match message {
-            PeerMessage::BundleNotice(..) => aggregator = Some(from),
-            PeerMessage::RelayedBundle(_) if aggregator == Some(from) => counts
-                .update(|(aggregator_count, backup_count)| (aggregator_count + 1, backup_count)),
-            PeerMessage::RelayedBundle(_) => counts
-                .update(|(aggregator_count, backup_count)| (aggregator_count, backup_count + 1)),
-            _ => {}
+        if matches!(message, PeerMessage::BundleNotice(..)) {
+            aggregator = Some(from);
+        }
+        if matches!(message, PeerMessage::RelayedBundle(_))
+            || matches!(message, PeerMessage::CutReply(update) if !update.batches.is_empty())
+        {
+            observed_sources.borrow_mut().push(if aggregator == Some(from) {
+                "aggregator"
+            } else {
+                "peer"
+            });
         }
         to != payee || !matches!(message, PeerMessage::Shard(_))
     });
     simulation.pay_and_wait(MemberId(1), payee)?;
-    assert_eq!(sources.get(), (0, 1));
+    assert_eq!(sources.take(), ["peer"]);
     simulation.finish()
 }
 

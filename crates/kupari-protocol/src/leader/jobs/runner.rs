@@ -34,15 +34,17 @@ impl Leader {
         {
             cost += job.get_cost();
             let result = match job {
-                Job::AnswerCutRequest(indexes) => {
-                    let update = create_update(context, &indexes);
+                Job::AnswerCutRequest(request) => {
+                    let update = create_update(context, &request);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
                     context.send(peer, PeerMessage::CutReply(update));
                     Ok(())
                 }
-                Job::ApplyUpdate(update) => {
-                    self.catch_up.handle_update_applied();
-                    apply_update(context, update)
+                Job::ApplyUpdate(update) => apply_update(context, update),
+                Job::SendBundle(bundle) => {
+                    self.jobs.charge_answer(now_ms, peer, bundle.estimate_size());
+                    context.send(peer, PeerMessage::RelayedBundle(bundle));
+                    Ok(())
                 }
                 Job::AnswerLockQuery { nonce, summary } => {
                     let report = create_lock_report(context, nonce, &summary);

@@ -85,14 +85,21 @@ impl ShardCollector {
     pub fn add_shard(&mut self, received: &ReceivedShard) -> bool {
         let ReceivedShard { shard, matches_root } = received;
         let ShardLayout { root, payload_bytes, data_count, .. } = self.layout;
+        if shard.root != root {
+            return false;
+        }
         if let Some(slot @ None) = self.shards.get_mut(usize::from(shard.proof.leaf_index))
             && shard.bytes.len() == get_shard_bytes(payload_bytes as usize, data_count)
-            && shard.root == root
             && *matches_root.get_or_init(|| shard.proof.verify(hash_shard(&shard.bytes), &root))
         {
             *slot = Some(shard.bytes.to_vec());
         }
         self.shards.iter().flatten().count() >= data_count.into()
+    }
+
+    /// Returns a bit for each shard index that has not arrived.
+    pub fn get_missing_mask(&self) -> u64 {
+        self.shards.iter().enumerate().map(|(index, slot)| u64::from(slot.is_none()) << index).sum()
     }
 
     /// Returns `None` if shards are missing. If their creator cheated, the result depends on which

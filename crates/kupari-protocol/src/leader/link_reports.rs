@@ -1,0 +1,46 @@
+//! Exchanges [`LinkReport`](crate::message::LinkReport)s with the other members.
+
+use kupari_types::MemberId;
+use rand::RngExt;
+
+use super::Leader;
+use super::topology::LocalConditions;
+use crate::message::PeerMessage;
+
+impl Leader {
+    /// Takes the transport's measurements, and publishes this member's report if it is due.
+    pub fn handle_round_trips(&mut self, round_trips_ms: &[(MemberId, u32)]) {
+        let context = &mut self.context;
+        for &(peer, round_trip_ms) in round_trips_ms {
+            context.topology.set_round_trip(peer, round_trip_ms);
+        }
+        // A comparison with a few peers says little, and would use up the limited reports.
+        if !context.has_quorum_connected() {
+            return;
+        }
+        let conditions = LocalConditions {
+            connected_peer_count: context.peers.connected_count() - 1,
+            is_overloaded: self.catch_up.requests.is_overloaded(),
+            is_turn_near: self
+                .ranking
+                .iter_usable(context)
+                .skip(1)
+                .take(2)
+                .any(|next| next == context.member),
+        };
+        let (now_ms, nonce) = (context.now_ms(), context.rng.random());
+        if let Some(report) =
+            self.link_reporter.poll_report(now_ms, &mut context.topology, conditions, nonce)
+        {
+            tracing::debug!(quality = ?report.quality, report.broadcast_delay_ms, "reporting the links");
+            context.broadcast(PeerMessage::LinkReport { report, nonce: Some(nonce) });
+        }
+    }
+
+    /// Gives a newly connected `peer` the report that it has missed.
+    pub(super) fn resend_link_report(&mut self, peer: MemberId) {
+        if let Some(report) = self.context.topology.get_report(self.context.member).cloned() {
+            self.context.send(peer, PeerMessage::LinkReport { report, nonce: None });
+        }
+    }
+}
