@@ -67,6 +67,8 @@ pub enum Behavior {
     CloseAccount,
     /// Endorses promptly, but drops or alters every shard that it relays, and answers no fetch.
     SabotageRelaying,
+    /// Reports random distances and link qualities, other ones to each member.
+    LieAboutLinks,
     /// Repeats cheap requests for costly answers. Only a process does: the simulator has no costs.
     FloodRequests,
 }
@@ -93,6 +95,7 @@ impl Behavior {
         Self::Flood,
         Self::CloseAccount,
         Self::SabotageRelaying,
+        Self::LieAboutLinks,
     ];
 }
 

@@ -9,6 +9,7 @@ use crate::SimulationRng;
 use crate::byzantine::Behavior;
 use crate::client::AMOUNT_UNIT;
 use crate::faults::FaultKind;
+use crate::links::NetworkShape;
 
 /// The largest difference between a node's Unix time and the ledger's.
 pub(crate) const MAX_CLOCK_SKEW_MS: u64 = 15_000;
@@ -21,6 +22,8 @@ pub struct Config {
     pub(crate) parameters: Parameters,
     pub(crate) tuning: Tuning,
     pub(crate) network: NetworkConfig,
+    /// The distances and bandwidths between members. Without one, `network` alone applies.
+    pub(crate) shape: Option<NetworkShape>,
     pub(crate) max_sync_ms: u64,
     /// The share of steps after which a node's thread is descheduled for a while.
     pub(crate) stall_probability: f64,
@@ -50,7 +53,7 @@ pub(crate) struct NetworkConfig {
     pub long_delay_probability: f64,
 }
 
-fn choose<T: Clone>(rng: &mut SimulationRng, options: &[T]) -> T {
+pub(crate) fn choose<T: Clone>(rng: &mut SimulationRng, options: &[T]) -> T {
     options.choose(rng).expect("options is not empty").clone()
 }
 
@@ -105,6 +108,7 @@ impl Config {
                 duplication_probability: 0.0,
                 long_delay_probability: 0.0,
             },
+            shape: None,
             max_sync_ms: 3,
             stall_probability: 0.0,
             max_follow_up_count: 0,
@@ -143,6 +147,10 @@ impl Config {
         config.parameters.closing_window_blocks = if can_close { window_ms / 1_000 } else { 16 };
         config.stall_probability = choose(rng, &[0.0, 0.0, 0.01, 0.1]);
         config.max_follow_up_count = choose(rng, &[0, 2, 12]);
+        if let Some(load_kbit_s) = choose(rng, &[None, None, None, Some(20), Some(200)]) {
+            let load_kbit_s = load_kbit_s * member_count.div_ceil(10) as u64;
+            config.shape = Some(NetworkShape::from_rng(rng, member_count, load_kbit_s));
+        }
         config
     }
 

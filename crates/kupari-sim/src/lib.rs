@@ -15,6 +15,8 @@ mod disk;
 mod faults;
 mod host;
 mod ledger;
+mod links;
+mod load;
 mod network;
 mod progress;
 mod queue;
@@ -25,6 +27,8 @@ mod simulation;
 
 pub use byzantine::{Behavior, Corrupter, Observations, is_censored};
 pub use config::Config;
+pub use links::NetworkPreset;
+pub use load::{LoadOptions, check_recovery, measure_load};
 pub use report::{Check, Report, Violation};
 pub use simulation::run_simulation;
 

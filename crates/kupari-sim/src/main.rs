@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::{Parser, Subcommand};
-use kupari_sim::{Config, Report, run_simulation};
+use kupari_sim::{Config, LoadOptions, Report, check_recovery, measure_load, run_simulation};
 use tracing::Level;
 
 #[global_allocator]
@@ -19,6 +19,9 @@ struct Arguments {
     /// The committee size. By default each seed chooses 4, 5, 7 or 10.
     #[arg(long, global = true, value_parser = clap::value_parser!(u16).range(2..=1024))]
     members: Option<u16>,
+    /// Instead of faults, each seed draws an uneven network under load, and an overload or outage.
+    #[arg(long, global = true)]
+    congestion: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -35,6 +38,8 @@ enum Command {
         #[arg(long, default_value = "info")]
         level: Level,
     },
+    /// Measures finality on links with distance, bandwidth and loss. The default is 300 members.
+    Load(LoadOptions),
 }
 
 #[derive(clap::Args)]
@@ -63,14 +68,26 @@ struct Summary {
     report: Report,
 }
 
-fn run_seed(seed: u64, member_count: Option<usize>) -> Result<Report, String> {
-    match catch_unwind(|| run_simulation(Config::from_seed(seed, member_count))) {
+fn run_seed(
+    seed: u64,
+    member_count: Option<usize>,
+    has_congestion: bool,
+) -> Result<Report, String> {
+    let run = || match has_congestion {
+        true => check_recovery(seed, member_count),
+        false => run_simulation(Config::from_seed(seed, member_count)),
+    };
+    match catch_unwind(run) {
         Ok(result) => result.map_err(|violation| violation.to_string()),
         Err(_) => Err("Panic: see the standard error stream".to_owned()),
     }
 }
 
-fn run_seeds(arguments: &RunArguments, member_count: Option<usize>) -> Summary {
+fn run_seeds(
+    arguments: &RunArguments,
+    member_count: Option<usize>,
+    has_congestion: bool,
+) -> Summary {
     let (start, started_count) = (Instant::now(), AtomicU64::new(0));
     let summary = Mutex::new(Summary::default());
     let run_worker = || {
@@ -80,7 +97,7 @@ fn run_seeds(arguments: &RunArguments, member_count: Option<usize>) -> Summary {
                 return;
             }
             let seed = arguments.first_seed.wrapping_add(offset);
-            let result = run_seed(seed, member_count);
+            let result = run_seed(seed, member_count, has_congestion);
             let mut summary = summary.lock().expect("run_seed catches panics");
             match result {
                 Ok(report) => {
@@ -105,11 +122,11 @@ fn run_seeds(arguments: &RunArguments, member_count: Option<usize>) -> Summary {
 }
 
 fn main() -> ExitCode {
-    let Arguments { members, command } = Arguments::parse();
+    let Arguments { members, congestion, command } = Arguments::parse();
     let member_count = members.map(usize::from);
     let is_success = match command {
         Command::Run(arguments) => {
-            let summary = run_seeds(&arguments, member_count);
+            let summary = run_seeds(&arguments, member_count, congestion);
             summary.report.counts.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
             println!("{} seeds passed, {} failed", summary.passed_count, summary.failed_count);
             summary.failed_count == 0
@@ -117,10 +134,16 @@ fn main() -> ExitCode {
         Command::Replay { seed, level } => {
             let logger = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
             logger.log_internal_errors(false).without_time().with_target(false).init();
-            println!("{:?}", Config::from_seed(seed, member_count));
-            let result = run_seed(seed, member_count);
+            if !congestion {
+                println!("{:?}", Config::from_seed(seed, member_count));
+            }
+            let result = run_seed(seed, member_count, congestion);
             println!("{result:?}");
             result.is_ok()
+        }
+        Command::Load(options) => {
+            println!("{}", measure_load(&options, member_count.unwrap_or(300)).join("\n"));
+            true
         }
     };
     if is_success { ExitCode::SUCCESS } else { ExitCode::FAILURE }

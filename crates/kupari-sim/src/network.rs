@@ -1,5 +1,7 @@
 //! Connections between nodes, and the loss, duplication and delay of their messages.
 
+mod shaped;
+
 use std::collections::BTreeMap;
 
 use kupari_protocol::{Input, MAX_PEER_MESSAGE_BYTES, PeerMessage, SiblingMessage};
@@ -8,6 +10,7 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::ReplicaId;
 use rand::RngExt;
 
+pub(crate) use self::shaped::Envelope;
 use crate::Config;
 use crate::config::NetworkConfig;
 use crate::host::{HostId, ProcessId};
@@ -27,6 +30,8 @@ pub(crate) struct Network {
     pub filter: Option<MessageFilter>,
     /// Lets a scenario see what siblings send each other.
     pub sibling_observer: Option<SiblingObserver>,
+    /// If the run has a network shape, peer messages cross these links before anything else happens to them.
+    shaped_links: Option<crate::links::Links<Envelope>>,
     is_refresh_scheduled: bool,
 }
 
@@ -85,6 +90,7 @@ impl Network {
             partitions: BTreeMap::new(),
             filter: None,
             sibling_observer: None,
+            shaped_links: None,
             is_refresh_scheduled: false,
         }
     }
@@ -184,10 +190,7 @@ impl Simulation {
         if self.network.filter.as_mut().is_none_or(|filter| filter(from, to, &message))
             && !self.is_censored(from, to, &message)
         {
-            self.transmit(sender, receiver, delay_ms, || Input::PeerMessage {
-                from,
-                message: message.clone(),
-            });
+            self.send_envelope(sender, Envelope { receiver, message, delay_ms });
         }
     }
 

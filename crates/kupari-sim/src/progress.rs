@@ -61,6 +61,7 @@ impl Simulation {
             })
         })?;
         self.report.add_count("seconds after healing", (self.queue.now_ms() - healed_ms) / 1_000);
+        self.check_backlogs_drain()?;
         honest_members.iter().try_for_each(|&member| self.check_final_chain(member))
     }
 

@@ -18,6 +18,11 @@ impl<E> EventQueue<E> {
         self.now_ms
     }
 
+    /// Returns the time of the next event, or `u64::MAX`.
+    pub fn get_next_ms(&self) -> u64 {
+        self.events.keys().next().copied().unwrap_or(u64::MAX)
+    }
+
     pub fn schedule(&mut self, delay_ms: u64, event: E) {
         self.events.entry(self.now_ms + delay_ms).or_default().push_back(event);
     }

@@ -29,6 +29,8 @@ pub enum Check {
     Durability,
     /// Once faults end, every payment finishes, reaches its feed and settles.
     Progress,
+    /// Once an overload or outage ends, the queues of the links drain and finality is normal again.
+    Backlog,
     /// A node neither fails, spins, oversteps a message limit nor bans an honest member.
     NodeContract,
 }

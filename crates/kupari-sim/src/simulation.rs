@@ -16,7 +16,8 @@ use crate::crypto::{SimulatedVerifier, create_member_record};
 use crate::faults::Repair;
 use crate::host::{Host, HostId, ProcessId};
 use crate::ledger::Ledger;
-use crate::network::Network;
+use crate::links::LinkOutput;
+use crate::network::{Envelope, Network};
 use crate::queue::EventQueue;
 use crate::report::Outcome;
 use crate::{Config, Report, SimulationRng, Violation};
@@ -31,6 +32,7 @@ pub(crate) enum Event {
     /// The oldest writes of the process, this many, become durable.
     SyncDisk(ProcessId, usize),
     RefreshLinks,
+    LinkOutput(Box<LinkOutput<Envelope>>),
     ProduceBlock,
     SubmitTransaction(Box<SignedTransaction>),
     RunClient(GroupId),
@@ -123,6 +125,7 @@ impl Simulation {
         for member in committee.members().chain(twins.collect::<Vec<_>>()) {
             simulation.add_group(member)?;
         }
+        simulation.create_shaped_links();
         simulation.queue.schedule(0, Event::ProduceBlock);
         simulation.queue.schedule(0, Event::RunAdversary);
         Ok(simulation)
@@ -142,7 +145,7 @@ impl Simulation {
     /// Handles the events of the next `duration_ms`.
     pub fn run_for(&mut self, duration_ms: u64) -> Outcome {
         let end_ms = self.queue.now_ms() + duration_ms;
-        while let Some(event) = self.queue.pop_until(end_ms) {
+        while let Some(event) = self.pop_event(end_ms) {
             let time_ms = self.queue.now_ms();
             let _span = tracing::info_span!("at", ms = time_ms).entered();
             self.handle_event(event).map_err(|Violation { check, detail }| Violation {
@@ -159,6 +162,7 @@ impl Simulation {
             Event::Wake(process) => self.wake_process(process)?,
             Event::SyncDisk(process, count) => self.complete_sync(process, count),
             Event::RefreshLinks => self.refresh_links(),
+            Event::LinkOutput(output) => self.handle_link_output(*output),
             Event::ProduceBlock => self.produce_block()?,
             Event::SubmitTransaction(signed) => self.admit_transaction(*signed)?,
             Event::RunClient(group) => self.run_client(group),

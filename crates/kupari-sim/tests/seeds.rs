@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kupari_sim::{Config, Report, run_simulation};
+use kupari_sim::{Config, Report, check_recovery, run_simulation};
 
 fn run_seed(seed: u64, member_count: Option<usize>) -> Report {
     run_simulation(Config::from_seed(seed, member_count))
@@ -43,4 +43,11 @@ fn seed_replays_exactly() {
         report
     });
     assert_ne!(reports[0].fingerprint, reports[1].fingerprint);
+}
+
+#[test]
+fn uneven_networks_recover_from_overload_and_outage() {
+    for seed in 0..8 {
+        check_recovery(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::Objection;
+use kupari_protocol::message::{Distance, LinkQuality, Objection};
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::mutate_bytes;
@@ -159,6 +159,14 @@ impl<R: Rng> Corrupter<'_, R> {
                 let conflict = conflicting.map(|conflicting| conflicting.signed().clone());
                 let objections = vec![Objection { payer: batch.header().payer, conflict }];
                 *message = PeerMessage::Refuse { root: *root, objections };
+            }
+            (Behavior::LieAboutLinks, PeerMessage::LinkReport { report, .. }) => {
+                use LinkQuality::{Distant, Good, LowBandwidth, Overloaded};
+                let (report, max_ms) = (Arc::make_mut(report), *[1, 1_000].choose(self.rng)?);
+                report.distances.fill_with(|| Distance::from_ms(self.rng.random_range(0..max_ms)));
+                report.broadcast_delay_ms = *[0, u16::MAX].choose(self.rng)?;
+                report.quality =
+                    *[Good, Good, Distant, LowBandwidth, Overloaded].choose(self.rng)?;
             }
             (Behavior::MutateMessages, PeerMessage::Submit(batch)) if self.rng.random_bool(0.3) => {
                 let other = self.observations.batches.choose(self.rng)?;

@@ -1,0 +1,279 @@
+//! Measures finality under a steady load, on [`Links`] with distance, bandwidth and loss.
+//!
+//! Each member is one real [`Node`] with a client. Nodes do not fail and no promise is checked,
+//! which lets 300 members run at thousands of payments per second. Computation takes no time.
+
+mod runs;
+#[cfg(test)]
+mod tests;
+mod workload;
+
+use std::collections::BTreeMap;
+
+use kupari_contract::MemoryLedger;
+use kupari_protocol::api::{Cursor, EventBody, EventStart, Request, Response};
+use kupari_protocol::history::MemoryHistory;
+use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::ledger::LedgerUpdate;
+use kupari_types::{MemberId, Time};
+use rand::{RngExt, SeedableRng};
+
+pub use self::runs::{LoadOptions, check_recovery, measure_load};
+use self::workload::{Finality, Payment, Workload};
+use crate::crypto::RecordingSigner;
+use crate::links::{LinkOutput, Links, NetworkShape};
+use crate::queue::EventQueue;
+use crate::simulation::{START_UNIX_MS, create_committee};
+use crate::{Config, SimulationRng};
+
+const CLIENT_INTERVAL_MS: u64 = 5;
+/// A sync with a sibling, on the machines of `docs/many-machines.md`.
+const SYNC_MS: std::ops::RangeInclusive<u64> = 8..=18;
+/// What the API sends for one payment, at the payer and at the payee.
+const PAYER_API_BYTES: usize = 650;
+const PAYEE_API_BYTES: usize = 300;
+
+/// Returns what a member sends instead of a message. Takes the sender and the receiver.
+type MessageRewriter = Box<dyn FnMut(usize, usize, PeerMessage) -> Option<PeerMessage>>;
+
+struct Member {
+    node: Node<MemoryHistory>,
+    inbox: Vec<Input>,
+    deadline_ms: u64,
+    write_count: u64,
+    syncing_count: u64,
+    sync_end_ms: u64,
+    cursor: Cursor,
+    /// The id of the open call for events.
+    feed_request_id: Option<u64>,
+}
+
+struct LoadSimulation {
+    /// Payments per second.
+    rate: u64,
+    rewriter: Option<MessageRewriter>,
+    links: Links<PeerMessage>,
+    /// A member's index is also its host's.
+    members: Vec<Member>,
+    ledger: MemoryLedger,
+    block_interval_ms: u64,
+    workload: Workload,
+    delayed_inputs: EventQueue<(usize, Input)>,
+    request_count: u64,
+    now_ms: u64,
+    rng: SimulationRng,
+}
+
+impl LoadSimulation {
+    /// Starts the members, and runs without load until they have opened their chains and measured
+    /// their links.
+    fn start(seed: u64, member_count: usize, shape: NetworkShape) -> Self {
+        let mut config = Config::create_fault_free(seed, member_count);
+        config.members.iter_mut().for_each(|member| member.deposit = 1 << 40);
+        config.parameters.block_interval_ms = 5_000;
+        config.parameters.settlement_interval_ms = 3_600_000;
+        // Bundles of the same size are relayed at any member count.
+        config.tuning.max_direct_bytes = config.tuning.max_direct_bytes * member_count / 300;
+        let (committee, mut rng) = (create_committee(&config), SimulationRng::seed_from_u64(seed));
+        let create_member = |member: MemberId| {
+            let (seed, tuning) = (rng.random(), config.tuning.clone());
+            let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
+            let (signer, (log, history)) = (RecordingSigner::new(member), Default::default());
+            let node = Node::new(options, committee.clone(), signer, log, history, create_time(0));
+            Member {
+                node: node.expect("an empty disk is valid"),
+                inbox: Vec::new(),
+                deadline_ms: 0,
+                write_count: 0,
+                syncing_count: 0,
+                sync_end_ms: 0,
+                cursor: Cursor::default(),
+                feed_request_id: None,
+            }
+        };
+        let mut simulation = Self {
+            rate: 0,
+            rewriter: None,
+            members: committee.members().map(create_member).collect(),
+            links: Links::new(shape, &Vec::from_iter(0..member_count), rng.random()),
+            ledger: MemoryLedger::new(committee),
+            block_interval_ms: config.parameters.block_interval_ms,
+            workload: Workload::new(member_count, rng.random()),
+            delayed_inputs: EventQueue::new(),
+            request_count: 0,
+            now_ms: 0,
+            rng,
+        };
+        simulation.run_for(2_000);
+        simulation.set_connectivity(|_, _| true);
+        simulation.run_for(12_000);
+        simulation
+    }
+
+    /// Opens and closes connections, so that exactly the pairs that `can_connect` selects have one.
+    fn set_connectivity(&mut self, can_connect: impl Fn(usize, usize) -> bool) {
+        for second in 0..self.members.len() {
+            for first in 0..second {
+                match (self.links.is_connected(first, second), can_connect(first, second)) {
+                    (false, true) => self.links.connect_hosts(first, second),
+                    (true, false) => self.links.disconnect_hosts(first, second),
+                    _ => continue,
+                }
+                self.report_link([first, second]);
+            }
+        }
+    }
+
+    fn report_link(&mut self, [first, second]: [usize; 2]) {
+        let is_connected = self.links.is_connected(first, second);
+        for (local, remote) in [(first, second), (second, first)] {
+            let member = MemberId(remote as u16);
+            self.members[local].inbox.push(Input::PeerLink { member, is_connected });
+        }
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        for now_ms in self.now_ms..self.now_ms + duration_ms {
+            self.deliver_inputs();
+            if now_ms.is_multiple_of(self.block_interval_ms) {
+                self.ledger.produce_block(START_UNIX_MS + now_ms);
+                let view = self.ledger.view().clone();
+                let input = Input::LedgerUpdate(LedgerUpdate { view, entries: Vec::new() });
+                self.members.iter_mut().for_each(|member| member.inbox.push(input.clone()));
+            }
+            if now_ms.is_multiple_of(CLIENT_INTERVAL_MS) {
+                self.run_clients();
+            }
+            (0..self.members.len()).for_each(|index| self.run_member(index));
+            self.now_ms += 1;
+        }
+    }
+
+    fn deliver_inputs(&mut self) {
+        while let Some((index, input)) = self.delayed_inputs.pop_until(self.now_ms) {
+            self.members[index].inbox.push(input);
+        }
+        while let Some(output) = self.links.poll_output(self.now_ms) {
+            match output {
+                LinkOutput::Message { from, to, payload: message } => {
+                    let from = MemberId(from as u16);
+                    self.members[to].inbox.push(Input::PeerMessage { from, message });
+                }
+                LinkOutput::RoundTrips { host, round_trips_ms } => {
+                    let by_peer =
+                        round_trips_ms.into_iter().map(|(peer, ms)| (MemberId(peer as u16), ms));
+                    self.members[host].inbox.push(Input::RoundTrips(by_peer.collect()));
+                }
+                LinkOutput::Reconnected(hosts) => self.report_link(hosts),
+            }
+        }
+    }
+
+    fn run_clients(&mut self) {
+        for (payer, payments) in
+            self.workload.create_payments(self.now_ms, CLIENT_INTERVAL_MS, self.rate)
+        {
+            self.links.occupy_uplink(payer, payments.len() * PAYER_API_BYTES);
+            self.send_request(payer, Request::Submit { payments, wait_ms: 0 });
+        }
+        for index in 0..self.members.len() {
+            if self.members[index].feed_request_id.is_none() {
+                let after = EventStart::Cursor(self.members[index].cursor);
+                let request = Request::GetEvents { after, limit: 1_000, wait_ms: 10_000 };
+                self.members[index].feed_request_id = Some(self.send_request(index, request));
+            }
+        }
+    }
+
+    fn send_request(&mut self, index: usize, request: Request) -> u64 {
+        self.request_count += 1;
+        self.members[index].inbox.push(Input::Request { id: self.request_count, request });
+        self.request_count
+    }
+
+    fn run_member(&mut self, index: usize) {
+        let now = create_time(self.now_ms);
+        while let member = &mut self.members[index]
+            && (!member.inbox.is_empty() || member.deadline_ms <= self.now_ms)
+        {
+            let _span = tracing::info_span!("at", ms = self.now_ms, member = index).entered();
+            let result =
+                member.inbox.drain(..).try_for_each(|input| member.node.handle(now, input));
+            result
+                .and_then(|()| member.node.advance(now))
+                .expect("a history in memory cannot fail");
+            member.deadline_ms = member.node.get_deadline_ms();
+            while let Some(effect) = self.members[index].node.poll_effect() {
+                self.perform_effect(index, effect);
+            }
+        }
+        let member = &mut self.members[index];
+        if member.write_count > member.syncing_count && self.now_ms >= member.sync_end_ms {
+            let (count, delay_ms) = (member.write_count, self.rng.random_range(SYNC_MS));
+            (member.syncing_count, member.sync_end_ms) = (count, self.now_ms + delay_ms);
+            self.delayed_inputs.schedule(delay_ms, (index, Input::WritesCompleted { count }));
+        }
+    }
+
+    fn perform_effect(&mut self, index: usize, effect: Effect) {
+        let member = &mut self.members[index];
+        match effect {
+            Effect::SendPeer { to, message } => self.send_message(index, [to.index()], &message),
+            Effect::Broadcast(message) => self.send_message(index, 0..self.members.len(), &message),
+            Effect::Write(_) => member.write_count += 1,
+            Effect::CheckPage(check) => member.inbox.push(Input::PageChecked(check.run())),
+            Effect::Respond { id, result } => {
+                member.feed_request_id.take_if(|feed_id| *feed_id == id);
+                let Ok(Response::Events { events, .. }) = result else { return };
+                for event in events {
+                    member.cursor = event.cursor;
+                    if let EventBody::Received { remittance: Some(remittance), .. } = event.body {
+                        self.workload.record_event(self.now_ms, &remittance);
+                        self.links.occupy_uplink(index, PAYEE_API_BYTES);
+                    }
+                }
+            }
+            // A member has no sibling, and a run ends before its first settlement.
+            _ => {}
+        }
+    }
+
+    fn send_message(
+        &mut self,
+        from: usize,
+        recipients: impl IntoIterator<Item = usize>,
+        message: &PeerMessage,
+    ) {
+        let original_bytes = get_encoded_size(message);
+        for to in recipients {
+            let sent = match &mut self.rewriter {
+                Some(rewrite) => {
+                    rewrite(from, to, message.clone()).map(|sent| (get_encoded_size(&sent), sent))
+                }
+                None => Some((original_bytes, message.clone())),
+            };
+            if let Some((byte_count, sent)) = sent {
+                tracing::debug!(to, byte_count, name = sent.get_traffic().name);
+                self.links.send_message([from, to], sent.get_traffic(), byte_count, sent);
+            }
+        }
+    }
+
+    fn compute_finality(&self, is_selected: impl Fn(&Payment) -> bool) -> Finality {
+        self.workload.compute_finality(self.now_ms, is_selected)
+    }
+
+    /// Returns the bytes that all members have sent since the previous call, by message type.
+    fn take_sent_bytes(&mut self) -> BTreeMap<&'static str, u64> {
+        let mut totals = BTreeMap::new();
+        for (name, counters) in self.links.take_counters().flatten() {
+            *totals.entry(name).or_default() += counters.sent_bytes;
+        }
+        totals
+    }
+}
+
+fn create_time(monotonic_ms: u64) -> Time {
+    Time { monotonic_ms, unix_ms: START_UNIX_MS + monotonic_ms }
+}

@@ -1,0 +1,158 @@
+//! The two kinds of run under load: a measurement on a named network, and a check that a random
+//! network recovers from a random disturbance.
+
+use std::collections::BTreeMap;
+
+use rand::{RngExt, SeedableRng};
+
+use super::LoadSimulation;
+use crate::config::choose;
+use crate::links::{NetworkPreset, NetworkShape};
+use crate::report::require;
+use crate::{Report, SimulationRng, Violation};
+
+const WINDOW_MS: u64 = 10_000;
+/// The time after a disturbance from which finality must be normal, and after the load by which
+/// every payment must have arrived.
+const RECOVERY_MS: u64 = 5_000;
+/// The peak load: 6,000 payments per second among 300 members, whose bundles take 1.5 Mbit/s.
+pub(super) const RATE_PER_MEMBER: u64 = 20;
+pub(super) const LOAD_KBIT_S_PER_MEMBER: u64 = 5;
+
+/// The parameters of [`measure_load`].
+#[derive(Clone, Debug, clap::Args)]
+pub struct LoadOptions {
+    /// The links.
+    #[arg(long, value_enum, default_value = "uniform")]
+    pub network: NetworkPreset,
+    /// Payments per second.
+    #[arg(long, default_value_t = 6_000, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    pub rate: u64,
+    /// The simulated seconds of load.
+    #[arg(long, default_value_t = 40)]
+    pub seconds: u16,
+    /// Offers 10 times the rate for 2 s of every 20 s.
+    #[arg(long)]
+    pub bursts: bool,
+    /// Decides the payments, the losses and the order of the aggregators.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+/// Offers a load to `member_count` members, and returns the lines of a report.
+pub fn measure_load(options: &LoadOptions, member_count: usize) -> Vec<String> {
+    let shape = NetworkShape::from_preset(options.network, member_count);
+    let mut simulation = LoadSimulation::start(options.seed, member_count, shape);
+    let (start_ms, mut peak_bytes) = (simulation.now_ms, BTreeMap::<_, u64>::new());
+    simulation.take_sent_bytes();
+    for second in 0..options.seconds {
+        let is_burst = options.bursts && (10..12).contains(&(second % 20));
+        simulation.rate = options.rate * if is_burst { 10 } else { 1 };
+        simulation.run_for(1_000);
+        for (name, byte_count) in simulation.take_sent_bytes() {
+            let peak = peak_bytes.entry(name).or_default();
+            *peak = byte_count.max(*peak);
+        }
+    }
+    let window_starts_ms = (start_ms..simulation.now_ms).step_by(WINDOW_MS as usize);
+    simulation.rate = 0;
+    simulation.run_for(RECOVERY_MS);
+    let window_p99s_ms = window_starts_ms.map(|start_ms| {
+        let window_ms = start_ms..start_ms + WINDOW_MS;
+        simulation.compute_finality(|payment| window_ms.contains(&payment.scheduled_ms)).p99_ms
+    });
+    let mut lines = vec![
+        format!("finality: {}", simulation.compute_finality(|_| true)),
+        format!("p99 in ms by 10 s window: {:?}", Vec::from_iter(window_p99s_ms)),
+    ];
+    let shape = &simulation.links.shape;
+    lines.extend((0..shape.paths.len()).map(|site| {
+        let finality = simulation.compute_finality(|payment| {
+            [payment.payer, payment.payee].map(|member| shape.get_site(member)) == [site; 2]
+        });
+        format!("within site {}: {finality}", site + 1)
+    }));
+    peak_bytes.retain(|_, byte_count| *byte_count >= 100_000);
+    let describe_peak =
+        |(name, byte_count)| format!("peak of {name}: {:.1} MB/s", byte_count as f64 / 1e6);
+    lines.extend(peak_bytes.into_iter().map(describe_peak));
+    lines
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Disturbance {
+    /// 30 times the load.
+    Overload,
+    SiteOutage,
+    /// The paths of one site carry less than the load.
+    SiteCongestion,
+    /// A fifth of the machines carry less than the load.
+    MachineCongestion,
+}
+
+/// Runs the peak load on an uneven network that `seed` draws, and disturbs it for some seconds.
+/// Requires normal finality from 5 s after the disturbance, and no backlog 5 s after the load.
+pub fn check_recovery(seed: u64, member_count: Option<usize>) -> Result<Report, Violation> {
+    let rng = &mut SimulationRng::seed_from_u64(!seed);
+    let member_count = member_count.unwrap_or(choose(rng, &[25, 31, 40]));
+    // A cycle can be five times as short as on three sites, which adds headers to the bundles.
+    let load_kbit_s = 2 * LOAD_KBIT_S_PER_MEMBER * member_count as u64;
+    let shape = NetworkShape::from_rng(rng, member_count, load_kbit_s);
+    tracing::info!(?shape);
+    let mut simulation = LoadSimulation::start(seed, member_count, shape.clone());
+    let rate = RATE_PER_MEMBER * member_count as u64;
+    simulation.rate = rate;
+    simulation.run_for(WINDOW_MS);
+    // Later payments may still be under way when the disturbance begins.
+    let normal_end_ms = simulation.now_ms - 3_000;
+
+    use Disturbance::{MachineCongestion, Overload, SiteCongestion, SiteOutage};
+    let disturbance = choose(rng, &[Overload, SiteOutage, SiteCongestion, MachineCongestion]);
+    let site = shape.get_site(rng.random_range(0..member_count));
+    let duration_ms =
+        rng.random_range(1_000..if matches!(disturbance, Overload) { 3_000 } else { 12_000 });
+    let links = &mut simulation.links.shape;
+    match disturbance {
+        Overload => simulation.rate *= 30,
+        SiteOutage => simulation.set_connectivity(|first, second| {
+            (shape.get_site(first) == site) == (shape.get_site(second) == site)
+        }),
+        SiteCongestion => (0..shape.paths.len()).filter(|&other| other != site).for_each(|other| {
+            links.paths[site][other].site_kbit_s = Some(load_kbit_s / 2);
+            links.paths[other][site].site_kbit_s = Some(load_kbit_s / 2);
+        }),
+        MachineCongestion => {
+            links
+                .machines
+                .iter_mut()
+                .step_by(5)
+                .for_each(|machine| machine.kbit_s = load_kbit_s / 2);
+        }
+    }
+    tracing::info!(ms = simulation.now_ms, ?disturbance, site, duration_ms);
+    simulation.run_for(duration_ms);
+    (simulation.rate, simulation.links.shape) = (rate, shape);
+    simulation.set_connectivity(|_, _| true);
+    let recovered_ms = simulation.now_ms + RECOVERY_MS;
+    simulation.run_for(2 * RECOVERY_MS);
+    simulation.rate = 0;
+    simulation.run_for(RECOVERY_MS);
+
+    let normal = simulation.compute_finality(|payment| payment.scheduled_ms < normal_end_ms);
+    let recovered = simulation.compute_finality(|payment| payment.scheduled_ms >= recovered_ms);
+    let overall = simulation.compute_finality(|_| true);
+    require!(normal.p99_ms < 2_000, Backlog, "finality before the disturbance is {normal}");
+    // Aggregators differ in their distances, and one lost packet costs up to 500 ms.
+    require!(
+        recovered.p99_ms <= normal.p99_ms * 3 / 2 + 500 && overall.unfinished_count == 0,
+        Backlog,
+        "finality is {normal} before {disturbance:?}, {recovered} after it, and {overall} overall"
+    );
+    for member in 0..member_count {
+        let byte_count = simulation.links.count_backlog_bytes(member);
+        require!(byte_count == 0, Backlog, "member {member} still queues {byte_count} bytes");
+    }
+    let mut report = Report::default();
+    report.add_count("payment received", overall.payment_count as u64);
+    Ok(report)
+}

@@ -1,0 +1,79 @@
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use super::runs::{LOAD_KBIT_S_PER_MEMBER, RATE_PER_MEMBER};
+use super::*;
+use crate::links::Path;
+
+const MEMBER_COUNT: usize = 31;
+const LOAD_KBIT_S: u64 = LOAD_KBIT_S_PER_MEMBER * MEMBER_COUNT as u64;
+
+/// Returns sites of `sizes` members in member order, with 80 ms between them.
+fn create_shape(sizes: &[usize]) -> NetworkShape {
+    let sites: Vec<_> =
+        sizes.iter().enumerate().flat_map(|(site, &size)| vec![site; size]).collect();
+    assert_eq!(sites.len(), MEMBER_COUNT);
+    NetworkShape::new(&sites, |_, _| Path { round_trip_ms: 80, ..Path::default() })
+}
+
+fn start_load(shape: NetworkShape) -> LoadSimulation {
+    let mut simulation = LoadSimulation::start(0, MEMBER_COUNT, shape);
+    simulation.rate = RATE_PER_MEMBER * MEMBER_COUNT as u64;
+    simulation
+}
+
+impl LoadSimulation {
+    /// Runs for `duration_ms`, and returns the distinct values that `select` gives for the messages.
+    fn collect_messages<T: Ord + 'static>(
+        &mut self,
+        duration_ms: u64,
+        select: impl Fn(usize, usize, &PeerMessage) -> Option<T> + 'static,
+    ) -> BTreeSet<T> {
+        let values = Rc::new(RefCell::new(BTreeSet::new()));
+        let collected = values.clone();
+        self.rewriter = Some(Box::new(move |from, to, message| {
+            collected.borrow_mut().extend(select(from, to, &message));
+            Some(message)
+        }));
+        self.run_for(duration_ms);
+        self.rewriter = None;
+        values.take()
+    }
+
+    /// Returns the finality of the selected payments of the next `duration_ms`.
+    fn measure_finality(
+        &mut self,
+        duration_ms: u64,
+        is_selected: impl Fn(&Payment) -> bool,
+    ) -> Finality {
+        let start_ms = self.now_ms;
+        self.run_for(duration_ms);
+        let finality = self
+            .compute_finality(|payment| payment.scheduled_ms >= start_ms && is_selected(payment));
+        assert!(finality.payment_count >= 20, "{finality}");
+        finality
+    }
+}
+
+#[test]
+fn relays_and_turns_follow_links_that_change_under_load() {
+    let mut simulation = start_load(create_shape(&[MEMBER_COUNT]));
+    let mut shape = create_shape(&[12, 9, 5, 5]);
+    for (far_site, site) in
+        [2, 3].into_iter().flat_map(|far_site| (0..far_site).map(move |site| (far_site, site)))
+    {
+        shape.paths[site][far_site].round_trip_ms = 200;
+        shape.paths[far_site][site].round_trip_ms = 200;
+    }
+    simulation.links.shape = shape.clone();
+    simulation.run_for(10_000);
+    let observed = simulation.collect_messages(50_000, move |from, to, message| match message {
+        PeerMessage::Shard(_) => {
+            Some(("shard stays in its site", shape.get_site(from) == shape.get_site(to)))
+        }
+        PeerMessage::BundleNotice(..) => Some(("aggregator is near", shape.get_site(from) < 2)),
+        _ => None,
+    });
+    assert_eq!(observed, [("aggregator is near", true), ("shard stays in its site", true)].into());
+}
