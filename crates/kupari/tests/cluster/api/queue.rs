@@ -147,7 +147,7 @@ async fn command_line_schedules_a_payment_and_the_rows_of_a_run() {
 
     let path = cluster.directory().join("run.csv");
     let text = "id,payee,amount,invoice,priority,process_after,metadata.order\n\
-                a,member-1,1,88,low,2999-01-01T02:00+02:00,7\nb,member-2,2,89,high,,\n";
+                a,member-1,1.00,88,low,2999-01-01T02:00+02:00,7\nb,member-2,2.00,89,high,,\n";
     std::fs::write(&path, text).unwrap();
     let output = expect_success(
         cluster.run_as_member(0, &format!("pay --yes --file {}", path.display())).await,
