@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::{fs, io};
 
+use crate::{PUBLIC_MODE, replace_file};
+
 /// The name of the file. It holds a decimal integer in every version.
 pub const FORMAT_FILE: &str = "format-version";
 
@@ -11,10 +13,10 @@ pub fn read_format_version(directory: &Path) -> Option<u32> {
     fs::read_to_string(directory.join(FORMAT_FILE)).ok()?.trim().parse().ok()
 }
 
-/// Declares `version`, unless `directory` has a readable declaration.
+/// Makes `directory` declare `version`, atomically and durably.
 pub fn declare_format_version(directory: &Path, version: u32) -> io::Result<()> {
-    match read_format_version(directory) {
-        Some(_) => Ok(()),
-        None => fs::write(directory.join(FORMAT_FILE), format!("{version}\n")),
+    if read_format_version(directory) == Some(version) {
+        return Ok(());
     }
+    replace_file(&directory.join(FORMAT_FILE), format!("{version}\n").as_bytes(), PUBLIC_MODE)
 }

@@ -1,16 +1,12 @@
 //! JSON and TOML files.
 
-use std::fs::Permissions;
-use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{self, Path};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const PUBLIC_MODE: u32 = 0o644;
-const PRIVATE_MODE: u32 = 0o600;
+use crate::{PRIVATE_MODE, PUBLIC_MODE, replace_file};
 
 /// Parses the JSON file at `path`.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -48,16 +44,6 @@ pub fn read_text(path: &Path) -> Result<String> {
 }
 
 fn write_text(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let replace_file = || {
-        let path = path::absolute(path)?;
-        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(directory)?;
-        file.write_all(text.as_bytes())?;
-        // Otherwise a power loss can keep the rename and drop the contents.
-        file.as_file().sync_all()?;
-        file.persist(&path).map_err(io::Error::from)
-    };
-    replace_file().map(drop).with_context(|| format!("cannot write {}", path.display()))
+    replace_file(path, text.as_bytes(), mode)
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -11,6 +11,7 @@ mod formats;
 mod key_file;
 mod open_file_limit;
 mod registration;
+mod staging;
 pub mod table;
 
 pub use address_book::{Address, AddressBook, MAX_REPLICA_COUNT};
@@ -23,6 +24,9 @@ pub use key_file::{create_key_file, read_key_file};
 pub use open_file_limit::raise_open_file_limit;
 pub use registration::{
     NetworkTerms, Registration, assemble_network, find_currency_symbol, parse_currency,
+};
+pub use staging::{
+    PRIVATE_MODE, PUBLIC_MODE, StagedFile, StagingDirectory, remove_abandoned_files, replace_file,
 };
 
 /// The files that a running node reloads: where nodes are, and which of them to avoid.

@@ -45,6 +45,11 @@ impl Config {
         Ok(config)
     }
 
+    /// Fails if the ledger of `committee` would refuse `data_directory`. Writes nothing.
+    pub fn check_data_directory(&self, committee: &Committee) -> Result<()> {
+        crate::storage::check_directory(&self.data_directory, committee.network_id())
+    }
+
     /// Reads the genesis file and the key file, and checks that the key is the ledger's.
     pub fn load_identity(&self) -> Result<(Committee, SecretKeys)> {
         let committee = Committee::new(kupari_files::read_json(&self.genesis_file)?)

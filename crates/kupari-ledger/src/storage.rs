@@ -5,14 +5,17 @@
 //! the ids of deposits and credits, which grow and are written before it.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use kupari_contract::{Contract, ContractState, v1};
-use kupari_files::{FORMAT_FILE, read_format_version, sync_parent};
+use kupari_files::{
+    PUBLIC_MODE, declare_format_version, read_format_version, remove_abandoned_files, sync_parent,
+};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{Block, LedgerSigned, LedgerView, WalletTransfer};
 use kupari_types::{Committee, Digest};
@@ -29,6 +32,7 @@ const TRANSFERS_PER_FILE: usize = 1_024;
 /// The number of latest blocks that are kept for inspection. No rule reads them.
 const RETAINED_BLOCK_COUNT: u64 = 256;
 const STATE_FILE_NAME: &str = "state";
+const LOCK_FILE_NAME: &str = "lock";
 
 /// The directory of signed blocks. One above the committed height may be left over from a crash.
 #[derive(Clone)]
@@ -53,7 +57,7 @@ pub(crate) struct Storage {
     /// The number of the contract's transfers that are in `transfer_directory`.
     stored_transfer_count: usize,
     network_id: Digest,
-    _lock: File,
+    lock: File,
 }
 
 impl Storage {
@@ -68,12 +72,7 @@ impl Storage {
 
     fn open(directory: &Path, network_id: Digest) -> Result<Self> {
         let name = directory.display();
-        let declared_version = read_format_version(directory);
-        let version = declared_version.unwrap_or(FORMAT_VERSION);
-        ensure!(
-            [1, FORMAT_VERSION].contains(&version),
-            "{name} has format version {version}, but this program reads 1 and {FORMAT_VERSION}"
-        );
+        check_format_version(directory)?;
         let blocks = BlockDirectory(directory.join("blocks"));
         let settlements = SettlementDirectory(directory.join("settlements"));
         let transfer_directory = directory.join("transfers");
@@ -82,13 +81,14 @@ impl Storage {
             fs::create_dir_all(&settlements.0)?;
             fs::create_dir_all(&transfer_directory)?;
             sync_parent(&directory.canonicalize()?)?;
-            File::create(directory.join("lock"))
+            File::create(directory.join(LOCK_FILE_NAME))
         };
         let lock = create_directory().with_context(|| format!("cannot create {name}"))?;
         lock.try_lock().with_context(|| format!("another ledger process is using {name}"))?;
-        if declared_version != Some(FORMAT_VERSION) {
-            let text = format!("{FORMAT_VERSION}\n");
-            replace_file(&directory.join(FORMAT_FILE), &[text.as_bytes()])?;
+        declare_format_version(directory, FORMAT_VERSION)
+            .with_context(|| format!("cannot write to {name}"))?;
+        for path in [directory, &blocks.0, &settlements.0, &transfer_directory] {
+            remove_abandoned_files(path);
         }
         Ok(Self {
             blocks,
@@ -97,7 +97,7 @@ impl Storage {
             transfer_directory,
             stored_transfer_count: 0,
             network_id,
-            _lock: lock,
+            lock,
         })
     }
 
@@ -111,6 +111,7 @@ impl Storage {
             "move the files of {} to settlement_directory {name} first",
             default_path.display()
         );
+        remove_abandoned_files(path);
         self.settlements = SettlementDirectory(path.to_owned());
         Ok(())
     }
@@ -188,7 +189,8 @@ impl Storage {
     /// Returns whether a block after the first was written, which implies a committed state.
     fn has_later_blocks(&self) -> io::Result<bool> {
         let first_path = self.blocks.get_path(1);
-        let is_later = |path: PathBuf| path.file_stem() != first_path.file_stem();
+        let is_later =
+            |path: PathBuf| path.extension() == first_path.extension() && path != first_path;
         Ok(fs::read_dir(&self.blocks.0)?.flatten().any(|entry| is_later(entry.path())))
     }
 
@@ -199,6 +201,11 @@ impl Storage {
         block: &LedgerSigned<Block>,
         contract: &Contract,
     ) -> Result<()> {
+        self.check_in_place()?;
+        if !self.has_stored_transfers() {
+            tracing::warn!(directory = %self.transfer_directory.display(), "rewriting lost files");
+            self.stored_transfer_count = 0;
+        }
         remove_file_if_present(&self.blocks.get_path(height.saturating_sub(RETAINED_BLOCK_COUNT)))?;
         replace_file(&self.blocks.get_path(height), &[&encode(block)])?;
         let transfer_count = contract.transfers().len();
@@ -211,8 +218,52 @@ impl Storage {
         }
         self.stored_transfer_count = transfer_count;
         let state = (STATE_MARKER, self.network_id, transfer_count, contract.state());
-        replace_checked_file(&self.state_path, &encode(&state))
+        replace_checked_file(&self.state_path, &encode(&state))?;
+        self.check_in_place()
     }
+
+    /// Fails unless the path of the directory still names the one that this process locked. Another
+    /// may lack earlier files, and another ledger may be running in it.
+    fn check_in_place(&self) -> Result<()> {
+        let (path, locked) =
+            (self.state_path.with_file_name(LOCK_FILE_NAME), self.lock.metadata()?);
+        ensure!(
+            path.metadata()
+                .is_ok_and(|named| (named.dev(), named.ino()) == (locked.dev(), locked.ino())),
+            "{} was removed or replaced by another process",
+            path.display()
+        );
+        Ok(())
+    }
+
+    /// Returns whether every file of transfers exists, and the last is neither older nor damaged.
+    fn has_stored_transfers(&self) -> bool {
+        let Some(last) = self.stored_transfer_count.checked_sub(1) else { return true };
+        let (last_index, offset) = (last / TRANSFERS_PER_FILE, last % TRANSFERS_PER_FILE);
+        (0..last_index).all(|index| self.transfer_directory.join(index.to_string()).exists())
+            && self.read_transfer_file(last_index).is_ok_and(|transfers| transfers.len() > offset)
+    }
+}
+
+fn check_format_version(directory: &Path) -> Result<()> {
+    let version = read_format_version(directory).unwrap_or(FORMAT_VERSION);
+    ensure!(
+        [1, FORMAT_VERSION].contains(&version),
+        "{} has format version {version}, but this program reads 1 and {FORMAT_VERSION}",
+        directory.display()
+    );
+    Ok(())
+}
+
+/// Fails if `directory` has another format version or network, or a corrupt state. Writes nothing.
+pub(crate) fn check_directory(directory: &Path, network_id: &Digest) -> Result<()> {
+    check_format_version(directory)?;
+    let path = directory.join(STATE_FILE_NAME);
+    let Some(bytes) = read_file_if_present(&path)? else { return Ok(()) };
+    let payload = verify_checksum(&path, &bytes)?;
+    let state = payload.strip_prefix(&STATE_MARKER).unwrap_or(payload);
+    ensure!(state.starts_with(&network_id.0), ForeignState(path));
+    Ok(())
 }
 
 pub(crate) fn remove_file_if_present(path: &Path) -> Result<()> {
@@ -249,16 +300,8 @@ fn verify_checksum<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a [u8]> {
 }
 
 fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
-    let write_parts = || {
-        // The name is fixed, so the next attempt overwrites what a crash leaves behind.
-        let temporary_path = path.with_extension("tmp");
-        let mut file = File::create(&temporary_path)?;
-        parts.iter().try_for_each(|part| file.write_all(part))?;
-        file.sync_all()?;
-        fs::rename(&temporary_path, path)?;
-        sync_parent(path)
-    };
-    write_parts().with_context(|| format!("cannot write {}", path.display()))
+    kupari_files::replace_file(path, &parts.concat(), PUBLIC_MODE)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 mod account;
 mod authorization;
 mod budget;
+mod certificate;
 mod checks;
 mod config;
 mod console;
@@ -153,6 +154,10 @@ pub async fn serve_listener(
     environment: Environment,
 ) -> anyhow::Result<()> {
     let tls_acceptor = config.load_tls_acceptor()?;
+    // The node still starts, because the other members need its endorsements.
+    if let Some(Err(error)) = config.tls.as_ref().map(TlsConfig::check_validity_period) {
+        tracing::error!("clients will refuse the API's certificate: {error:#}");
+    }
     let api = Arc::new(Api {
         node,
         tokens: TokenSet::new(config.tokens, config.source_file),

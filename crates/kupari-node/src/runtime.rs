@@ -25,11 +25,12 @@ use crate::backoff::Backoff;
 use crate::descriptors::fit_api_connections;
 use crate::handle::{HandleBackend, LocalStatus, NodeHandle};
 use crate::http::{ApiConfig, Environment, Volume};
-use crate::storage::{Identity, Storage, StorageError};
+use crate::storage::{Identity, LagFlag, Storage, StorageError};
 use crate::transport::{DuplicateNodeError, bind_listener};
 use crate::{Config, Setup, http};
 
 const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
+const LAG_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A core that ran for this long resets the backoff.
 const STABLE_RUN_TIME: Duration = Duration::from_secs(60);
 /// How long an exit waits for each runtime's blocking work, such as name resolution.
@@ -148,6 +149,8 @@ impl Host {
             Err(error) => return error,
         };
         let mut backoff = RESTART_BACKOFF;
+        // Outlives a core, because a node with a fault lags too.
+        let mut _lag_reporter = None;
         loop {
             let start = Instant::now();
             let storage = match open_storage(&self.setup).await {
@@ -158,6 +161,9 @@ impl Host {
             let result = storage.and_then(|storage| {
                 let data_directory = &self.setup.config.data_directory;
                 stamp.iter().try_for_each(|stamp| stamp.write_to(data_directory))?;
+                let reporter =
+                    report_lag(LagFlag::raise(data_directory)?, self.backend.status.subscribe());
+                _lag_reporter = Some(AbortOnDropHandle::new(tokio::spawn(reporter)));
                 Ok(Driver::start(&mut self, storage)?)
             });
             let (error, driver) = match result {
@@ -206,6 +212,15 @@ async fn open_storage(setup: &Setup) -> Result<Storage, StorageError> {
         Ok(storage)
     });
     opening.await.map_err(std::io::Error::from)?
+}
+
+async fn report_lag(mut flag: LagFlag, status: watch::Receiver<LocalStatus>) {
+    loop {
+        let is_lagging =
+            status.borrow().node.as_ref().is_none_or(|node| node.replication.waiting_on.is_some());
+        flag.set_raised(is_lagging);
+        sleep(LAG_REPORT_INTERVAL).await;
+    }
 }
 
 async fn reload_routes(setup: Arc<Setup>, mut hangups: Signal, sender: watch::Sender<Routes>) {

@@ -8,12 +8,14 @@ mod backup;
 mod directory;
 mod file;
 mod history;
+mod lag_flag;
 mod log;
 mod quarantine;
 mod recovery;
 mod restore_marker;
 #[cfg(test)]
 mod tests;
+mod verification;
 
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
@@ -26,15 +28,15 @@ use kupari_types::ledger::ReplicaId;
 use kupari_types::{Digest, MemberId};
 
 use crate::Setup;
-pub use backup::{
-    BackupSummary, ExistingData, RestoreSummary, create_backup, restore_backup, verify_directory,
-};
+pub use backup::{BackupOptions, ExistingData, RestoreSummary, create_backup, restore_backup};
 pub use directory::SEARCH_INDEX_FILE;
-use directory::{FORMAT_VERSION, LockedDirectory};
+use directory::{LockedDirectory, READABLE_VERSIONS};
 use history::IndexOptions;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
+pub use lag_flag::LagFlag;
 use log::LogScan;
 pub use log::{LogQueue, LogWriter};
+pub use verification::{BackupSummary, check_directory_owner, verify_directory};
 
 /// The node that a data directory belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,7 +78,7 @@ pub struct Repair {
 pub enum StorageError {
     #[error("directory {path} is in use by a running node")]
     Locked { path: PathBuf },
-    #[error("{path} has format version {found}, but this program reads version {FORMAT_VERSION}")]
+    #[error("{path} has format version {found}, but this program reads {READABLE_VERSIONS:?}")]
     UnknownFormat { path: PathBuf, found: u32 },
     #[error("{path} belongs to network {found}, not to network {expected}")]
     WrongNetwork { path: PathBuf, expected: Digest, found: Digest },
@@ -84,6 +86,10 @@ pub enum StorageError {
     WrongMember { path: PathBuf, expected: MemberId, found: MemberId },
     #[error("{path} contains no readable log")]
     NoLog { path: PathBuf },
+    #[error("{path} holds no data: its node had not copied its member's state")]
+    NoData { path: PathBuf },
+    #[error("the node of {path} is not in sync with its member, so it may lack recent writes")]
+    NotInSync { path: PathBuf },
     #[error("{cause}; starting the node on a damaged data directory repairs it")]
     Damaged { cause: String },
     #[error("{path} already exists")]

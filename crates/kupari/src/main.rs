@@ -1,7 +1,12 @@
 //! The kupari command line.
 
+// First, so that its macros apply to the other modules.
+#[macro_use]
+mod output;
+
 mod commands;
 mod connection;
+mod interruption;
 mod ledger_session;
 mod logging;
 mod payment_run;
@@ -31,7 +36,7 @@ fn main() -> ExitCode {
     let command_line = CommandLine::parse();
     let is_server = matches!(command_line.command, Command::Node(_) | Command::Ledger(_));
     let logger = Logger::install(command_line.logging, is_server);
-    match command_line.command.run() {
+    match command_line.command.run().and_then(|()| output::finish_stdout()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             logger.report_error(&error);

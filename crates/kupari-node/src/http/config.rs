@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 
 use super::TokenRecord;
+use super::certificate::describe_invalid_period;
 
 /// Where the API listens and who may call it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,15 +90,27 @@ impl ApiConfig {
 }
 
 impl TlsConfig {
+    /// Fails if the node's certificate has expired or is not valid yet.
+    pub fn check_validity_period(&self) -> anyhow::Result<()> {
+        match self.read_chain()?.first().and_then(describe_invalid_period) {
+            Some(cause) => {
+                anyhow::bail!("api.tls.certificate_file {:?} {cause}", self.certificate_file)
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn read_chain(&self) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+        let path = &self.certificate_file;
+        let chain = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+        chain.with_context(|| format!("cannot read api.tls.certificate_file {path:?}"))
+    }
+
     /// Reads both files and checks that the key belongs to the certificate.
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
     fn load_acceptor(&self) -> anyhow::Result<TlsAcceptor> {
         let Self { certificate_file, key_file } = self;
-        let chain = CertificateDer::pem_file_iter(certificate_file)
-            .and_then(Iterator::collect)
-            .with_context(|| {
-                format!("cannot read api.tls.certificate_file {certificate_file:?}")
-            })?;
+        let chain = self.read_chain()?;
         let key = PrivateKeyDer::from_pem_file(key_file)
             .with_context(|| format!("cannot read api.tls.key_file {key_file:?}"))?;
         let provider = Arc::new(rustls::crypto::ring::default_provider());

@@ -1,12 +1,12 @@
 //! The node's copy of the latest view that the ledger signed.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use kupari_files::sync_parent;
+use kupari_files::{PRIVATE_MODE, replace_file};
 use kupari_types::Committee;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{LedgerSigned, LedgerView, SignedView};
@@ -45,28 +45,19 @@ impl ViewStore {
 
     /// Makes the verified `view` durable.
     pub(super) fn write_view(&self, view: &SignedView) -> io::Result<()> {
+        // Created before a whole view is written, so that the sync of the directory covers it too.
+        let mut stamp_file = (OpenOptions::new().write(true).create(true).truncate(false))
+            .mode(PRIVATE_MODE)
+            .open(self.directory.join(STAMP_FILE))?;
         match view {
             // It has a fixed size within one sector, so overwriting it is atomic and takes one sync.
-            SignedView::Unchanged(..) => write_file(&self.directory.join(STAMP_FILE), view, false),
+            SignedView::Unchanged(..) => {
+                stamp_file.write_all(&encode(view))?;
+                stamp_file.sync_data()
+            }
             SignedView::Whole(_) => {
-                let path = self.directory.join(VIEW_FILE);
-                let temporary_path = path.with_extension("tmp");
-                write_file(&temporary_path, view, true)?;
-                fs::rename(temporary_path, &path)?;
-                // The sync of the directory then covers its creation too.
-                open_file(&self.directory.join(STAMP_FILE), false)?;
-                sync_parent(&path)
+                replace_file(&self.directory.join(VIEW_FILE), &encode(view), PRIVATE_MODE)
             }
         }
     }
-}
-
-fn open_file(path: &Path, is_truncated: bool) -> io::Result<File> {
-    OpenOptions::new().write(true).create(true).truncate(is_truncated).mode(0o600).open(path)
-}
-
-fn write_file(path: &Path, view: &SignedView, is_truncated: bool) -> io::Result<()> {
-    let mut file = open_file(path, is_truncated)?;
-    file.write_all(&encode(view))?;
-    file.sync_data()
 }

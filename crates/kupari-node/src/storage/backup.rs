@@ -1,35 +1,40 @@
-//! Backup, verification and restore. A backup is a data directory without the index, which is derived, and
-//! with the archived history in its history file.
+//! Backup and restore. A backup is a data directory without the index, which is derived, and with
+//! the archived history in its history file.
 //!
 //! Restoring is safe at any age, because replication treats every restarted node as possibly old.
 
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::{fmt, fs, io};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
+use kupari_files::{StagingDirectory, remove_abandoned_files};
 use kupari_protocol::history::HistoryPosition;
 use kupari_replication::StoredLog;
 use serde::Serialize;
+use tokio_util::sync::CancellationToken;
 
 use super::directory::{
     self, CATALOG_FILE, FORMAT_FILE, HISTORY_FILE, INDEX_DIRECTORY, LOG_FILES, LockedDirectory,
     RESTORE_MARKER_FILE,
 };
-use super::file::{
-    PRIVATE_DIRECTORY_MODE, create_directory, describe_error, get_parent, rename_path,
-};
+use super::file::{create_directory, describe_error, get_parent, rename_path};
 use super::history::HistoryFile;
 use super::log::{LogFiles, LogScan};
-use super::restore_marker::write_restore_marker;
-use super::{Identity, StorageError, get_history_position};
+use super::restore_marker::{is_restored_log, write_restore_marker};
+use super::verification::{read_history, read_newest_log, scan_intact_log, scan_log};
+use super::{BackupSummary, Identity, LagFlag, StorageError};
 
-/// What a backup holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct BackupSummary {
-    /// The index of the last log entry.
-    pub last_log_index: u64,
-    /// The length of the history that the log's snapshot refers to.
-    pub history_bytes: u64,
+/// How long a backup waits for a running node to get in sync, as after an election or a restart.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 0 } else { 10 });
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The options of [`create_backup`].
+#[derive(Clone, Debug, Default)]
+pub struct BackupOptions {
+    /// Copies the newest readable state even if the node is not in sync or its log is damaged.
+    pub allow_incomplete: bool,
+    /// Makes the backup fail, and leave nothing behind.
+    pub cancellation: CancellationToken,
 }
 
 /// The result of [`restore_backup`].
@@ -53,16 +58,24 @@ pub enum ExistingData {
 
 /// Copies `data_directory`, whose node may be running, to the new directory `output_directory`.
 /// The copy includes every write that was durable before the call, and appears atomically.
+/// It fails if the node may lack writes that its member has acknowledged.
 pub fn create_backup(
     data_directory: &Path,
     identity: Identity,
     output_directory: &Path,
+    options: &BackupOptions,
 ) -> Result<BackupSummary, StorageError> {
     if output_directory.symlink_metadata().is_ok() {
         return Err(StorageError::AlreadyExists { path: output_directory.to_owned() });
     }
+    let BackupOptions { allow_incomplete, cancellation } = options;
+    let stored = if *allow_incomplete {
+        read_own_log(data_directory, scan_log(data_directory)?, identity)?
+    } else {
+        read_complete_log(data_directory, identity, cancellation)?
+    };
     let staging = create_staging_directory(get_parent(output_directory))?;
-    let summary = copy_verified(data_directory, identity, staging.path())?;
+    let summary = copy_verified(data_directory, &stored, identity, staging.path(), cancellation)?;
     rename_path(staging.path(), output_directory)?;
     Ok(summary)
 }
@@ -74,6 +87,7 @@ pub fn restore_backup(
     identity: Identity,
     data_directory: &Path,
     existing_data: ExistingData,
+    cancellation: &CancellationToken,
 ) -> Result<RestoreSummary, StorageError> {
     let _lock = LockedDirectory::lock(data_directory)?;
     // The log files come last, so an interrupted restore never has a log without its history.
@@ -90,8 +104,13 @@ pub fn restore_backup(
     if has_data && existing_data == ExistingData::Refuse {
         return Err(StorageError::NotEmpty { path: data_directory.to_owned() });
     }
+    let scan = scan_log(backup_directory)?;
+    if let Some(error) = scan.find_corruption() {
+        return Err(StorageError::Damaged { cause: error.to_string() });
+    }
+    let stored = read_own_log(backup_directory, scan, identity)?;
     let staging = create_staging_directory(data_directory)?;
-    let backup = copy_verified(backup_directory, identity, staging.path())?;
+    let backup = copy_verified(backup_directory, &stored, identity, staging.path(), cancellation)?;
 
     let move_files = |source: &Path, destination: &Path| {
         let mut present_names = names.iter().filter(|name| source.join(name).exists());
@@ -107,85 +126,66 @@ pub fn restore_backup(
     Ok(RestoreSummary { backup, replaced_directory })
 }
 
-fn create_staging_directory(parent: &Path) -> Result<tempfile::TempDir, StorageError> {
-    let staging = tempfile::Builder::new()
-        .prefix(".kupari-partial-")
-        .permissions(fs::Permissions::from_mode(PRIVATE_DIRECTORY_MODE))
-        .tempdir_in(parent);
-    Ok(staging.map_err(describe_error("create a directory in", parent))?)
+fn create_staging_directory(parent: &Path) -> io::Result<StagingDirectory> {
+    remove_abandoned_files(parent);
+    StagingDirectory::create(parent).map_err(describe_error("create a directory in", parent))
 }
 
-/// Reads all of the data directory or backup `directory`, with its archive, and checks every
-/// checksum. Returns the node that wrote it. Takes no lock and writes nothing.
-pub fn verify_directory(directory: &Path) -> Result<(Identity, BackupSummary), StorageError> {
-    let (owner, stored) = read_intact_log(directory)?;
-    // The other file would pass as an older state.
-    if let Some(path) = LOG_FILES.map(|name| directory.join(name)).iter().find(|it| !it.exists()) {
-        return Err(StorageError::Damaged { cause: format!("{} is missing", path.display()) });
+fn read_own_log(
+    directory: &Path,
+    scan: LogScan,
+    identity: Identity,
+) -> Result<StoredLog, StorageError> {
+    scan.check_owner(identity, directory)?;
+    Ok(read_newest_log(directory, scan)?.1)
+}
+
+/// Returns the log of `directory`, unless something shows that it may lack acknowledged writes.
+fn read_complete_log(
+    directory: &Path,
+    identity: Identity,
+    cancellation: &CancellationToken,
+) -> Result<StoredLog, StorageError> {
+    let (start, not_in_sync) = (Instant::now(), StorageError::NotInSync { path: directory.into() });
+    while LagFlag::is_raised_in(directory) {
+        if start.elapsed() >= SYNC_TIMEOUT {
+            return Err(not_in_sync);
+        }
+        check_cancellation(cancellation)?;
+        thread::sleep(SYNC_POLL_INTERVAL);
     }
-    Ok((owner, read_history(directory, &stored, |_, _| Ok(()))?))
+    let stored = read_own_log(directory, scan_intact_log(directory)?, identity)?;
+    if is_restored_log(directory, &stored)? { Err(not_in_sync) } else { Ok(stored) }
 }
 
-/// Writes the state of `source` to the empty directory `destination`, checking every checksum.
+/// Writes `stored` and its history in `source` to the empty directory `destination`, checking every
+/// checksum.
 fn copy_verified(
     source: &Path,
+    stored: &StoredLog,
     identity: Identity,
     destination: &Path,
-) -> Result<BackupSummary, StorageError> {
-    let (owner, stored) = read_intact_log(source)?;
-    identity.check_owner(&owner, source)?;
+    cancellation: &CancellationToken,
+) -> io::Result<BackupSummary> {
     let output = HistoryFile::open(&destination.join(HISTORY_FILE), HistoryPosition::default())?;
-    let summary = read_history(source, &stored, |encoded, next| output.append(encoded, next))?;
+    let summary = read_history(source, stored, |encoded, next| {
+        check_cancellation(cancellation)?;
+        output.append(encoded, next)
+    })?;
     output.sync()?;
 
     directory::write_format_version(destination)?;
-    write_restore_marker(destination, &stored)?;
+    write_restore_marker(destination, stored)?;
     for file_index in 0..LOG_FILES.len() {
-        LogFiles::create(destination, file_index, file_index as u64 + 1, identity, &stored)?;
+        LogFiles::create(destination, file_index, file_index as u64 + 1, identity, stored)?;
     }
+    check_cancellation(cancellation)?;
     Ok(summary)
 }
 
-fn read_intact_log(source: &Path) -> Result<(Identity, StoredLog), StorageError> {
-    fs::metadata(source).map_err(describe_error("open", source))?;
-    directory::check_format_version(source)?;
-    let scan = LogScan::read_concurrently(source)?;
-    if let Some(error) = scan.find_corruption() {
-        return Err(StorageError::Damaged { cause: error.to_string() });
-    }
-    scan.into_newest_log().ok_or_else(|| StorageError::NoLog { path: source.to_owned() })
-}
-
-/// Passes each verified entry that the snapshot of `stored` includes, and its end, to `visit_entry`.
-fn read_history(
-    source: &Path,
-    stored: &StoredLog,
-    mut visit_entry: impl FnMut(&[u8], HistoryPosition) -> io::Result<()>,
-) -> io::Result<BackupSummary> {
-    // The history before the snapshot's position was durable before the snapshot. Should a running
-    // node replace it meanwhile, the chained checksums do not lead to `end`.
-    let end = get_history_position(stored)?;
-    let input = HistoryFile::open_read_only(&source.join(HISTORY_FILE), end)?;
-    let mut position = HistoryPosition::default();
-    while position != end {
-        let (encoded, next) = match input.read(position, end) {
-            // A running node has archived the frame since its catalog was read.
-            Err(_) if input.reload_catalog()? => continue,
-            result => result?,
-        };
-        visit_entry(&encoded, next)?;
-        position = next;
-    }
-    let last_log_index = stored.get_snapshot_index() + stored.entries.len() as u64;
-    Ok(BackupSummary { last_log_index, history_bytes: end.offset })
-}
-
-impl fmt::Display for BackupSummary {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { last_log_index, history_bytes } = self;
-        write!(
-            formatter,
-            "the log up to index {last_log_index} and {history_bytes} bytes of history"
-        )
+fn check_cancellation(cancellation: &CancellationToken) -> io::Result<()> {
+    match cancellation.is_cancelled() {
+        true => Err(io::Error::other("the copy was interrupted; nothing has changed")),
+        false => Ok(()),
     }
 }

@@ -10,8 +10,11 @@ use kupari_files::{declare_format_version, read_format_version};
 use super::StorageError;
 use super::file::{create_directory, describe_error, get_parent, remove_directory};
 
-/// The version of every file format in the directory.
-pub(super) const FORMAT_VERSION: u32 = 2;
+/// The version of every file format that this program writes.
+pub(super) const FORMAT_VERSION: u32 = 3;
+/// Version 3 reads every file of version 2. So a migration only declares the new version, before it
+/// writes anything else, and a crash at any point leaves a directory that opens.
+pub(super) const READABLE_VERSIONS: [u32; 2] = [2, FORMAT_VERSION];
 
 pub(super) const LOG_FILES: [&str; 2] = ["log-0", "log-1"];
 pub(super) const HISTORY_FILE: &str = "history";
@@ -74,16 +77,17 @@ impl LockedDirectory {
     }
 }
 
-/// Refuses a directory that declares another format version. A missing or unreadable declaration
+/// Refuses a directory that declares an unknown format version. A missing or unreadable declaration
 /// is harmless: the log's checksums cover the version too.
 pub(super) fn check_format_version(directory: &Path) -> Result<(), StorageError> {
     match read_format_version(directory) {
-        None | Some(FORMAT_VERSION) => Ok(()),
+        None => Ok(()),
+        Some(found) if READABLE_VERSIONS.contains(&found) => Ok(()),
         Some(found) => Err(StorageError::UnknownFormat { path: directory.to_owned(), found }),
     }
 }
 
-/// Declares the format version, unless it is declared already.
+/// Durably declares [`FORMAT_VERSION`], which earlier programs refuse.
 pub(super) fn write_format_version(directory: &Path) -> io::Result<()> {
     let path = directory.join(FORMAT_FILE);
     declare_format_version(directory, FORMAT_VERSION).map_err(describe_error("write", &path))

@@ -1,8 +1,8 @@
 //! The file operations that change the data directory. Tests inject their faults here.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, Metadata, OpenOptions};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 #[cfg(test)]
@@ -51,7 +51,24 @@ impl DataFile {
     }
 
     pub fn get_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata().map_err(describe_error("inspect", &self.path))?.len())
+        Ok(self.read_metadata()?.len())
+    }
+
+    pub fn read_metadata(&self) -> io::Result<Metadata> {
+        self.file.metadata().map_err(describe_error("inspect", &self.path))
+    }
+
+    /// Fails unless the path still names this file, which has at least `min_length` bytes. Writes to
+    /// a removed or replaced file succeed, but the next start does not find them.
+    pub fn check_in_place(&self, min_length: u64) -> io::Result<()> {
+        let (open, named) = (self.read_metadata()?, inspect_required_file(&self.path)?);
+        if (open.dev(), open.ino()) != (named.dev(), named.ino()) {
+            Err(create_external_change_error(&self.path, "replaced"))
+        } else if open.len() < min_length {
+            Err(create_external_change_error(&self.path, "truncated"))
+        } else {
+            Ok(())
+        }
     }
 
     pub fn set_length(&self, length: u64) -> io::Result<()> {
@@ -155,6 +172,30 @@ pub(super) fn rename_path(source: &Path, destination: &Path) -> io::Result<()> {
     fs::rename(source, destination).map_err(describe_error("rename", source))?;
     sync_directory(get_parent(destination))?;
     sync_directory(get_parent(source))
+}
+
+/// Replaces the file at `path` with `contents`, atomically and durably.
+pub(super) fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    #[cfg(test)]
+    test_disk::intercept_change(path)?;
+    let result = kupari_files::replace_file(path, contents, kupari_files::PRIVATE_MODE);
+    // The sync of the directory can fail after the rename.
+    #[cfg(test)]
+    test_disk::intercept_change(path)?;
+    result.map_err(describe_error("replace", path))
+}
+
+/// Returns the metadata of a file that the node has created.
+pub(super) fn inspect_required_file(path: &Path) -> io::Result<Metadata> {
+    fs::metadata(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => create_external_change_error(path, "removed"),
+        _ => describe_error("inspect", path)(error),
+    })
+}
+
+/// Returns the error for a file in use to which another process has made `change`.
+pub(super) fn create_external_change_error(path: &Path, change: &str) -> io::Error {
+    io::Error::other(format!("{} was {change} by another process", path.display()))
 }
 
 /// Removes `directory` with its contents, if it exists.

@@ -7,6 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
+use kupari_files::remove_abandoned_files;
 use kupari_protocol::history::{HistoryPosition, HistoryStore};
 use kupari_replication::StoredLog;
 
@@ -33,12 +34,12 @@ pub(super) fn recover_storage(
 ) -> Result<Storage, StorageError> {
     let path = directory.get_path();
     directory::check_format_version(path)?;
-    let LogScan { generations, invalid_files } = LogScan::read(path)?;
-    for generation in &generations {
-        identity.check_owner(&generation.identity, path)?;
-    }
+    let scan = LogScan::read(path)?;
+    scan.check_owner(identity, path)?;
+    let LogScan { generations, invalid_files } = scan;
     // Nothing has been written up to here, so a refusal leaves the directory as it was.
     directory::write_format_version(path)?;
+    remove_abandoned_files(path);
     directory.remove_unused_indexes()?;
 
     let number = generations.first().map_or(1, |newest| newest.number + 1);

@@ -8,3 +8,4 @@ mod differential;
 pub(super) mod disk;
 mod model;
 mod opening;
+mod replacement;

@@ -2,9 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use kupari_node::Setup;
-use kupari_node::storage::{Identity, create_backup};
+use kupari_node::storage::{BackupOptions, Identity, StorageError, create_backup};
+
+use crate::interruption::run_interruptible;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -14,6 +16,9 @@ pub struct Args {
     /// The directory to create, in an existing parent. It holds no keys and no configuration.
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
+    /// Copy the newest readable state even if the node is not in sync or its log is damaged.
+    #[arg(long)]
+    allow_incomplete: bool,
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
@@ -21,8 +26,19 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let setup = Setup::load(&args.config)?;
-    let data_directory = &setup.config.data_directory;
-    let summary = create_backup(data_directory, Identity::from(&setup), &args.output_directory)?;
+    let (identity, output_directory) = (Identity::from(&setup), args.output_directory.clone());
+    let summary = run_interruptible(move |cancellation| {
+        let options = BackupOptions {
+            allow_incomplete: args.allow_incomplete,
+            cancellation: cancellation.clone(),
+        };
+        match create_backup(&setup.config.data_directory, identity, &output_directory, &options) {
+            Err(error @ (StorageError::NotInSync { .. } | StorageError::Damaged { .. })) => {
+                bail!("{error}; back up another node, or pass --allow-incomplete")
+            }
+            result => Ok(result?),
+        }
+    })?;
     if args.json {
         println!("{}", serde_json::to_string(&summary)?);
     } else {

@@ -1,10 +1,14 @@
 //! `kupari config`.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use kupari_client::LedgerClient;
 use kupari_node::Setup;
+use kupari_node::storage::{Identity, check_directory_owner};
+use rustix::fs::{Access, access};
 use serde::de::IgnoredAny;
 
 #[derive(clap::Subcommand)]
@@ -32,6 +36,8 @@ pub fn run(Args::Check { config, json }: Args) -> Result<()> {
 fn check_ledger_config(path: &Path, json: bool) -> Result<()> {
     let config = kupari_ledger::Config::load(path)?;
     let (committee, _) = config.load_identity()?;
+    check_directory_path(&config.data_directory)?;
+    config.check_data_directory(&committee)?;
     if let Some(directory) = &config.settlement_directory {
         ensure!(directory.is_dir(), "settlement_directory {} does not exist", directory.display());
     }
@@ -47,8 +53,14 @@ fn check_ledger_config(path: &Path, json: bool) -> Result<()> {
 fn check_node_config(path: &Path, json: bool) -> Result<()> {
     let setup = Setup::load(path)?;
     setup.load_routes()?;
+    check_directory_path(&setup.config.data_directory)?;
+    check_directory_owner(&setup.config.data_directory, Identity::from(&setup))?;
     setup.verify_network()?;
+    LedgerClient::new(&setup.config.ledger_url, setup.committee.clone())
+        .context("invalid ledger_url")?;
+    check_listen_addresses(&setup.config)?;
     setup.config.api.load_tls_acceptor()?;
+    setup.config.api.tls.iter().try_for_each(|tls| tls.check_validity_period())?;
     if let Some(archive) = &setup.config.archive {
         for (name, path) in
             [("directory", &*archive.directory), ("index_directory", archive.get_index_directory())]
@@ -71,6 +83,35 @@ fn check_node_config(path: &Path, json: bool) -> Result<()> {
             "valid: replica {replica} of member {member} ({replica_count} nodes) in network \
              {network_id}"
         );
+    }
+    Ok(())
+}
+
+/// Checks that `path` is a directory, or can become one.
+fn check_directory_path(path: &Path) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    let existing_path = path.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(&path);
+    let name = existing_path.display();
+    ensure!(existing_path.is_dir(), "invalid data_directory: {name} is not a directory");
+    // The service may run as another user, and systemd creates its directory.
+    if let Err(error) = access(existing_path, Access::WRITE_OK) {
+        eprintln!("warning: this user cannot write to data_directory: {name}: {error}");
+    }
+    Ok(())
+}
+
+fn check_listen_addresses(config: &kupari_node::Config) -> Result<()> {
+    let mut addresses = vec![config.peer_listen_address, config.api.listen_address];
+    addresses.extend(config.api.monitoring_listen_address);
+    while let Some(address) = addresses.pop() {
+        for other in addresses.iter().filter(|other| other.port() == address.port()) {
+            let ips = [address.ip(), other.ip()];
+            let is_overlapping = ips[0] == ips[1] || ips.iter().any(IpAddr::is_unspecified);
+            ensure!(
+                !is_overlapping || address.port() == 0,
+                "the listen addresses {other} and {address} use the same port"
+            );
+        }
     }
     Ok(())
 }

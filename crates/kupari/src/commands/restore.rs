@@ -6,6 +6,8 @@ use anyhow::{Result, bail};
 use kupari_node::Setup;
 use kupari_node::storage::{ExistingData, Identity, StorageError, restore_backup};
 
+use crate::interruption::run_interruptible;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration file.
@@ -24,15 +26,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let setup = Setup::load(&args.config)?;
-    let (identity, data_directory) = (Identity::from(&setup), &setup.config.data_directory);
+    let (identity, data_directory) = (Identity::from(&setup), setup.config.data_directory.clone());
     let existing_data = if args.replace { ExistingData::MoveAside } else { ExistingData::Refuse };
-    let summary =
-        match restore_backup(&args.backup_directory, identity, data_directory, existing_data) {
+    let summary = run_interruptible(move |cancellation| {
+        let (source, destination) = (&args.backup_directory, &setup.config.data_directory);
+        match restore_backup(source, identity, destination, existing_data, cancellation) {
             Err(error @ StorageError::NotEmpty { .. }) => {
                 bail!("{error}; --replace moves it aside")
             }
-            result => result?,
-        };
+            result => Ok(result?),
+        }
+    })?;
     if args.json {
         println!("{}", serde_json::to_string(&summary)?);
         return Ok(());

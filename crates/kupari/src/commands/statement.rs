@@ -11,7 +11,7 @@ use kupari_client::api::{
     StatementSummary,
 };
 use kupari_client::{MemberClient, StatementDownload};
-use tempfile::NamedTempFile;
+use kupari_files::{PRIVATE_MODE, StagedFile, remove_abandoned_files};
 
 use crate::connection::ConnectionArgs;
 
@@ -88,12 +88,10 @@ async fn find_latest_number(client: &MemberClient) -> Result<u64> {
 }
 
 async fn save_download(download: StatementDownload, path: &Path) -> Result<()> {
-    let path = std::path::absolute(path)?;
-    let mut file = NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
-    copy_download(download, &mut file).await?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    Ok(())
+    remove_abandoned_files(&path.with_file_name("."));
+    let staged = StagedFile::create(path, PRIVATE_MODE)?;
+    copy_download(download, &mut staged.as_file()).await?;
+    Ok(staged.commit()?)
 }
 
 async fn copy_download(mut download: StatementDownload, output: &mut impl Write) -> Result<()> {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
+use kupari_files::{PRIVATE_MODE, StagedFile};
 use kupari_node::http::{ApiConfig, Scope, TokenRecord, create_token};
 use serde_json::json;
 use toml_edit::{DocumentMut, Item};
@@ -145,19 +146,16 @@ fn edit_records(path: &Path, edit: impl FnOnce(&mut Vec<TokenRecord>)) -> Result
     let mut section = section.unwrap_or_default();
     section.insert("tokens", tables);
     document.insert("api", section.into());
-    replace_file(path, &document.to_string())
+    rewrite_config_file(path, &document.to_string())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Replaces the file atomically and durably. Keeps its owner and mode, so the node can read it.
-fn replace_file(path: &Path, text: &str) -> Result<()> {
+fn rewrite_config_file(path: &Path, text: &str) -> Result<()> {
     let path = path.canonicalize()?;
-    let (metadata, directory) = (path.metadata()?, path.parent().unwrap_or(&path));
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
-    file.as_file().set_permissions(metadata.permissions())?;
-    file.write_all(text.as_bytes())?;
-    file.as_file().sync_all()?;
-    file.persist(&path)?;
-    Ok(kupari_files::sync_parent(&path)?)
+    let (metadata, staged) = (path.metadata()?, StagedFile::create(&path, PRIVATE_MODE)?);
+    fchown(staged.as_file(), Some(metadata.uid()), Some(metadata.gid()))?;
+    staged.as_file().set_permissions(metadata.permissions())?;
+    staged.as_file().write_all(text.as_bytes())?;
+    Ok(staged.commit()?)
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt;
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +13,7 @@ use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::PaymentStatus;
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 use kupari_files::table::{DELIMITERS, Records, decode_text, read_bytes};
+use kupari_files::{PRIVATE_MODE, StagedFile, remove_abandoned_files};
 use kupari_types::text::normalize_text;
 use serde::Serialize;
 
@@ -43,7 +44,11 @@ pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashS
 }
 
 /// A result file that is open for writing.
-pub struct ResultFile(File);
+pub enum ResultFile {
+    Regular(StagedFile),
+    /// A pipe or a device, which cannot be replaced.
+    Stream(File),
+}
 
 impl ResultFile {
     /// Opens the file, so that an unusable path is found before anything is paid. The earlier results
@@ -54,16 +59,32 @@ impl ResultFile {
             get_identity(path) != get_identity(input_path),
             "--result-file is the same as --file"
         );
-        let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path);
-        Ok(Self(file.with_context(|| format!("cannot create {}", path.display()))?))
+        remove_abandoned_files(&path.with_file_name("."));
+        let open_file = || match path.metadata() {
+            Ok(metadata) if !metadata.is_file() => {
+                File::options().write(true).open(path).map(Self::Stream)
+            }
+            Ok(metadata) => {
+                StagedFile::create(&path.canonicalize()?, metadata.mode()).map(Self::Regular)
+            }
+            Err(_) => StagedFile::create(path, PRIVATE_MODE).map(Self::Regular),
+        };
+        open_file().with_context(|| format!("cannot create {}", path.display()))
     }
 
-    pub fn write_rows(mut self, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
-        if self.0.metadata()?.is_file() {
-            self.0.set_len(0)?;
+    pub fn write_rows(self, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
+        match self {
+            Self::Stream(file) => Self::write_csv(&file, rows, outcomes),
+            Self::Regular(staged) => {
+                Self::write_csv(staged.as_file(), rows, outcomes)?;
+                Ok(staged.commit()?)
+            }
         }
-        self.0.write_all(BYTE_ORDER_MARK.as_bytes())?;
-        let mut writer = csv::Writer::from_writer(self.0);
+    }
+
+    fn write_csv(mut file: &File, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
+        file.write_all(BYTE_ORDER_MARK.as_bytes())?;
+        let mut writer = csv::Writer::from_writer(file);
         writer.write_record(HEADER)?;
         for (Row { line, payment: request }, outcome) in rows.iter().zip(outcomes) {
             let (status, sequence, replayed, detail) = match outcome {

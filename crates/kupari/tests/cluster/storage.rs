@@ -6,9 +6,11 @@
 #[cfg(target_os = "linux")]
 mod archive;
 mod backup;
+mod commands;
 #[cfg(target_os = "linux")]
 mod disk_errors;
 mod file_damage;
+mod removal;
 
 use std::time::Duration;
 

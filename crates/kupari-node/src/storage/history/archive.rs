@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::file::{DataFile, describe_error, rename_path};
+use crate::storage::file::{DataFile, describe_error, replace_file};
 
 /// Whole frames of the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,12 +61,7 @@ impl Catalog {
 
     /// Replaces the file at `path`, atomically and durably.
     pub fn store(&self, path: &Path) -> io::Result<()> {
-        let temporary_path = path.with_extension("partial");
-        let file = DataFile::open(&temporary_path)?;
-        file.set_length(0)?;
-        file.write_at(&serde_json::to_vec_pretty(self)?, 0)?;
-        file.sync()?;
-        rename_path(&temporary_path, path)
+        replace_file(path, &serde_json::to_vec_pretty(self)?)
     }
 
     /// Returns the number of bytes that are archived.

@@ -97,12 +97,20 @@ impl HistoryFile {
 
     fn flush_buffer(&self, buffer: &mut WriteBuffer) -> io::Result<()> {
         if !buffer.bytes.is_empty() {
+            // The write would hide a truncation, by extending the file with zeros.
+            self.file.check_in_place(buffer.offset)?;
             self.file.write_at(&buffer.bytes, buffer.offset)?;
             buffer.offset += buffer.bytes.len() as u64;
             buffer.bytes.clear();
             buffer.bytes.shrink_to(2 * BUFFER_BYTES);
         }
         Ok(())
+    }
+
+    /// Fails if another process has removed, replaced or truncated the file.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        let buffer = self.lock_buffer();
+        self.file.check_in_place(buffer.offset)
     }
 
     /// Returns whether a written frame ends with the checksum of `position` at its offset.

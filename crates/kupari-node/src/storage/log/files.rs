@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use kupari_replication::{StoredLog, Write};
 use kupari_types::encoding::get_encoded_size;
@@ -9,11 +10,14 @@ use kupari_types::encoding::get_encoded_size;
 use super::frame::{FrameHeader, GenerationId, get_frame_length};
 use crate::storage::Identity;
 use crate::storage::directory::LOG_FILES;
-use crate::storage::file::{AlignedBuffer, BLOCK_BYTES, DataFile, sync_directory};
+use crate::storage::file::{
+    AlignedBuffer, BLOCK_BYTES, DataFile, create_external_change_error, inspect_required_file,
+    sync_directory,
+};
 
 /// A file grows to a multiple of this, so that most commits neither allocate nor change its length.
 /// Filling the new part with zeros would double the bytes written, in the same commit on all nodes.
-const GROWTH_BYTES: u64 = 256 << 10;
+pub(super) const GROWTH_BYTES: u64 = 256 << 10;
 
 /// A file that an unusually long generation grew beyond this is cut back when it is reused.
 const MAX_RETAINED_FILE_BYTES: u64 = 16 << 20;
@@ -29,6 +33,10 @@ pub(in crate::storage) struct LogFiles {
     /// The bytes between the last block boundary and `offset`. Direct I/O writes whole blocks, so
     /// the next frame writes them again, unchanged, as the page cache would.
     partial_block: Vec<u8>,
+    /// Covers the bytes before `offset`.
+    checksum: crc32fast::Hasher,
+    /// The file's modification time when its contents were last known to match `checksum`.
+    modified_at: SystemTime,
 }
 
 impl LogFiles {
@@ -74,6 +82,8 @@ impl LogFiles {
             generation,
             offset: 0,
             partial_block: Vec::new(),
+            checksum: crc32fast::Hasher::new(),
+            modified_at: SystemTime::UNIX_EPOCH,
         })
     }
 
@@ -87,6 +97,7 @@ impl LogFiles {
 
     /// Makes `writes` durable as one frame, with one write and one sync.
     pub fn append_frame(&mut self, writes: &[Write]) -> io::Result<()> {
+        self.check_contents()?;
         let payload_length = get_encoded_size(writes);
         let frame_end = self.offset + get_frame_length(payload_length) as u64;
         let write_start = self.offset - self.partial_block.len() as u64;
@@ -105,11 +116,39 @@ impl LogFiles {
         borsh::to_writer(&mut *payload, writes)?;
         header.copy_from_slice(&FrameHeader::new(self.generation, payload).encode(self.offset));
         self.file.write_at(bytes, write_start)?;
+        self.modified_at = self.file.read_metadata()?.modified()?;
         self.file.sync()?;
 
         let blocks = &bytes[..(frame_end - write_start) as usize];
+        self.checksum.update(&blocks[self.partial_block.len()..]);
         self.partial_block = blocks.chunks_exact(BLOCK_BYTES).remainder().to_vec();
         self.offset = frame_end;
+        Ok(())
+    }
+
+    /// Fails if the next start would not find every frame, because another process has removed,
+    /// replaced or overwritten a file.
+    pub fn check_in_place(&mut self) -> io::Result<()> {
+        inspect_required_file(&self.directory.join(LOG_FILES[1 - self.file_index]))?;
+        self.file.check_in_place(self.offset)?;
+        self.check_contents()
+    }
+
+    /// Reads the generation again if the file's modification time has changed since the last write.
+    /// That time alone proves nothing, because some file systems set it at the sync.
+    fn check_contents(&mut self) -> io::Result<()> {
+        let modified_at = self.file.read_metadata()?.modified()?;
+        if modified_at == self.modified_at {
+            return Ok(());
+        }
+        self.file.check_in_place(self.offset)?;
+        let (mut buffer, length) = (AlignedBuffer::default(), self.offset as usize);
+        let contents = buffer.allocate_zeroed(length.next_multiple_of(BLOCK_BYTES));
+        self.file.read_at(contents, 0)?;
+        if crc32fast::hash(&contents[..length]) != self.checksum.clone().finalize() {
+            return Err(create_external_change_error(self.file.get_path(), "overwritten"));
+        }
+        self.modified_at = modified_at;
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::encode;
 
 use crate::storage::Identity;
-use crate::storage::directory::FORMAT_VERSION;
+use crate::storage::directory::{FORMAT_VERSION, READABLE_VERSIONS};
 
 /// Frames start at multiples of this.
 pub(super) const SECTOR_BYTES: usize = 512;
@@ -38,19 +38,28 @@ impl FrameHeader {
     }
 
     /// Covers `offset`, so that a frame is valid only where it was written.
-    fn compute_checksum(&self, offset: u64) -> u32 {
-        crc32fast::hash(&encode(&(FORMAT_VERSION, offset, self)))
+    fn compute_checksum(&self, version: u32, offset: u64) -> u32 {
+        crc32fast::hash(&encode(&(version, offset, self)))
     }
 
     /// Returns the bytes that start a frame at `offset`.
     pub fn encode(&self, offset: u64) -> Vec<u8> {
-        encode(&(self, self.compute_checksum(offset)))
+        encode(&(self, self.compute_checksum(FORMAT_VERSION, offset)))
     }
 
     /// Returns the header at `offset` of the file `contents`, if there is a valid one.
     pub fn decode(contents: &[u8], offset: usize) -> Option<Self> {
         let (header, checksum) = <(Self, u32)>::deserialize(&mut contents.get(offset..)?).ok()?;
-        (checksum == header.compute_checksum(offset as u64)).then_some(header)
+        let is_valid = |&version| checksum == header.compute_checksum(version, offset as u64);
+        READABLE_VERSIONS.iter().any(is_valid).then_some(header)
+    }
+
+    /// Returns whether a header of `generation` was written at `offset` of the file `contents`, even
+    /// if one of its fields is corrupt now.
+    pub fn was_written_at(contents: &[u8], offset: usize, generation: GenerationId) -> bool {
+        let found = GenerationId::deserialize(&mut contents.get(offset..).unwrap_or_default());
+        let salt = generation.salt;
+        found.is_ok_and(|found| found.salt == salt || GenerationId { salt, ..found } == generation)
     }
 
     /// Returns the payload of the frame at `offset` of the file `contents`, if it is intact.

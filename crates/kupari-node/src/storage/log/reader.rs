@@ -7,12 +7,13 @@ use std::path::Path;
 use kupari_replication::{StoredLog, Write};
 use kupari_types::encoding::decode;
 
+use super::files::GROWTH_BYTES;
 use super::frame::{FrameHeader, GenerationId, SECTOR_BYTES, get_frame_length};
-use crate::storage::Identity;
 use crate::storage::directory::LOG_FILES;
 use crate::storage::file::{
     AlignedBuffer, BLOCK_BYTES, DataFile, create_corruption_error, is_corruption,
 };
+use crate::storage::{Identity, StorageError};
 
 /// The valid prefix of one log file.
 pub(in crate::storage) struct Generation {
@@ -24,6 +25,9 @@ pub(in crate::storage) struct Generation {
     pub stored: Option<StoredLog>,
     /// Set if the prefix ends at a frame that was once durable.
     pub corruption: Option<io::Error>,
+    /// Set if the last frame or the file is cut short or corrupt. A crash can do that to a write that
+    /// was never reported durable, so a node ignores it.
+    incomplete_end: Option<io::Error>,
 }
 
 /// The contents of both log files.
@@ -79,6 +83,29 @@ impl LogScan {
         self.invalid_files.first().or_else(|| self.generations.first()?.corruption.as_ref())
     }
 
+    /// Describes everything that is wrong with either file, even if the newest state is readable.
+    pub fn list_damage(&self, directory: &Path) -> Vec<String> {
+        let generations = self.generations.iter();
+        let errors =
+            generations.clone().flat_map(|log| log.corruption.iter().chain(&log.incomplete_end));
+        let missing_files = (0..LOG_FILES.len())
+            .filter(|&index| generations.clone().all(|log| log.file_index != index))
+            .map(|index| {
+                format!("{} is missing or blank", directory.join(LOG_FILES[index]).display())
+            });
+        self.invalid_files
+            .iter()
+            .chain(errors)
+            .map(ToString::to_string)
+            .chain(missing_files)
+            .collect()
+    }
+
+    /// Refuses the files of `directory` if one is of another network or member than `identity`.
+    pub fn check_owner(&self, identity: Identity, directory: &Path) -> Result<(), StorageError> {
+        self.generations.iter().try_for_each(|log| identity.check_owner(&log.identity, directory))
+    }
+
     /// Returns the newest log that can be read, and the node that wrote it.
     pub fn into_newest_log(self) -> Option<(Identity, StoredLog)> {
         self.generations.into_iter().find_map(|it| Some((it.identity, it.stored?)))
@@ -121,11 +148,15 @@ fn read_generation(path: &Path, file_index: usize) -> io::Result<Option<Generati
     if corruption.is_none() && find_header(offset).is_some() {
         tracing::info!(path = %path.display(), offset, "ignoring an incomplete last log frame");
     }
+    let is_truncated = !file.get_length()?.is_multiple_of(GROWTH_BYTES);
+    let incomplete_end = (is_truncated || FrameHeader::was_written_at(contents, offset, id))
+        .then(|| create_corruption_error(path, format_args!("incomplete from offset {offset}")));
     Ok(Some(Generation {
         file_index,
         number: id.number,
         identity: id.identity,
         stored,
         corruption,
+        incomplete_end,
     }))
 }

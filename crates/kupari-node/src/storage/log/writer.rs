@@ -2,9 +2,9 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kupari_replication::Write;
 
@@ -15,6 +15,8 @@ use crate::storage::history::HistoryFile;
 
 /// The number of [`LogQueue::submit`] calls that can wait for the disk before the next blocks.
 const QUEUE_CAPACITY: usize = 1024;
+/// How often an idle log checks that its files are still in place.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The writing end of the log, before its thread is started.
 pub struct LogWriter {
@@ -63,10 +65,18 @@ impl LogWriter {
         mut report: impl FnMut(io::Result<u64>),
     ) {
         let mut completed_count = 0;
-        while let Ok(mut group) = receiver.recv() {
+        loop {
+            let mut group = match receiver.recv_timeout(IDLE_CHECK_INTERVAL) {
+                Ok(group) => group,
+                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Timeout) => match self.check_files() {
+                    Ok(()) => continue,
+                    Err(error) => return report(Err(error)),
+                },
+            };
             group.extend(receiver.try_iter().take(QUEUE_CAPACITY).flatten());
             let start_time = Instant::now();
-            if let Err(error) = self.commit_group(&group) {
+            if let Err(error) = self.commit_group(&group).and_then(|()| self.check_files()) {
                 return report(Err(error));
             }
             if let Some(metrics) = &self.metrics {
@@ -77,12 +87,19 @@ impl LogWriter {
         }
     }
 
+    /// A synced write is durable only if the next start opens the same files.
+    fn check_files(&mut self) -> io::Result<()> {
+        self.files.check_in_place()?;
+        self.history_file.check_in_place()
+    }
+
     fn commit_group(&mut self, group: &[Write]) -> io::Result<()> {
         let Some(start) = group.iter().rposition(|it| matches!(it, Write::Replace { .. })) else {
             return self.files.append_frame(group);
         };
         // The snapshot discards the records from which the history could be recreated.
         self.history_file.sync()?;
+        self.check_files()?;
         self.files.start_generation()?;
         self.files.append_frame(&group[start..])
     }

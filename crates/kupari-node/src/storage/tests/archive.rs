@@ -7,9 +7,10 @@ use std::sync::mpsc::channel;
 use kupari_protocol::history::{HistoryPosition, HistoryStore};
 use rand::RngExt;
 
+use super::backup::{create_backup, restore_backup};
 use super::disk::TestDisk;
 use super::model::{IDENTITY, Model, TestNode, create_random, read_entries};
-use crate::storage::{ExistingData, create_backup, restore_backup};
+use crate::storage::ExistingData;
 
 const LOCAL_BYTES: u64 = 16 << 10;
 

@@ -6,10 +6,31 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kupari_types::MemberId;
+use tokio_util::sync::CancellationToken;
 
 use super::disk::TestDisk;
 use super::model::{IDENTITY, Model, TestNode, create_random};
-use crate::storage::{ExistingData, Identity, StorageError, create_backup, restore_backup};
+use crate::storage::{
+    self, BackupOptions, BackupSummary, ExistingData, Identity, LagFlag, RestoreSummary,
+    StorageError, verify_directory,
+};
+
+pub fn create_backup(
+    source: &Path,
+    identity: Identity,
+    output: &Path,
+) -> Result<BackupSummary, StorageError> {
+    storage::create_backup(source, identity, output, &BackupOptions::default())
+}
+
+pub fn restore_backup(
+    backup: &Path,
+    identity: Identity,
+    output: &Path,
+    existing_data: ExistingData,
+) -> Result<RestoreSummary, StorageError> {
+    storage::restore_backup(backup, identity, output, existing_data, &CancellationToken::new())
+}
 
 /// Asserts that `data_directory` holds a state of `model`, and returns its index.
 fn find_state_index(data_directory: &Path, model: &Model) -> usize {
@@ -24,6 +45,7 @@ fn find_state_index(data_directory: &Path, model: &Model) -> usize {
 fn backup_of_a_running_node_includes_every_earlier_write() {
     let (disk, backups) = (TestDisk::new_on_block_device(), TestDisk::new());
     let (mut node, mut model) = (TestNode::open(disk.get_path()).unwrap(), Model::new());
+    model.run_workload(&mut node, &mut create_random(12), 1).unwrap();
     let durable_index = AtomicUsize::new(0);
     let mut taken_backups = Vec::new();
     std::thread::scope(|scope| {
@@ -119,5 +141,86 @@ fn data_directory_index_and_backup_are_private() {
     create_backup(&data_directory, IDENTITY, &backup).unwrap();
     for path in [data_directory, index_directory, backup] {
         assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o700, "{}", path.display());
+    }
+}
+
+#[test]
+fn backup_fails_if_the_node_may_lack_acknowledged_writes() {
+    let (disk, backups) = (TestDisk::new(), TestDisk::new());
+    let (data, backup) = (disk.get_path(), &backups.get_path().join("backup"));
+    let get_error = || create_backup(data, IDENTITY, backup).unwrap_err();
+    let mut node = TestNode::open(data).unwrap();
+    assert!(matches!(get_error(), StorageError::NoData { .. }));
+    assert!(matches!(verify_directory(data), Err(StorageError::NoData { .. })));
+    Model::new().run_workload(&mut node, &mut create_random(0), 1).unwrap();
+    drop(node);
+
+    let mut lag_flag = LagFlag::raise(data).unwrap();
+    assert!(matches!(get_error(), StorageError::NotInSync { .. }));
+    lag_flag.set_raised(false);
+    create_backup(data, IDENTITY, backup).unwrap();
+
+    restore_backup(backup, IDENTITY, data, ExistingData::MoveAside).unwrap();
+    fs::remove_dir_all(backup).unwrap();
+    assert!(matches!(get_error(), StorageError::NotInSync { .. }));
+    let options = BackupOptions { allow_incomplete: true, ..BackupOptions::default() };
+    storage::create_backup(data, IDENTITY, backup, &options).unwrap();
+}
+
+#[test]
+fn interrupted_or_killed_copy_leaves_no_partial_directory() {
+    let (disk, backups) = (TestDisk::new(), TestDisk::new());
+    let (data, backup) = (disk.get_path(), &backups.get_path().join("backup"));
+    Model::new()
+        .run_workload(&mut TestNode::open(data).unwrap(), &mut create_random(0), 1)
+        .unwrap();
+    let abandoned_paths = [data, backups.get_path()].map(|path| path.join(".kupari-partial-old"));
+    abandoned_paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+    let options = BackupOptions::default();
+    options.cancellation.cancel();
+    storage::create_backup(data, IDENTITY, backup, &options).unwrap_err();
+    assert_eq!(fs::read_dir(backups.get_path()).unwrap().count(), 0);
+    drop(TestNode::open(data).unwrap());
+    assert!(!abandoned_paths[0].exists());
+
+    create_backup(data, IDENTITY, backup).unwrap();
+    let files = disk.read_files();
+    storage::restore_backup(backup, IDENTITY, data, ExistingData::MoveAside, &options.cancellation)
+        .unwrap_err();
+    assert!(disk.read_files() == files);
+}
+
+#[test]
+fn verify_and_backup_find_damage_to_any_frame_of_either_log_file() {
+    let (disk, backups, mut model) = (TestDisk::new(), TestDisk::new(), Model::new());
+    let (data, backup) = (disk.get_path(), &backups.get_path().join("backup"));
+    let (mut node, random) = (TestNode::open(data).unwrap(), &mut create_random(0));
+    (0..4).for_each(|_| model.commit_append(&mut node, random).unwrap());
+    drop(node);
+    create_backup(data, IDENTITY, backup).unwrap();
+    for directory in [data, backup] {
+        for name in ["log-0", "log-1"] {
+            let path = directory.join(name);
+            let intact = fs::read(&path).unwrap();
+            let last_offset = intact.iter().rposition(|&byte| byte != 0).unwrap();
+            let last_frame = intact.chunks(512).rposition(|sector| sector[..16] == intact[..16]);
+            let frame_offset = 512 * last_frame.unwrap();
+            let flip_bit = |offset: usize| {
+                let mut contents = intact.clone();
+                contents[offset] ^= 1;
+                contents
+            };
+            let flipped = [70, frame_offset, frame_offset + 8, last_offset].map(flip_bit);
+            let cut_off = [vec![0; intact.len()], intact[..frame_offset].to_vec()];
+            for contents in flipped.into_iter().chain(cut_off) {
+                fs::write(&path, contents).unwrap();
+                let message = verify_directory(directory).unwrap_err().to_string();
+                assert!(message.contains(name), "{message}");
+                let result = create_backup(directory, IDENTITY, &backup.with_extension("2"));
+                assert!(matches!(result, Err(StorageError::Damaged { .. })), "{result:?}");
+            }
+            fs::write(&path, intact).unwrap();
+            verify_directory(directory).unwrap();
+        }
     }
 }

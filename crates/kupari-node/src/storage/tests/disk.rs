@@ -138,7 +138,9 @@ pub fn intercept_change(path: &Path) -> io::Result<()> {
 /// A failing write stores half of `bytes` and reports a full disk.
 pub fn intercept_write(path: &Path, bytes: &[u8], offset: u64) -> io::Result<()> {
     update_disk(path, |disk| {
-        disk.durable_contents.entry(path.to_owned()).or_insert_with(|| fs::read(path).unwrap());
+        disk.durable_contents
+            .entry(path.to_owned())
+            .or_insert_with(|| fs::read(path).unwrap_or_default());
         disk.count_operation(rustix::io::Errno::NOSPC).inspect_err(|_| {
             let file = OpenOptions::new().write(true).open(path).unwrap();
             file.write_all_at(&bytes[..bytes.len() / 2], offset).unwrap();

@@ -5,10 +5,10 @@ use std::fs;
 use std::path::Path;
 use std::process::Output;
 
-use kupari_devnet::NodeId;
+use kupari_devnet::{NodeId, Target};
 
 use super::{Scenario, THREE_NODE_MEMBER, TWO_NODE_MEMBER};
-use crate::harness::{Cluster, expect_failure, expect_success, run_kupari};
+use crate::harness::{Cluster, expect_failure, expect_success, run_kupari, wait_until};
 use crate::retrying_load::RetryingLoad;
 
 /// Runs `kupari ARGUMENTS... DIRECTORY --config FILE` for `node`.
@@ -121,4 +121,26 @@ async fn verify_names_the_damaged_file_and_changes_nothing() {
         expect_failure(run_for_node(cluster, other_node, VERIFY, backup).await)
             .contains("belongs to member")
     );
+}
+
+#[tokio::test]
+async fn backup_of_a_node_that_is_cut_off_or_empty_fails() {
+    let cluster = &Cluster::start(2).await;
+    let (node, backup) = (NodeId::new(0, 2), &cluster.directory().join("backup"));
+    cluster.partition(&[vec![Target::Node(node)]]).unwrap();
+    cluster.restart(&[node]).await.unwrap();
+    cluster.pay("missed", 0, 1, 5).await;
+    let message = expect_failure(run_for_node(cluster, node, BACKUP, backup).await);
+    assert!(message.contains("not in sync") && !backup.exists(), "{message}");
+
+    let allow_incomplete = &["backup", "--allow-incomplete", "--output-directory"];
+    expect_success(run_for_node(cluster, node, allow_incomplete, backup).await);
+    fs::remove_dir_all(backup).unwrap();
+    cluster.wipe(&[node]).unwrap();
+    cluster.restart(&[node]).await.unwrap();
+    wait_until("the backup fails because the directory is empty", async || {
+        let message = expect_failure(run_for_node(cluster, node, allow_incomplete, backup).await);
+        message.contains("holds no data").then_some(())
+    })
+    .await;
 }
