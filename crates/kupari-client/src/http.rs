@@ -36,6 +36,11 @@ pub fn is_remote_plaintext_url(url: &str) -> bool {
         .is_ok_and(|url| url.scheme() == "http" && !url.host_str().is_some_and(is_loopback))
 }
 
+/// Returns whether a `status` that a proxy chose may differ for a repeat of the request.
+pub(crate) fn is_transient_status(status: u16) -> bool {
+    matches!(status, 408 | 429 | 500..)
+}
+
 /// Creates a connection pool that uses no proxy and follows no redirect.
 ///
 /// Use this instead of `reqwest::Client::new`, which panics without a rustls crypto provider.

@@ -56,10 +56,7 @@ impl LedgerError {
         match self {
             Self::Transport(error) => !error.is_builder(),
             Self::Refused(problem) => problem.retryable,
-            Self::UnexpectedStatus(status) => {
-                status.is_server_error()
-                    || [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(status)
-            }
+            Self::UnexpectedStatus(status) => crate::http::is_transient_status(status.as_u16()),
             _ => false,
         }
     }

@@ -66,7 +66,7 @@ impl NodeError {
         match self {
             Self::Api(problem) => problem.retryable,
             Self::Transport(_) => true,
-            Self::InvalidResponse { status, .. } => *status >= 500,
+            Self::InvalidResponse { status, .. } => crate::http::is_transient_status(*status),
             Self::InvalidArgument(_) => false,
         }
     }

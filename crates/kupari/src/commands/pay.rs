@@ -163,7 +163,11 @@ pub async fn submit_single_payment(
         let is_first_attempt =
             first_replayed.is_none() && earlier_attempts == EarlierAttempts::NotExecuted;
         let Submission { payment, replayed } = match result {
-            Err(error) if !error.is_retryable() && is_first_attempt => bail!(error),
+            Err(error)
+                if is_first_attempt && !error.is_retryable() && !error.is_outcome_unknown() =>
+            {
+                bail!(error)
+            }
             result => result.with_context(|| format!("the outcome is unknown; {retry_advice}"))?,
         };
         let replayed = *first_replayed.get_or_insert(earlier_attempts.interpret_replayed(replayed));
