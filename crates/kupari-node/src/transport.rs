@@ -21,6 +21,7 @@ mod admission;
 mod budget;
 mod connector;
 mod endpoint;
+mod forwarding;
 mod handshake;
 mod hello;
 mod identity;
@@ -60,6 +61,7 @@ use self::budget::PeerBudget;
 pub use self::connector::bind_listener;
 use self::connector::{Connector, Task};
 use self::endpoint::EndpointState;
+use self::forwarding::{Forwarding, is_envelope};
 use self::handshake::{Connection, Handshaker, Policy};
 pub use self::hello::WIRE_VERSION;
 pub use self::identity::DuplicateNodeError;
@@ -112,6 +114,7 @@ pub struct Transport {
     sibling_drivers: FuturesUnordered<BoxFuture<'static, ()>>,
     siblings: LinkGroup,
     peers: LinkGroup,
+    forwarding: Forwarding,
     ticks: Interval,
     _listener: Task,
 }
@@ -148,6 +151,7 @@ impl Transport {
         let peer_budget = PeerBudget::new(committee.member_count());
         let peer_scheduler = SharedScheduler::new(PingTiming::for_peers(committee.member_count()));
         let sibling_scheduler = SharedScheduler::new(PingTiming::SIBLINGS);
+        let forwarding = Forwarding::new(keys, committee.member_count());
         let mut ticks = interval(Duration::from_millis(TICK_MS));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let handshaker = Arc::new(Handshaker {
@@ -170,6 +174,7 @@ impl Transport {
             sibling_drivers: FuturesUnordered::new(),
             siblings: LinkGroup::new(&SIBLING_LIMITS, None, sibling_scheduler),
             peers: LinkGroup::new(&PEER_LIMITS, Some(peer_budget), peer_scheduler),
+            forwarding,
             ticks,
         };
         transport.set_routes(routes);
@@ -338,7 +343,12 @@ impl Transport {
             self.update_links(from, |state| state.set_remote_role(id, is_leading));
             return None;
         }
-        let is_open = self.endpoints.get(&from)?.links.iter().any(|link| link.id == id);
-        is_open.then_some(Event::Message { from, bytes: message.bytes })
+        self.endpoints.get(&from)?.links.iter().find(|link| link.id == id)?;
+        match from {
+            Endpoint::Peer(peer) if is_envelope(&message.bytes) => {
+                self.handle_envelope(peer, &message.bytes)
+            }
+            _ => Some(Event::Message { from, bytes: message.bytes }),
+        }
     }
 }

@@ -10,7 +10,9 @@ use std::fmt;
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::min_sig as bls;
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha512};
 
 pub(crate) use self::public_keys::PublicKeys;
 use crate::{Digest, Domain, GenesisError, MemberId, MemberRecord, MemberSet};
@@ -83,6 +85,7 @@ pub trait Verifier: Send + Sync {
 }
 
 /// The secret keys of a member or of the ledger, derived from one seed.
+#[derive(Clone)]
 pub struct SecretKeys {
     signing_key: ed25519_zebra::SigningKey,
     endorsement_key: bls::SecretKey,
@@ -107,6 +110,15 @@ impl SecretKeys {
     /// Returns the Ed25519 private key as PKCS #8. It also authenticates TLS connections.
     pub fn export_signing_key(&self) -> Vec<u8> {
         [PRIVATE_KEY_PREFIX, &self.signing_key.to_bytes()].concat()
+    }
+
+    /// Returns the X25519 secret of this Ed25519 key and `remote`, which must be a member's key.
+    pub fn compute_shared_secret(&self, remote: &PublicKey) -> [u8; 32] {
+        // The scalar of an Ed25519 key is the first half of this hash (RFC 8032, section 5.1.5).
+        let hash = Sha512::digest(self.signing_key.to_bytes());
+        let point =
+            CompressedEdwardsY(remote.0).decompress().expect("a committee has only valid keys");
+        point.to_montgomery().mul_clamped(std::array::from_fn(|index| hash[index])).0
     }
 
     /// Returns the genesis record of the member that owns these keys.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, Receipt, RemittanceProof};
 
-use self::early::{EarlyRemittances, estimate_memory_bytes};
+use self::early::{EarlyRemittances, estimate_memory_bytes, limit_fetch_delay_ms};
 use super::backfill::Backfill;
 use super::context::Context;
 use super::recent::AppliedBatch;
@@ -71,7 +71,8 @@ impl Feed {
         proof: RemittanceProof,
         certificate_timeout_ms: u64,
     ) {
-        let fetch_ms = context.now_ms() + certificate_timeout_ms;
+        let fetch_ms =
+            context.now_ms() + limit_fetch_delay_ms(context, payer, certificate_timeout_ms);
         self.early.insert_proof(context, (payer, index), proof, fetch_ms);
         let idle = self.idle.filter(|_| index > context.state().cut().get_index(payer));
         self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(fetch_ms)));

@@ -12,6 +12,7 @@ mod harness;
 mod hosts;
 mod ledger;
 mod linearizability;
+mod links;
 mod payments;
 mod preload;
 mod recovery;

@@ -89,6 +89,31 @@ async fn link_that_answers_no_ping_is_closed_and_an_idle_one_stays_open() {
 }
 
 #[tokio::test]
+async fn connection_that_a_proxy_stops_serving_is_dialed_again() {
+    let fixture = Fixture::new(1);
+    let (proxy, mut routes) = (bind_loopback(), fixture.get_routes());
+    routes.addresses[0][1] = proxy.local_addr().unwrap().into();
+    let mut dialer = fixture.start_follower(0, 0);
+    dialer.set_routes(routes);
+    let connect_proxy = async || {
+        let (inbound, _) = proxy.accept().await.unwrap();
+        let address = fixture.listeners[0][1].local_addr().unwrap();
+        (inbound, tokio::net::TcpStream::connect(address).await.unwrap())
+    };
+    let mut abandoned_streams = vec![connect_proxy().await];
+    let _listener = fixture.start_follower(0, 1);
+    for _ in 0..2 {
+        let (inbound, outbound) = abandoned_streams.last_mut().unwrap();
+        tokio::select! {
+            result = tokio::io::copy_bidirectional(inbound, outbound) => panic!("{result:?}"),
+            () = dialer.expect_link(Endpoint::Sibling(1), true) => {}
+        }
+        dialer.expect_link(Endpoint::Sibling(1), false).await;
+        abandoned_streams.push(connect_proxy().await);
+    }
+}
+
+#[tokio::test]
 async fn newest_leader_takes_the_traffic_until_it_steps_down() {
     let fixture = Fixture::new(2);
     let (mut sender, mut old_leader) = connect_leaders(&fixture).await;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MAX_BATCH_PAYMENTS, MemberId, Remittance, RemittanceProof, Usage};
+use rand::seq::IndexedRandom;
 
 use crate::leader::context::Context;
 use crate::leader::fetch_queue::FetchReason;
@@ -16,13 +17,15 @@ use crate::leader::fetch_queue::FetchReason;
 const INDEX_WINDOW: u64 = 32;
 const MAX_MEMORY_BYTES: usize = 32 << 20;
 const LIFETIME_MS: u64 = 20_000;
+/// The least time before a member looks for the certificate of a payer that it has no link to.
+const MIN_POLL_DELAY_MS: u64 = 50;
 
 struct Entry {
     proof: RemittanceProof,
     memory_bytes: usize,
     /// When the payer is asked for the certificate, if it has not arrived.
     fetch_ms: u64,
-    expires_at_ms: u64,
+    received_ms: u64,
 }
 
 pub(super) struct EarlyRemittances {
@@ -56,10 +59,7 @@ impl EarlyRemittances {
             return;
         }
         self.remove_entry(key);
-        self.entries.insert(
-            key,
-            Entry { proof, memory_bytes, fetch_ms, expires_at_ms: now_ms + LIFETIME_MS },
-        );
+        self.entries.insert(key, Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms });
         self.memory_bytes += memory_bytes;
         self.unverified_bytes.add_units(now_ms, payer, memory_bytes as i64);
         while self.memory_bytes > MAX_MEMORY_BYTES
@@ -97,15 +97,15 @@ impl EarlyRemittances {
     pub fn advance(&mut self, context: &mut Context) -> u64 {
         let mut deadline_ms = u64::MAX;
         self.entries.retain(|&(payer, index), entry| {
-            if entry.fetch_ms <= context.now_ms() {
-                entry.fetch_ms = u64::MAX;
-                context.fetch_queue.push(payer, FetchReason::Heads(vec![(payer, index)]));
-            }
-            if entry.expires_at_ms <= context.now_ms() {
+            let expires_at_ms = entry.received_ms + LIFETIME_MS;
+            if expires_at_ms <= context.now_ms() {
                 self.memory_bytes -= entry.memory_bytes;
                 return false;
             }
-            deadline_ms = deadline_ms.min(entry.fetch_ms).min(entry.expires_at_ms);
+            if entry.fetch_ms <= context.now_ms() {
+                entry.fetch_certificate(context, payer, index);
+            }
+            deadline_ms = deadline_ms.min(entry.fetch_ms).min(expires_at_ms);
             true
         });
         context.wake_at(deadline_ms);
@@ -114,6 +114,29 @@ impl EarlyRemittances {
 
     fn remove_entry(&mut self, key: (MemberId, u64)) {
         self.memory_bytes -= self.entries.remove(&key).map_or(0, |entry| entry.memory_bytes);
+    }
+}
+
+/// Returns how long a member waits for the certificate that follows the remittances of `payer`.
+pub(super) fn limit_fetch_delay_ms(context: &Context, payer: MemberId, timeout_ms: u64) -> u64 {
+    if context.peers.is_reachable(payer, context.now_ms()) {
+        return timeout_ms;
+    }
+    timeout_ms.min(MIN_POLL_DELAY_MS.max(3 * context.cadence.get_round_ms()))
+}
+
+impl Entry {
+    /// A member without a link to the payer may lack one to the aggregator too. It polls other
+    /// members, at doubling intervals.
+    fn fetch_certificate(&mut self, context: &mut Context, payer: MemberId, index: u64) {
+        let (now_ms, reason) = (context.now_ms(), FetchReason::Heads(vec![(payer, index)]));
+        self.fetch_ms = u64::MAX;
+        if context.peers.is_reachable(payer, now_ms) {
+            context.fetch_queue.push(payer, reason);
+        } else if let Some(&peer) = context.list_reachable_peers().choose(&mut context.rng) {
+            self.fetch_ms = now_ms + MIN_POLL_DELAY_MS.max(now_ms - self.received_ms);
+            context.fetch_queue.push(peer, reason);
+        }
     }
 }
 
