@@ -1,8 +1,9 @@
 /** @file What the console keeps of the event feed. Its size does not depend on the event rate. */
 
-/** @import { FeedEvent, ListedPayment } from "./types.js" */
+/** @import { FeedEvent, ListedPayment, Notice, PaymentEvent } from "./types.js" */
 
 export const RECENT_PAYMENT_COUNT = 14;
+const NOTICE_COUNT = 5;
 export const WINDOW_SECONDS = 60;
 /** The samples that are kept of each second. Beyond this, they are a uniform random sample. */
 const MAX_SAMPLE_COUNT = 500;
@@ -22,6 +23,14 @@ export function computePercentiles(samplesMs) {
 
 /**
  * @param {FeedEvent} event
+ * @returns {event is PaymentEvent}
+ */
+function isPaymentEvent(event) {
+  return /^payment\.(received|missing_range|saved|refused|cancelled|expired)$/.test(event.type);
+}
+
+/**
+ * @param {PaymentEvent} event
  * @param {string} member
  * @returns {ListedPayment}
  */
@@ -50,6 +59,10 @@ export class Activity {
   #member;
   /** @type {ListedPayment[]} Newest first. Replaced, never modified. */
   recentPayments = [];
+  /** Whether `recentPayments` lacks payments or changes that no event describes. */
+  isOutdated = true;
+  /** @type {Notice[]} The newest events that are not payments. Replaced, never modified. */
+  notices = [];
   /** @type {Map<number, Bucket>} By Unix time in seconds. */
   buckets = new Map();
 
@@ -60,10 +73,16 @@ export class Activity {
 
   /** @param {FeedEvent[]} events Oldest first. */
   addEvents(events) {
-    for (const event of events) {
+    const paymentEvents = events.filter(isPaymentEvent);
+    for (const event of paymentEvents) {
       this.#countEvent(event);
     }
-    const paymentEvents = events.filter((event) => event.type.startsWith("payment."));
+    const notices = events.flatMap((event) => (isPaymentEvent(event) ? [] : [event]));
+    if (notices.length > 0) {
+      this.notices = [...notices.reverse(), ...this.notices].slice(0, NOTICE_COUNT);
+      // A settlement, late details and a rollback each change payments that are already listed.
+      this.isOutdated = true;
+    }
     const newest = paymentEvents.slice(-RECENT_PAYMENT_COUNT).reverse();
     this.addPayments(newest.map((event) => convertEvent(event, this.#member)));
     const lastSecond = Math.max(...this.buckets.keys());
@@ -79,18 +98,18 @@ export class Activity {
     if (payments.length === 0) {
       return;
     }
-    /** @param {ListedPayment} it */
-    const createKey = (it) =>
+    /** @param {ListedPayment} payment */
+    const createKey = (payment) =>
       JSON.stringify([
-        it.payer,
-        it.direction === "outgoing" ? it.id : (it.sequence ?? it.reference),
+        payment.payer,
+        payment.direction === "outgoing" ? payment.id : (payment.sequence ?? payment.reference),
       ]);
     const keys = new Set(payments.map(createKey));
     const earlier = this.recentPayments.filter((payment) => !keys.has(createKey(payment)));
     this.recentPayments = [...payments, ...earlier].slice(0, RECENT_PAYMENT_COUNT);
   }
 
-  /** @param {FeedEvent} event */
+  /** @param {PaymentEvent} event */
   #countEvent(event) {
     const timeMs = Date.parse(event.timestamp);
     const second = Math.floor(timeMs / 1000);

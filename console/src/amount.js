@@ -2,8 +2,8 @@
 
 const MINOR_PER_MAJOR = 100n;
 const MAX_AMOUNT_MINOR = 2n ** 64n - 1n;
-/** Commas are accepted only before a decimal point, where they cannot be a decimal mark. */
-const GROUPED_AMOUNT = /^[1-9]\d{0,2}(,\d{3})+\.\d+$/;
+/** The integer, its group separator, the decimal mark and the fraction. `1,250` has a fraction. */
+const AMOUNT = /^(\d+|[1-9]\d{0,2}([.,\s'’])\d{3}(?:\2\d{3})*)(?:([.,])(\d+))?$/;
 const GROUPING = new Intl.NumberFormat("en-US");
 
 /**
@@ -11,27 +11,31 @@ const GROUPING = new Intl.NumberFormat("en-US");
  * @param {string} text
  */
 export function parseAmount(text) {
-  const trimmed = text.trim();
-  const digits = GROUPED_AMOUNT.test(trimmed) ? trimmed.replaceAll(",", "") : trimmed;
-  const [, whole, fraction = ""] = /^(\d+)(?:\.(\d+))?$/.exec(digits) ?? [];
-  if (whole === undefined) {
-    throw new Error("Write the amount with digits and a decimal point, such as 1250.50.");
+  const [, whole, separator, mark, fraction = ""] = AMOUNT.exec(text.trim()) ?? [];
+  if (whole === undefined || (mark && mark === separator)) {
+    throw new Error("Write the amount in digits, such as 1250.50 or 1250,50.");
+  }
+  if (fraction.length === 3 && /^[1-9]\d{0,2}$/.test(whole)) {
+    throw new Error(
+      `${whole}${mark}${fraction} is ambiguous, and amounts are never rounded. Write ${whole}${fraction}, or use two decimal places.`,
+    );
   }
   if (fraction.length > 2) {
     throw new Error("The amount has more than two decimal places. Amounts are never rounded.");
   }
-  const amountMinor = BigInt(whole + fraction.padEnd(2, "0"));
+  const amountMinor = BigInt(whole.replace(/\D/g, "") + fraction.padEnd(2, "0"));
   if (amountMinor === 0n || amountMinor > MAX_AMOUNT_MINOR) {
     throw new Error(`The amount must be from 0.01 to ${formatAmount(MAX_AMOUNT_MINOR)}.`);
   }
   return amountMinor;
 }
 
-/** @param {string | bigint} amountMinor Not negative. */
+/** @param {string | bigint} amountMinor */
 export function formatAmount(amountMinor) {
-  const amount = BigInt(amountMinor);
+  const isNegative = BigInt(amountMinor) < 0n;
+  const amount = isNegative ? -BigInt(amountMinor) : BigInt(amountMinor);
   const fraction = String(amount % MINOR_PER_MAJOR).padStart(2, "0");
-  return `${GROUPING.format(amount / MINOR_PER_MAJOR)}.${fraction}`;
+  return `${isNegative ? "−" : ""}${GROUPING.format(amount / MINOR_PER_MAJOR)}.${fraction}`;
 }
 
 /** @param {{amount_minor: string, currency: string}} payment */

@@ -1,30 +1,52 @@
 /** @file The client of the node that served this page. */
 
+/** @import { Problem } from "./types.js" */
+
 /** Exceeds every `wait` that the console uses, plus the node's own timeout of 10 s. */
 const RESPONSE_TIMEOUT_MS = 20_000;
+/** How long a download may deliver nothing. */
+const STALL_TIMEOUT_MS = 60_000;
 /** The `Date` header has a resolution of 1 s, so a smaller offset is noise. */
 const MIN_CLOCK_OFFSET_MS = 3000;
 
 /** An error response of the node. Any other error leaves a request's outcome unknown. */
 export class ApiError extends Error {
-  /** @param {{status: number, detail: string, retryable: boolean}} problem */
+  /** @param {Problem} problem */
   constructor(problem) {
     super(problem.detail);
+    this.code = problem.code;
     this.status = problem.status;
     this.isRetryable = problem.retryable;
   }
 }
 
+/** @type {Record<string, string>} By error code, where the node's text is for programmers. */
+const ERROR_TEXTS = {
+  unauthenticated:
+    "This token is not valid. Check that you copied all of it, or ask your administrator for a new one.",
+  insufficient_scope:
+    "Your token does not allow this. Ask your administrator for one that can pay.",
+  not_ready: "Your firm's servers cannot answer right now. Try again in a moment.",
+  overloaded: "The server is busy. Try again in a moment.",
+  rate_limited: "The server is busy. Try again in a moment.",
+  not_cancellable: "This payment is no longer waiting, so it cannot be cancelled.",
+};
+
 /** @param {unknown} error */
 export function describeError(error) {
-  const message = error instanceof ApiError ? error.message : "the node did not respond";
-  return `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
+  if (!(error instanceof ApiError)) {
+    return "The server did not respond.";
+  }
+  const { code, message } = error;
+  return ERROR_TEXTS[code] ?? `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
 }
 
 /** The token is sent in a header only, never in a URL or a cookie. */
 export class ApiClient {
   #token;
   #clockOffsetMs = 0;
+  /** Whether the token may submit, cancel and confirm payments. */
+  canPay = false;
   /** Called when the node refuses the token. */
   onUnauthenticated = () => {};
 
@@ -67,18 +89,26 @@ export class ApiClient {
   }
 
   /**
-   * Saves the response as `fileName`, and only if it is complete.
+   * Yields the chunks of a response. The request ends when the caller stops iterating.
    * @param {string} path
    * @param {Record<string, string>} query
-   * @param {string} fileName
    */
-  async downloadFile(path, query, fileName) {
-    const blob = await (await this.#sendRequest(path, query, {})).blob();
-    const link = document.createElement("a");
-    link.href = URL.createObjectURL(blob);
-    link.download = fileName;
-    link.click();
-    URL.revokeObjectURL(link.href);
+  async *streamBody(path, query) {
+    const controller = new AbortController();
+    const startTimer = () => setTimeout(() => controller.abort(), STALL_TIMEOUT_MS);
+    let timer = startTimer();
+    try {
+      const { body } = await this.#sendRequest(path, query, { signal: controller.signal });
+      const reader = body?.getReader();
+      for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+        clearTimeout(timer);
+        timer = startTimer();
+        yield chunk.value;
+      }
+    } finally {
+      clearTimeout(timer);
+      controller.abort();
+    }
   }
 
   /**

@@ -2,6 +2,9 @@
 
 /** @typedef {Node | string} Content */
 
+/** Exceeds the usual interval of a double click, 500 ms. */
+const POINTER_DELAY_MS = 700;
+
 /**
  * @template {Element} T
  * @param {string} id
@@ -51,7 +54,7 @@ export function createIsolatedText(text) {
 /**
  * @param {string} label
  * @param {string} className
- * @param {() => unknown} onClick
+ * @param {(event: MouseEvent) => unknown} onClick
  */
 export function createButton(label, className, onClick) {
   const button = createElement("button", className, label);
@@ -82,11 +85,46 @@ export function createFieldList(fields) {
 export function createTable(className, columns, items) {
   const titles = columns.map((column) => createElement("th", column.className, column.title));
   const rows = items.map((item) => {
-    const cells = columns.map((it) => createElement("td", it.className, it.createCell(item)));
+    const cells = columns.map(({ title, className, createCell }) => {
+      const cell = createElement("td", className, createCell(item));
+      // A narrow screen shows it instead of the table's head.
+      cell.dataset.title = title;
+      return cell;
+    });
     return createElement("tr", "", ...cells);
   });
   const head = createElement("thead", "", createElement("tr", "", ...titles));
   return createElement("table", className, head, createElement("tbody", "", ...rows));
+}
+
+/**
+ * Returns whether moving the rows of `container` would move a button from under the pointer or the
+ * keyboard's focus.
+ * @param {HTMLElement} container
+ */
+export function isInUse(container) {
+  return container.querySelector("button:is(:hover, :focus-visible)") !== null;
+}
+
+/**
+ * Replaces the children of `container`, and keeps the focus on the button with the same index.
+ * @param {HTMLElement} container
+ * @param {Content} content
+ */
+export function replaceContent(container, content) {
+  const listButtons = () => [...container.querySelectorAll("button")];
+  const focusIndex = listButtons().findIndex((button) => button.matches(":focus"));
+  container.replaceChildren(content);
+  listButtons()[focusIndex]?.focus({ preventScroll: true });
+}
+
+/**
+ * Keeps a click that was aimed at earlier content from hitting the new buttons of `container`.
+ * @param {HTMLElement} container
+ */
+export function delayPointerEvents(container) {
+  container.style.pointerEvents = "none";
+  setTimeout(() => container.style.removeProperty("pointer-events"), POINTER_DELAY_MS);
 }
 
 /**
@@ -99,14 +137,19 @@ export function showDialog(title, content, buttons) {
   const dialog = getElement("dialog", HTMLDialogElement);
   const heading = createElement("h2", "", title);
   heading.id = "dialog-title";
-  const actions = createElement(
+  const closeButton = createButton("Close", "", closeDialog);
+  const actions = createElement("div", "actions", closeButton, ...buttons);
+  const body = createElement(
     "div",
-    "actions",
-    createButton("Close", "", closeDialog),
-    ...buttons,
+    "dialog-body",
+    heading,
+    createElement("div", "stack", ...content),
+    actions,
   );
-  dialog.replaceChildren(heading, ...content, actions);
+  delayPointerEvents(body);
+  dialog.replaceChildren(body);
   dialog.showModal();
+  closeButton.focus();
 }
 
 export function closeDialog() {

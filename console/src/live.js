@@ -4,11 +4,15 @@
 /** @import { FeedEvent, ListedPayment, Page } from "./types.js" */
 import { Activity, RECENT_PAYMENT_COUNT } from "./activity.js";
 import { ApiError } from "./api.js";
-import { getElement, setText } from "./dom.js";
+import { getElement, isInUse, replaceContent, setText } from "./dom.js";
 import { renderFinalityChart } from "./finality-chart.js";
+import { createNoticeItems } from "./notices.js";
+import { PagedList } from "./paged-list.js";
 import { createPaymentTable } from "./payments.js";
 import { sleep } from "./time.js";
 
+const FINAL_STATUSES = ["saved", "settled", "refused", "cancelled", "expired"];
+const WAITING_PAGE_SIZE = 5;
 const EVENT_LIMIT = 2000;
 const POLL_DELAY_MS = 200;
 const RETRY_DELAY_MS = 1000;
@@ -18,19 +22,26 @@ const RATE_SECONDS = 5;
 const MAX_FULL_PAGE_COUNT = 20;
 
 /**
- * Lists the newest payments, and returns a cursor from before that list.
+ * Lists the newest finished payments. An unfiltered list would start with all scheduled ones.
  * @param {ApiClient} client
  * @param {Activity} activity
  */
-async function skipToLatest(client, activity) {
-  /** @type {Page<FeedEvent>} */
-  const end = await client.getJson("events", { after: "latest" });
-  const query = { limit: String(RECENT_PAYMENT_COUNT) };
-  // The feed does not depend on the search index, which may be under construction.
-  /** @type {Page<ListedPayment> | null} */
-  const page = await client.getJson("payments", query).catch(() => null);
-  activity.recentPayments = page?.data ?? [];
-  return end.next_cursor;
+async function loadRecentPayments(client, activity) {
+  const limit = String(RECENT_PAYMENT_COUNT);
+  try {
+    /** @type {Page<ListedPayment>[]} */
+    const pages = await Promise.all(
+      FINAL_STATUSES.map((status) => client.getJson("payments", { status, limit })),
+    );
+    const payments = pages.flatMap((page) => page.data);
+    payments.sort((left, right) => Date.parse(right.timestamp) - Date.parse(left.timestamp));
+    activity.recentPayments = payments.slice(0, RECENT_PAYMENT_COUNT);
+    activity.isOutdated = false;
+    setText("live-error", "");
+  } catch {
+    // The feed continues, because it does not depend on the search index.
+    setText("live-error", "Earlier payments could not be loaded. Retrying…");
+  }
 }
 
 /**
@@ -43,7 +54,15 @@ async function followEvents(client, activity) {
   let fullPageCount = 0;
   for (;;) {
     try {
-      after ??= await skipToLatest(client, activity);
+      if (after === null) {
+        /** @type {Page<FeedEvent>} */
+        const end = await client.getJson("events", { after: "latest" });
+        after = end.next_cursor;
+        activity.isOutdated = true;
+      }
+      if (activity.isOutdated) {
+        await loadRecentPayments(client, activity);
+      }
       const query = { after: String(after), limit: String(EVENT_LIMIT), wait: "5s" };
       /** @type {Page<FeedEvent>} */
       const page = await client.getJson("events", query);
@@ -84,6 +103,7 @@ function renderRates(activity, currentSecond) {
 }
 
 /**
+ * Returns a function that loads the waiting payments, which have no events.
  * @param {ApiClient} client
  * @param {string} member
  */
@@ -95,19 +115,32 @@ export function startLiveView(client, member) {
     pauseButton.ariaPressed = String(pauseButton.ariaPressed !== "true");
   });
   let renderedPayments = activity.recentPayments;
+  let renderedNotices = activity.notices;
   setInterval(() => {
     const currentSecond = Math.floor(client.getTimeMs() / 1000);
     renderRates(activity, currentSecond);
     renderFinalityChart(activity, currentSecond);
-    // A row must not move away from under the pointer or the keyboard's focus.
-    const isInUse = container.querySelector("button:is(:hover, :focus-visible)") !== null;
+    if (renderedNotices !== activity.notices) {
+      renderedNotices = activity.notices;
+      getElement("notices", HTMLElement).replaceChildren(...createNoticeItems(renderedNotices));
+    }
     const isPaused =
-      isInUse || pauseButton.ariaPressed === "true" || getElement("dialog", HTMLDialogElement).open;
+      isInUse(container) ||
+      pauseButton.ariaPressed === "true" ||
+      getElement("dialog", HTMLDialogElement).open;
     getElement("live-hold", HTMLElement).hidden = !isPaused;
     if (!isPaused && renderedPayments !== activity.recentPayments) {
       renderedPayments = activity.recentPayments;
-      container.replaceChildren(createPaymentTable(client, renderedPayments));
+      replaceContent(container, createPaymentTable(client, renderedPayments));
     }
   }, RENDER_INTERVAL_MS);
   void followEvents(client, activity);
+  const waitingList = new PagedList(
+    client,
+    "payments",
+    getElement("waiting-payments", HTMLElement),
+    createPaymentTable.bind(null, client),
+    WAITING_PAGE_SIZE,
+  );
+  return () => waitingList.loadFirstPage({ status: "queued" });
 }

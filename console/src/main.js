@@ -2,7 +2,7 @@
 
 /** @import { Page, Status } from "./types.js" */
 import { ApiClient, describeError } from "./api.js";
-import { getElement, setText } from "./dom.js";
+import { closeDialog, getElement, setText } from "./dom.js";
 import { startLiveView } from "./live.js";
 import { pollOverview } from "./overview.js";
 import { PaymentForm } from "./pay.js";
@@ -13,14 +13,20 @@ const TOKEN_KEY = "kupari.token";
 const signInForm = getElement("sign-in", HTMLFormElement);
 const tokenInput = getElement("token", HTMLInputElement);
 
-/** The reload ends every request and removes the member's data from the page. */
-function signOut() {
+/**
+ * The reload ends every request and removes the member's data from the page.
+ * @param {string} reason What the sign-in form then shows.
+ */
+function signOut(reason) {
   sessionStorage.removeItem(TOKEN_KEY);
+  history.replaceState({ signOutReason: reason }, "");
   location.reload();
 }
 
 /** @param {Map<string, () => unknown>} loaders The function that each page calls when it opens. */
 function showCurrentPage(loaders) {
+  // Otherwise a review could be confirmed on a page that does not show its result.
+  closeDialog();
   const requestedName = location.hash.slice(1);
   const currentName = loaders.has(requestedName) ? requestedName : "overview";
   for (const name of loaders.keys()) {
@@ -49,17 +55,22 @@ function startConsole(client, status, memberNames) {
     element.textContent = status.currency;
   }
   getElement("members", HTMLElement).append(...payees.map((name) => new Option(name)));
-  getElement("sign-out", HTMLElement).addEventListener("click", signOut);
+  getElement("sign-out", HTMLElement).addEventListener("click", () => signOut(""));
   signInForm.remove();
   getElement("application", HTMLElement).hidden = false;
 
-  client.onUnauthenticated = signOut;
+  client.onUnauthenticated = () =>
+    signOut(
+      "You were signed out, because your token was revoked. Ask your administrator for a new one.",
+    );
   void pollOverview(client);
-  startLiveView(client, member);
-  new PaymentForm(client, status, payees);
+  document.body.classList.toggle("read-only", !client.canPay);
+  if (client.canPay) {
+    new PaymentForm(client, status);
+  }
   /** @type {Map<string, () => unknown>} */
   const loaders = new Map()
-    .set("overview", () => {})
+    .set("overview", startLiveView(client, member))
     .set("payments", createSearchPage(client))
     .set("pay", () => {})
     .set("statements", createStatementsPage(client));
@@ -77,13 +88,16 @@ function showSignIn(errorText) {
 /** @param {string} token */
 async function signIn(token) {
   const client = new ApiClient(token);
-  /** @type {[Status, Page<{name: string}>] | undefined} */
-  const responses = await Promise.all([client.getJson("status"), client.getJson("members")]).catch(
-    (error) => void showSignIn(describeError(error)),
-  );
+  /** @type {[Status, Page<{name: string}>, {scope: string}] | undefined} */
+  const responses = await Promise.all([
+    client.getJson("status"),
+    client.getJson("members"),
+    client.getJson("token"),
+  ]).catch((error) => void showSignIn(describeError(error)));
   // The form is gone if it was submitted twice and the other attempt has succeeded.
   if (responses && signInForm.isConnected) {
-    const [status, members] = responses;
+    const [status, members, { scope }] = responses;
+    client.canPay = scope !== "read";
     sessionStorage.setItem(TOKEN_KEY, token);
     startConsole(
       client,
@@ -95,11 +109,14 @@ async function signIn(token) {
 
 signInForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  void signIn(tokenInput.value.trim());
+  // Mail and chat programs add spaces, invisible characters and quotes around what is copied.
+  const text = tokenInput.value.replace(/[^!-~]/g, "");
+  void signIn(/kupari_[0-9a-f]{64}/.exec(text)?.[0] ?? text);
 });
 const storedToken = sessionStorage.getItem(TOKEN_KEY);
 if (storedToken === null) {
-  showSignIn("");
+  showSignIn(history.state?.signOutReason ?? "");
+  history.replaceState(null, "");
 } else {
   void signIn(storedToken);
 }

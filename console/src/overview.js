@@ -17,15 +17,12 @@ function renderBalance(balance) {
   setText("pending", formatAmount(balance.pending_out_minor));
   setText("queued", formatAmount(balance.queued_minor));
   setText("settled", formatAmount(balance.settled_minor));
+  setText("unsettled", formatAmount(balance.saved_unsettled_minor));
   setText("bond", formatAmount(balance.bond_minor));
   const withdrawableNote = `${formatAmount(balance.withdrawable_minor)} withdrawable`;
   setText("available-note", `${balance.alert?.is_low ? "Low balance. " : ""}${withdrawableNote}`);
   const shortfallNote = `${formatAmount(balance.shortfall_minor)} short`;
-  setText(
-    "queued-note",
-    balance.shortfall_minor === "0" ? "Accepted, not reserved" : shortfallNote,
-  );
-  setText("settled-note", `On the ledger at block ${balance.ledger_height}`);
+  setText("queued-note", balance.shortfall_minor === "0" ? "Scheduled or waiting" : shortfallNote);
 }
 
 /**
@@ -43,11 +40,22 @@ function renderReadiness(label, tone, warnings) {
 }
 
 /** @param {Status} status */
-function listWarnings({ waiting_on, warnings, node }) {
+function describeOutage({ waiting_on, member_status, quorum_size }) {
+  if (!member_status) {
+    return `Your firm's servers cannot take payments right now. If this lasts, tell your administrator that they are waiting on ${waiting_on}.`;
+  }
+  return member_status.connected_member_count < quorum_size
+    ? "Too few members are online, so payments are delayed. They are paid by themselves when enough are back; do not enter them again."
+    : `Payments are delayed. If this lasts, tell your administrator that the server is waiting on ${waiting_on}.`;
+}
+
+/** @param {Status} status */
+function listWarnings(status) {
+  const { waiting_on, warnings, node } = status;
   const deadlineHeight = node?.challenge_deadline_height;
   return [
-    ...(waiting_on ? [`This node cannot pay now. Waiting on ${waiting_on}.`] : []),
-    ...warnings.map((warning) => `Warning: ${warning}.`),
+    ...(waiting_on ? [describeOutage(status)] : []),
+    ...warnings.map((warning) => `For your administrator: ${warning}.`),
     ...(deadlineHeight
       ? [
           `The ledger needs this member's answer by block ${deadlineHeight}. It is at block ${node.ledger_height}.`,
@@ -69,7 +77,7 @@ function renderQuorum({ member_status, member_count, quorum_size }) {
   });
   if (connectedCount === undefined) {
     setText("quorum-margin", "–");
-    setText("quorum-note", "Unknown while no leader answers.");
+    setText("quorum-note", "Unknown while your servers do not answer.");
     return;
   }
   setText("quorum-margin", margin < 0 ? `${-margin} short` : `${margin} to spare`);
@@ -84,12 +92,16 @@ function renderNodes({ replica, node }) {
   const nodes = [{ replica, connected: true }, ...(node?.siblings ?? [])];
   const items = nodes
     .sort((left, right) => left.replica - right.replica)
-    .map((it) => {
-      const role = it.replica === node?.leader ? "leader" : "connected";
-      const state = node === null ? "stopped" : it.connected ? role : "unreachable";
-      const badge = createElement("span", `badge ${node && it.connected ? "good" : "bad"}`, state);
-      const suffix = it.replica === replica ? " (this one)" : "";
-      return createElement("li", "", `Node ${it.replica}${suffix}`, badge);
+    .map((server) => {
+      const role = server.replica === node?.leader ? "leader" : "connected";
+      const state = node === null ? "stopped" : server.connected ? role : "unreachable";
+      const badge = createElement(
+        "span",
+        `badge ${node && server.connected ? "good" : "bad"}`,
+        state,
+      );
+      const suffix = server.replica === replica ? " (this one)" : "";
+      return createElement("li", "", `Server ${server.replica}${suffix}`, badge);
     });
   getElement("nodes", HTMLElement).replaceChildren(...items);
 }
@@ -119,10 +131,10 @@ async function refreshOverview(client) {
   const markStale = (cause) => {
     balances.classList.add("stale");
     renderReadiness("Disconnected", "bad", [
-      `${cause} The figures on this page may be out of date.`,
+      `${cause} The figures on this page may be out of date. If this lasts, use another of your firm's servers.`,
     ]);
   };
-  const timer = setTimeout(markStale, STALE_DELAY_MS, "The node is slow to respond.");
+  const timer = setTimeout(markStale, STALE_DELAY_MS, "The server is slow to respond.");
   try {
     /** @type {[Status, Balance | null]} */
     const [status, balance] = await Promise.all([

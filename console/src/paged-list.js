@@ -1,13 +1,17 @@
-/** @file One page at a time of a list with cursor paging. */
+/** @file One page at a time of a list with cursor paging, which stays current while it is in view. */
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Page } from "./types.js" */
 import { describeError } from "./api.js";
-import { createButton, createElement } from "./dom.js";
+import { createButton, createElement, isInUse, replaceContent } from "./dom.js";
+import { sleep } from "./time.js";
 
 const DEFAULT_PAGE_SIZE = 50;
+const REFRESH_DELAY_MS = 2000;
+/** The pause after a refresh, as a multiple of its duration. It limits the load of a slow search. */
+const REFRESH_BACKOFF_FACTOR = 10;
 
-/** @template T */
+/** @template {{id?: string | null, sequence?: number | null, number?: number}} T */
 export class PagedList {
   #client;
   #path;
@@ -15,18 +19,22 @@ export class PagedList {
   #pageSize;
   #frame = createElement("div", "table-frame");
   #message = createElement("span", "note");
-  #newerButton = createButton("Newer", "", () => this.#loadPage(this.#cursors.slice(0, -1)));
+  #retryButton = createButton("Retry", "", () => this.#openPage(this.#cursors));
+  #newerButton = createButton("Newer", "", () => this.#openPage(this.#cursors.slice(0, -1)));
   #olderButton = createButton("Older", "", () =>
-    this.#loadPage([...this.#cursors, this.#nextCursor]),
+    this.#openPage([...this.#cursors, this.#nextCursor]),
   );
-  /** @type {Record<string, string>} */
-  #query = {};
+  /** @type {Record<string, string> | null} */
+  #query = null;
   /** @type {(string | null)[]} The cursor of each page up to the current one. */
   #cursors = [];
   /** @type {string | null} */
   #nextCursor = null;
+  /** @type {T[] | null} */
+  #shownItems = null;
   /** Identifies the latest load. An earlier one stops at its next response. */
   #loadCount = 0;
+  #isOpening = false;
 
   /**
    * @param {ApiClient} client
@@ -41,31 +49,54 @@ export class PagedList {
     this.#path = path;
     this.#createTable = createTable;
     this.#message.role = "status";
-    container.append(
-      this.#frame,
-      createElement("div", "actions", this.#message, this.#newerButton, this.#olderButton),
-    );
+    const buttons = [this.#retryButton, this.#newerButton, this.#olderButton];
+    container.append(this.#frame, createElement("div", "actions", this.#message, ...buttons));
+    void this.#refreshPeriodically();
   }
 
   /** @param {Record<string, string>} query */
   loadFirstPage(query) {
     this.#query = query;
-    this.#frame.replaceChildren();
-    this.#newerButton.hidden = true;
-    this.#olderButton.hidden = true;
-    return this.#loadPage([null]);
+    return this.#openPage([null]);
+  }
+
+  /** @param {string} text Why there is no query to run. */
+  showInvalidQuery(text) {
+    this.#query = null;
+    this.#clearPage("error", text);
+  }
+
+  async #refreshPeriodically() {
+    for (let durationMs = 0; ;) {
+      await sleep(REFRESH_DELAY_MS + REFRESH_BACKOFF_FACTOR * durationMs);
+      const startMs = performance.now();
+      const isInView = !document.hidden && !this.#frame.closest("[hidden]");
+      if (isInView && this.#query && !this.#isOpening) {
+        await this.#loadPage();
+      }
+      durationMs = this.#retryButton.hidden ? performance.now() - startMs : 0;
+    }
   }
 
   /** @param {(string | null)[]} cursors */
-  async #loadPage(cursors) {
+  #openPage(cursors) {
+    this.#clearPage("note", "Loading…");
+    this.#cursors = cursors;
+    this.#isOpening = true;
+    return this.#loadPage();
+  }
+
+  async #loadPage() {
     const loadNumber = ++this.#loadCount;
     /** @type {T[]} */
-    const items = [];
-    let cursor = cursors.at(-1) ?? null;
-    this.#showMessage("note", "Loading…");
+    let items = [];
+    let cursor = this.#cursors.at(-1) ?? null;
     try {
       // The node bounds the work of each request, so a short page may not be the last.
       do {
+        if (this.#isOpening && items.length > 0) {
+          this.#showItems(items);
+        }
         const limit = String(this.#pageSize - items.length);
         /** @type {Page<T>} */
         const page = await this.#client.getJson(this.#path, {
@@ -76,25 +107,61 @@ export class PagedList {
         if (loadNumber !== this.#loadCount) {
           return;
         }
-        items.push(...page.data);
+        items = [...items, ...page.data];
         cursor = page.next_cursor;
-        this.#frame.replaceChildren(this.#createTable(items));
       } while (cursor !== null && items.length < this.#pageSize);
+      this.#showPage(items, cursor);
     } catch (error) {
-      if (loadNumber === this.#loadCount) {
-        this.#showMessage("error", describeError(error));
+      if (loadNumber !== this.#loadCount) {
+        return;
       }
+      this.#retryButton.hidden = false;
+      this.#showMessage("error", `The list could not be loaded. ${describeError(error)}`);
+    }
+    this.#isOpening = false;
+  }
+
+  /**
+   * @param {T[]} items
+   * @param {string | null} nextCursor
+   */
+  #showPage(items, nextCursor) {
+    /** @param {T[] | null} list */
+    const listKeys = (list) => String(list?.map((item) => item.id ?? item.sequence));
+    const hasMovedRows = listKeys(items) !== listKeys(this.#shownItems);
+    if (!this.#isOpening && hasMovedRows && isInUse(this.#frame)) {
       return;
     }
-    this.#cursors = cursors;
-    this.#nextCursor = cursor;
-    this.#newerButton.hidden = cursors.length === 1;
-    this.#olderButton.hidden = cursor === null;
+    this.#showItems(items);
+    const pageNumber = this.#cursors.length;
+    this.#nextCursor = nextCursor;
+    this.#retryButton.hidden = true;
+    this.#newerButton.hidden = pageNumber === 1;
+    this.#olderButton.hidden = nextCursor === null;
     const count = items.length === 1 ? "1 result" : `${items.length} results`;
-    this.#showMessage(
-      "note",
-      cursors.length === 1 && cursor === null ? count : `Page ${cursors.length}`,
-    );
+    this.#showMessage("note", pageNumber === 1 && !nextCursor ? count : `Page ${pageNumber}`);
+  }
+
+  /** @param {T[]} items */
+  #showItems(items) {
+    if (JSON.stringify(items) !== JSON.stringify(this.#shownItems)) {
+      this.#shownItems = items;
+      replaceContent(this.#frame, this.#createTable(items));
+    }
+  }
+
+  /**
+   * @param {string} className
+   * @param {string} text
+   */
+  #clearPage(className, text) {
+    this.#loadCount += 1;
+    this.#shownItems = null;
+    this.#frame.replaceChildren();
+    for (const button of [this.#retryButton, this.#newerButton, this.#olderButton]) {
+      button.hidden = true;
+    }
+    this.#showMessage(className, text);
   }
 
   /**
@@ -102,7 +169,8 @@ export class PagedList {
    * @param {string} text
    */
   #showMessage(className, text) {
-    this.#message.className = className;
-    this.#message.textContent = text;
+    if (this.#message.textContent !== text) {
+      Object.assign(this.#message, { className, textContent: text });
+    }
   }
 }

@@ -8,77 +8,15 @@
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Content } from "./dom.js" */
-/** @import { NewPayment, Payment, Status } from "./types.js" */
-import { formatPaymentAmount, parseAmount } from "./amount.js";
+/** @import { CheckedPayment } from "./duplicates.js" */
+/** @import { Balance, NewPayment, Payment, Status } from "./types.js" */
 import { ApiError, describeError } from "./api.js";
-import {
-  closeDialog,
-  createButton,
-  createElement,
-  createFieldList,
-  createIsolatedText,
-  getElement,
-  setText,
-  showDialog,
-} from "./dom.js";
-import { createPaymentDetails, listRemittanceFields } from "./payments.js";
-import { formatTime, sleep } from "./time.js";
-
-const MAX_TEXT_CHARS = 140;
-const MAX_IDENTIFIER_CHARS = 35;
-const POLL_DELAY_MS = 1000;
-
-function createPaymentId() {
-  const bytes = [...crypto.getRandomValues(new Uint8Array(12))];
-  return `console-${bytes.map((byte) => byte.toString(16).padStart(2, "0")).join("")}`;
-}
-
-/** @param {string} name */
-function getInput(name) {
-  return getElement(`pay-${name}`, HTMLInputElement);
-}
-
-/**
- * Throws if the field is too long. The `maxlength` attribute would silently truncate pasted text.
- * @param {string} name
- * @param {number} maxChars
- */
-function readText(name, maxChars) {
-  const text = getInput(name).value.trim();
-  const charCount = [...text].length;
-  if (charCount > maxChars) {
-    throw new Error(`The ${name} has ${charCount} characters, but the limit is ${maxChars}.`);
-  }
-  return text;
-}
-
-/**
- * Throws if a field is invalid.
- * @param {string[]} payees
- * @param {string} currency
- * @returns {NewPayment}
- */
-function readPayment(payees, currency) {
-  const payee = getInput("payee").value.trim();
-  if (!payees.includes(payee)) {
-    throw new Error(`No other member is named "${payee}". Choose a payee from the list.`);
-  }
-  const localTime = getInput("process-after").value;
-  return {
-    id: getInput("id").value.trim(),
-    payee,
-    amount_minor: String(parseAmount(getInput("amount").value)),
-    currency,
-    reference: readText("reference", MAX_TEXT_CHARS),
-    memo: readText("memo", MAX_TEXT_CHARS),
-    invoice: readText("invoice", MAX_IDENTIFIER_CHARS),
-    shipment: readText("shipment", MAX_IDENTIFIER_CHARS),
-    leg: readText("leg", MAX_IDENTIFIER_CHARS),
-    on_insufficient_funds: getElement("pay-policy", HTMLSelectElement).value,
-    priority: getElement("pay-priority", HTMLSelectElement).value,
-    process_after: localTime ? new Date(localTime).toISOString() : null,
-  };
-}
+import { createPaymentDetails, createPaymentSummary, isFailed } from "./details.js";
+import { createButton, createElement, delayPointerEvents, getElement, setText } from "./dom.js";
+import { checkPayment } from "./duplicates.js";
+import { fillForm, readPayment } from "./pay-form.js";
+import { waitForChange } from "./payments.js";
+import { showReview } from "./review.js";
 
 /**
  * The form may be taller than the window.
@@ -91,18 +29,6 @@ function showError(text) {
   }
 }
 
-/** @param {NewPayment} payment */
-function createSummary(payment) {
-  const { id, payee, process_after } = payment;
-  return createFieldList([
-    ["Amount", createElement("strong", "", formatPaymentAmount(payment))],
-    ["Payee", createIsolatedText(payee)],
-    ...listRemittanceFields(payment),
-    ["Not before", process_after && formatTime(process_after)],
-    ["Payment id", createIsolatedText(id)],
-  ]);
-}
-
 export class PaymentForm {
   #client;
   #keyPrefix;
@@ -112,26 +38,32 @@ export class PaymentForm {
   /**
    * @param {ApiClient} client
    * @param {Status} status
-   * @param {string[]} payees
    */
-  constructor(client, { member, currency }, payees) {
+  constructor(client, { member, currency }) {
     this.#client = client;
     this.#keyPrefix = `kupari.unanswered/${member}/`;
-    this.#form.addEventListener("submit", (event) => {
+    let isChecking = false;
+    this.#form.addEventListener("submit", async (event) => {
       event.preventDefault();
+      if (isChecking) {
+        return;
+      }
+      isChecking = true;
+      setText("pay-review", "Checking…");
       try {
-        this.#showReview(readPayment(payees, currency));
-        setText("pay-error", "");
+        showError("");
+        await this.#reviewPayment(readPayment(currency));
       } catch (error) {
         showError(error instanceof Error ? error.message : String(error));
       }
+      isChecking = false;
+      setText("pay-review", "Review");
     });
     this.#startNextPayment();
   }
 
   #startNextPayment() {
     this.#form.reset();
-    getInput("id").value = createPaymentId();
     const key = Object.keys(localStorage).find((key) => key.startsWith(this.#keyPrefix));
     if (key === undefined) {
       this.#showForm("");
@@ -145,7 +77,7 @@ export class PaymentForm {
     this.#outcome.replaceChildren();
     this.#outcome.hidden = true;
     this.#form.hidden = false;
-    getInput("payee").focus();
+    getElement("pay-payee", HTMLElement).focus();
     showError(errorText);
   }
 
@@ -156,21 +88,41 @@ export class PaymentForm {
    */
   #showOutcome(title, content, buttons) {
     const actions = createElement("div", "actions", ...buttons);
+    delayPointerEvents(actions);
     this.#outcome.replaceChildren(createElement("h2", "", title), ...content, actions);
     this.#form.hidden = true;
     this.#outcome.hidden = false;
     this.#outcome.focus();
   }
 
-  /** @param {NewPayment} payment */
-  #showReview(payment) {
-    const button = createButton(`Pay ${formatPaymentAmount(payment)}`, "primary", () => {
-      closeDialog();
-      localStorage.setItem(this.#keyPrefix + payment.id, JSON.stringify(payment));
-      void this.#submitPayment(payment, { isRetry: false });
-    });
-    const note = createElement("p", "note", "A payment is final and cannot be reversed.");
-    showDialog("Review the payment", [createSummary(payment), note], [button]);
+  /**
+   * Checks `payment` against the earlier ones and shows the review. Once that is confirmed, checks
+   * again, and submits only if the result is still the one that the user has seen.
+   * @param {NewPayment} payment
+   * @param {CheckedPayment} [confirmed]
+   */
+  async #reviewPayment(payment, confirmed) {
+    const check = await checkPayment(this.#client, payment).catch(
+      (error) => void this.#showForm(`Not paid. ${describeError(error)}`),
+    );
+    if (!check) {
+      return;
+    }
+    const checkedPayment = check.payment;
+    if (checkedPayment.id === confirmed?.payment.id && check.earlier?.id === confirmed.earlier?.id) {
+      localStorage.setItem(this.#keyPrefix + checkedPayment.id, JSON.stringify(checkedPayment));
+      await this.#submitPayment(checkedPayment, { isRetry: false });
+      return;
+    }
+    if (confirmed) {
+      this.#showForm("Not paid. Another payment of this invoice was submitted during your review.");
+    }
+    if (this.#form.checkVisibility()) {
+      showReview(checkedPayment, check.earlier, () => {
+        this.#showOutcome("Sending…", [createPaymentSummary(checkedPayment)], []);
+        void this.#reviewPayment(payment, check);
+      });
+    }
   }
 
   /**
@@ -178,20 +130,19 @@ export class PaymentForm {
    * @param {{isRetry: boolean}} options
    */
   async #submitPayment(payment, { isRetry }) {
-    this.#showOutcome("Sending…", [createSummary(payment)], []);
+    this.#showOutcome("Sending…", [createPaymentSummary(payment)], []);
     try {
       const { result, isReplay } = await this.#client.postJson("payments", { wait: "3s" }, payment);
       localStorage.removeItem(this.#keyPrefix + payment.id);
-      const title =
-        isReplay && !isRetry
-          ? "This id was used before, so nothing more was paid"
-          : "Payment submitted";
-      void this.#followPayment(title, result);
+      void this.#followPayment(result, isReplay && !isRetry);
     } catch (error) {
       // The refusal of a retry, say for a revoked token, says nothing about the first attempt.
       if (!isRetry && error instanceof ApiError && error.status < 500 && !error.isRetryable) {
         localStorage.removeItem(this.#keyPrefix + payment.id);
         this.#showForm(`Not paid. ${describeError(error)}`);
+        if (error.code === "id_conflict") {
+          this.#form.requestSubmit();
+        }
       } else {
         this.#showUnknownOutcome(payment, describeError(error));
       }
@@ -210,7 +161,7 @@ export class PaymentForm {
     };
     this.#showOutcome(
       "This payment may have been made",
-      [createSummary(payment), createElement("p", "", explanation)],
+      [createPaymentSummary(payment), createElement("p", "", explanation)],
       [
         createButton("Retry", "primary", () => this.#submitPayment(payment, { isRetry: true })),
         createButton("Dismiss", "", dismissPayment),
@@ -220,22 +171,44 @@ export class PaymentForm {
 
   /**
    * Shows `payment`, and updates it until it is final or the user moves on.
-   * @param {string} title
    * @param {Payment} payment
+   * @param {boolean} isRepeat Whether someone else had submitted it.
    */
-  async #followPayment(title, payment) {
-    const details = createElement("div", "", createPaymentDetails(payment));
-    this.#showOutcome(
-      title,
-      [details],
-      [createButton("New payment", "", () => this.#startNextPayment())],
-    );
-    const path = `payments/${encodeURIComponent(String(payment.id))}`;
-    let latest = payment;
-    while (details.isConnected && ["queued", "pending"].includes(latest.status)) {
-      await sleep(POLL_DELAY_MS);
-      latest = await this.#client.getJson(path).catch(() => latest);
-      details.replaceChildren(createPaymentDetails(latest));
+  async #followPayment(payment, isRepeat) {
+    let title = isRepeat ? "Already submitted, so nothing more was paid" : "Payment submitted";
+    const buttons = [createButton("New payment", "", () => this.#startNextPayment())];
+    if (isFailed(payment)) {
+      title = "Not paid";
+      buttons.push(createButton("Edit", "", () => this.#restoreForm(payment)));
     }
+    let { shortfall_minor } = payment;
+    if (payment.refusal_reason === "insufficient_funds") {
+      /** @type {Balance | null} */
+      const balance = await this.#client.getJson("balance").catch(() => null);
+      const shortfall =
+        BigInt(payment.amount_minor) - BigInt(balance?.available_minor ?? payment.amount_minor);
+      shortfall_minor = shortfall > 0n ? String(shortfall) : undefined;
+      const queuePayment = () => {
+        this.#restoreForm(payment);
+        getElement("pay-policy", HTMLSelectElement).value = "queue";
+        this.#form.requestSubmit();
+      };
+      buttons.push(createButton("Queue until funded", "primary", queuePayment));
+    }
+    const details = createPaymentDetails({ ...payment, shortfall_minor });
+    this.#showOutcome(title, [details], buttons);
+    const latest = await waitForChange(this.#client, payment, () => details.isConnected);
+    if (latest) {
+      void this.#followPayment(latest, isRepeat);
+    }
+  }
+
+  /** @param {Payment} payment */
+  #restoreForm(payment) {
+    // The form still has the user's own input, unless the page was reloaded.
+    if (!this.#form.checkValidity()) {
+      fillForm(payment);
+    }
+    this.#showForm("");
   }
 }

@@ -1,51 +1,39 @@
 /** @file The table of payments, and one payment's details with its receipt. */
 
 /** @import { ApiClient } from "./api.js" */
-/** @import { ListedPayment, NewPayment, Payment, PaymentStatus } from "./types.js" */
-import { formatAmount, formatPaymentAmount } from "./amount.js";
+/** @import { Direction, ListedPayment, Page, Payment } from "./types.js" */
+import { formatAmount } from "./amount.js";
 import { describeError } from "./api.js";
-import {
-  createButton,
-  createElement,
-  createFieldList,
-  createIsolatedText,
-  createTable,
-  showDialog,
-} from "./dom.js";
-import { formatTime } from "./time.js";
+import { createPaymentDetails, createStatusBadge, isFailed, isPaid } from "./details.js";
+import { createButton, createElement, createIsolatedText, createTable, showDialog } from "./dom.js";
+import { createDownloadButton, RECEIPT_FORMAT } from "./download.js";
+import { showReview } from "./review.js";
+import { formatTime, sleep } from "./time.js";
 
-/** @type {Record<PaymentStatus, {tone: string, meaning: string}>} */
-const STATUSES = {
-  queued: { tone: "warning", meaning: "Accepted, but not paid yet." },
-  pending: { tone: "warning", meaning: "Signed. It is paid as soon as a quorum endorses it." },
-  saved: { tone: "good", meaning: "Paid and final." },
-  settled: { tone: "good", meaning: "Paid, and included in the ledger's balances." },
-  refused: { tone: "bad", meaning: "Not paid. Another attempt needs a new id." },
-  cancelled: { tone: "bad", meaning: "Not paid." },
-  expired: { tone: "bad", meaning: "Not paid." },
-};
+const POLL_DELAY_MS = 1000;
 
-/** @param {PaymentStatus} status */
-function createStatusBadge(status) {
-  return createElement("span", `badge ${STATUSES[status].tone}`, status);
-}
-
-/** @param {ListedPayment} payment */
-function createSignedAmount({ direction, status, amount_minor }) {
-  const className = STATUSES[status].tone === "bad" ? "unpaid" : direction;
+/**
+ * @param {{direction: Direction, amount_minor: string}} entry
+ * @param {string} className
+ */
+export function createSignedAmount({ direction, amount_minor }, className) {
   const sign = direction === "incoming" ? "+" : "−";
   return createElement("span", className, sign + formatAmount(amount_minor));
 }
 
-/** @param {ListedPayment} payment */
-function createCounterparty({ direction, payer, payee }) {
-  const [preposition, name] = direction === "incoming" ? ["from ", payer] : ["to ", payee];
-  return createElement(
-    "span",
-    "",
-    createElement("span", "note", preposition),
-    createIsolatedText(name),
-  );
+/**
+ * @param {Direction} direction
+ * @param {string} name
+ */
+export function createCounterparty(direction, name) {
+  const preposition = createElement("span", "note", direction === "incoming" ? "from " : "to ");
+  return createElement("span", "", preposition, createIsolatedText(name));
+}
+
+/** @param {{invoice?: string, reference: string | null}} entry */
+export function createPurpose({ invoice, reference }) {
+  const texts = [invoice, invoice && reference && " · ", reference];
+  return createElement("span", "", ...texts.map((text) => createIsolatedText(text ?? "")));
 }
 
 /**
@@ -59,91 +47,111 @@ export function createPaymentTable(client, payments) {
   return createTable(
     "payments",
     [
-      { title: "Time", className: "time", createCell: (it) => formatTime(it.timestamp) },
-      { title: "Counterparty", className: "counterparty", createCell: createCounterparty },
+      { title: "Time", className: "time", createCell: ({ timestamp }) => formatTime(timestamp) },
       {
-        title: "Reference",
-        className: "",
-        createCell: (it) => createIsolatedText(it.reference ?? ""),
+        title: "Counterparty",
+        className: "counterparty",
+        createCell: ({ direction, payer, payee }) =>
+          createCounterparty(direction, direction === "incoming" ? payer : payee),
       },
-      { title: "Status", className: "status", createCell: (it) => createStatusBadge(it.status) },
+      { title: "Invoice and reference", className: "purpose", createCell: createPurpose },
+      { title: "Status", className: "status", createCell: createStatusBadge },
       {
         title: `Amount (${payments[0]?.currency})`,
         className: "amount",
-        createCell: createSignedAmount,
+        createCell: (payment) =>
+          createSignedAmount(payment, isFailed(payment) ? "unpaid" : payment.direction),
       },
       {
         title: "",
         className: "action",
-        createCell: (it) => createButton("Details", "link", () => showPaymentDialog(client, it)),
+        createCell: (payment) =>
+          createButton("Details", "link", () => showPaymentDialog(client, payment)),
       },
     ],
     payments,
   );
 }
 
-/**
- * @param {NewPayment | Payment | ListedPayment} payment
- * @returns {Parameters<typeof createFieldList>[0]}
- */
-export function listRemittanceFields({ reference, memo, invoice, shipment, leg }) {
-  const texts = {
-    Reference: reference,
-    Memo: memo,
-    Invoice: invoice,
-    Shipment: shipment,
-    Leg: leg,
-  };
-  return Object.entries(texts).map(([label, text]) => [label, text && createIsolatedText(text)]);
+/** @param {Payment | ListedPayment} payment An outgoing one. */
+function getPaymentPath({ id }) {
+  return `payments/${encodeURIComponent(String(id))}`;
 }
 
-/** @param {Payment | ListedPayment} payment */
-export function createPaymentDetails(payment) {
-  const { status, id, sequence } = payment;
-  return createFieldList([
-    [
-      "Status",
-      createElement("span", "", createStatusBadge(status), ` ${STATUSES[status].meaning}`),
-    ],
-    ["Waiting on", payment.waiting_on?.replaceAll("_", " ")],
-    ["Shortfall", payment.shortfall_minor && formatAmount(payment.shortfall_minor)],
-    ["Reason", payment.refusal_reason?.replaceAll("_", " ")],
-    ["Amount", createElement("strong", "", formatPaymentAmount(payment))],
-    ["Payer", createIsolatedText(payment.payer)],
-    ["Payee", createIsolatedText(payment.payee)],
-    ...listRemittanceFields(payment),
-    ["Priority", payment.priority],
-    ["Not before", payment.process_after && formatTime(payment.process_after)],
-    ["Payment id", id && createIsolatedText(id)],
-    ["Sequence number", sequence?.toString()],
-    ["Time", formatTime("timestamp" in payment ? payment.timestamp : payment.accepted_at)],
-  ]);
+/**
+ * Returns the next state of an unfinished payment, or null if there is none while `isShown`.
+ * @param {ApiClient} client
+ * @param {Payment | ListedPayment} payment
+ * @param {() => boolean} isShown
+ */
+export async function waitForChange(client, payment, isShown) {
+  while (!isPaid(payment) && !isFailed(payment) && isShown()) {
+    await sleep(POLL_DELAY_MS);
+    /** @type {Payment | null} */
+    const latest = await client.getJson(getPaymentPath(payment)).catch(() => null);
+    if (latest && (latest.status !== payment.status || latest.waiting_on !== payment.waiting_on)) {
+      return isShown() ? latest : null;
+    }
+  }
+  return null;
+}
+
+/**
+ * Returns another payment of the invoice of a held payment, which may have replaced it.
+ * @param {ApiClient} client
+ * @param {Payment | ListedPayment} payment
+ */
+async function findReplacement(client, { id, payee, invoice, reference }) {
+  const text = invoice || reference;
+  if (!text) {
+    return undefined;
+  }
+  const query = { direction: "outgoing", counterparty: payee, text_match: "loose" };
+  /** @type {Page<ListedPayment>} */
+  const page = await client.getJson("payments", {
+    ...query,
+    [invoice ? "invoice" : "reference"]: text,
+  });
+  return page.data.find((other) => other.id !== id && !isFailed(other));
 }
 
 /**
  * @param {ApiClient} client
- * @param {ListedPayment} payment
+ * @param {Payment | ListedPayment} payment
+ * @param {string} errorText
  */
-function showPaymentDialog(client, payment) {
-  const { payer, sequence, status, id } = payment;
-  const details = createElement("div", "", createPaymentDetails(payment));
-  const errorText = createElement("p", "error");
-  errorText.role = "alert";
+async function showPaymentDialog(client, payment, errorText = "") {
+  const { payer, sequence } = payment;
   /** @param {unknown} error */
-  const showError = (error) => errorText.replaceChildren(describeError(error));
+  const showError = (error) => void showPaymentDialog(client, payment, describeError(error));
+  /** @param {"cancel" | "confirm"} action */
+  const changePayment = (action) =>
+    client
+      .postJson(`${getPaymentPath(payment)}/${action}`)
+      .then(({ result }) => void showPaymentDialog(client, result), showError);
   const buttons = [];
-  if (STATUSES[status].tone === "good" && sequence !== null) {
+  if (isPaid(payment) && sequence !== null) {
     const path = `receipts/${encodeURIComponent(payer)}/${sequence}`;
-    const downloadReceipt = () =>
-      client.downloadFile(path, {}, `receipt-${payer}-${sequence}.json`).catch(showError);
-    buttons.push(createButton("Download receipt", "primary", downloadReceipt));
+    buttons.push(
+      createDownloadButton(client, path, `receipt-${payer}-${sequence}`, RECEIPT_FORMAT, "primary"),
+    );
   }
-  if (status === "queued" && id !== null) {
-    const cancelPayment = () =>
-      client
-        .postJson(`payments/${encodeURIComponent(id)}/cancel`)
-        .then(({ result }) => details.replaceChildren(createPaymentDetails(result)), showError);
-    buttons.push(createButton("Cancel payment", "", cancelPayment));
+  if (client.canPay && payment.status === "queued") {
+    buttons.push(createButton("Cancel payment", "", () => changePayment("cancel")));
   }
-  showDialog("Payment", [details, errorText], buttons);
+  if (client.canPay && payment.waiting_on === "confirmation") {
+    const reviewPayment = () =>
+      findReplacement(client, payment).then(
+        (earlier) => showReview(payment, earlier, () => changePayment("confirm")),
+        showError,
+      );
+    buttons.push(createButton("Confirm payment", "primary", reviewPayment));
+  }
+  const details = createPaymentDetails(payment);
+  const alert = Object.assign(createElement("p", "error", errorText), { role: "alert" });
+  showDialog("Payment", errorText ? [alert, details] : [details], buttons);
+  const latest = await waitForChange(client, payment, () => details.checkVisibility());
+  if (latest) {
+    void showPaymentDialog(client, latest);
+  }
 }

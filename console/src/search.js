@@ -3,6 +3,7 @@
 /** @import { ApiClient } from "./api.js" */
 import { getElement } from "./dom.js";
 import { PagedList } from "./paged-list.js";
+import { findMemberName } from "./pay-form.js";
 import { createPaymentTable } from "./payments.js";
 
 /**
@@ -16,13 +17,28 @@ function getStartOfDay(date, dayOffset) {
   return start.toISOString();
 }
 
-/** @param {HTMLFormElement} form */
+/**
+ * Throws if a field is invalid.
+ * @param {HTMLFormElement} form
+ */
 function readQuery(form) {
   const fields = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
   /** @type {Record<string, string>} */
-  const { since, until, ...filters } = Object.fromEntries(fields.filter(([, value]) => value));
+  const { since, until, counterparty, ...filters } = Object.fromEntries(
+    fields.filter(([, value]) => value),
+  );
+  if (since && until && since > until) {
+    throw new Error("The first day is after the last day.");
+  }
+  const name =
+    counterparty?.toLowerCase() === "ledger" ? "ledger" : findMemberName(counterparty ?? "");
+  if (counterparty && !name) {
+    throw new Error(`No other member is named "${counterparty}". Choose one from the list.`);
+  }
   return {
     ...filters,
+    text_match: "loose",
+    ...(name && { counterparty: name }),
     ...(since && { since: getStartOfDay(since, 0) }),
     ...(until && { until: getStartOfDay(until, 1) }),
   };
@@ -36,10 +52,17 @@ export function createSearchPage(client) {
   const form = getElement("search-form", HTMLFormElement);
   const container = getElement("search-results", HTMLElement);
   const list = new PagedList(client, "payments", container, createPaymentTable.bind(null, client));
-  const runSearch = () => list.loadFirstPage(readQuery(form));
+  const runSearch = () => {
+    try {
+      void list.loadFirstPage(readQuery(form));
+    } catch (error) {
+      list.showInvalidQuery(error instanceof Error ? error.message : String(error));
+    }
+  };
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    void runSearch();
+    runSearch();
+    container.scrollIntoView({ block: "nearest" });
   });
   return runSearch;
 }

@@ -2,19 +2,16 @@
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Column } from "./dom.js" */
-/** @import { DailyStatement, StatementSummary } from "./types.js" */
+/** @import { DailyStatement, Page, StatementSummary } from "./types.js" */
 import { formatAmount } from "./amount.js";
 import { describeError } from "./api.js";
-import { createButton, createElement, createTable, getElement, setText } from "./dom.js";
+import { createButton, createElement, createTable, getElement } from "./dom.js";
+import { createDownloadButton, STATEMENT_FORMATS } from "./download.js";
 import { PagedList } from "./paged-list.js";
+import { showEntries } from "./statement-entries.js";
 import { formatTime } from "./time.js";
 
 const DAYS_PER_PAGE = 7;
-const FORMATS = [
-  { label: "CSV", format: "csv", extension: "csv" },
-  { label: "camt.053", format: "camt053", extension: "xml" },
-  { label: "JSON", format: "json", extension: "json" },
-];
 
 /**
  * @param {string} title
@@ -22,7 +19,11 @@ const FORMATS = [
  * @returns {Column<StatementSummary>}
  */
 function createAmountColumn(title, getAmount) {
-  return { title, className: "amount", createCell: (it) => formatAmount(getAmount(it)) };
+  return {
+    title,
+    className: "amount",
+    createCell: (statement) => formatAmount(getAmount(statement)),
+  };
 }
 
 /** @param {StatementSummary} statement */
@@ -40,52 +41,64 @@ function createBondCell({ opening_bond_minor, slashed_minor, bond_minor, rewarde
 
 /** @type {Column<StatementSummary>[]} */
 const FIGURE_COLUMNS = [
-  { title: "Block", className: "", createCell: (it) => String(it.ledger_height) },
-  createAmountColumn("Opening", (it) => it.opening_minor),
-  createAmountColumn("Received", (it) => it.received_minor),
-  createAmountColumn("Sent", (it) => it.sent_minor),
-  createAmountColumn("Deposited", (it) => it.deposited_minor),
+  createAmountColumn("Opening", (statement) => statement.opening_minor),
+  createAmountColumn("Received", (statement) => statement.received_minor),
+  createAmountColumn("Sent", (statement) => statement.sent_minor),
+  createAmountColumn("Deposited", (statement) => statement.deposited_minor),
   createAmountColumn(
     "Withdrawn or released",
-    (it) => BigInt(it.withdrawn_minor) + BigInt(it.released_minor),
+    (statement) => BigInt(statement.withdrawn_minor) + BigInt(statement.released_minor),
   ),
-  createAmountColumn("Closing", (it) => it.closing_minor),
+  createAmountColumn("Closing", (statement) => statement.closing_minor),
   { title: "Bond", className: "amount", createCell: createBondCell },
 ];
 
-/** @param {DailyStatement[]} days */
-function createDayTable(days) {
-  if (days.length === 0) {
-    return createElement("p", "empty", "No day has a statement yet.");
-  }
-  /** @param {DailyStatement} day */
-  const createDateCell = ({ date, complete }) =>
-    createElement("span", "", date, createElement("span", "note", complete ? "" : " so far"));
-  return createTable(
+/**
+ * @param {ApiClient} client
+ * @param {string} collection
+ * @param {string | number} key A date or a statement's number.
+ */
+function createActions(client, collection, key) {
+  const path = `${collection}/${key}`;
+  return createElement(
+    "span",
     "",
-    [
-      { title: "Day (UTC)", className: "", createCell: createDateCell },
-      { title: "Statements", className: "", createCell: (it) => `${it.first_number}–${it.number}` },
-      ...FIGURE_COLUMNS,
-    ],
-    days,
+    createButton("Entries", "link", () => showEntries(client, path, `Statement ${key}`)),
+    ...STATEMENT_FORMATS.map((format) =>
+      createDownloadButton(client, path, `statement-${key}`, format, "link"),
+    ),
   );
 }
 
 /**
  * @param {ApiClient} client
- * @param {StatementSummary} statement
+ * @param {DailyStatement[]} days
  */
-function createDownloadButtons(client, { number }) {
-  const buttons = FORMATS.map(({ label, format, extension }) =>
-    createButton(label, "link", () => {
-      setText("statement-error", "");
-      client
-        .downloadFile(`statements/${number}`, { format }, `statement-${number}.${extension}`)
-        .catch((error) => setText("statement-error", describeError(error)));
-    }),
+function createDayTable(client, days) {
+  if (days.length === 0) {
+    return createElement("p", "empty", "No statements up to this day.");
+  }
+  /** @param {DailyStatement} day */
+  const createDateCell = ({ date, complete }) =>
+    createElement("span", "", date, createElement("span", "note", complete ? "" : " so far"));
+  return createTable(
+    "figures",
+    [
+      { title: "Day (UTC)", className: "", createCell: createDateCell },
+      {
+        title: "Statements",
+        className: "",
+        createCell: (statement) => `${statement.first_number}–${statement.number}`,
+      },
+      ...FIGURE_COLUMNS,
+      {
+        title: "",
+        className: "action",
+        createCell: ({ date }) => createActions(client, "daily-statements", date),
+      },
+    ],
+    days,
   );
-  return createElement("span", "", ...buttons);
 }
 
 /**
@@ -101,15 +114,19 @@ function createStatementTable(client, statements) {
     );
   }
   return createTable(
-    "",
+    "figures",
     [
-      { title: "Number", className: "", createCell: (it) => String(it.number) },
-      { title: "Settled", className: "", createCell: (it) => formatTime(it.settled_at) },
+      { title: "Number", className: "", createCell: (statement) => String(statement.number) },
+      {
+        title: "Settled",
+        className: "",
+        createCell: (statement) => formatTime(statement.settled_at),
+      },
       ...FIGURE_COLUMNS,
       {
-        title: "Download",
+        title: "",
         className: "action",
-        createCell: (it) => createDownloadButtons(client, it),
+        createCell: ({ number }) => createActions(client, "statements", number),
       },
     ],
     statements,
@@ -133,10 +150,27 @@ export function createStatementsPage(client) {
     client,
     "daily-statements",
     dayContainer,
-    createDayTable,
+    createDayTable.bind(null, client),
     DAYS_PER_PAGE,
   );
-  return async () => {
-    await Promise.all([days.loadFirstPage({}), list.loadFirstPage({})]);
+  const dateInput = getElement("statement-date", HTMLInputElement);
+  const loadLists = async () => {
+    const cursor = dateInput.value;
+    if (!cursor) {
+      await Promise.all([days.loadFirstPage({}), list.loadFirstPage({})]);
+      return;
+    }
+    void days.loadFirstPage({ cursor });
+    try {
+      /** @type {Page<DailyStatement>} */
+      const page = await client.getJson("daily-statements", { cursor, limit: "1" });
+      if (dateInput.value === cursor) {
+        await list.loadFirstPage({ cursor: String(page.data[0]?.number ?? 0) });
+      }
+    } catch (error) {
+      list.showInvalidQuery(describeError(error));
+    }
   };
+  dateInput.addEventListener("change", loadLists);
+  return loadLists;
 }

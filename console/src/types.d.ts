@@ -3,6 +3,15 @@
 export type PaymentStatus =
   "queued" | "pending" | "saved" | "settled" | "refused" | "cancelled" | "expired";
 
+export type Direction = "incoming" | "outgoing";
+
+export interface Problem {
+  status: number;
+  code: string;
+  detail: string;
+  retryable: boolean;
+}
+
 export interface NewPayment {
   id: string;
   payee: string;
@@ -36,6 +45,8 @@ interface PaymentFields {
   priority?: string;
   process_after?: string;
   shortfall_minor?: string;
+  expires_at?: string;
+  statement?: number;
 }
 
 export interface Payment extends PaymentFields {
@@ -43,11 +54,26 @@ export interface Payment extends PaymentFields {
 }
 
 export interface ListedPayment extends PaymentFields {
-  direction: "incoming" | "outgoing";
+  direction: Direction;
   timestamp: string;
 }
 
-export type FeedEvent = { timestamp: string } & (
+export interface PaymentCheck {
+  error?: Problem;
+  existing?: ListedPayment;
+  duplicate_of?: ListedPayment;
+}
+
+export type FeedEvent = PaymentEvent | Notice;
+
+/** Any other event. Each type has only some of the fields of `data`. */
+export interface Notice {
+  type: string;
+  timestamp: string;
+  data: { level_minor: string; number: number };
+}
+
+export type PaymentEvent = { timestamp: string } & (
   | { type: "payment.received"; data: Omit<PaymentFields, "payee" | "status"> }
   | {
       type: "payment.missing_range";
@@ -74,11 +100,11 @@ export interface Balance {
   pending_out_minor: string;
   queued_minor: string;
   settled_minor: string;
+  saved_unsettled_minor: string;
   bond_minor: string;
   withdrawable_minor: string;
   shortfall_minor: string;
   alert: { is_low: boolean } | null;
-  ledger_height: number;
 }
 
 export interface Status {
@@ -106,7 +132,6 @@ export interface StatementSummary {
   number: number;
   currency: string;
   settled_at: string;
-  ledger_height: number;
   opening_minor: string;
   received_minor: string;
   sent_minor: string;
@@ -118,6 +143,16 @@ export interface StatementSummary {
   bond_minor: string;
   slashed_minor: string;
   rewarded_minor: string;
+}
+
+export interface StatementEntry {
+  type: string;
+  direction: Direction;
+  counterparty: string;
+  reference: string | null;
+  invoice?: string;
+  amount_minor: string;
+  balance_minor: string;
 }
 
 export interface DailyStatement extends StatementSummary {

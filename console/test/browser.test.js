@@ -1,81 +1,24 @@
 /** @file The console in Chromium, against real nodes. The tests share one devnet and run in order. */
 
-/** @import { Browser, Locator, Page } from "playwright-core" */
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 import { formatAmount, parseAmount } from "../src/amount.js";
-import { Devnet, launchBrowser, openConsole, runKupari, saveScreenshot } from "./fixture.js";
+import { openConsole, runKupari, saveScreenshot } from "./fixture.js";
+import {
+  browser,
+  devnet,
+  downloadFile,
+  enterPayment,
+  getAvailableMinor,
+  searchPayments,
+  testSignedIn,
+} from "./steps.js";
 
 const LOAD_RATE = Number(process.env.LOAD_RATE ?? 2000);
 const LOAD_SECONDS = Number(process.env.LOAD_SECONDS ?? 6);
 const MARKUP = '<img src=x onerror="document.title=1"><b>bold</b>';
-
-const devnet = new Devnet();
-/** @type {Browser} */
-let browser;
-
-before(async () => {
-  browser = await launchBrowser();
-  await devnet.start();
-});
-after(() => Promise.all([browser.close(), devnet.stop()]));
-
-/**
- * Defines a test that starts signed in, and fails on any violation.
- * @param {string} name
- * @param {(page: Page) => Promise<void>} body
- */
-function testSignedIn(name, body) {
-  test(name, async (context) => {
-    const { page, violations } = await openConsole(browser, devnet.getNode());
-    context.after(() => page.close());
-    await page.getByText("Ready to pay").waitFor();
-    await body(page);
-    assert.deepEqual(violations, []);
-  });
-}
-
-/**
- * Fills in the payment form and opens the review.
- * @param {Page} page
- * @param {{amount: string, id: string, payee?: string}} payment
- */
-async function enterPayment(page, { amount, id, payee = "member-1" }) {
-  await page.getByRole("link", { name: "New payment" }).click();
-  await page.locator("#pay-payee").fill(payee);
-  await page.getByLabel("Amount").fill(amount);
-  await page.locator("#pay-id").fill(id);
-  await page.keyboard.press("Enter");
-}
-
-/**
- * @param {Page} page
- * @param {Record<string, string>} fields
- */
-async function searchPayments(page, fields) {
-  await page.getByRole("link", { name: "Payments" }).click();
-  for (const [label, value] of Object.entries(fields)) {
-    await page.locator("#search-form").getByLabel(label).fill(value);
-  }
-  await page.getByRole("button", { name: "Search" }).click();
-  return page.locator("#search-results");
-}
-
-/**
- * Clicks `button` and returns the path of the file that it downloads.
- * @param {Locator} button
- */
-async function downloadFile(button) {
-  const [download] = await Promise.all([button.page().waitForEvent("download"), button.click()]);
-  return download.path();
-}
-
-/** @returns {Promise<bigint>} */
-async function getAvailableMinor() {
-  return BigInt(JSON.parse(await devnet.runCommand("balance --member 0 --json")).available_minor);
-}
 
 testSignedIn("a payment is made with the keyboard alone", async (page) => {
   const { keyboard } = page;
@@ -103,16 +46,16 @@ testSignedIn("an invalid payment is explained, and a repeated id pays nothing", 
   await enterPayment(page, { amount: "1", id: "invoice-2", payee: "member-11" });
   await page.getByText("No other member is named").waitFor();
   await saveScreenshot(page, "form");
-  for (const title of ["Payment submitted", "This id was used before"]) {
-    await enterPayment(page, { amount: "1", id: "invoice-2" });
-    await page.getByRole("button", { name: "Pay 1.00" }).click();
-    await page.getByText(title).waitFor();
-    await page.getByText("Paid and final").waitFor();
-    await page.getByRole("button", { name: "New payment" }).click();
+  await enterPayment(page, { amount: "1", id: "invoice-2" });
+  await page.getByRole("button", { name: "Pay 1.00" }).click();
+  await page.getByText("Paid and final").waitFor();
+  await page.getByRole("button", { name: "New payment" }).click();
+  for (const amount of ["1", "2"]) {
+    await enterPayment(page, { amount, id: "invoice-2" });
+    await page.getByRole("heading", { name: "Already paid" }).waitFor();
+    assert.ok(await page.getByRole("button", { name: `Pay ${amount}.00` }).isDisabled());
+    await page.keyboard.press("Escape");
   }
-  await enterPayment(page, { amount: "2", id: "invoice-2" });
-  await page.getByRole("button", { name: "Pay 2.00" }).click();
-  await page.locator("#pay-error").getByText("Not paid").waitFor();
   assert.equal(await getAvailableMinor(), expectedMinor);
 });
 
@@ -124,7 +67,7 @@ testSignedIn("a scheduled payment is found by its invoice and cancelled", async 
   await page.getByLabel("Not before").fill("2999-01-02T03:04");
   await enterPayment(page, { amount: "3", id: "scheduled" });
   await page.getByRole("button", { name: "Pay 3.00" }).click();
-  await page.locator("#pay-outcome").getByText("process after").waitFor();
+  await page.locator("#pay-outcome").getByText("when its time comes").waitFor();
   await page.locator("#pay-outcome").getByText("2999-01-02 03:04:00").waitFor();
   const results = await searchPayments(page, { Invoice: "88/2" });
   await results.locator("tbody tr:only-child").getByRole("button", { name: "Details" }).click();
@@ -133,6 +76,8 @@ testSignedIn("a scheduled payment is found by its invoice and cancelled", async 
   }
   await page.getByRole("button", { name: "Cancel payment" }).click();
   await page.locator("#dialog").getByText("cancelled").waitFor();
+  await page.keyboard.press("Escape");
+  await results.getByText("cancelled").waitFor();
 });
 
 testSignedIn("a retry after a lost response and a reload pays once", async (page) => {
@@ -209,6 +154,9 @@ testSignedIn("the overview follows thousands of events a second", async (page) =
   await page.emulateMedia({ colorScheme: "dark" });
   await saveScreenshot(page, "phone");
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  for (const cell of await page.locator("#live-payments tbody tr:first-child td").all()) {
+    assert.ok((await cell.evaluate((element) => element.getBoundingClientRect().right)) <= 390);
+  }
 });
 
 testSignedIn("search filters and pages", async (page) => {
@@ -226,9 +174,12 @@ testSignedIn("search filters and pages", async (page) => {
 });
 
 testSignedIn("a statement and its day add up, and it downloads", async (page) => {
-  await devnet.runCommand("settle --member 0");
-  await page.locator("#settled").filter({ hasNotText: "5,000,000.00" }).waitFor();
   await page.getByRole("link", { name: "Statements" }).click();
+  await page
+    .locator("#statement-results")
+    .getByText(/\d+ results?/)
+    .waitFor();
+  await devnet.runCommand("settle --member 0");
   const row = page.locator("#statement-results tbody tr").last();
   for (const figures of [row, page.locator("#day-results tbody tr").last()]) {
     await figures.waitFor();
@@ -239,15 +190,88 @@ testSignedIn("a statement and its day add up, and it downloads", async (page) =>
     assert.equal((opening ?? 0n) + (received ?? 0n) - (sent ?? 0n), closing);
   }
   await saveScreenshot(page, "statements");
-  const csvFile = await downloadFile(row.getByRole("button", { name: "CSV" }));
-  assert.match(await readFile(csvFile, "utf8"), /Invoice 1001/);
+  for (const figures of [row, page.locator("#day-results tbody tr").last()]) {
+    for (const name of ["CSV", "camt.053", "JSON"]) {
+      const file = await downloadFile(figures.getByRole("button", { name }));
+      assert.match(await readFile(file, "utf8"), /Invoice 1001/);
+    }
+  }
+  await row.getByRole("button", { name: "Entries" }).click();
+  await page.getByRole("dialog").getByText("Invoice 1001").waitFor();
+  await saveScreenshot(page, "entries");
+  await page.keyboard.press("Escape");
+  await page.setViewportSize({ width: 390, height: 800 });
+  await saveScreenshot(page, "phone-statements");
+  await page.getByLabel("Up to day").fill("2001-01-01");
+  await page.getByText("No statements up to this day").waitFor();
 });
+
+testSignedIn("a download that a proxy cuts off is not saved", async (page) => {
+  let downloadCount = 0;
+  page.on("download", () => {
+    downloadCount += 1;
+  });
+  await page.route(/statements\/1\?format/, async (route) => {
+    const text = await (await route.fetch()).text();
+    await route.fulfill({ body: text.slice(0, text.trimEnd().lastIndexOf("\n") + 1) });
+  });
+  await page.getByRole("link", { name: "Statements" }).click();
+  for (const [name, extension] of Object.entries({ CSV: "csv", "camt.053": "xml", JSON: "json" })) {
+    await page
+      .locator("#statement-results tbody tr")
+      .last()
+      .getByRole("button", { name })
+      .press("Enter");
+    await page.getByText(`statement-1.${extension} was not saved`).waitFor();
+  }
+  assert.equal(downloadCount, 0);
+});
+
+testSignedIn(
+  "scheduled payments do not hide recent ones, which follow a settlement",
+  async (page) => {
+    const rows = Array.from({ length: 15 }, (_, index) => `later-${index},member-3,1.00\n`);
+    const file = join(devnet.directory, "later.csv");
+    await writeFile(file, `id,payee,amount\n${rows.join("")}`);
+    await devnet.runCommand("pay --member 0 --payee member-3 --amount 4 --invoice RECENT-1");
+    await devnet.runCommand("pay --member 0 --yes --process-after 2999-01-01T00:00Z --file", file);
+    await page.reload();
+    await page.locator("#waiting-payments").getByText("scheduled").nth(4).waitFor();
+    const row = page.locator("#live-payments tr").filter({ hasText: "RECENT-1" });
+    await row.waitFor();
+    await devnet.runCommand("settle --member 0");
+    await row.getByText("settled").waitFor();
+    await page.locator("#unsettled").getByText("0.00", { exact: true }).waitFor();
+    await page
+      .locator("#notices")
+      .getByText(/Statement \d+ is ready/)
+      .first()
+      .waitFor();
+    await saveScreenshot(page, "waiting");
+  },
+);
+
+testSignedIn(
+  "search ignores letter case, and never reports a failure as no result",
+  async (page) => {
+    await page.route(/payments\?invoice/, (route) => route.abort());
+    const results = await searchPayments(page, { Invoice: "recent 1", Counterparty: "MEMBER-3" });
+    await results.getByRole("button", { name: "Retry" }).waitFor();
+    assert.equal(await results.getByText("No payments").count(), 0);
+    await page.unrouteAll();
+    await results.getByText("RECENT-1").waitFor();
+    await page.setViewportSize({ width: 390, height: 800 });
+    await saveScreenshot(page, "phone-search");
+    await searchPayments(page, { "First day": "2027-02-01", "Last day": "2027-01-01" });
+    await results.getByText("The first day is after the last day").waitFor();
+  },
+);
 
 testSignedIn("outages are shown, and the page recovers by itself", async (page) => {
   await page.getByText("1 to spare").waitFor();
   await devnet.runCommand("devnet kill --node 0.2 --node 1 --node 2");
   await page.getByText("1 short").waitFor();
-  await page.locator("#warnings").getByText("a quorum").waitFor();
+  await page.locator("#warnings").getByText("Too few members are online").waitFor();
   await page.locator("#nodes").getByText("unreachable").waitFor();
   await saveScreenshot(page, "outage");
   await devnet.runCommand("devnet kill --node 0.0");
@@ -270,12 +294,14 @@ test("a wrong token is refused, and a revoked one ends the session", async () =>
   ) {
     await page.waitForTimeout(100);
   }
-  await page.getByLabel("API token").fill(token);
+  await page
+    .getByLabel("API token")
+    .fill(`“Bearer ${token.slice(0, 30)}\u200b ${token.slice(30)}”`);
   await page.keyboard.press("Enter");
-  await enterPayment(page, { amount: "1", id: "invoice-4" });
-  await page.getByRole("button", { name: "Pay 1.00" }).click();
-  await page.locator("#pay-error").getByText("scope").waitFor();
+  await page.getByRole("link", { name: "New payment" }).click();
+  await page.getByText("Your token is read-only").waitFor();
+  assert.equal(await page.locator("#pay-form").isVisible(), false);
   await runKupari("token", "revoke", ...options);
-  await page.getByLabel("API token").waitFor();
+  await page.getByText("your token was revoked").waitFor();
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
 });

@@ -1,6 +1,8 @@
 /** @file A temporary devnet, and a browser that is signed in to its first member. */
 
 import { execFile } from "node:child_process";
+import { createHash, randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -10,7 +12,7 @@ import { chromium } from "playwright-core";
 
 const EXECUTABLE = process.env.KUPARI ?? join(import.meta.dirname, "../../target/debug/kupari");
 /** How long a test waits for something that must happen. No test asserts speed. */
-const TIMEOUT_MS = 60_000;
+export const TIMEOUT_MS = 60_000;
 
 export class Devnet {
   directory = "";
@@ -38,13 +40,47 @@ export class Devnet {
     return runKupari(...command.split(" "), ...values, "--directory", this.directory);
   }
 
-  /** Returns the first node of the first member, and that member's token. */
-  getNode() {
+  /** Returns a node of the first member, and that member's token. */
+  getNode(replica = 0) {
     const [member] = this.#members;
-    if (!member?.nodes[0]) {
+    if (!member?.nodes[replica]) {
       throw new Error("the devnet is not started");
     }
-    return { ...member.nodes[0], token: member.token };
+    return { ...member.nodes[replica], token: member.token };
+  }
+
+  /** @param {string} url */
+  sendRequest(url, token = this.getNode().token) {
+    return fetch(url, { headers: { Authorization: `Bearer ${token}` } });
+  }
+
+  /**
+   * Repeats a request until its response has `status`.
+   * @param {string} url
+   * @param {number} status
+   * @param {string} [token]
+   */
+  async waitForStatus(url, status, token) {
+    for (const signal = AbortSignal.timeout(TIMEOUT_MS); ; await sleep(100, null, { signal })) {
+      const response = await this.sendRequest(url, token);
+      if (response.status === status) {
+        return response;
+      }
+    }
+  }
+
+  /**
+   * Returns a new token once each node of the first member accepts it.
+   * @param {string} scope
+   */
+  async createToken(scope) {
+    const token = randomUUID();
+    const hash = createHash("sha256").update(token).digest("hex");
+    for (const { url, config_file } of this.#members[0]?.nodes ?? []) {
+      await runKupari("token", "add", "--name", scope, "--scope", scope, "--sha256", hash, "--config", config_file);
+      await this.waitForStatus(`${url}/v1/token`, 200, token);
+    }
+    return token;
   }
 }
 

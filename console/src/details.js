@@ -1,0 +1,109 @@
+/** @file One payment, in a clerk's terms instead of the API's. */
+
+/** @import { ListedPayment, NewPayment, Payment, PaymentStatus } from "./types.js" */
+import { formatAmount, formatPaymentAmount } from "./amount.js";
+import { createElement, createFieldList, createIsolatedText } from "./dom.js";
+import { formatTime } from "./time.js";
+
+/** @typedef {Payment | ListedPayment} AcceptedPayment */
+
+/** @type {Record<PaymentStatus, {label: string, tone: string, meaning: string}>} */
+const STATUSES = {
+  queued: { label: "queued", tone: "warning", meaning: "Accepted, but not paid yet." },
+  pending: {
+    label: "sending",
+    tone: "warning",
+    meaning: "It is paid as soon as enough other members confirm it, and cannot be cancelled.",
+  },
+  saved: { label: "paid", tone: "good", meaning: "Paid and final." },
+  settled: { label: "settled", tone: "good", meaning: "Paid and final, and in a statement." },
+  refused: { label: "refused", tone: "bad", meaning: "Not paid." },
+  cancelled: { label: "cancelled", tone: "bad", meaning: "Not paid." },
+  expired: { label: "expired", tone: "bad", meaning: "Not paid, because it waited too long." },
+};
+
+/** @type {Record<string, {label?: string, meaning: string}>} By `waiting_on` or `refusal_reason`. */
+const CAUSES = {
+  funds: { meaning: "It is paid as soon as there are enough funds." },
+  process_after: { label: "scheduled", meaning: "It is paid when its time comes." },
+  recovery: { meaning: "It waits until your servers have recovered their records." },
+  confirmation: {
+    label: "on hold",
+    meaning:
+      "Your servers lost their latest records, so it may have been cancelled. It is paid only if you confirm it.",
+  },
+  insufficient_funds: { meaning: "The funds were insufficient." },
+  account_closed: { meaning: "The account is closed." },
+  possible_duplicate: {
+    meaning: "Your servers lost their records, and may have paid it before. Ask the payee.",
+  },
+};
+
+/** @param {AcceptedPayment} payment */
+function describeStatus({ status, waiting_on, refusal_reason }) {
+  return { ...STATUSES[status], ...CAUSES[waiting_on ?? refusal_reason ?? ""] };
+}
+
+/** @param {AcceptedPayment} payment */
+export function isPaid({ status }) {
+  return STATUSES[status].tone === "good";
+}
+
+/** @param {AcceptedPayment} payment */
+export function isFailed({ status }) {
+  return STATUSES[status].tone === "bad";
+}
+
+/** @param {AcceptedPayment} payment */
+export function createStatusBadge(payment) {
+  const { label, tone } = describeStatus(payment);
+  return createElement("span", `badge ${tone}`, label);
+}
+
+/**
+ * @param {NewPayment | AcceptedPayment} payment
+ * @returns {Parameters<typeof createFieldList>[0]}
+ */
+function listSubmittedFields(payment) {
+  /** @param {string | null | undefined} text */
+  const isolateText = (text) => text && createIsolatedText(text);
+  return [
+    ["Amount", createElement("strong", "", formatPaymentAmount(payment))],
+    ["Payee", isolateText(payment.payee)],
+    ["Reference", isolateText(payment.reference)],
+    ["Memo", isolateText(payment.memo)],
+    ["Invoice", isolateText(payment.invoice)],
+    ["Shipment", isolateText(payment.shipment)],
+    ["Leg", isolateText(payment.leg)],
+    ["Priority", payment.priority === "normal" ? null : payment.priority],
+    ["Not before", payment.process_after && formatTime(payment.process_after)],
+    ["Payment id", isolateText(payment.id)],
+  ];
+}
+
+/** @param {NewPayment | AcceptedPayment} payment */
+export function createPaymentSummary(payment) {
+  const isQueued = "on_insufficient_funds" in payment && payment.on_insufficient_funds === "queue";
+  return createFieldList([
+    ...listSubmittedFields(payment),
+    ["Without funds", isQueued ? "It waits for up to 24 hours." : null],
+  ]);
+}
+
+/** @param {AcceptedPayment} payment */
+export function createPaymentDetails(payment) {
+  const { meaning } = describeStatus(payment);
+  return createFieldList([
+    ["Status", createElement("span", "", createStatusBadge(payment), ` ${meaning}`)],
+    [
+      "Shortfall",
+      payment.shortfall_minor && `${formatAmount(payment.shortfall_minor)} ${payment.currency}`,
+    ],
+    ["Time", formatTime("timestamp" in payment ? payment.timestamp : payment.accepted_at)],
+    ["Payer", createIsolatedText(payment.payer)],
+    ...listSubmittedFields(payment),
+    ["Expires", payment.expires_at && formatTime(payment.expires_at)],
+    ["Sequence number", payment.sequence?.toString()],
+    ["Statement", payment.statement?.toString()],
+  ]);
+}

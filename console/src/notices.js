@@ -1,0 +1,24 @@
+/** @file The events of the account that are not payments. */
+
+/** @import { Notice } from "./types.js" */
+import { formatAmount } from "./amount.js";
+import { createElement } from "./dom.js";
+import { formatTime } from "./time.js";
+
+/** @type {Record<string, (data: Notice["data"]) => string>} By event type. */
+const DESCRIPTIONS = {
+  "balance.low": ({ level_minor }) => `The balance fell below ${formatAmount(level_minor)}.`,
+  "balance.restored": ({ level_minor }) => `The balance is back at ${formatAmount(level_minor)}.`,
+  "member.rolled_back": () => "Your servers lost their latest records. Check the waiting payments.",
+  "statement.created": ({ number }) => `Statement ${number} is ready.`,
+};
+
+/** @param {Notice[]} notices Those of unknown types are skipped. */
+export function createNoticeItems(notices) {
+  return notices.flatMap(({ type, data, timestamp }) => {
+    const text = DESCRIPTIONS[type]?.(data);
+    return text
+      ? [createElement("li", "", createElement("div", "note", formatTime(timestamp)), text)]
+      : [];
+  });
+}

@@ -1,0 +1,85 @@
+/** @file The fields of the payment form. */
+
+/** @import { NewPayment, Payment } from "./types.js" */
+import { formatAmount, parseAmount } from "./amount.js";
+import { getElement } from "./dom.js";
+import { derivePaymentId, MAX_IDENTIFIER_CHARS } from "./duplicates.js";
+
+const MAX_TEXT_CHARS = 140;
+
+/** @param {string} name */
+function readInput(name) {
+  return getElement(`pay-${name}`, HTMLInputElement).value.trim().normalize();
+}
+
+/**
+ * Throws if the field is too long. The `maxlength` attribute would silently truncate pasted text.
+ * @param {string} name
+ * @param {number} maxChars
+ */
+function readText(name, maxChars) {
+  const text = readInput(name);
+  const charCount = [...text].length;
+  if (charCount > maxChars) {
+    throw new Error(`The ${name} has ${charCount} characters, but the limit is ${maxChars}.`);
+  }
+  return text;
+}
+
+/**
+ * Returns the registered name of the other member that `text` names in any letter case.
+ * @param {string} text
+ */
+export function findMemberName(text) {
+  const names = Array.from(
+    getElement("members", HTMLDataListElement).options,
+    ({ value }) => value,
+  );
+  return names.find((name) => name.toLowerCase() === text.toLowerCase());
+}
+
+/**
+ * Throws if a field is invalid.
+ * @param {string} currency
+ * @returns {NewPayment}
+ */
+export function readPayment(currency) {
+  const payee = findMemberName(readInput("payee"));
+  if (payee === undefined) {
+    throw new Error(
+      `No other member is named "${readInput("payee")}". Choose a payee from the list.`,
+    );
+  }
+  const localTime = readInput("process-after");
+  const payment = {
+    id: readInput("id"),
+    payee,
+    amount_minor: String(parseAmount(readInput("amount"))),
+    currency,
+    reference: readText("reference", MAX_TEXT_CHARS),
+    memo: readText("memo", MAX_TEXT_CHARS),
+    invoice: readText("invoice", MAX_IDENTIFIER_CHARS),
+    shipment: readText("shipment", MAX_IDENTIFIER_CHARS),
+    leg: readText("leg", MAX_IDENTIFIER_CHARS),
+    on_insufficient_funds: getElement("pay-policy", HTMLSelectElement).value,
+    priority: getElement("pay-priority", HTMLSelectElement).value,
+    process_after: localTime ? new Date(localTime).toISOString() : null,
+  };
+  return { ...payment, id: payment.id || derivePaymentId(payment) };
+}
+
+/** @param {Payment} payment */
+export function fillForm({ payee, amount_minor, reference, memo, invoice, shipment, leg }) {
+  const values = {
+    payee,
+    amount: formatAmount(amount_minor),
+    reference,
+    memo,
+    invoice,
+    shipment,
+    leg,
+  };
+  for (const [name, value] of Object.entries(values)) {
+    getElement(`pay-${name}`, HTMLInputElement).value = value ?? "";
+  }
+}

@@ -1,0 +1,114 @@
+/** @file No payment is made twice or without a review. The tests share one devnet and run in order. */
+
+/** @import { Page } from "playwright-core" */
+import assert from "node:assert/strict";
+import { openConsole, saveScreenshot } from "./fixture.js";
+import { browser, devnet, enterPayment, getAvailableMinor, testSignedIn } from "./steps.js";
+
+/**
+ * Defines a test that must spend exactly `expectedMinor`.
+ * @param {string} name
+ * @param {bigint} expectedMinor
+ * @param {(page: Page) => Promise<void>} body
+ */
+function testSpending(name, expectedMinor, body) {
+  testSignedIn(name, async (page) => {
+    const initialMinor = await getAvailableMinor();
+    await body(page);
+    assert.equal(initialMinor - (await getAvailableMinor()), expectedMinor);
+  });
+}
+
+/** @param {Page} page */
+function findPayButton(page) {
+  return page.getByRole("dialog").getByRole("button", { name: /^Pay / });
+}
+
+/** @param {Page} page */
+async function confirmPayment(page) {
+  await findPayButton(page).click();
+  await page.locator("#pay-outcome").getByText("Paid and final").waitFor();
+  await page.getByRole("button", { name: "New payment" }).click();
+}
+
+/** @param {Page} page */
+async function assertStopped(page) {
+  await page.getByRole("dialog").getByText("The earlier payment").waitFor();
+  assert.ok(await findPayButton(page).isDisabled());
+}
+
+testSpending("a paid invoice needs an override, however it is spelled", 2500n, async (page) => {
+  await devnet.runCommand("pay --member 0 --payee member-1 --amount 12.50 --invoice LA\u0308-1001");
+  for (const payment of [
+    { amount: "12,50", id: "l\u00e4-1001" },
+    { amount: "13", invoice: "L\u00c41001" },
+    { amount: "12,50", invoice: "l\u00e4 1001" },
+  ]) {
+    await page.keyboard.press("Escape");
+    await enterPayment(page, payment);
+    await assertStopped(page);
+  }
+  await saveScreenshot(page, "duplicate");
+  await page.getByLabel("not a duplicate").check();
+  await confirmPayment(page);
+  await enterPayment(page, { amount: "12,50", invoice: "l\u00e4 1001" });
+  await assertStopped(page);
+});
+
+testSpending("two suppliers may have the same invoice number", 300n, async (page) => {
+  for (const amount of ["1", "2"]) {
+    await enterPayment(page, { amount, id: "INV-7", payee: `member-${amount}` });
+    await confirmPayment(page);
+  }
+  await enterPayment(page, { amount: "2", id: "inv 7", payee: "member-2" });
+  await assertStopped(page);
+});
+
+testSpending("two clerks who pass every check at once pay once", 500n, async (page) => {
+  const { page: otherPage } = await openConsole(browser, devnet.getNode());
+  await enterPayment(page, { amount: "5", invoice: "RACE-1" });
+  await enterPayment(otherPage, { amount: "5", invoice: "race 1" });
+  await page.route(/payments\?wait/, (route) =>
+    confirmPayment(otherPage).then(() => route.continue()),
+  );
+  await findPayButton(page).click();
+  await assertStopped(page);
+  await otherPage.close();
+});
+
+testSpending("a payment made during the review stops it", 600n, async (page) => {
+  await enterPayment(page, { amount: "6", invoice: "RACE-2" });
+  await findPayButton(page).waitFor();
+  await devnet.runCommand("pay --member 0 --payee member-1 --amount 6 --invoice RACE-2");
+  await findPayButton(page).click();
+  await assertStopped(page);
+});
+
+testSpending("a refusal shows the shortfall, and the payment can be queued", 0n, async (page) => {
+  await enterPayment(page, { amount: "9 000 000", id: "LARGE-1" });
+  await findPayButton(page).click();
+  const outcome = page.locator("#pay-outcome");
+  await outcome.getByRole("heading", { name: "Not paid" }).waitFor();
+  await outcome.getByText("Shortfall").waitFor();
+  await saveScreenshot(page, "refused");
+  await page.getByRole("button", { name: "Queue until funded" }).click();
+  await findPayButton(page).click();
+  await outcome.getByText("as soon as there are enough funds").waitFor();
+});
+
+testSpending("a double click or Back never skips the review or the result", 800n, async (page) => {
+  await enterPayment(page, { amount: "8", invoice: "CLICK-1" });
+  await findPayButton(page).waitFor();
+  await page.goBack();
+  await page.getByRole("dialog").waitFor({ state: "hidden" });
+  await page.goForward();
+  await page.getByRole("button", { name: "Review" }).dblclick({ delay: 100 });
+  // However the window's size aligns the two buttons, this is what the second click would be.
+  await findPayButton(page).hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  assert.ok(await findPayButton(page).isVisible());
+  await page.setViewportSize({ width: 1366, height: 657 });
+  await findPayButton(page).dblclick({ delay: 100 });
+  await page.locator("#pay-outcome").getByText("Paid and final").waitFor();
+});

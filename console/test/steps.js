@@ -1,0 +1,74 @@
+/** @file The devnet and the browser of one test file, and the steps that its tests share. */
+
+/** @import { Browser, Locator, Page } from "playwright-core" */
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Devnet, launchBrowser, openConsole } from "./fixture.js";
+
+export const devnet = new Devnet();
+/** @type {Browser} */
+export let browser;
+
+before(async () => {
+  browser = await launchBrowser();
+  await devnet.start();
+});
+after(() => Promise.all([browser.close(), devnet.stop()]));
+
+/**
+ * Defines a test that starts signed in, and fails on any violation.
+ * @param {string} name
+ * @param {(page: Page) => Promise<void>} body
+ */
+export function testSignedIn(name, body) {
+  test(name, async (context) => {
+    const { page, violations } = await openConsole(browser, devnet.getNode());
+    context.after(() => page.close());
+    await page.getByText("Ready to pay").waitFor();
+    await body(page);
+    assert.deepEqual(violations, []);
+  });
+}
+
+/**
+ * Fills in the payment form and opens the review.
+ * @param {Page} page
+ * @param {{amount: string, id?: string, invoice?: string, payee?: string}} payment
+ */
+export async function enterPayment(page, { amount, id = "", invoice, payee = "member-1" }) {
+  await page.getByRole("link", { name: "New payment" }).click();
+  await page.locator("#pay-payee").fill(payee);
+  await page.getByLabel("Amount").fill(amount);
+  if (invoice !== undefined) {
+    await page.getByLabel("Invoice number").fill(invoice);
+  }
+  await page.locator("#pay-id").fill(id);
+  await page.keyboard.press("Enter");
+}
+
+/**
+ * @param {Page} page
+ * @param {Record<string, string>} fields
+ */
+export async function searchPayments(page, fields) {
+  await page.getByRole("link", { name: "Payments" }).click();
+  for (const [label, value] of Object.entries(fields)) {
+    await page.locator("#search-form").getByLabel(label).fill(value);
+  }
+  await page.getByRole("button", { name: "Search" }).click();
+  return page.locator("#search-results");
+}
+
+/**
+ * Clicks `button` and returns the path of the file that it downloads.
+ * @param {Locator} button
+ */
+export async function downloadFile(button) {
+  const [download] = await Promise.all([button.page().waitForEvent("download"), button.click()]);
+  return download.path();
+}
+
+/** @returns {Promise<bigint>} */
+export async function getAvailableMinor() {
+  return BigInt(JSON.parse(await devnet.runCommand("balance --member 0 --json")).available_minor);
+}
