@@ -30,7 +30,7 @@ const CAUSES = {
   confirmation: {
     label: "on hold",
     meaning:
-      "Your servers lost their latest records, so it may have been cancelled. It is paid only if you confirm it.",
+      "Your servers lost their latest records, so it may have been paid or cancelled already. It is paid only if you confirm it.",
   },
   insufficient_funds: { meaning: "The funds were insufficient." },
   account_closed: { meaning: "The account is closed." },

@@ -63,7 +63,9 @@ export async function checkPayment(client, payment) {
   /** @type {ListedPayment | undefined} */
   let earlier;
   for (let start = 1; ; start += CANDIDATE_COUNT) {
-    const candidates = Array.from({ length: CANDIDATE_COUNT }, (_, index) => createCandidate(payment, start + index));
+    const candidates = Array.from({ length: CANDIDATE_COUNT }, (_, index) =>
+      createCandidate(payment, start + index),
+    );
     /** @type {{result: {data: PaymentCheck[]}}} */
     const { result } = await client.postJson("payment-checks", {}, candidates);
     for (const [index, { existing, duplicate_of, error }] of result.data.entries()) {
@@ -71,7 +73,10 @@ export async function checkPayment(client, payment) {
         if (error) {
           throw new ApiError(error);
         }
-        return { payment: createCandidate(payment, start + index), earlier: duplicate_of ?? earlier };
+        return {
+          payment: createCandidate(payment, start + index),
+          earlier: duplicate_of ?? earlier,
+        };
       }
       const mayBePaid = !isFailed(existing) || existing.refusal_reason === "possible_duplicate";
       if (existing.payee === payment.payee && mayBePaid) {

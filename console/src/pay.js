@@ -109,7 +109,10 @@ export class PaymentForm {
       return;
     }
     const checkedPayment = check.payment;
-    if (checkedPayment.id === confirmed?.payment.id && check.earlier?.id === confirmed.earlier?.id) {
+    if (
+      checkedPayment.id === confirmed?.payment.id &&
+      check.earlier?.id === confirmed.earlier?.id
+    ) {
       localStorage.setItem(this.#keyPrefix + checkedPayment.id, JSON.stringify(checkedPayment));
       await this.#submitPayment(checkedPayment, { isRetry: false });
       return;

@@ -2,11 +2,11 @@
 
 import { execFile } from "node:child_process";
 import { createHash, randomUUID } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
@@ -77,7 +77,18 @@ export class Devnet {
     const token = randomUUID();
     const hash = createHash("sha256").update(token).digest("hex");
     for (const { url, config_file } of this.#members[0]?.nodes ?? []) {
-      await runKupari("token", "add", "--name", scope, "--scope", scope, "--sha256", hash, "--config", config_file);
+      await runKupari(
+        "token",
+        "add",
+        "--name",
+        scope,
+        "--scope",
+        scope,
+        "--sha256",
+        hash,
+        "--config",
+        config_file,
+      );
       await this.waitForStatus(`${url}/v1/token`, 200, token);
     }
     return token;

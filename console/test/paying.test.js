@@ -2,7 +2,8 @@
 
 /** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
-import { openConsole, saveScreenshot } from "./fixture.js";
+import { join } from "node:path";
+import { openConsole, runKupari, saveScreenshot } from "./fixture.js";
 import { browser, devnet, enterPayment, getAvailableMinor, testSignedIn } from "./steps.js";
 
 /**
@@ -111,4 +112,29 @@ testSpending("a double click or Back never skips the review or the result", 800n
   await page.setViewportSize({ width: 1366, height: 657 });
   await findPayButton(page).dblclick({ delay: 100 });
   await page.locator("#pay-outcome").getByText("Paid and final").waitFor();
+});
+
+testSpending("a payment that a restore holds is paid only after a review", 900n, async (page) => {
+  const config = devnet.getNode().config_file;
+  const backup = join(devnet.directory, "backup");
+  await devnet.runCommand("devnet kill --node 1 --node 2");
+  // Without a quorum the first payment stays pending, which keeps the second in the queue.
+  for (const [id, amount] of Object.entries({ first: "2", held: "7" })) {
+    await assert.rejects(
+      devnet.runCommand(`pay --member 0 --payee member-3 --amount ${amount} --id ${id} --wait 1s`),
+    );
+  }
+  await runKupari("backup", "--config", config, "--output-directory", backup);
+  await devnet.runCommand("devnet wipe --node 0");
+  await runKupari("restore", "--config", config, "--backup-directory", backup);
+  await devnet.runCommand("devnet up");
+  await page
+    .locator("#waiting-payments tr")
+    .filter({ hasText: /on hold.*−7\.00/ })
+    .getByRole("button")
+    .click();
+  await saveScreenshot(page, "held");
+  await page.getByRole("button", { name: "Confirm payment" }).click();
+  await findPayButton(page).click();
+  await page.getByRole("dialog").getByText("Paid and final").waitFor();
 });

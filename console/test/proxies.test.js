@@ -31,7 +31,8 @@ async function openStream(context, url, token) {
   /** @param {string[]} expectedIds */
   return async (expectedIds) => {
     await page.waitForFunction(
-      ({ state, count }) => state.ids.length >= count || state.source.readyState === EventSource.CLOSED,
+      ({ state, count }) =>
+        state.ids.length >= count || state.source.readyState === EventSource.CLOSED,
       { state, count: expectedIds.length },
       { timeout: TIMEOUT_MS, polling: 100 },
     );
@@ -73,7 +74,10 @@ test("behind default nginx, a large run is paid and its export has a length", as
   const runFile = join(devnet.directory, "run.csv");
   const tokenFile = join(devnet.directory, "token");
   // Their JSON exceeds nginx's limit of 1 MiB per request.
-  const rows = Array.from({ length: 3000 }, (_, index) => `${`r${index}`.padEnd(200, "-")},member-1,1.00,${"x".repeat(140)}\n`);
+  const rows = Array.from(
+    { length: 3000 },
+    (_, index) => `${`r${index}`.padEnd(200, "-")},member-1,1.00,${"x".repeat(140)}\n`,
+  );
   await writeFile(runFile, `id,payee,amount,memo\n${rows.join("")}`);
   await writeFile(tokenFile, devnet.getNode().token);
   await runKupari("pay", "--yes", "--file", runFile, "--url", url, "--token-file", tokenFile);

@@ -53,23 +53,35 @@ export async function startProxy(context, devnet, program, settings) {
   const directory = await mkdtemp(join(devnet.directory, program));
   const port = await findFreePort();
   const shippedFile = join(import.meta.dirname, "../../packaging/proxies", FILE_NAMES[program]);
-  let config = (settings === "shipped" ? await readFile(shippedFile, "utf8") : MINIMAL_CONFIGS[program])
+  let config = (
+    settings === "shipped" ? await readFile(shippedFile, "utf8") : MINIMAL_CONFIGS[program]
+  )
     .replace(/:?443\b/, `127.0.0.1:${port}`)
-    .replace(/10\.0\.0\.1(\d):7001/g, (_, replica) => new URL(devnet.getNode(Number(replica)).url).host)
+    .replace(
+      /10\.0\.0\.1(\d):7001/g,
+      (_, replica) => new URL(devnet.getNode(Number(replica)).url).host,
+    )
     .replace(/\/etc\/kupari|\/var\/log\/nginx/g, directory);
   if (program === "nginx") {
-    const paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((name) => `${name}_temp_path ${name};`);
+    const paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
+      (name) => `${name}_temp_path ${name};`,
+    );
     config = `daemon off; master_process off; pid nginx.pid; events {}
       http { access_log off; ${paths.join(" ")}\n${config} }`;
   }
   await writeFile(join(directory, "config"), config);
-  const certificateOptions = "req -x509 -newkey rsa:2048 -nodes -subj /CN=proxy -keyout proxy.pem -out proxy.pem";
+  const certificateOptions =
+    "req -x509 -newkey rsa:2048 -nodes -subj /CN=proxy -keyout proxy.pem -out proxy.pem";
   execFileSync("openssl", certificateOptions.split(" "), { cwd: directory, stdio: "ignore" });
-  const options = { nginx: "-p . -e stderr -c config", haproxy: "-q -db -n 256 -f config" }[program];
+  const options = { nginx: "-p . -e stderr -c config", haproxy: "-q -db -n 256 -f config" }[
+    program
+  ];
   const child = spawn(program, options.split(" "), { cwd: directory });
   context.after(() => child.kill("SIGKILL"));
   let log = "";
-  child.stderr.on("data", (text) => { log += text; });
+  child.stderr.on("data", (text) => {
+    log += text;
+  });
   await once(child, "spawn");
   while (!(await isListening(port))) {
     if (child.exitCode !== null) {
