@@ -61,6 +61,8 @@ def check_importer(directory: Path) -> None:
     path = directory / "statement.xml"
     run_kupari(directory, f"statement --member 0 --format camt053 --output-file {path}")
     statement = Iso20022Parser(str(path), iban="member-0").parse()
+    for line in statement.lines:
+        line.assert_valid()
     assert statement.start_balance + sum(line.amount for line in statement.lines) == statement.end_balance
     lines = [(line.amount, line.memo, line.check_no) for line in statement.lines]
     assert (Decimal("-12.50"), REFERENCE, REFERENCE) in lines, lines

@@ -119,7 +119,7 @@ function renderSettlement({ node, max_safe_outage_seconds }, nowMs) {
     deadline && `The period ends ${formatTime(deadline)}.`,
     windowSeconds !== null &&
       `The challenge window ends in ${formatCountdown(windowSeconds * 1000)}.`,
-    `All your nodes may safely be down for ${formatCountdown(max_safe_outage_seconds * 1000)}.`,
+    `All your servers may safely be down for ${formatCountdown(max_safe_outage_seconds * 1000)}.`,
   ];
   setText("settlement-note", notes.filter(Boolean).join(" "));
 }

@@ -227,6 +227,7 @@ fn create_router() -> Router<Arc<Api>> {
         .route("/v1/statements", get(statements::list_statements))
         .route("/v1/statements/{number}", get(statements::get_statement))
         .route("/v1/daily-statements", get(daily_statements::list_daily_statements))
+        .route("/v1/daily-statements/{date}", get(daily_statements::get_daily_statement))
         .route("/v1/balance", get(account::get_balance))
         .route(
             "/v1/balance/alert",

@@ -6,8 +6,9 @@ use reqwest::{Method, RequestBuilder};
 
 use super::{NodeClient, NodeError, StatementDownload, fetch_json, send};
 use crate::api::{
-    BulkRequest, DailyStatementPage, DailyStatementQuery, ExportQuery, NewPayment, PaymentCheck,
-    PaymentCheckList, PaymentPage, PaymentQuery, Statement, StatementPage, StatementQuery,
+    BulkRequest, DailyStatementPage, DailyStatementQuery, Date, ExportQuery, NewPayment,
+    PaymentCheck, PaymentCheckList, PaymentPage, PaymentQuery, Statement, StatementPage,
+    StatementQuery,
 };
 
 /// How long the whole of one export may take.
@@ -59,12 +60,28 @@ impl NodeClient {
         number: u64,
         query: &ExportQuery,
     ) -> Result<StatementDownload, NodeError> {
-        let response = send(self.create_export_request(number).query(query)).await?;
-        Ok(StatementDownload::new(response, query.format.unwrap_or_default()))
+        start_download(self.create_export_request(number), query).await
+    }
+
+    /// Starts the download of the statements of the UTC day `date`, as one.
+    pub async fn export_day(
+        &self,
+        date: Date,
+        query: &ExportQuery,
+    ) -> Result<StatementDownload, NodeError> {
+        let path = ["v1", "daily-statements", &date.to_string()];
+        start_download(self.create_request(Method::GET, &path).timeout(EXPORT_TIMEOUT), query).await
     }
 
     fn create_export_request(&self, number: u64) -> RequestBuilder {
         let path = ["v1", "statements", &number.to_string()];
         self.create_request(Method::GET, &path).timeout(EXPORT_TIMEOUT)
     }
+}
+
+async fn start_download(
+    request: RequestBuilder,
+    query: &ExportQuery,
+) -> Result<StatementDownload, NodeError> {
+    Ok(StatementDownload::new(send(request.query(query)).await?, query.format.unwrap_or_default()))
 }

@@ -4,8 +4,13 @@
 //! settlement and the last one before it. They therefore equal the sums of the day's statements.
 
 use axum::Json;
+use axum::http::Version;
+use axum::response::Response;
 use jiff::tz::Offset;
-use kupari_client::api::{DailyStatement, DailyStatementPage, DailyStatementQuery, Date};
+use kupari_client::api::{
+    DailyStatement, DailyStatementPage, DailyStatementQuery, Date, ErrorCode, ExportQuery,
+    Statement,
+};
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{DAY_MS, MAX_DAILY_LIMIT, Settlement};
 use kupari_types::{Committee, MemberId};
@@ -13,8 +18,8 @@ use kupari_types::{Committee, MemberId};
 use super::ApiState;
 use super::authorization::Caller;
 use super::error::ApiError;
-use super::extract::{Query, check_limit};
-use super::statements::fetch_settlements;
+use super::extract::{Path, Query, check_limit};
+use super::statements::{fetch_settlements, stream_statement};
 use crate::clock::to_timestamp;
 use crate::reports::summarize_settlement;
 
@@ -33,16 +38,49 @@ pub(super) async fn list_daily_statements(
     let limit = check_limit(query.limit, MAX_DAILY_LIMIT as u32 - 1)?;
     // Read first, so that the list has every settlement up to this time.
     let ledger_time_ms = api.node.get_local_status().node.map_or(0, |node| node.ledger_time_ms);
-    let query = SettlementQuery {
-        last: u64::MAX,
-        limit: u64::from(limit) + 1,
-        is_daily: true,
-        before_ms: query.cursor.map(get_day_end_ms),
-        ..SettlementQuery::default()
-    };
+    let query = create_daily_query(query.cursor, limit);
     let settlements = fetch_settlements(&api, query).await?;
     let (committee, member) = (api.node.committee(), api.node.member());
     Ok(Json(create_page(committee, member, &settlements, limit as usize, ledger_time_ms)))
+}
+
+/// Export a day as one statement
+///
+/// It has the entries of all of the day's statements, and the number and the time of the last. Until
+/// the day is `complete`, a later export may have more.
+#[utoipa::path(
+    get, path = "/v1/daily-statements/{date}", tag = "statements",
+    params(("date" = String, Path, description = "A UTC day.", format = Date), ExportQuery),
+    responses((status = 200, description = "The statement.", content(
+        (Statement = "application/json"), (String = "text/csv"), (String = "application/xml"),
+    ))),
+)]
+pub(super) async fn get_daily_statement(
+    api: ApiState,
+    _: Caller,
+    Query(ExportQuery { format }): Query<ExportQuery>,
+    Path(date): Path<Date>,
+    version: Version,
+) -> Result<Response, ApiError> {
+    let query = SettlementQuery { with_pairs: true, ..create_daily_query(Some(date), 1) };
+    let settlements = fetch_settlements(&api, query).await?;
+    let last = settlements.first().filter(|last| get_date(last) == date).ok_or_else(|| {
+        let detail = format!("{date} has no statement; /v1/daily-statements lists the days");
+        ApiError::new(ErrorCode::NotFound, "date", detail)
+    })?;
+    let (label, format) = (date.to_string(), format.unwrap_or_default());
+    stream_statement(&api, last, settlements.get(1), &label, format, version).await
+}
+
+/// Selects the last settlement of each of `day_count` days up to `last_day`, and of one more.
+fn create_daily_query(last_day: Option<Date>, day_count: u32) -> SettlementQuery {
+    SettlementQuery {
+        last: u64::MAX,
+        limit: u64::from(day_count) + 1,
+        is_daily: true,
+        before_ms: last_day.map(get_day_end_ms),
+        ..SettlementQuery::default()
+    }
 }
 
 fn get_day_end_ms(date: Date) -> u64 {

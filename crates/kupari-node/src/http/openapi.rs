@@ -34,6 +34,7 @@ use super::{
         statements::list_statements,
         statements::get_statement,
         daily_statements::list_daily_statements,
+        daily_statements::get_daily_statement,
         events::get_events,
         events::stream_events,
         receipts::get_receipt,

@@ -12,7 +12,7 @@ use axum::http::header::{
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use kupari_client::api::{
-    ErrorCode, ExportQuery, Problem, Statement, StatementPage, StatementQuery,
+    ErrorCode, ExportQuery, Problem, Statement, StatementFormat, StatementPage, StatementQuery,
 };
 use kupari_protocol::api::{ListQuery, RequestError};
 use kupari_types::ledger::api::SettlementQuery;
@@ -83,7 +83,6 @@ pub(super) async fn get_statement(
     version: Version,
 ) -> Result<Response, ApiError> {
     let format = query.format.unwrap_or_default();
-    let permit = api.exports.clone().try_acquire_owned().map_err(|_| RequestError::Overloaded)?;
     let query = SettlementQuery { last: number, limit: 2, with_pairs: true, ..Default::default() };
     let settlements = fetch_settlements(&api, query).await?;
     let settlement =
@@ -91,13 +90,28 @@ pub(super) async fn get_statement(
             let detail = format!("there is no statement {number}; /v1/statements lists them");
             ApiError::new(ErrorCode::NotFound, "number", detail)
         })?;
-    let (committee, member) = (api.node.committee(), api.node.member());
-    let period = Period::new(committee.clone(), member, settlement, settlements.get(1));
+    stream_statement(&api, settlement, settlements.get(1), &number.to_string(), format, version)
+        .await
+}
+
+/// Exports the period from `previous` to `settlement`, as a file whose name ends with `label`.
+pub(super) async fn stream_statement(
+    api: &Api,
+    settlement: &Settlement,
+    previous: Option<&Settlement>,
+    label: &str,
+    format: StatementFormat,
+    version: Version,
+) -> Result<Response, ApiError> {
+    let permit = api.exports.clone().try_acquire_owned().map_err(|_| RequestError::Overloaded)?;
+    let (committee, member, number) =
+        (api.node.committee(), api.node.member(), settlement.block.number);
+    let period = Period::new(committee.clone(), member, settlement, previous);
     if !can_export(&period, format) {
         let detail = "an amount of this statement exceeds the 18 digits of camt053";
         return Err(ApiError::new(ErrorCode::InvalidParameter, "format", detail));
     }
-    let (reports, listing) = fetch_listing(&api, ListQuery::default()).await?;
+    let (reports, listing) = fetch_listing(api, ListQuery::default()).await?;
     period.check_complete(&listing)?;
     // The permit moves to each thread, which outlives a cancelled request.
     let preparation = spawn_blocking(move || {
@@ -114,7 +128,7 @@ pub(super) async fn get_statement(
         preparation.await.map_err(|error| ReportError::Io(error.into()))??;
 
     let (content_type, extension) = format.get_file_type();
-    let file_name = format!("{}-statement-{number}.{extension}", committee.get_name(member));
+    let file_name = format!("{}-statement-{label}.{extension}", committee.get_name(member));
     let (sender, mut chunks) = mpsc::channel(CHUNK_QUEUE_CAPACITY);
     spawn_blocking(move || {
         let _permit = permit;

@@ -30,6 +30,8 @@ use crate::clock::to_timestamp;
 /// The part of one member's payments that one settlement adds to its predecessor.
 pub struct Period {
     pub(super) summary: StatementSummary,
+    /// It is below `summary.number` if the period spans several statements.
+    pub(super) first_number: u64,
     pub(super) committee: Arc<Committee>,
     pub(super) member: MemberId,
     /// By counterparty, the ledger last.
@@ -90,6 +92,7 @@ impl Period {
         let create_empty_pairs = || vec![SettledPair::default(); settlement.pairs.len()];
         Self {
             summary: summarize_settlement(&committee, member, settlement, previous),
+            first_number: previous.map_or(1, |previous| previous.block.number + 1),
             opening_pairs: previous.map_or_else(create_empty_pairs, |it| it.pairs.clone()),
             closing_pairs: settlement.pairs.clone(),
             committee,

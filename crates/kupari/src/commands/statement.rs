@@ -19,6 +19,9 @@ use crate::connection::ConnectionArgs;
 pub struct Args {
     /// The number of the statement to export. The default is the latest.
     number: Option<u64>,
+    /// Export the statements of this UTC day, such as 2027-01-31, as one.
+    #[arg(long, value_name = "DATE", conflicts_with_all = ["number", "list", "daily"])]
+    day: Option<Date>,
     /// List the figures of the latest statements, or of those up to NUMBER, instead.
     #[arg(long, conflicts_with_all = ["format", "output_file"])]
     list: bool,
@@ -64,13 +67,17 @@ pub async fn run(args: Args) -> Result<()> {
             print_summaries(&page.data)
         }?);
     }
-    let number = match args.number {
-        Some(number) => number,
-        None => find_latest_number(&client).await?,
-    };
     let format = Some(if args.json { StatementFormat::Json } else { args.format });
     let query = ExportQuery { format };
-    let download = client.call(|node| node.export_statement(number, &query)).await?;
+    let download = if let Some(date) = args.day {
+        client.call(|node| node.export_day(date, &query)).await?
+    } else {
+        let number = match args.number {
+            Some(number) => number,
+            None => find_latest_number(&client).await?,
+        };
+        client.call(|node| node.export_statement(number, &query)).await?
+    };
     match &args.output_file {
         Some(path) => save_download(download, path)
             .await

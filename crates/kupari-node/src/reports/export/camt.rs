@@ -49,7 +49,10 @@ pub(super) fn write_document(
     let summary = &period.summary;
     let StatementSummary { number, member, currency, settled_at, .. } = summary;
     let network_prefix = hex::encode(&period.committee.network_id().0[..4]);
-    let id = format!("{network_prefix}-{}-{number}", period.member.0);
+    let mut id = format!("{network_prefix}-{}-{}", period.member.0, period.first_number);
+    if period.first_number != *number {
+        id += &format!("-{number}");
+    }
     write!(
         output,
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
@@ -93,7 +96,11 @@ pub(super) fn write_document(
         "<BookgDt><Dt>{0}</Dt></BookgDt><ValDt><Dt>{0}</Dt></ValDt>",
         settled_at.strftime("%F")
     );
-    let counts = period.write_entries(view, |entry| write_entry(period, entry, &dates, output))?;
+    let mut entry_number = 0;
+    let counts = period.write_entries(view, |entry| {
+        entry_number += 1;
+        write_entry(period, entry, entry_number, &dates, output)
+    })?;
     writeln!(
         output,
         "<AddtlStmtInf>{}</AddtlStmtInf></Stmt>\n</BkToCstmrStmt></Document>",
@@ -104,6 +111,7 @@ pub(super) fn write_document(
 fn write_entry(
     period: &Period,
     entry: &StatementEntry<'_>,
+    entry_number: u64,
     dates: &str,
     output: &mut impl Write,
 ) -> io::Result<()> {
@@ -121,6 +129,9 @@ fn write_entry(
     )?;
     if let Some((payer, sequence)) = payer.zip(entry.sequence) {
         write!(output, "<AcctSvcrRef>{}-{sequence}</AcctSvcrRef>", payer.0)?;
+    } else {
+        // OFX converters need a reference for every entry.
+        write!(output, "<AcctSvcrRef>S{}-{entry_number}</AcctSvcrRef>", period.summary.number)?;
     }
     let id = entry.id.as_deref();
     let short_id = id.filter(|id| id.chars().count() <= MAX_IDENTIFIER_CHARS);

@@ -241,6 +241,11 @@ async fn daily_roll_ups_are_the_sums_of_their_statements_on_every_node() {
             ..summaries[summaries.len() - 1].clone()
         };
         assert_eq!(day.summary, expected);
+        let output = cluster.run_as_member(0, &format!("statement --json --day {date}")).await;
+        let export: Statement = serde_json::from_str(&expect_success(output)).unwrap();
+        let parts = &statements[day.first_number as usize - 1..expected.number as usize];
+        assert!(export.entries.iter().eq(parts.iter().flat_map(|part| &part.entries)));
+        assert_eq!(export.summary, expected);
     }
     assert!(remaining.is_empty() && statements.len() >= 3);
     for node in client.nodes() {
