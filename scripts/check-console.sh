@@ -1,15 +1,21 @@
 #!/usr/bin/env bash
-# Lints and type-checks the web console, and tests it in Chromium against a temporary devnet.
+# Lints and type-checks the web console, and tests it in Chromium against temporary devnets.
+# The same browser tests the event stream behind the proxies of packaging/.
 # Usage: scripts/check-console.sh KUPARI_EXECUTABLE
-# Requires Node.js 20 or later. Installs Chromium with apt-get unless it is on PATH or in $CHROMIUM.
+# Requires Node.js 20 or later. Uses apt-get if a program is not on PATH. $CHROMIUM may name the browser.
 set -euo pipefail
 KUPARI=$(realpath "$1")
 export KUPARI
 cd "$(dirname "$0")/../console"
 
-if ! command -v "${CHROMIUM:-chromium}" >/dev/null; then
+packages=()
+command -v "${CHROMIUM:-chromium}" >/dev/null || packages+=(chromium)
+for program in haproxy nginx openssl; do
+  command -v "$program" >/dev/null || packages+=("$program")
+done
+if ((${#packages[@]} > 0)); then
   apt-get update -qq
-  apt-get install -y -qq --no-install-recommends chromium >/dev/null
+  apt-get install -y -qq --no-install-recommends "${packages[@]}" >/dev/null
 fi
 npm ci --ignore-scripts --no-audit --no-fund
 npm run lint

@@ -29,7 +29,10 @@ def check_generated_client(directory: Path) -> None:
     """Pays, settles and reads the feed. Generation fails if it has to skip any schema."""
     member = json.loads((directory / "net/devnet.json").read_text())["members"][0]
     url = member["nodes"][0]["url"]
-    options = f"--url {url}/openapi.json --meta none --output-path generated --fail-on-warning"
+    # The generator does not know that the type of /metrics is text.
+    config = {"content_type_overrides": {"application/openmetrics-text": "text/plain"}}
+    (directory / "config.json").write_text(json.dumps(config))
+    options = f"--url {url}/openapi.json --config config.json --meta none --output-path generated --fail-on-warning"
     subprocess.run(["openapi-python-client", "generate", *options.split()], check=True, cwd=directory)
     sys.path.append(str(directory))
     client = importlib.import_module("generated").AuthenticatedClient(url, token=member["token"])
@@ -48,7 +51,7 @@ def check_generated_client(directory: Path) -> None:
 
     events: dict[str, Any] = {}
     cursor, deadline = "", time.monotonic() + TIMEOUT_SECONDS
-    while "statement.created" not in events or call_api("payments.get_payment", id=payment.id).status != "settled":
+    while "payment.saved" not in events or call_api("payments.get_payment", id=payment.id).status != "settled":
         assert time.monotonic() < deadline, f"nothing settled; the feed has {list(events)}"
         page = call_api("events.get_events", after=cursor, wait="1s")
         events |= {str(event.type_): event for event in page.data}

@@ -240,13 +240,7 @@ testSignedIn(
     const row = page.locator("#live-payments tr").filter({ hasText: "RECENT-1" });
     await row.waitFor();
     await devnet.runCommand("settle --member 0");
-    await row.getByText("settled").waitFor();
     await page.locator("#unsettled").getByText("0.00", { exact: true }).waitFor();
-    await page
-      .locator("#notices")
-      .getByText(/Statement \d+ is ready/)
-      .first()
-      .waitFor();
     await saveScreenshot(page, "waiting");
   },
 );

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 use std::time::Duration;
@@ -72,6 +73,8 @@ impl Operator {
             .env("KUPARI_URL", self.cluster.get_url(NODE))
             .env("KUPARI_TOKEN_FILE", self.get_path("token"))
             .env("BACKUP", self.get_path("backup"))
+            .env("OLD_DATA", self.get_path("old-data"))
+            .env("SIBLING_URL", self.cluster.get_url(NodeId { replica: 1, ..NODE }))
             .env("ARCHIVE", self.get_path("archive"))
             .kill_on_drop(true);
         tokio::time::timeout(TIMEOUT, command.output()).await.expect(heading).unwrap()
@@ -176,10 +179,17 @@ async fn every_command_works_as_written() {
     let replaced_directory =
         operator.cluster.get_process(NODE).get_data_directory().join("replaced-1");
     assert!(replaced_directory.exists());
+    // A full disk has stopped the node.
+    operator.cluster.kill(&[NODE]).unwrap();
+    operator.cluster.wait_until_ready(&[NodeId { replica: 1, ..NODE }], TIMEOUT).await.unwrap();
     operator.complete_block("KupariDiskSpaceLow").await;
     assert!(!replaced_directory.exists());
 
+    // A mount point can be neither renamed nor removed.
+    let get_inode = || replaced_directory.parent().unwrap().metadata().unwrap().ino();
+    let inode = get_inode();
     operator.complete_block("Rebuild a node").await;
+    assert!(get_inode() == inode && operator.get_path("old-data/history").exists());
     let client = operator.cluster.create_node_client(NODE);
     wait_until("the balance has the deposit and both payments", async || {
         let expected = u128::from(DEPOSIT) + 500_000 - 300;
