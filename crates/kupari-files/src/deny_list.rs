@@ -1,4 +1,4 @@
-//! The members and nodes with which a node exchanges nothing.
+//! The members and nodes with which a node has no link.
 
 use std::collections::HashSet;
 use std::path::Path;

@@ -124,13 +124,12 @@ impl Transport {
         Some(message)
     }
 
-    /// Returns whether `member` is another member that has no link, and is not in the deny file.
+    /// Returns whether `member` is another member that has no link.
     fn needs_carrier(&self, member: MemberId) -> bool {
         let handshaker = &self.connector.handshaker;
         !self.has_link(member)
             && handshaker.committee.contains(member)
             && member != handshaker.local.member
-            && !handshaker.lock_policy().deny_list.0.contains(&(member, None))
     }
 
     fn has_link(&self, member: MemberId) -> bool {
