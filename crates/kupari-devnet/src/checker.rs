@@ -2,12 +2,14 @@
 
 #[cfg(test)]
 mod tests;
+mod transcript;
 
 use std::collections::BTreeMap;
 
 use kupari_types::ledger::api::{self as ledger, AccountList};
 use serde::Serialize;
 
+pub(crate) use self::transcript::check_transcript;
 use crate::history::{History, Observation, Origin, Status, hash_reference};
 use crate::outcome::Outcomes;
 
@@ -46,6 +48,32 @@ pub enum ViolationKind {
     FundsNotConserved,
     /// An honest member was slashed.
     HonestMemberSlashed,
+    /// One id was accepted as new twice, or with two different contents.
+    AcceptedTwice,
+    /// A changed repeat got no `id_conflict`, or an unchanged one did.
+    WrongConflict,
+    /// A payment was cancelled, refused, expired, held or paid without the documented cause.
+    UnjustifiedStatus,
+    /// A read missed what had been answered before it began.
+    StaleRead,
+    /// A feed repeats an event, differs between nodes or reads, or refuses its own cursor.
+    InconsistentFeed,
+    /// A payment finished without an event.
+    MissingEvent,
+    /// A rollback was not reported, or one was reported that did not happen.
+    WrongRollbackReport,
+    /// A balance is not the sum of the events before its cursor.
+    BalanceDiffersFromFeed,
+    /// A listing omits, repeats or invents a payment.
+    WrongListing,
+    /// A statement differs from its entries, the feed, the ledger or a counterparty's statement.
+    WrongStatement,
+    /// A receipt differs from its payment, or does not verify.
+    WrongReceipt,
+    /// A deposit was lost or made twice.
+    WrongDeposit,
+    /// A node exited, or the network did not resume by itself after a fault had ended.
+    NoRecovery,
 }
 
 /// All violations of one kind.
@@ -92,12 +120,13 @@ macro_rules! require {
         if !is_satisfied {
             let violations = $checker.verdict.entry(ViolationKind::$kind).or_default();
             violations.count += 1;
-            if violations.examples.len() < MAX_EXAMPLE_COUNT {
+            if violations.examples.len() < $crate::checker::MAX_EXAMPLE_COUNT {
                 violations.examples.push(format!($($description)+));
             }
         }
     }};
 }
+use require;
 
 impl Checker<'_> {
     fn check_observations(&mut self) {

@@ -148,6 +148,11 @@ impl Devnet {
         &self.0.directory
     }
 
+    /// Returns the binary that runs the devnet's processes.
+    pub(crate) fn executable(&self) -> &Path {
+        &self.0.launcher.executable
+    }
+
     /// Returns the options with which the devnet was created.
     pub fn options(&self) -> &DevnetOptions {
         &self.0.manifest.options

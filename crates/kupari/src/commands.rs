@@ -14,6 +14,7 @@ mod confirm;
 mod demo;
 mod deposit;
 mod devnet;
+mod fault_test;
 mod genesis;
 mod keys;
 mod ledger;
@@ -46,6 +47,8 @@ pub enum Command {
     BenchWorker(bench_worker::Args),
     /// Load a devnet for an hour with members offline, then have one node settle alone.
     Soak(soak::Args),
+    /// Race clients against node failures on a new devnet, and check every answer against the promises.
+    FaultTest(fault_test::Args),
     /// Pay another member, or every row of a CSV or pain.001 file.
     Pay(pay::Args),
     /// Cancel a payment that is still queued.
@@ -108,6 +111,7 @@ impl Command {
             Self::Bench(args) => bench::run(args),
             Self::BenchWorker(args) => bench_worker::run(args),
             Self::Soak(args) => soak::run(args),
+            Self::FaultTest(args) => fault_test::run(args),
             Self::Pay(args) => pay::run(args),
             Self::Confirm(args) => confirm::run(args),
             Self::Cancel(args) => cancel::run(args),

@@ -95,7 +95,7 @@ impl Process {
     }
 
     /// Sends `signal` if the process is running or paused.
-    pub(super) fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
+    pub(crate) fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
         let Some(pid) = self.get_pid().and_then(|pid| Pid::from_raw(pid.try_into().ok()?)) else {
             return Ok(());
         };
