@@ -60,6 +60,8 @@ pub enum Request {
     Cancel {
         /// The payment's id.
         id: String,
+        /// Whether the client has the permission. Without it, a withdrawal stays unchanged.
+        may_cancel_withdrawal: bool,
     },
     /// Answered with [`Response::Events`] once there is an event or `wait_ms` has passed.
     GetEvents {

@@ -182,7 +182,10 @@ impl Simulation {
     fn cancel_payment(&mut self, group: GroupId, index: usize) {
         let payment = &mut self.groups[group].client.payments[index];
         payment.is_cancel_requested = true;
-        let request = Request::Cancel { id: payment.request.remittance.id.clone() };
+        let request = Request::Cancel {
+            id: payment.request.remittance.id.clone(),
+            may_cancel_withdrawal: true,
+        };
         let kind = CallKind::Cancel(index, payment.get_rank());
         self.send_request(group, 1, request, kind);
     }

@@ -242,7 +242,8 @@ pub(super) async fn get_payment_named_bulk(
 ///
 /// Fails with `not_cancellable` if the payment has any status but `queued` or `cancelled`.
 /// After `not_found`, a payment with this id is cancelled as it arrives, so it is never paid either.
-/// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope.
+/// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope, or
+/// `admin` for the payee `ledger`.
 #[utoipa::path(
     post, path = "/v1/payments/{id}/cancel", tag = "payments",
     params(("id" = String, Path, description = "The payment's id.", example = "invoice-1001")),
@@ -255,7 +256,10 @@ pub(super) async fn cancel_payment(
     Path(id): Path<String>,
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_scope(Scope::Pay)?;
-    let payment = call_for_payment(&api, Request::Cancel { id }).await?;
+    // The leader applies the permission, because the id may become a withdrawal's at any moment.
+    let may_cancel_withdrawal = authorize_payee(&caller, Genesis::LEDGER_NAME).is_ok();
+    let payment = call_for_payment(&api, Request::Cancel { id, may_cancel_withdrawal }).await?;
+    authorize_payee(&caller, &payment.payee)?;
     match payment.status {
         PaymentStatus::Cancelled => Ok(Json(payment)),
         // A permanent error would tell the client that the payment has left the queue.
@@ -288,9 +292,7 @@ pub(super) async fn confirm_payment(
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_scope(Scope::Pay)?;
     let payment = call_for_payment(&api, Request::GetPayment { id }).await?;
-    if payment.payee == Genesis::LEDGER_NAME {
-        caller.require_scope(Scope::Admin)?;
-    }
+    authorize_payee(&caller, &payment.payee)?;
     call_for_payment(&api, Request::Confirm { id: payment.id }).await.map(Json)
 }
 
@@ -325,9 +327,14 @@ pub(super) async fn reconcile_payee(
     call_for_acknowledgement(&api, Request::Reconcile { payee }).await
 }
 
+/// Only the `admin` scope may create or change a withdrawal.
+fn authorize_payee(caller: &Caller, name: &str) -> Result<(), ApiError> {
+    if name == Genesis::LEDGER_NAME { caller.require_scope(Scope::Admin) } else { Ok(()) }
+}
+
 fn find_payee(committee: &Committee, caller: &Caller, name: &str) -> Result<MemberId, ApiError> {
+    authorize_payee(caller, name)?;
     if name == Genesis::LEDGER_NAME {
-        caller.require_scope(Scope::Admin)?;
         return Ok(committee.ledger_payee());
     }
     committee.find_member(name).ok_or_else(|| {

@@ -133,8 +133,8 @@ impl Clients {
             Request::GetEvents { after, limit, .. } => {
                 Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
             }
-            Request::Cancel { ref mut id } => {
-                cancel_payment(context, committed, id)?;
+            Request::Cancel { ref mut id, may_cancel_withdrawal } => {
+                cancel_payment(context, committed, id, may_cancel_withdrawal)?;
                 Work::Other(request)
             }
             Request::Reconcile { payee } if payee > context.committee.ledger_payee() => {
@@ -204,7 +204,7 @@ impl Clients {
                 return self.answer_or_wait(context, committed, call);
             }
             Work::Other(
-                Request::GetPayment { id } | Request::Cancel { id } | Request::Confirm { id },
+                Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
             ) => get_payment(context, committed, id)?.map(Response::Payment),
             Work::Other(Request::GetReceipt { payer, sequence }) => {
                 get_receipt(context, committed, *payer, *sequence)?.map(Response::Receipt)

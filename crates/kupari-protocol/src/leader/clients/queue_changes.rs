@@ -19,6 +19,7 @@ pub(super) fn cancel_payment(
     context: &mut Context,
     committed: &mut Committed<'_>,
     id: &mut String,
+    may_cancel_withdrawal: bool,
 ) -> io::Result<()> {
     let state = context.state();
     if context.ids.resolve_id(committed.history, id)? == IdState::Unused && id.len() <= MAX_ID_BYTES
@@ -26,6 +27,7 @@ pub(super) fn cancel_payment(
         context.record(Record::CancelId(id.to_owned()));
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && !state.is_held_for_recovery(&payment.request)
+        && (may_cancel_withdrawal || payment.request.payee != context.committee.ledger_payee())
     {
         let failure = state.get_holds().qualify_failure(queue_index, Failure::Cancelled);
         context.record(Record::Fail(queue_index, failure));

@@ -44,6 +44,12 @@ async fn token_is_limited_to_its_scope_and_revoked_alone() {
     let results = payer.submit_payments(&both, Duration::ZERO).await.unwrap();
     assert!(results[0].is_ok() && results[1].as_ref().is_err_and(|it| it.code == forbidden.0));
     assert_eq!(expect_problem(reader.get_payment("b").await).0, ErrorCode::NotFound);
+    let admin = cluster.create_node_client(FIRST_NODE);
+    let unfunded = NewPayment { amount_minor: u64::MAX / 2, ..withdrawal };
+    admin.submit_payment(&unfunded, Duration::ZERO).await.unwrap();
+    assert_eq!(expect_problem(payer.cancel_payment("b").await), forbidden);
+    assert!(!reader.get_payment("b").await.unwrap().status.is_final());
+    admin.cancel_payment("b").await.unwrap();
 
     let other_member = NodeClient::new(cluster.get_url(FIRST_NODE), cluster.get_token(1)).unwrap();
     assert_eq!(expect_problem(other_member.get_status().await).0, ErrorCode::Unauthenticated);
