@@ -119,6 +119,20 @@ impl Devnet {
         })))
     }
 
+    /// Returns the node URLs and the token of member `index` of the devnet in `directory`. It reads only
+    /// the manifest, which may be a copy.
+    pub fn read_credentials(
+        directory: &Path,
+        index: usize,
+    ) -> anyhow::Result<(Vec<String>, String)> {
+        let Manifest { members, .. } = read_json(&directory.join(MANIFEST_FILE))?;
+        let member_count = members.len();
+        let member = members.into_iter().nth(index).with_context(|| {
+            format!("--member is {index}, but must be below the member count, {member_count}")
+        })?;
+        Ok((member.nodes.into_iter().map(|node| node.url).collect(), member.token))
+    }
+
     /// Replaces [`DevnetOptions::external_members`] before the first start, for a test whose choice
     /// depends on the committee.
     pub fn with_external_members(self, members: Vec<u16>) -> anyhow::Result<Self> {

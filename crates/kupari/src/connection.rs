@@ -1,15 +1,15 @@
 //! How a command finds a member's nodes.
 
 use std::env;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kupari_client::{
     MemberClient, NodeClient, TrustRoots, create_http_client, is_remote_plaintext_url,
 };
+use kupari_devnet::Devnet;
 use kupari_files::read_text;
-use serde::Deserialize;
 
 /// A token is never an argument, because other users can read a process's arguments.
 const TOKEN_VARIABLE: &str = "KUPARI_TOKEN";
@@ -54,7 +54,7 @@ impl ConnectionArgs {
             );
         }
         let (urls, token) = match self.directory.as_deref().zip(self.member) {
-            Some((directory, member)) => read_devnet_member(directory, member)?,
+            Some((directory, member)) => Devnet::read_credentials(directory, member)?,
             None => (self.urls.clone(), self.read_token()?),
         };
         let create_node_client = |url: &String| {
@@ -79,30 +79,6 @@ impl ConnectionArgs {
         ensure!(!text.trim().is_empty(), "no API token: set {TOKEN_VARIABLE} or pass --token-file");
         Ok(text.trim().to_owned())
     }
-}
-
-/// Returns the node URLs and the token of member `index`.
-fn read_devnet_member(directory: &Path, index: usize) -> Result<(Vec<String>, String)> {
-    #[derive(Deserialize)]
-    struct Manifest {
-        members: Vec<Member>,
-    }
-    #[derive(Deserialize)]
-    struct Member {
-        token: String,
-        nodes: Vec<Node>,
-    }
-    #[derive(Deserialize)]
-    struct Node {
-        url: String,
-    }
-
-    let Manifest { members } = kupari_files::read_json(&directory.join("devnet.json"))?;
-    let member_count = members.len();
-    let member = members.into_iter().nth(index).with_context(|| {
-        format!("--member is {index}, but must be below the member count, {member_count}")
-    })?;
-    Ok((member.nodes.into_iter().map(|node| node.url).collect(), member.token))
 }
 
 #[cfg(test)]
