@@ -119,3 +119,25 @@ impl IdRegistry {
         self.spellings.extend(find_other_normal_form(id).map(|key| (key, id.to_owned())));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::{HistoryBody, MemoryHistory};
+
+    #[test]
+    fn each_stored_spelling_resolves_to_itself() {
+        let (mut history, spellings) =
+            (MemoryHistory::default(), ["\u{c5}", "A\u{30a}", "\u{212b}"]);
+        for id in spellings {
+            let body = HistoryBody::CancelledId(id.to_owned());
+            history.append(HistoryEntry { time_ms: 0, body }.into()).unwrap();
+        }
+        let registry = IdRegistry::new(&Outbox::default(), &[]);
+        for expected in spellings {
+            let mut id = expected.to_owned();
+            assert_eq!(registry.resolve_id(&mut history, &mut id).unwrap(), IdState::Cancelled);
+            assert_eq!(id, expected);
+        }
+    }
+}

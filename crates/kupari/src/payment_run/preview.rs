@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
@@ -11,14 +12,16 @@ use serde::Serialize;
 use super::Row;
 use super::submit::compute_chunk_row_count;
 
+const CONCURRENT_CHECK_COUNT: usize = 3;
+
 /// Returns the member's check of each of `rows`.
 pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<PaymentCheck>> {
-    let mut checks = Vec::with_capacity(rows.len());
-    for chunk in rows.chunks(compute_chunk_row_count(rows)) {
+    let check_chunk = async |chunk: &[Row]| {
         let payments: Vec<_> = chunk.iter().map(|row| row.payment.clone()).collect();
-        checks.extend(client.call(|node| node.check_payments(&payments)).await?);
-    }
-    Ok(checks)
+        client.call(|node| node.check_payments(&payments)).await
+    };
+    let chunks = stream::iter(rows.chunks(compute_chunk_row_count(rows)));
+    Ok(chunks.map(check_chunk).buffered(CONCURRENT_CHECK_COUNT).try_concat().await?)
 }
 
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
