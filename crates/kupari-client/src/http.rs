@@ -41,14 +41,14 @@ pub(crate) fn is_transient_status(status: u16) -> bool {
     matches!(status, 408 | 429 | 500..)
 }
 
-/// Creates a connection pool that uses no proxy and follows no redirect.
+/// Creates a connection pool that uses no proxy, follows no redirect and accepts zstd.
 ///
 /// Use this instead of `reqwest::Client::new`, which panics without a rustls crypto provider.
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
 pub fn create_http_client(roots: &TrustRoots) -> reqwest::Result<reqwest::Client> {
     // An error means that a provider is installed already.
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = create_client_builder();
+    let builder = create_client_builder().zstd(true);
     match roots {
         TrustRoots::None => builder.tls_certs_only([]),
         TrustRoots::System => builder,
@@ -62,6 +62,7 @@ pub fn create_http_client(roots: &TrustRoots) -> reqwest::Result<reqwest::Client
 pub(crate) fn create_client_builder() -> reqwest::ClientBuilder {
     reqwest::Client::builder()
         .no_proxy()
+        .no_zstd()
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(CONNECT_TIMEOUT)
         .pool_idle_timeout(IDLE_TIMEOUT)

@@ -8,6 +8,7 @@ mod authorization;
 mod budget;
 mod certificate;
 mod checks;
+mod compression;
 mod config;
 mod console;
 mod daily_statements;
@@ -237,6 +238,7 @@ fn create_router() -> Router<Arc<Api>> {
         .route("/v1/settlements", post(account::request_settlement))
         .route("/v1/status", get(health::get_status))
         .route("/v1/token", get(token_info::get_token_info))
+        .layer(axum::middleware::from_fn(compression::compress_response))
         .route("/openapi.json", get(openapi::get_openapi))
         .merge(console::create_router())
         .merge(create_monitoring_router())

@@ -139,3 +139,20 @@ async fn page_of_the_longest_texts_stays_within_its_memory_reservation() {
         payments.iter().map(|it| format!("payment.saved:{}", it.id)).collect();
     assert_eq!(ids, expected_ids);
 }
+
+#[tokio::test]
+async fn large_page_is_compressed_only_for_a_client_that_accepts_zstd() {
+    let cluster = Cluster::start(4).await;
+    let payments: Vec<_> =
+        (1..=200).map(|id| cluster.create_payment(&id.to_string(), 1, id)).collect();
+    cluster.create_client(0).call(|node| node.submit_payments(&payments, LONG_WAIT)).await.unwrap();
+    let mut pages = Vec::new();
+    for (encoding, is_compressed) in [("zstd", true), ("gzip", false)] {
+        let request = create_request(&cluster, FIRST_NODE, "GET /v1/events?limit=200");
+        let response = request.header("accept-encoding", encoding).send().await.unwrap();
+        // The client removes the length of a body that it decompresses.
+        assert_eq!(response.headers().contains_key("content-length"), !is_compressed);
+        pages.push(response.json::<serde_json::Value>().await.unwrap());
+    }
+    assert!(pages[0] == pages[1] && pages[0]["data"].as_array().unwrap().len() == 200);
+}
