@@ -62,6 +62,9 @@ pub async fn run_member(config_file: &Path) -> Result<()> {
             _ = log_timer.tick() => {
                 let (path, log) = (config_file.with_file_name(ATTACK_LOG_FILE), member.links.log.clone());
                 tokio::task::spawn_blocking(move || write_json(&path, &log));
+                let round_trips = member.links.transport.list_round_trips().into_iter();
+                let input = Input::RoundTrips(round_trips.map(|(peer, round_trip)| (peer, round_trip.recent_min_ms as u32)).collect());
+                member.handle_input(|| input.clone())?;
             }
             () = sleep_until(deadline) => {}
         }

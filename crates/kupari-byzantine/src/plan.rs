@@ -13,11 +13,12 @@ use serde::{Deserialize, Serialize};
 pub const PLAN_FILE: &str = "byzantine.json";
 
 /// The behaviors by the role that they corrupt. A member gets one of each role.
-const BEHAVIORS_BY_ROLE: [&[Behavior]; 4] = [
+const BEHAVIORS_BY_ROLE: [&[Behavior]; 5] = [
     &[Withhold, Censor, Stall, ForgeCertificates],
     &[InvalidShares, CancellingShares, FalseRefusals],
     &[Twins, Equivocate, Overdraw, LieInCatchUp, Flood, FloodRequests, MutateMessages, Silence],
     &[SabotageRelaying],
+    &[LieAboutLinks],
 ];
 
 /// Returns every behavior that a process can have.
@@ -60,7 +61,7 @@ pub fn assign_behaviors(
         .map(|role| Vec::from_iter(role.iter().copied().filter(|it| attacks.contains(it))));
     let deal_behaviors = |index: usize| -> Vec<Behavior> {
         // Each round of the longest list meets other behaviors of the shorter ones.
-        let offsets = [index + index / roles[2].len().max(1), index, index, index];
+        let offsets = [index + index / roles[2].len().max(1), index, index, index, index];
         let dealt = roles.iter().zip(offsets).filter(|(role, _)| !role.is_empty());
         let dealt: Vec<_> = dealt.map(|(role, offset)| role[offset % role.len()]).collect();
         if dealt.contains(&Silence) { vec![Silence] } else { dealt }

@@ -39,7 +39,7 @@ fn payments_continue_among_byzantine_payers_endorsers_and_peers() {
     assert_positive(
         &report["attack_counts"],
         "twins, equivocate, overdraw, invalid-shares, cancelling-shares, false-refusals, \
-         lie-in-catch-up, mutate-messages, flood, flood-requests, silence",
+         lie-in-catch-up, mutate-messages, flood, flood-requests, silence, lie-about-links",
     );
     assert_positive(&report["ban_counts"], "invalid endorsement, false conflict");
     assert_positive(&report, "branch_endorsement_count");

@@ -36,6 +36,8 @@ const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// The queries that may be active at once. It bounds the memory of the pages that wait for their
 /// turn, and keeps that wait below `QUERY_TIMEOUT_MS`.
 const MAX_ACTIVE_QUERIES: usize = 64;
+/// The same on an overloaded link, where pages that arrive together only make each other time out.
+const MAX_OVERLOADED_QUERIES: usize = 8;
 /// How long an unanswered query counts as active, so that silent peers do not hold up the others.
 const ACTIVE_QUERY_MS: u64 = 500;
 
@@ -157,14 +159,18 @@ impl Backfill {
             }
         }
         due.sort_by_key(|(_, fetch)| fetch.query_ms);
-        due.truncate(MAX_ACTIVE_QUERIES.saturating_sub(active_count));
+        let (max_count, active_ms) = match context.cadence.is_overloaded() {
+            true => (MAX_OVERLOADED_QUERIES, QUERY_TIMEOUT_MS),
+            false => (MAX_ACTIVE_QUERIES, ACTIVE_QUERY_MS),
+        };
+        due.truncate(max_count.saturating_sub(active_count));
         for ((direction, peer), fetch) in due {
             let covered_sequence = context.state().get_coverage(direction, peer).next_sequence;
             let from_sequence = fetch.scanned_sequence.max(covered_sequence);
             let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
             fetch.query_ms = context.schedule(QUERY_TIMEOUT_MS << fetch.unanswered_count);
             fetch.unanswered_count = (fetch.unanswered_count + 1).min(MAX_TIMEOUT_EXPONENT);
-            fetch.active_until_ms = context.schedule(ACTIVE_QUERY_MS);
+            fetch.active_until_ms = context.schedule(active_ms);
             context.send(peer, PeerMessage::ReceiptQuery(query));
         }
     }

@@ -14,13 +14,17 @@ impl Leader {
         for &(peer, round_trip_ms) in round_trips_ms {
             context.topology.set_round_trip(peer, round_trip_ms);
         }
-        // A comparison with a few peers says little, and would use up the limited reports.
-        if !context.has_quorum_connected() {
+        // A comparison with a few peers says little. And if an overloaded link has caused a failover,
+        // the new leader's first report must not bring the shards back.
+        let requests = &self.catch_up.requests;
+        let is_untested = context.topology.get_report(context.member).is_none()
+            && requests.is_slow(context.now_ms());
+        if !requests.is_overloaded() && (is_untested || !context.has_quorum_connected()) {
             return;
         }
         let conditions = LocalConditions {
             connected_peer_count: context.peers.connected_count() - 1,
-            is_overloaded: self.catch_up.requests.is_overloaded(),
+            is_overloaded: requests.is_overloaded(),
             is_turn_near: self
                 .ranking
                 .iter_usable(context)

@@ -2,6 +2,8 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use kupari_protocol::message::{CutUpdate, Distance};
+
 use super::runs::{LOAD_KBIT_S_PER_MEMBER, RATE_PER_MEMBER};
 use super::*;
 use crate::links::Path;
@@ -76,4 +78,29 @@ fn relays_and_turns_follow_links_that_change_under_load() {
         _ => None,
     });
     assert_eq!(observed, [("aggregator is near", true), ("shard stays in its site", true)].into());
+}
+
+/// Members 1 to 10 are Byzantine, and share a site with member 0 alone. They report being near to
+/// everybody, relay nothing, answer no request usefully, and announce heads that do not exist.
+#[test]
+fn member_whose_near_peers_all_lie_and_withhold_keeps_paying_and_receiving() {
+    for is_silent in [false, true] {
+        let mut simulation = start_load(create_shape(&[11, 10, 10]));
+        simulation.rewriter = Some(Box::new(move |from, _, message| match message {
+            _ if !(1..=10).contains(&from) => Some(message),
+            PeerMessage::Shard(_) => Some(PeerMessage::Announce(vec![(MemberId(0), u64::MAX)])),
+            PeerMessage::RelayedBundle(_) => None,
+            PeerMessage::CutReply(_) => {
+                (!is_silent).then(|| PeerMessage::CutReply(CutUpdate::default()))
+            }
+            PeerMessage::LinkReport { mut report, nonce } => {
+                std::sync::Arc::make_mut(&mut report).distances.fill(Distance::from_ms(1));
+                Some(PeerMessage::LinkReport { report, nonce })
+            }
+            _ => Some(message),
+        }));
+        let finality =
+            simulation.measure_finality(25_000, |payment| payment.payer == 0 || payment.payee == 0);
+        assert!(finality.p50_ms < 600 && finality.p99_ms < 2_500, "{finality}");
+    }
 }

@@ -86,3 +86,13 @@ fn slow_link_is_asked_for_no_more_than_it_carries_and_is_overloaded_until_it_rec
         assert_eq!(scheduler.is_overloaded(), is_overloaded);
     }
 }
+
+#[test]
+fn quick_but_useless_near_answers_do_not_speed_up_the_requests_on_a_congested_far_path() {
+    let get_answer_ms =
+        |sent: &Request| if sent.peer.0 < NEAR_COUNT { sent.sent_ms + 10 } else { u64::MAX };
+    let mut scheduler = RequestScheduler::default();
+    let requests = run_member(&mut scheduler, 0, 20_000, get_answer_ms);
+    let far_count = requests.iter().filter(|request| request.peer.0 >= NEAR_COUNT).count();
+    assert!((5..=7).contains(&far_count) && !scheduler.is_overloaded(), "{far_count}");
+}
