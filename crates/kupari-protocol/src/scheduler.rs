@@ -63,7 +63,7 @@ struct LinkState<Payload> {
     is_awake: bool,
 }
 
-impl<Payload: Clone> LinkState<Payload> {
+impl<Payload: Clone + PartialEq> LinkState<Payload> {
     fn get_repair_bytes(&self) -> usize {
         self.queues[Class::Repair as usize].get_unsent_bytes()
     }
@@ -80,7 +80,7 @@ impl<Payload: Clone> LinkState<Payload> {
     }
 }
 
-impl<Link: Copy + Ord, Payload: Clone> SendScheduler<Link, Payload> {
+impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> {
     /// Creates a scheduler without links. `seed` determines the tokens of its pings.
     pub fn new(timing: PingTiming, seed: u64) -> Self {
         Self {
@@ -118,6 +118,9 @@ impl<Link: Copy + Ord, Payload: Clone> SendScheduler<Link, Payload> {
     }
 
     /// Queues a message of `byte_count` bytes. The messages of one class keep their order.
+    ///
+    /// Large repair that equals a queued message is dropped: on a slow link, the answers to repeated
+    /// requests would otherwise cause further timeouts.
     pub fn enqueue(
         &mut self,
         now_ms: u64,
@@ -127,7 +130,14 @@ impl<Link: Copy + Ord, Payload: Clone> SendScheduler<Link, Payload> {
         payload: Payload,
     ) {
         let Some(state) = self.links.get_mut(&link) else { return };
-        state.queues[traffic.class as usize].push_message(now_ms, traffic, byte_count, payload);
+        let queue = &mut state.queues[traffic.class as usize];
+        if traffic.class == Class::Repair
+            && byte_count > CHUNK_BYTES
+            && queue.contains_message(byte_count, &payload)
+        {
+            return;
+        }
+        queue.push_message(now_ms, traffic, byte_count, payload);
         self.update_link(now_ms, link);
     }
 

@@ -65,7 +65,7 @@ pub(crate) struct Links<Payload> {
     rng: SimulationRng,
 }
 
-impl<Payload: Clone> Links<Payload> {
+impl<Payload: Clone + PartialEq> Links<Payload> {
     /// Creates unconnected hosts at time 0. `host_members` has each one's member index.
     pub fn new(shape: NetworkShape, host_members: &[usize], seed: u64) -> Self {
         let (mut rng, mut events) = (SimulationRng::seed_from_u64(seed), EventQueue::new());

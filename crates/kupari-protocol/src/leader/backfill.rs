@@ -30,9 +30,6 @@ const FIRST_QUERY_DELAY_MS: u64 = 100;
 /// The delay after an answer that had nothing new. It doubles up to `QUERY_TIMEOUT_MS`.
 const EMPTY_PAGE_DELAY_MS: u64 = 100;
 const QUERY_TIMEOUT_MS: u64 = 3_000;
-/// Each unanswered query doubles the timeout, this many times, or the pages of repeated queries would
-/// fill a slow link.
-const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// The queries that may be active at once. It bounds the memory of the pages that wait for their
 /// turn, and keeps that wait below `QUERY_TIMEOUT_MS`.
 const MAX_ACTIVE_QUERIES: usize = 64;
@@ -56,7 +53,6 @@ struct Fetch {
     /// Until when the outstanding query counts toward `MAX_ACTIVE_QUERIES`.
     active_until_ms: u64,
     empty_page_count: u32,
-    unanswered_count: u32,
     /// The position at which the fetch last made progress, and when.
     progress: (u64, u64),
 }
@@ -118,7 +114,6 @@ impl Backfill {
             query_ms: context.schedule(FIRST_QUERY_DELAY_MS),
             active_until_ms: 0,
             empty_page_count: 0,
-            unanswered_count: 0,
             progress: (0, context.now_ms()),
         })
     }
@@ -128,10 +123,7 @@ impl Backfill {
     pub fn handle_connected(&mut self, context: &mut Context, peer: MemberId) {
         for direction in [Incoming, Outgoing] {
             let fetch = self.fetches.entry((direction, peer));
-            fetch.and_modify(|fetch| {
-                (fetch.query_ms, fetch.unanswered_count) =
-                    (fetch.query_ms.min(context.now_ms()), 0);
-            });
+            fetch.and_modify(|fetch| fetch.query_ms = fetch.query_ms.min(context.now_ms()));
         }
         self.query_hole(context, peer);
     }
@@ -168,8 +160,7 @@ impl Backfill {
             let covered_sequence = context.state().get_coverage(direction, peer).next_sequence;
             let from_sequence = fetch.scanned_sequence.max(covered_sequence);
             let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
-            fetch.query_ms = context.schedule(QUERY_TIMEOUT_MS << fetch.unanswered_count);
-            fetch.unanswered_count = (fetch.unanswered_count + 1).min(MAX_TIMEOUT_EXPONENT);
+            fetch.query_ms = context.schedule(QUERY_TIMEOUT_MS);
             fetch.active_until_ms = context.schedule(active_ms);
             context.send(peer, PeerMessage::ReceiptQuery(query));
         }
@@ -286,7 +277,7 @@ impl Fetch {
                 }
             }
         }
-        (self.outstanding, self.active_until_ms, self.unanswered_count) = (None, 0, 0);
+        (self.outstanding, self.active_until_ms) = (None, 0);
         if next_sequence > self.scanned_sequence {
             (self.scanned_sequence, self.scanned_ms) = (next_sequence, context.now_ms());
         }

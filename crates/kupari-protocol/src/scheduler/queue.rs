@@ -38,13 +38,19 @@ impl<Payload> Default for MessageQueue<Payload> {
     }
 }
 
-impl<Payload: Clone> MessageQueue<Payload> {
+impl<Payload: Clone + PartialEq> MessageQueue<Payload> {
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
     }
 
     pub fn get_unsent_bytes(&self) -> usize {
         self.unsent_bytes
+    }
+
+    pub fn contains_message(&self, byte_count: usize, payload: &Payload) -> bool {
+        self.messages
+            .iter()
+            .any(|queued| queued.byte_count == byte_count && queued.payload == *payload)
     }
 
     pub fn push_message(

@@ -128,6 +128,17 @@ fn only_messages_that_have_not_started_expire() {
 }
 
 #[test]
+fn repeated_repair_is_dropped_while_its_original_is_being_sent() {
+    let mut scheduler = Sender::new(vec![None]).scheduler;
+    scheduler.enqueue(0, 0, REPAIR, 2 * CHUNK_BYTES, 1);
+    assert_eq!(poll_chunk(&mut scheduler, 0), Some((1, 0)));
+    for payload in [1, 2, 2] {
+        scheduler.enqueue(0, 0, REPAIR, 2 * CHUNK_BYTES, payload);
+    }
+    assert_eq!(scheduler.count_queued_bytes(Class::Repair), 3 * CHUNK_BYTES);
+}
+
+#[test]
 fn repair_fills_the_spare_uplink_without_delaying_bundles() {
     for repair_link_count in [1, 10, 299] {
         let mut sender = Sender::new(vec![Some(0); 300]);

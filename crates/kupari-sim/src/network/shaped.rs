@@ -11,7 +11,7 @@ use crate::simulation::{Event, Simulation};
 
 const DRAIN_TIMEOUT_MS: u64 = 5_000;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Envelope {
     pub(super) receiver: ProcessId,
     pub(super) message: PeerMessage,
