@@ -51,31 +51,29 @@ run_cargo test --lib >/dev/null
 run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" | tail -n 1
 
 leader=kupari-protocol/src/leader
-check_guard lock $leader/rules.rs \
-    'return Validation::Conflict(Box::new(lock.signed().clone()));' 'return Validation::Known;'
+safety=kupari-protocol/src/safety
+check_guard lock $safety/endorsement.rs \
+    'Validation::Conflict(other) => objections.push((index, Some(*other))),' 'Validation::Conflict(_) => {}'
+check_guard abstention $safety/endorsement.rs 'self.abstains_on(batch.header().payer)' 'false'
+check_guard stop-on-seal $safety/endorsement.rs '_ => return Validation::Sealed,' '_ => {}'
+check_guard complete-report $safety/report.rs '&& self.is_chain_on_ledger(payer)' ''
+check_guard seal-request $leader/seals.rs '!is_chain_sealed(context)' 'false'
 check_guard sync-before-signing $leader/gate.rs \
     'it.index <= index && it.round <= round' \
     'matches!(it.action, Action::Endorse { .. } | Action::Sign(_)) || it.index <= index && it.round <= round'
 check_guard apply-before-answering $leader/gate.rs 'applied_index < index' 'false'
-check_guard endorser-solvency $leader/rules.rs \
-    'header.outflow > state.get_outflow_limit(header.payer)' 'false'
+check_guard endorser-solvency $safety/endorsement.rs '|| !is_funded' ''
 check_guard cut-solvency $leader/apply.rs \
     'cut.get_outflow(payer) <= limit' 'true || cut.get_outflow(payer) <= limit'
 check_guard quorum kupari-types/src/committee.rs '.div_ceil(2)' '.div_ceil(2) - 1'
 check_guard vouching kupari-replication/src/replica.rs 'is_voter: false' 'is_voter: true'
-check_guard skip $leader/payer.rs \
-    'self.fence == Some(*state.cut().get_head_digest(member))' 'state.cut().get_index(member) > 0'
-check_guard skip-length $leader/payer.rs 'MAX_BATCH_PAYMENTS as u16' '0'
-check_guard lock-floor $leader/rules.rs \
-    'header.index > context.state().get_lock_slot(header.payer).floor' 'true'
-check_guard locked-payments $leader/rules.rs 'lock.payments() != batch.payments()' 'false'
+check_guard skip $safety/session.rs 'self.tip == Some(*head_digest)' 'self.tip == Some(*head_digest) || self.inherited == Some(*head_digest)'
+check_guard skip-length $leader/payer.rs 'MAX_BATCH_PAYMENTS as u32' '0'
+check_guard lock-floor $safety/endorsement.rs 'header.index > self.locks[header.payer.index()].floor' 'true'
+check_guard locked-payments $safety/endorsement.rs 'lock.payments() == batch.payments()' 'true'
 check_guard closing-reserve kupari-contract/src/account.rs \
     'self.reservation.map_or(0, |reservation| reservation.outflow)' '0'
 check_guard ledger-cut $leader/ledger_cut.rs '> cut.get_index(payer)' '== u64::MAX'
-check_guard missed-release $leader/apply.rs '|| account.is_reserved(header)' '|| true'
-check_guard accepted-index kupari-types/src/ledger.rs 'header.index <= self.accepted_index' 'false'
-check_guard decided-reservation kupari-protocol/src/watcher/transactions.rs \
-    'it.index <= state.cut().get_index(payer)' 'false'
 check_guard checked-forwarding $leader/aggregator.rs \
     '&& matches!(validate_batch(context, &queued.batch), Validation::Fresh | Validation::Known)' ''
 check_guard inherited-ids kupari-protocol/src/node.rs \

@@ -223,6 +223,11 @@ impl NodeClient {
         send(self.create_request(Method::POST, &["v1", "settlements"])).await.map(drop)
     }
 
+    /// Makes the member endorse again after a rollback, without waiting until that is safe.
+    pub async fn end_abstention(&self) -> Result<(), NodeError> {
+        send(self.create_request(Method::POST, &["v1", "abstention", "end"])).await.map(drop)
+    }
+
     /// Ends the holds and refusals that the unrecovered payments to `payee` cause.
     pub async fn reconcile_payee(&self, payee: &str) -> Result<(), NodeError> {
         let path = ["v1", "unrecovered", payee, "reconcile"];

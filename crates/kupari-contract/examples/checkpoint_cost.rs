@@ -139,7 +139,7 @@ fn measure_checkpoint(network: &TestNetwork, entries: Vec<CutEntry>) -> (usize, 
     let bytes =
         encode(&SignedTransaction::sign(&network.committee, MemberId(0), keys, 0, checkpoint));
     let mut times_ms = [(); RUN_COUNT].map(|()| {
-        let mut ledger = MemoryLedger::new(network.committee.clone());
+        let mut ledger = MemoryLedger::new(network.committee.clone(), network.ledger_keys.clone());
         let start = Instant::now();
         ledger.submit_transaction(decode(&bytes).expect("valid encoding")).expect("valid shape");
         assert_eq!(ledger.produce_block(0).view.checkpoint_height, 1);

@@ -2,20 +2,19 @@
 //!
 //! # Why closing cannot take a payee's money
 //!
-//! A certificate that the ledger has not seen has an honest endorser, which keeps its lock and
-//! the cut that funds it, and submits both within the closing window. From then on either the
-//! accepted outflow or the reservation is at least that header's outflow. Every release leaves
-//! `deposited + matured inflow - released` at or above both, and inflow only grows, so the header
-//! is solvent whenever its certificate appears. After the window starts, honest members endorse
-//! only headers that are already reserved.
+//! Funds are released only after a seal. From then on either the accepted outflow or the
+//! reservation is at least the outflow of every certified header. Every release leaves
+//! `deposited + matured inflow - released` at or above both, and inflow only grows, so a hidden
+//! certificate is solvent whenever it appears.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{
     AccountStatus, AccountView, NodeSet, Reservation, SettledAccount, WriterRecord,
 };
-use kupari_types::{Committee, Cut, Header, MemberId};
+use kupari_types::{Committee, Cut, Generation, MemberId, get_generation};
 
 use crate::ExecutionError;
+use crate::seal::Seal;
 
 /// All that maturing needs of one member's part of a cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,6 +56,11 @@ pub(crate) struct Account {
     pub(crate) released: u128,
     pub(crate) bond: u64,
     pub(crate) closing_height: Option<u64>,
+    /// The number of seals that have started.
+    pub(crate) generation: Generation,
+    pub(crate) seal: Option<Seal>,
+    /// The first block in which the member may request another seal.
+    pub(crate) next_request_height: u64,
     pub(crate) reservation: Option<Reservation>,
     pub(crate) node_set: NodeSet,
     pub(crate) writer_record: WriterRecord,
@@ -65,8 +69,8 @@ pub(crate) struct Account {
 impl Account {
     /// Rebuilds the account of `view` for a ledger without an accepted cut. The heads and locks
     /// that protected the payees of a closing account are lost, so its window runs again, until
-    /// `closing_height`.
-    pub(crate) fn from_view(view: &AccountView, closing_height: u64) -> Self {
+    /// `closing_height`. So does the latest seal, unless a checkpoint brings its header back.
+    pub(crate) fn from_view(view: &AccountView, height: u64, closing_height: u64) -> Self {
         Self {
             matured: Flows {
                 inflow: view.settled + view.settled_outflow + view.released - view.deposited,
@@ -82,7 +86,10 @@ impl Account {
             released: view.released,
             bond: view.bond,
             closing_height: view.closing_height.and(Some(closing_height)),
-            reservation: None,
+            generation: view.generation,
+            seal: (view.generation > 0).then(|| Seal::new(height)),
+            next_request_height: 0,
+            reservation: view.reservation,
             node_set: view.node_set,
             writer_record: view.writer_record,
         }
@@ -135,46 +142,59 @@ impl Account {
         Ok(true)
     }
 
-    /// Returns whether the account was active. A running window is never moved.
-    pub(crate) fn start_closing(&mut self, closing_height: u64) -> bool {
-        let was_active = self.status == AccountStatus::Active;
+    pub(crate) fn is_active(&self) -> bool {
+        self.status == AccountStatus::Active
+    }
+
+    /// Starts a seal in the block at `height`, unless one is under way.
+    pub(crate) fn start_seal(&mut self, height: u64) {
+        if self.seal.is_none() {
+            self.generation += 1;
+            self.seal = Some(Seal::new(height));
+        }
+    }
+
+    /// Makes the next seal the last. Returns whether the account was active.
+    pub(crate) fn start_closing(&mut self, height: u64, closing_height: u64) -> bool {
+        let was_active = self.is_active();
         if was_active {
             self.status = AccountStatus::Closing;
             self.closing_height = Some(closing_height);
+            self.start_seal(height);
         }
         was_active
     }
 
+    /// Closes the account at the end of a seal, unless it is active.
+    pub(crate) fn finish_closing(&mut self, height: u64) {
+        if !self.is_active() {
+            (self.status, self.closing_height) = (AccountStatus::Closed, Some(height));
+        }
+    }
+
     /// Starts closing and returns the bond, unless the account was slashed before.
-    pub(crate) fn slash_bond(&mut self, closing_height: u64) -> Option<u64> {
+    pub(crate) fn slash_bond(&mut self, height: u64, closing_height: u64) -> Option<u64> {
         if std::mem::replace(&mut self.is_slashed, true) {
             return None;
         }
-        self.start_closing(closing_height);
+        self.start_closing(height, closing_height);
         Some(std::mem::take(&mut self.bond))
     }
 
-    /// Returns whether `header` would raise the reserve while the accepted head is at
-    /// `accepted_index`.
-    ///
-    /// Only the next index counts, so one reservation is enough and a far-ahead decoy is inert.
-    /// No certificate is missed: an endorser locks only the successor of its own head and submits
-    /// that head with the lock, after which the lock is either next or behind the accepted head.
-    pub(crate) fn would_raise_reserve(&self, header: &Header, accepted_index: u64) -> bool {
-        self.status != AccountStatus::Active
-            && !header.is_skip()
-            && header.index == accepted_index + 1
-            && self.reservation.is_none_or(|it| it.outflow < header.outflow)
-    }
-
-    pub(crate) fn raise_reserve(&mut self, header: &Header) {
-        self.reservation = Some(Reservation { index: header.index, outflow: header.outflow });
-    }
-
-    /// Called when the accepted head advances. That decides the reserved index: no other header
-    /// there can be certified.
-    pub(crate) fn clear_reserve(&mut self) {
-        self.reservation = None;
+    /// Updates a seal that is under way, because the `accepted` head of `member` has advanced.
+    pub(crate) fn handle_new_head(&mut self, accepted: &Cut, member: MemberId, height: u64) {
+        let Some(seal) = &mut self.seal else { return };
+        let index = accepted.get_index(member);
+        seal.handle_new_head(accepted, member);
+        // No branch of the fork can have a hidden certificate any more.
+        self.reservation.take_if(|reservation| reservation.index <= index);
+        if get_generation(index) >= self.generation {
+            // A rebuilt ledger has got back the outcome of the seal that it was repeating.
+            (self.generation, self.seal) = (get_generation(index), None);
+            if self.status == AccountStatus::Closing {
+                self.start_seal(height);
+            }
+        }
     }
 
     /// Returns the largest solvent outflow with this `inflow`. The reserve is not part of it, so
@@ -184,10 +204,11 @@ impl Account {
         (self.deposited + inflow).saturating_sub(self.released)
     }
 
-    /// Ends the closing window if it is due, and pays out what a closed account can spare.
+    /// Pays out what a closed account can spare.
     pub(crate) fn release_funds(&mut self, height: u64, accepted_outflow: u128) {
-        if self.closing_height.is_some_and(|closing_height| closing_height <= height) {
-            self.status = AccountStatus::Closed;
+        if self.seal.is_none()
+            && self.closing_height.is_some_and(|closing_height| closing_height <= height)
+        {
             let reserve = self.reservation.map_or(0, |reservation| reservation.outflow);
             // The matured outflow is the largest only while the accepted cut is lost.
             let committed = accepted_outflow.max(reserve).max(self.matured.outflow);
@@ -228,7 +249,11 @@ impl Account {
             accepted_outflow: accepted.get_outflow(member),
             settled_next_sequence: self.matured.next_sequence,
             closing_height: self.closing_height,
-            reservations: self.reservation.into_iter().collect(),
+            generation: self.generation,
+            seal: (self.seal.as_ref()).map(|seal| {
+                seal.create_view(self.compute_outflow_limit(accepted.get_inflow(member)))
+            }),
+            reservation: self.reservation,
             node_set: self.node_set,
             writer_record: self.writer_record,
         }

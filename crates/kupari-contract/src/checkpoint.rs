@@ -3,7 +3,7 @@
 //! The accepted cut is solvent, and so is an honest sender's. Their merge is then solvent too (see
 //! [`Cut`]), whatever was accepted in between, so nobody can invalidate an honest checkpoint.
 
-use kupari_types::{CertificateVerifier, Committee, Cut, CutEntry, MemberId, SignedHeader};
+use kupari_types::{CertificateVerifier, Committee, Cut, CutEntry, MemberId};
 
 use crate::ExecutionError;
 use crate::account::Account;
@@ -18,6 +18,7 @@ pub(crate) fn merge_entries(
     accepted: &mut Cut,
     accounts: &mut [Account],
     entries: &[CutEntry],
+    height: u64,
 ) -> Result<bool, ExecutionError> {
     let is_ahead =
         |entry: &&CutEntry| entry.head.header().index > accepted.get_index(entry.payer());
@@ -48,29 +49,9 @@ pub(crate) fn merge_entries(
             return Err(ExecutionError::Insolvent { payer, outflow, limit });
         }
     }
-    new_entries.iter().for_each(|entry| accounts[entry.payer().index()].clear_reserve());
+    for payer in new_entries.iter().map(|entry| entry.payer()) {
+        accounts[payer.index()].handle_new_head(&merged, payer, height);
+    }
     *accepted = merged;
     Ok(true)
-}
-
-/// Raises the reserves of closing payers. Returns whether one rose.
-///
-/// A lock that is irrelevant or not signed is ignored, so it never keeps a valid cut out.
-pub(crate) fn reserve_locks(
-    committee: &Committee,
-    accepted: &Cut,
-    accounts: &mut [Account],
-    locks: &[SignedHeader],
-) -> bool {
-    let mut has_changed = false;
-    for lock in locks {
-        let account = &mut accounts[lock.header.payer.index()];
-        if account.would_raise_reserve(&lock.header, accepted.get_index(lock.header.payer))
-            && lock.verify(committee)
-        {
-            account.raise_reserve(&lock.header);
-            has_changed = true;
-        }
-    }
-    has_changed
 }

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::{Outcome, TransactionStatus};
 use kupari_types::ledger::{
     AccountView, Block, FraudProof, FraudProofError, LedgerStatement, LedgerView, Lineage,
     SettlementBlock, SignedTransaction, Transaction, TransferKind, WalletTransfer,
 };
-use kupari_types::{CertificateVerifier, Committee, Cut, CutError, Digest, MemberId};
+use kupari_types::{
+    CertificateVerifier, Committee, Cut, CutEntry, CutError, Digest, Generation, MemberId,
+};
 
 use crate::account::Account;
 use crate::settlement::{MaturedCut, SettlementQueue};
@@ -34,6 +37,10 @@ pub enum ExecutionError {
     InvalidProof(#[from] FraudProofError),
     #[error("the restored ledger needs every settled payment, but some of payer {0} are missing")]
     BehindMaturedCut(MemberId),
+    #[error("generation {0} has not started, or is the last that a chain can have")]
+    UnsealableGeneration(Generation),
+    #[error("the member may request its next seal in block {0}")]
+    EarlySealRequest(u64),
     #[error("amount must be greater than 0")]
     ZeroAmount,
     #[error("id was already used with an amount of {earlier_amount} minor units")]
@@ -84,17 +91,19 @@ pub struct ExecutedBlock {
 
 /// The ledger's rules. The next state depends only on the state, the time and the transactions.
 pub struct Contract {
-    committee: Arc<Committee>,
+    pub(crate) committee: Arc<Committee>,
+    /// The ledger's key, which certifies the outcome of a seal. Its signatures are deterministic.
+    pub(crate) signer: Arc<dyn Signer>,
     verifier: CertificateVerifier,
-    state: ContractState,
+    pub(crate) state: ContractState,
     transfers: TransferLog,
 }
 
 impl Contract {
     /// Returns the contract before its first block.
-    pub fn new(committee: Arc<Committee>) -> Self {
+    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>) -> Self {
         let view = LedgerView::from_genesis(&committee);
-        Self::from_view(committee, &view, Vec::new())
+        Self::from_view(committee, signer, &view, Vec::new())
     }
 
     /// Resumes from a `view` that a contract of the same `committee` produced, and those of the
@@ -104,6 +113,7 @@ impl Contract {
     /// Whatever had not matured is accepted again, with a new window.
     pub fn from_view(
         committee: Arc<Committee>,
+        signer: Arc<dyn Signer>,
         view: &LedgerView,
         mut earlier_transfers: Vec<WalletTransfer>,
     ) -> Self {
@@ -117,7 +127,9 @@ impl Contract {
             checkpoint_height: view.checkpoint_height,
             is_halted: view.is_halted,
             forfeited: view.forfeited,
-            accounts: accounts.map(|account| Account::from_view(account, closing_height)).collect(),
+            accounts: accounts
+                .map(|account| Account::from_view(account, view.height, closing_height))
+                .collect(),
             accepted: Cut::new(&committee),
             settlements: SettlementQueue {
                 count: view.settlement_count,
@@ -127,17 +139,18 @@ impl Contract {
             },
         };
         earlier_transfers.extend(&view.recent_transfers);
-        Self::from_state(committee, state, earlier_transfers)
+        Self::from_state(committee, signer, state, earlier_transfers)
     }
 
     /// Resumes from the `state` and `transfers` of a contract of the same `committee`.
     pub fn from_state(
         committee: Arc<Committee>,
+        signer: Arc<dyn Signer>,
         state: ContractState,
         transfers: Vec<WalletTransfer>,
     ) -> Self {
         let verifier = CertificateVerifier::new(committee.clone(), VERIFIED_CERTIFICATE_CAPACITY);
-        Self { committee, verifier, state, transfers: TransferLog::new(transfers) }
+        Self { committee, signer, verifier, state, transfers: TransferLog::new(transfers) }
     }
 
     /// Returns the state, for storage.
@@ -181,7 +194,7 @@ impl Contract {
         }
     }
 
-    /// Executes `transactions` in order, then matures cuts and releases funds. So a transaction in
+    /// Executes `transactions` in order, then ends seals, matures cuts and releases funds. So a transaction in
     /// the last block of a window is within that window.
     pub fn execute_block(
         &mut self,
@@ -207,6 +220,9 @@ impl Contract {
         self.state.block_digest = block.compute_digest(&self.committee);
         let (mut matured, mut has_started_window) = (None, false);
         if !self.state.is_halted {
+            if !previous_view.has_lost_cut() {
+                self.finish_seals();
+            }
             matured = self.pay_out_funds();
             has_started_window = self.start_window(&previous_view, matured.is_some());
         }
@@ -217,20 +233,19 @@ impl Contract {
     /// Returns whether the state changed. On an error it did not.
     fn execute_transaction(&mut self, signed: &SignedTransaction) -> Result<bool, ExecutionError> {
         let closing_height = compute_closing_height(&self.committee, self.state.height);
-        let ContractState { accepted, accounts, .. } = &mut self.state;
+        let (height, accounts) = (self.state.height, &mut self.state.accounts);
         let get_sender = || signed.sender().expect("only fraud proofs are unsigned");
         match &signed.transaction {
-            Transaction::SubmitCheckpoint { entries, locks } => {
-                let (committee, verifier) = (&self.committee, &mut self.verifier);
-                let has_advanced =
-                    checkpoint::merge_entries(committee, verifier, accepted, accounts, entries)?;
-                let has_reserved = checkpoint::reserve_locks(committee, accepted, accounts, locks);
-                if has_advanced {
-                    self.state.checkpoint_height = self.state.height;
-                }
-                Ok(has_advanced || has_reserved)
+            Transaction::SubmitCheckpoint { entries, .. } => self.merge_checkpoint(entries),
+            Transaction::SubmitFraudProof(proof) => {
+                proof.verify(&self.committee, &mut self.verifier)?;
+                Ok(self.slash_offenders(proof, signed.sender()))
             }
-            Transaction::SubmitFraudProof(proof) => self.slash_offenders(proof, signed.sender()),
+            Transaction::RequestSeal { generation } => self.request_seal(get_sender(), *generation),
+            Transaction::SubmitLocks { payer, head, batches } => {
+                self.add_locks(get_sender(), *payer, head.as_ref(), batches)
+            }
+            Transaction::ReportSeals(reports) => Ok(self.add_reports(get_sender(), reports)),
             Transaction::Deposit { id, amount } => {
                 self.execute_transfer(TransferKind::Deposit, get_sender(), *id, *amount)
             }
@@ -238,7 +253,7 @@ impl Contract {
                 self.execute_transfer(TransferKind::Credit, *member, *id, *amount)
             }
             Transaction::CloseAccount => {
-                Ok(accounts[get_sender().index()].start_closing(closing_height))
+                Ok(accounts[get_sender().index()].start_closing(height, closing_height))
             }
             &Transaction::SwapWriterRecord { expected, record } => {
                 accounts[get_sender().index()].swap_writer_record(expected, record)
@@ -247,6 +262,21 @@ impl Contract {
                 accounts[get_sender().index()].replace_node_set(*node_set)
             }
         }
+    }
+
+    /// Merges all of `entries` or none. Returns whether the accepted cut advanced.
+    pub(crate) fn merge_checkpoint(
+        &mut self,
+        entries: &[CutEntry],
+    ) -> Result<bool, ExecutionError> {
+        let ContractState { accepted, accounts, height, checkpoint_height, .. } = &mut self.state;
+        let (committee, verifier) = (&self.committee, &mut self.verifier);
+        let has_advanced =
+            checkpoint::merge_entries(committee, verifier, accepted, accounts, entries, *height)?;
+        if has_advanced {
+            *checkpoint_height = *height;
+        }
+        Ok(has_advanced)
     }
 
     fn execute_transfer(
@@ -269,17 +299,20 @@ impl Contract {
         Ok(true)
     }
 
+    /// Acts on a valid `proof`, and returns whether it had an effect.
+    ///
     /// A bond is slashed per account, not per proof, so no replay or re-encoding pays twice.
-    fn slash_offenders(
+    pub(crate) fn slash_offenders(
         &mut self,
         proof: &FraudProof,
         reporter: Option<MemberId>,
-    ) -> Result<bool, ExecutionError> {
-        proof.verify(&self.committee, &mut self.verifier)?;
+    ) -> bool {
         let closing_height = compute_closing_height(&self.committee, self.state.height);
         let state = &mut self.state;
         let bonds: Vec<u64> = (proof.get_offenders().iter())
-            .filter_map(|offender| state.accounts[offender.index()].slash_bond(closing_height))
+            .filter_map(|offender| {
+                state.accounts[offender.index()].slash_bond(state.height, closing_height)
+            })
             .collect();
         let reporter = reporter.map(|member| &mut state.accounts[member.index()]);
         let mut reporter = reporter.filter(|account| !account.is_slashed);
@@ -292,7 +325,7 @@ impl Contract {
         }
         let starts_halt = proof.halts_payouts() && !state.is_halted;
         state.is_halted |= starts_halt;
-        Ok(starts_halt || !bonds.is_empty())
+        starts_halt || !bonds.is_empty()
     }
 
     /// Matures the cut whose window ends in this block, and releases the funds of closed accounts.
@@ -331,6 +364,6 @@ impl Contract {
 }
 
 /// Returns the end of a closing window that starts in the block at `height`.
-fn compute_closing_height(committee: &Committee, height: u64) -> u64 {
+pub(crate) fn compute_closing_height(committee: &Committee, height: u64) -> u64 {
     height.saturating_add(committee.genesis().parameters.closing_window_blocks)
 }

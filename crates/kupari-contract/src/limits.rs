@@ -1,15 +1,18 @@
 //! The size and work limits of a block, and the inclusion bound that follows from them.
 //!
 //! A block has three lanes with separate limits, so no kind of transaction displaces another:
-//! fraud proofs, account transactions (credit, deposit, close, reconfigure) and checkpoints.
+//! fraud proofs, account transactions and checkpoints. The locks and reports of seals use what the
+//! fraud proofs leave.
 
-use kupari_types::Committee;
+use kupari_types::{Committee, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS};
 
 /// The largest encoded block. The three lanes together stay below it.
 pub const MAX_BLOCK_BYTES: usize = 16 << 20;
 
 /// Holds a double-spend proof against every member at once.
 pub(crate) const PROOF_LANE_BYTES: usize = 2 << 20;
+/// Bounds the pairing checks that one member causes in the seal lane of a block.
+pub(crate) const SEAL_TRANSACTIONS_PER_MEMBER: usize = 8;
 /// The account lane has room for this many transactions of every member, about 1 MiB in all.
 pub(crate) const ACCOUNT_TRANSACTIONS_PER_MEMBER: usize = 8;
 /// The account lane also has room for this many credits of the issuer.
@@ -26,8 +29,10 @@ pub(crate) const CHECKPOINT_LANE_WORK: usize = 4_096 * (HEAD_WORK + 1);
 pub(crate) const QUEUED_CHECKPOINTS_PER_MEMBER: usize = 3;
 const MAX_QUEUED_CHECKPOINT_BYTES: usize = 512 << 20;
 
-/// Bounds a head with a 16-level Merkle path and a lock, without the signer bitmap and totals.
-const MAX_FIXED_BYTES_PER_PAYER: usize = 1_122;
+/// Bounds a head with a 16-level Merkle path, without the signer bitmap and totals.
+const MAX_FIXED_BYTES_PER_PAYER: usize = 900;
+/// Bounds a full window of batches: a signed header has under 300 bytes, and a payment 12.
+const MAX_LOCKED_BYTES: usize = MAX_LOCKED_HEADERS * 300 + MAX_LOCKED_PAYMENTS * 12;
 /// Bounds the sender, signature, reference height and length prefixes.
 const MAX_ENVELOPE_BYTES: usize = 128;
 const MAX_VARINT_BYTES: usize = 10;
@@ -49,8 +54,8 @@ impl Limits {
         let bytes_per_payer = MAX_FIXED_BYTES_PER_PAYER
             + member_count.div_ceil(8)
             + (member_count + 1) * MAX_VARINT_BYTES;
-        // A fraud proof has two entries, even in a committee of one.
-        let max_transaction_bytes = MAX_ENVELOPE_BYTES + member_count.max(2) * bytes_per_payer;
+        let max_transaction_bytes = MAX_ENVELOPE_BYTES
+            + (member_count * bytes_per_payer).max(bytes_per_payer + MAX_LOCKED_BYTES);
         let max_work = member_count * (HEAD_WORK + 1);
         Self {
             max_transaction_bytes,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kupari_types::Committee;
+use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::TransactionStatus;
 use kupari_types::ledger::{LedgerView, SignedTransaction};
 
@@ -18,8 +19,8 @@ pub struct MemoryLedger {
 
 impl MemoryLedger {
     /// Returns the ledger before its first block.
-    pub fn new(committee: Arc<Committee>) -> Self {
-        Self::from_contract(committee.clone(), Contract::new(committee))
+    pub fn new(committee: Arc<Committee>, signer: Arc<dyn Signer>) -> Self {
+        Self::from_contract(committee.clone(), Contract::new(committee, signer))
     }
 
     /// Returns the ledger after the latest block of `contract`, which belongs to `committee`.

@@ -5,6 +5,7 @@
 
 mod checkpoint_lane;
 mod proof_lane;
+mod seal_lane;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use kupari_types::{Committee, Digest, MemberId};
 
 use self::checkpoint_lane::CheckpointLane;
 use self::proof_lane::ProofLane;
+use self::seal_lane::SealLane;
 use crate::limits::{ACCOUNT_TRANSACTIONS_PER_MEMBER, CREDITS_PER_BLOCK};
 use crate::{AdmissionError, AuthenticatedTransaction, ExecutedBlock};
 
@@ -38,6 +40,7 @@ pub struct Mempool {
     /// Per member, in order of arrival.
     account_transactions: Vec<Vec<AuthenticatedTransaction>>,
     checkpoints: CheckpointLane,
+    seals: SealLane,
 }
 
 impl Mempool {
@@ -50,6 +53,7 @@ impl Mempool {
             credits: Vec::new(),
             account_transactions: vec![Vec::new(); committee.member_count()],
             checkpoints: CheckpointLane::new(&committee),
+            seals: SealLane::new(&committee),
             proofs: ProofLane::new(committee),
         }
     }
@@ -84,7 +88,17 @@ impl Mempool {
                 self.proofs.push(transaction);
             }
             (_, None) => return Err(AdmissionError::Unsigned),
-            (Transaction::SubmitCheckpoint { .. }, Some(sender)) => {
+            (Transaction::SubmitLocks { .. } | Transaction::ReportSeals(_), Some(sender))
+                if self.seals.has_room(sender, &transaction) =>
+            {
+                self.seals.push(sender, transaction);
+            }
+            (
+                Transaction::SubmitCheckpoint { .. }
+                | Transaction::SubmitLocks { .. }
+                | Transaction::ReportSeals(_),
+                Some(sender),
+            ) => {
                 if let Some(evicted_id) = self.checkpoints.push(sender, transaction)? {
                     self.outcomes.remove(&evicted_id);
                 }
@@ -114,12 +128,14 @@ impl Mempool {
 
     /// Removes and returns the next block's transactions, in execution order.
     ///
-    /// Checkpoints come last, so their locks count for a closing that starts in the same block.
+    /// Locks come last, so that the checkpoints of the same block can fund them.
     pub fn select_transactions(&mut self) -> Vec<AuthenticatedTransaction> {
         let mut selection = self.proofs.select_transactions();
+        let seal_transactions = self.seals.select_transactions(&selection);
         selection.append(&mut self.credits);
         self.account_transactions.iter_mut().for_each(|queue| selection.append(queue));
         selection.extend(self.checkpoints.select_transactions(&self.view));
+        selection.extend(seal_transactions);
         selection
     }
 

@@ -2,7 +2,9 @@
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::{FraudProofError, SignedTransaction, Transaction};
-use kupari_types::{Committee, CutEntry, Digest, MemberId};
+use kupari_types::{
+    Committee, CutEntry, Digest, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MemberId,
+};
 
 use crate::Limits;
 
@@ -20,8 +22,10 @@ pub enum AdmissionError {
     NotIssuer,
     #[error("member {0} does not exist")]
     UnknownMember(MemberId),
-    #[error("entries and locks must each name members in increasing order")]
+    #[error("entries and reports must name members in increasing order")]
     UnorderedPayers,
+    #[error("locks must be one window of one payer, in a transaction of their own")]
+    MalformedLocks,
     #[error("reference_height is {found}, but must be from {min} to {max}")]
     StaleReference { found: u64, min: u64, max: u64 },
     #[error("invalid fraud proof: {0}")]
@@ -70,12 +74,34 @@ impl AuthenticatedTransaction {
                 }
             }
         }
-        if let Transaction::SubmitCheckpoint { entries, locks } = &signed.transaction
-            && !(committee.are_ordered_members(entries.iter().map(CutEntry::payer))
-                && committee.are_ordered_members(locks.iter().map(|lock| lock.header.payer)))
-        {
-            return Err(AdmissionError::UnorderedPayers);
-        }
+        check_shape(committee, &signed.transaction)?;
         Ok(Self { id, byte_count, signed })
     }
+}
+
+/// Checks that every payer in `transaction` is a member, and that its lists are bounded.
+fn check_shape(committee: &Committee, transaction: &Transaction) -> Result<(), AdmissionError> {
+    let (are_payers_ordered, are_locks_valid) = match transaction {
+        Transaction::SubmitCheckpoint { entries, locks } => {
+            (committee.are_ordered_members(entries.iter().map(CutEntry::payer)), locks.is_empty())
+        }
+        Transaction::ReportSeals(reports) => {
+            (committee.are_ordered_members(reports.iter().map(|&(payer, _)| payer)), true)
+        }
+        Transaction::SubmitLocks { payer, head, batches } => {
+            let payment_count: usize =
+                batches.iter().map(|batch| batch.payments().iter().len()).sum();
+            let is_window =
+                batches.len() <= MAX_LOCKED_HEADERS && payment_count <= MAX_LOCKED_PAYMENTS;
+            (
+                true,
+                committee.contains(*payer)
+                    && is_window
+                    && head.iter().all(|head| head.payer() == *payer),
+            )
+        }
+        _ => (true, true),
+    };
+    are_payers_ordered.then_some(()).ok_or(AdmissionError::UnorderedPayers)?;
+    are_locks_valid.then_some(()).ok_or(AdmissionError::MalformedLocks)
 }

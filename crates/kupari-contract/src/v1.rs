@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::crypto::Signer;
 use kupari_types::ledger::{
     AccountStatus, Lineage, NodeSet, Reservation, TransferKind, WalletTransfer,
 };
@@ -12,6 +13,8 @@ use kupari_types::{Committee, Cut, Digest};
 
 use crate::Contract;
 use crate::account::{self, Flows};
+use crate::contract::compute_closing_height;
+use crate::seal::Seal;
 use crate::settlement::{PendingCut, SettlementQueue};
 
 /// The first encoding of [`ContractState`](crate::ContractState).
@@ -47,7 +50,10 @@ struct Account {
 impl ContractState {
     /// Returns the contract that continues from this state. Earlier withdrawals and releases have
     /// left the ledger, so the wallets have their opening balances.
-    pub fn migrate(self, committee: Arc<Committee>) -> Contract {
+    ///
+    /// Every closing or closed account gets a seal with a whole closing window, whose outcome
+    /// replaces its reservation.
+    pub fn migrate(self, committee: Arc<Committee>, signer: Arc<dyn Signer>) -> Contract {
         let mut transfers = Vec::new();
         for (member, account) in committee.members().zip(&self.accounts) {
             for &(id, amount) in &account.recent_deposits {
@@ -64,8 +70,13 @@ impl ContractState {
             deposited: account.deposited,
             released: account.released,
             bond: account.bond,
-            closing_height: account.closing_height,
-            reservation: account.reservation,
+            closing_height: account
+                .closing_height
+                .and(Some(compute_closing_height(&committee, self.height))),
+            generation: account.closing_height.is_some().into(),
+            seal: account.closing_height.map(|_| Seal::new(self.height)),
+            next_request_height: 0,
+            reservation: None,
             node_set: account.node_set,
             writer_record: account.node_set.into(),
         });
@@ -86,6 +97,6 @@ impl ContractState {
                 is_window_due: false,
             },
         };
-        Contract::from_state(committee, state, transfers)
+        Contract::from_state(committee, signer, state, transfers)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use kupari_types::Committee;
@@ -51,7 +52,7 @@ impl Config {
     }
 
     /// Reads the genesis file and the key file, and checks that the key is the ledger's.
-    pub fn load_identity(&self) -> Result<(Committee, SecretKeys)> {
+    pub fn load_identity(&self) -> Result<(Committee, Arc<SecretKeys>)> {
         let committee = Committee::new(kupari_files::read_json(&self.genesis_file)?)
             .with_context(|| format!("invalid genesis file {}", self.genesis_file.display()))?;
         let keys = kupari_files::read_key_file(&self.key_file)?;
@@ -60,6 +61,6 @@ impl Config {
             "key file {} does not match ledger_key in the genesis file",
             self.key_file.display()
         );
-        Ok((committee, keys))
+        Ok((committee, Arc::new(keys)))
     }
 }

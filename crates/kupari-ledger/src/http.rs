@@ -117,7 +117,7 @@ struct HeightQuery {
 }
 
 fn create_signed_response(shared: &Shared, statement: impl LedgerStatement) -> Response {
-    let body = encode(&LedgerSigned::sign(&shared.committee, &shared.keys, statement));
+    let body = encode(&LedgerSigned::sign(&shared.committee, &*shared.keys, statement));
     ([(CONTENT_TYPE, BINARY)], body).into_response()
 }
 

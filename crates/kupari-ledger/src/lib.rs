@@ -39,14 +39,16 @@ pub async fn run_ledger(config: &Config) -> Result<()> {
     let (committee, keys) = config.load_identity()?;
     let committee = Arc::new(committee);
     if let Some(time_ms) = config.ignore_views_until_ms {
-        let contract = Storage::from_config(config, &committee)?.read_contract(&committee)?;
+        let contract =
+            Storage::from_config(config, &committee)?.read_contract(&committee, &keys)?;
         if contract.create_view().time_ms <= time_ms {
             let summary = restore_directory(config, RestoreOptions::default()).await?;
             tracing::info!(?summary, "restored data_directory because of ignore_views_until_ms");
         }
     }
     let mut storage = Storage::from_config(config, &committee)?;
-    let (contract, rollback) = (storage.read_contract(&committee)?, RollbackDetector::new(config));
+    let (contract, rollback) =
+        (storage.read_contract(&committee, &keys)?, RollbackDetector::new(config));
     rollback.check_marker(&contract.create_view())?;
     let endpoint = Endpoint::bind(config, &committee, &keys)?;
     let producer = Producer::new(committee, keys, contract, storage, rollback)?;

@@ -67,7 +67,7 @@ impl Publication {
         let heads = (!query.head_indexes.is_empty()).then(|| {
             let block = self.view.get_block_id();
             let heads = AcceptedHeads::select(block, &self.accepted, &query.head_indexes);
-            LedgerSigned::sign(&shared.committee, &shared.keys, heads)
+            LedgerSigned::sign(&shared.committee, &*shared.keys, heads)
         });
         UpdateAnswer { view, heads }
     }
@@ -76,7 +76,7 @@ impl Publication {
 /// What the block loop shares with the HTTP handlers.
 pub(crate) struct Shared {
     pub(crate) committee: Arc<Committee>,
-    pub(crate) keys: SecretKeys,
+    pub(crate) keys: Arc<SecretKeys>,
     pub(crate) blocks: BlockDirectory,
     pub(crate) settlements: SettlementDirectory,
     pub(crate) publication: watch::Sender<Arc<Publication>>,
@@ -110,7 +110,7 @@ impl Producer {
     /// Starts a new run after the latest block of `contract`.
     pub(crate) fn new(
         committee: Arc<Committee>,
-        keys: SecretKeys,
+        keys: Arc<SecretKeys>,
         mut contract: Contract,
         storage: Storage,
         rollback: RollbackDetector,
@@ -163,7 +163,7 @@ impl Producer {
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = self.contract.execute_block(time_ms, transactions);
         let height = executed.block.height;
-        let block = LedgerSigned::sign(committee, keys, executed.block.clone());
+        let block = LedgerSigned::sign(committee, &**keys, executed.block.clone());
         settlements.record_block(committee, &executed, self.contract.accepted_cut())?;
         self.storage.commit_block(height, &block, &self.contract)?;
         let previous = self.shared.get_publication();

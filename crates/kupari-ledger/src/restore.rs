@@ -62,7 +62,7 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
 /// A locked data directory that is being restored.
 struct Restore {
     committee: Arc<Committee>,
-    keys: SecretKeys,
+    keys: Arc<SecretKeys>,
     storage: Storage,
     rollback: RollbackDetector,
     /// The directory's own contract, unless its files are damaged.
@@ -70,9 +70,9 @@ struct Restore {
 }
 
 impl Restore {
-    fn open(config: &Config, committee: Arc<Committee>, keys: SecretKeys) -> Result<Self> {
+    fn open(config: &Config, committee: Arc<Committee>, keys: Arc<SecretKeys>) -> Result<Self> {
         let mut storage = Storage::from_config(config, &committee)?;
-        let stored = storage.read_intact_contract(&committee)?;
+        let stored = storage.read_intact_contract(&committee, &keys)?;
         Ok(Self { committee, keys, storage, rollback: RollbackDetector::new(config), stored })
     }
 
@@ -116,7 +116,8 @@ impl Restore {
         let fork_height = stored_view.as_ref().map(|fork| find_fork_height(view, fork));
         let mut transfers = self.storage.read_intact_transfers(view.transfer_count as usize);
         transfers.retain(|transfer| transfer.height < fork_height.unwrap_or(view.height + 1));
-        let contract = Contract::from_view(self.committee.clone(), view, transfers);
+        let contract =
+            Contract::from_view(self.committee.clone(), self.keys.clone(), view, transfers);
         let missing_count = count_missing_ids(view, &contract);
         ensure!(
             missing_count == 0 || may_forget_ids,

@@ -184,7 +184,8 @@ mod tests {
         let (network, directory) = (TestNetwork::new(4, 100), tempfile::tempdir().unwrap());
         let (committee, settlements) =
             (&network.committee, SettlementDirectory(directory.path().into()));
-        let (mut contract, mut cut) = (Contract::new(committee.clone()), Cut::new(committee));
+        let (mut contract, mut cut) =
+            (Contract::new(committee.clone(), network.ledger_keys.clone()), Cut::new(committee));
         let (payer, payee) = (MemberId(0), MemberId(1));
         let mut balances = Vec::new();
         for height in 1..=8 {

@@ -16,6 +16,7 @@ use kupari_contract::{Contract, ContractState, v1};
 use kupari_files::{
     PUBLIC_MODE, declare_format_version, read_format_version, remove_abandoned_files, sync_parent,
 };
+use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{Block, LedgerSigned, LedgerView, WalletTransfer};
 use kupari_types::{Committee, Digest};
@@ -117,11 +118,15 @@ impl Storage {
     }
 
     /// Returns the contract after the committed block, or before the first one.
-    pub(crate) fn read_contract(&mut self, committee: &Arc<Committee>) -> Result<Contract> {
+    pub(crate) fn read_contract(
+        &mut self,
+        committee: &Arc<Committee>,
+        keys: &Arc<SecretKeys>,
+    ) -> Result<Contract> {
         let (path, name) = (&self.state_path, self.state_path.display());
         let Some(bytes) = read_file_if_present(path)? else {
             ensure!(!self.has_later_blocks()?, "{name} is missing, but later blocks exist");
-            return Ok(Contract::new(committee.clone()));
+            return Ok(Contract::new(committee.clone(), keys.clone()));
         };
         let check_network = |network_id: Digest| {
             ensure!(network_id == self.network_id, ForeignState(path.clone()));
@@ -129,7 +134,8 @@ impl Storage {
         };
         if !verify_checksum(path, &bytes)?.starts_with(&STATE_MARKER) {
             let (network_id, state): (_, v1::ContractState) = decode_checked(path, &bytes)?;
-            return check_network(network_id).map(|()| state.migrate(committee.clone()));
+            return check_network(network_id)
+                .map(|()| state.migrate(committee.clone(), keys.clone()));
         }
         let (_, network_id, transfer_count, state): ([u8; 8], _, usize, ContractState) =
             decode_checked(path, &bytes)?;
@@ -146,15 +152,16 @@ impl Storage {
         );
         transfers.truncate(transfer_count);
         self.stored_transfer_count = transfer_count;
-        Ok(Contract::from_state(committee.clone(), state, transfers))
+        Ok(Contract::from_state(committee.clone(), keys.clone(), state, transfers))
     }
 
     /// Like [`Storage::read_contract`], but returns `None` if the files are damaged.
     pub(crate) fn read_intact_contract(
         &mut self,
         committee: &Arc<Committee>,
+        keys: &Arc<SecretKeys>,
     ) -> Result<Option<Contract>> {
-        match self.read_contract(committee) {
+        match self.read_contract(committee, keys) {
             Err(error) if !error.is::<ForeignState>() => {
                 tracing::warn!(error = format!("{error:#}"), "ignoring the stored state");
                 Ok(None)
@@ -313,7 +320,7 @@ mod tests {
     fn commit_blocks(directory: &Path, block_count: u64) -> (Storage, Contract) {
         let network = TestNetwork::new(4, 100);
         let mut storage = Storage::open(directory, *network.committee.network_id()).unwrap();
-        let mut contract = Contract::new(network.committee.clone());
+        let mut contract = Contract::new(network.committee.clone(), network.ledger_keys.clone());
         for height in 1..=block_count {
             let block = contract.execute_block(height, Vec::new()).block;
             let block = LedgerSigned::sign(&network.committee, network.ledger_keys.as_ref(), block);
@@ -323,7 +330,8 @@ mod tests {
     }
 
     fn read_state(storage: &mut Storage) -> Result<ContractState> {
-        Ok(storage.read_contract(&TestNetwork::new(4, 100).committee)?.state().clone())
+        let network = TestNetwork::new(4, 100);
+        Ok(storage.read_contract(&network.committee, &network.ledger_keys)?.state().clone())
     }
 
     fn get_read_error(storage: &mut Storage) -> String {

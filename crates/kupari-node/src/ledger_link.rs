@@ -9,7 +9,7 @@ use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::LedgerLinkEvent;
 use kupari_types::ledger::api::{Outcome, Problem, TransactionStatus};
-use kupari_types::ledger::{LedgerView, Transaction};
+use kupari_types::ledger::{HeightAnswer, LedgerView, Transaction};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
@@ -33,6 +33,7 @@ pub struct LedgerLink {
     submissions: JoinSet<()>,
     /// Counts the submitted checkpoints and fraud proofs.
     submission_count: watch::Sender<u64>,
+    height_query: Option<AbortOnDropHandle<()>>,
     _follower: AbortOnDropHandle<()>,
 }
 
@@ -51,6 +52,7 @@ impl LedgerLink {
             setup,
             submissions: JoinSet::new(),
             submission_count: watch::Sender::default(),
+            height_query: None,
             _follower: AbortOnDropHandle::new(task),
         }
     }
@@ -58,6 +60,22 @@ impl LedgerLink {
     /// Fetches the latest block with the accepted heads above `head_indexes`.
     pub fn fetch_heads(&self, head_indexes: Vec<u64>) {
         self.head_requests.send_replace(head_indexes);
+    }
+
+    /// Asks for the ledger's height, unless an earlier query is still running. The core repeats it.
+    pub fn query_height(&mut self, nonce: u64) {
+        if self.height_query.as_ref().is_some_and(|query| !query.is_finished()) {
+            return;
+        }
+        let (client, inputs) = (self.client.clone(), self.input_sender.clone());
+        self.height_query = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            match client.get_height(nonce).await {
+                Ok(height) => {
+                    drop(inputs.send(Input::LedgerHeight(HeightAnswer { nonce, height })).await)
+                }
+                Err(error) => debug!(%error, "cannot query the ledger's height"),
+            }
+        })));
     }
 
     /// Makes at most one attempt. The core repeats a transaction until a view shows its effect.

@@ -102,6 +102,8 @@ pub enum Request {
         /// The payment's id.
         id: String,
     },
+    /// Makes a member that abstains after a rollback vote again. It then counts toward f.
+    EndAbstention,
 }
 
 impl Request {

@@ -4,7 +4,7 @@
 //! | Job | Modules |
 //! |---|---|
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
-//! | Never signing twice | `gate`, `rules`, `payer`, `recovery` |
+//! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
 //! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher`, `ledger_cut` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
@@ -13,6 +13,7 @@
 //! Each role has `handle_*` methods for its inputs and an `advance` method for its timers, and acts
 //! through the [`Context`]. This file creates the roles and fixes their order within a step.
 
+mod abstention;
 mod aggregator;
 mod apply;
 mod audit;
@@ -44,6 +45,7 @@ mod recent;
 mod recovery;
 mod relay;
 mod rules;
+mod seals;
 mod shares;
 mod status;
 mod topology;
@@ -54,10 +56,11 @@ use std::sync::Arc;
 
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::LedgerUpdate;
+use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
 use kupari_types::{Committee, Digest, MemberId, Receipt, Time};
 use rand::rngs::StdRng;
 
+use abstention::Abstainer;
 use aggregator::Aggregator;
 use audit::Auditor;
 use backfill::Backfill;
@@ -78,6 +81,7 @@ use ranking::Ranking;
 pub use ranking::rank_aggregators;
 use recovery::LockRecovery;
 use relay::Relay;
+use seals::Seals;
 use topology::LinkReporter;
 
 use crate::api::{Request, RequestError};
@@ -124,6 +128,8 @@ pub(crate) struct Leader {
     page_checker: PageChecker,
     auditor: Auditor,
     lock_recovery: Option<LockRecovery>,
+    abstainer: Abstainer,
+    seals: Seals,
     clients: Clients,
     jobs: JobQueue,
     settlement_stall: Option<SettlementStall>,
@@ -147,7 +153,9 @@ impl Leader {
             term,
             ranking: Ranking::new(&context.committee),
             link_reporter: LinkReporter::new(context.member),
-            payer: Payer::default(),
+            payer: Payer::new(&context),
+            abstainer: Abstainer::default(),
+            seals: Seals::default(),
             aggregator: Aggregator::new(&context),
             relay: Relay::default(),
             endorser: Endorser::new(member_count),
@@ -217,6 +225,10 @@ impl Leader {
         ledger_cut::observe_update(&mut self.context, update);
     }
 
+    pub fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
+        self.abstainer.handle_height(&mut self.context, answer);
+    }
+
     /// Sets what the member's status says. It is this node that submits a client's checkpoint.
     pub fn set_settlement_stall(&mut self, stall: Option<SettlementStall>) {
         self.settlement_stall = stall;
@@ -284,6 +296,9 @@ impl Leader {
         self.feed.advance(context, &mut self.backfill);
         self.backfill.advance(context);
         self.payer.advance(context, &mut self.ranking);
+        self.seals.advance(context, self.payer.get_outstanding(context.now_ms()));
+        self.abstainer.advance(context);
+        abstention::sample_named_blocks(context);
         self.finisher.advance(context, &self.ranking);
         self.catch_up.advance(context);
         self.auditor.advance(context);
@@ -309,7 +324,7 @@ impl Leader {
                 Released::Header(signed) => {
                     self.payer.handle_signed(context, &self.ranking, signed)
                 }
-                Released::Send(to, message) => context.send(to, message),
+                Released::Report(report) => context.effects.push(Effect::SubmitTransaction(report)),
                 Released::Answer(call) => {
                     let get_status = |context: &Context| {
                         status::get_member_status(

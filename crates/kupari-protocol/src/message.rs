@@ -76,12 +76,12 @@ pub enum PeerMessage {
     CutRequest(CutRequest),
     /// Answers a `CutRequest`.
     CutReply(CutUpdate),
-    /// Asks for the locks that the recovering sender lacks.
+    /// Asks what the recovering sender has signed, and which heads it lacks.
     LockQuery {
         /// Tells this recovery from earlier ones.
         nonce: u64,
-        /// What the sender has.
-        summary: Summary,
+        /// The index of each payer's head in the sender's cut, in member order.
+        indexes: Vec<u64>,
     },
     /// Answers a `LockQuery`.
     LockReport(LockReport),
@@ -127,4 +127,9 @@ pub enum PeerMessage {
     },
     /// Answers a `LinkReport`.
     LinkReportAck(u64),
+    /// Asks for a header that names a block, because the sender abstains on the receiver until then.
+    NameBlock {
+        /// The first block after the sender's rollback.
+        height: u64,
+    },
 }

@@ -198,6 +198,9 @@ impl<H: HistoryStore> Node<H> {
             }
             Input::Request { id, request } => self.handle_request(Origin::Local(id), request)?,
             Input::LedgerUpdate(update) => self.handle_ledger_update(update),
+            Input::LedgerHeight(answer) => {
+                self.leader.iter_mut().for_each(|leader| leader.handle_ledger_height(&answer));
+            }
             Input::LedgerLink(event) => self.handle_ledger_link_event(event),
             Input::PageChecked(checked) => {
                 if let Some(leader) = &mut self.leader {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::{Install, Write};
 use kupari_types::MemberId;
-use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
+use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, Transaction};
 
 use crate::api::{Request, RequestError, RequestId, Response};
 use crate::history::{HistoryEntry, HistoryPosition};
@@ -33,6 +33,8 @@ pub enum Input {
     LedgerUpdate(LedgerUpdate),
     /// The result of a call to the ledger. It affects only the status.
     LedgerLink(LedgerLinkEvent),
+    /// The verified answer to an [`Effect::QueryLedgerHeight`].
+    LedgerHeight(HeightAnswer),
     /// The first `count` [`Effect::Write`]s of this run are durable.
     WritesCompleted { count: u64 },
     /// The result of an [`Effect::CheckPage`] of this run.
@@ -57,6 +59,8 @@ pub enum Effect {
     SubmitTransaction(Transaction),
     /// Asks for an [`Input::LedgerUpdate`] with the accepted heads above these indexes, by payer.
     FetchLedgerHeads(Vec<u64>),
+    /// Asks for an [`Input::LedgerHeight`] that the ledger has signed together with `nonce`.
+    QueryLedgerHeight { nonce: u64 },
     /// Whether this node should hold the member's links to other members.
     SetLeading(bool),
     /// Runs the check on any thread. Each result must come back as [`Input::PageChecked`], in any order.

@@ -8,7 +8,6 @@ mod delivery;
 mod evidence;
 mod history_sink;
 mod holds;
-mod locks;
 mod logged_batch;
 mod outbox;
 mod queued_ids;
@@ -16,6 +15,7 @@ mod record;
 mod rollback;
 mod snapshot;
 mod v2;
+mod voting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -25,24 +25,24 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::{Payload, StoredLog};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{FraudProof, LedgerView};
-use kupari_types::{Batch, Committee, Cut, MemberId};
+use kupari_types::{Committee, Cut, MemberId};
 
 pub(crate) use coverage::Coverage;
 pub(crate) use history_sink::HistorySink;
 pub(crate) use holds::Holds;
-pub(crate) use locks::LockSlot;
 pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
 
 use crate::api::{BalanceAlert, MissingRange};
 use crate::message::{Direction, ReceiptGap};
+use crate::safety::{Abstention, LockedChain};
 
 /// What the member must still do because all of its disks may be a restored backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Recovery {
-    /// Learn from a quorum what it may have endorsed. Until then it signs nothing.
+    /// Ask a quorum whether its own chain is ahead of its disks. Until then it signs nothing.
     Locks,
-    /// Get a new skip certified. Until then it endorses, but accepts and batches no payment.
+    /// Open a session that voids any forgotten header. Until then it endorses, but accepts and batches no payment.
     Skip,
 }
 
@@ -54,7 +54,9 @@ pub struct MemberState {
     /// Always solvent, so the member can settle it alone.
     cut: Cut,
     /// By payer.
-    locks: Vec<LockSlot>,
+    locks: Vec<LockedChain>,
+    /// Set by the latest rollback, unless an operator has ended it.
+    abstention: Option<Abstention>,
     outbox: Outbox,
     /// By payer.
     incoming: Vec<Coverage>,
@@ -87,7 +89,8 @@ impl MemberState {
             member,
             time_ms: 0,
             cut: Cut::new(committee),
-            locks: vec![LockSlot::default(); member_count],
+            locks: vec![LockedChain::default(); member_count],
+            abstention: None,
             outbox: Outbox::default(),
             incoming: vec![Coverage::default(); member_count],
             outgoing: vec![Coverage::default(); member_count + 1],
@@ -142,17 +145,6 @@ impl MemberState {
         &self.cut
     }
 
-    /// Returns the uncertified batch of `payer` that the member may have endorsed.
-    pub fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
-        self.locks[payer.index()].batch.as_ref()
-    }
-
-    /// Returns whether recovery found two headers of `payer` at one index, so that the member
-    /// endorses neither.
-    pub fn is_lock_contested(&self, payer: MemberId) -> bool {
-        self.locks[payer.index()].contested_by.is_some()
-    }
-
     /// Returns whether a certified header follows the last change to the queue, so that the chain
     /// would reveal a rollback of that change.
     pub fn is_chain_current(&self) -> bool {
@@ -176,10 +168,6 @@ impl MemberState {
 
     pub(crate) fn time_ms(&self) -> u64 {
         self.time_ms
-    }
-
-    pub(crate) fn get_lock_slot(&self, payer: MemberId) -> &LockSlot {
-        &self.locks[payer.index()]
     }
 
     pub(crate) fn is_rollback_due(&self) -> bool {

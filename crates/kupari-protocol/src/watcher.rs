@@ -1,6 +1,6 @@
-//! Decides when a node submits checkpoints and fraud proofs.
+//! Decides when a node submits checkpoints, locks and fraud proofs.
 //!
-//! Both are harmless however stale, so every node runs a watcher on its own committed state, with
+//! All are harmless however stale, so every node runs a watcher on its own committed state, with
 //! no leader, sibling or quorum. The watcher keeps nothing durable and never learns whether a
 //! submission arrived: it repeats until a [`LedgerView`] shows the effect.
 
@@ -13,11 +13,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::{LedgerView, ReplicaId, Transaction};
 use kupari_types::{Committee, MemberId, Parameters, Time};
 
 pub use self::stall::{LedgerLinkEvent, SettlementStall};
-pub use self::transactions::{SettlementState, create_checkpoint, iter_fraud_proofs};
+pub use self::transactions::{
+    SettlementState, create_checkpoint, create_lock_submission, iter_fraud_proofs,
+};
 
 /// A checkpoint is stale if it lacks what this node had saved this many views before it. Under
 /// load every checkpoint lacks something newer, and answering that would never end.
@@ -33,6 +36,10 @@ const MIN_BLOCKS_BETWEEN_CHALLENGES: u64 = 8;
 /// Each stagger tier has this many times the nodes of all earlier ones together.
 const TIER_GROWTH: u64 = 4;
 const MAX_PROOFS_PER_BLOCK: usize = 16;
+/// Members start at different payers, so many seals at once still get their locks in one block.
+const MAX_LOCK_SUBMISSIONS_PER_BLOCK: usize = 2;
+/// Locks up to this size do not wait for the node's turn. They fit its share of the seal lane.
+const MAX_UNSTAGGERED_LOCK_BYTES: usize = 6 << 10;
 
 /// What the watcher waits for, as of the latest view.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -79,7 +86,7 @@ enum Reason {
     Interval,
     Request,
     Challenge,
-    Closing,
+    Seal,
 }
 
 /// See the [module documentation](self).
@@ -163,11 +170,31 @@ impl Watcher {
             transactions.extend(iter_fraud_proofs(state, view).take(MAX_PROOFS_PER_BLOCK));
             self.status.unresolved_proof_count = transactions.len() as u16;
             self.status.conflict_count = self.count_offenders(state, view) as u16;
+            transactions.extend(self.iter_lock_submissions(state, view));
         }
         if now.monotonic_ms >= self.deadline_ms {
             transactions.extend(self.submit_checkpoint(state, view));
         }
         transactions
+    }
+
+    fn iter_lock_submissions(
+        &self,
+        state: &impl SettlementState,
+        view: &LedgerView,
+    ) -> impl Iterator<Item = Transaction> {
+        let (members, member_count) = (|| self.committee.members(), self.committee.member_count());
+        let payers = members().chain(members()).skip(self.member.index()).take(member_count);
+        let delay_blocks = self.compute_tier().min(self.get_parameters().closing_window_blocks / 2);
+        let due = payers.filter_map(move |payer| {
+            let start_height = view.get_account(payer).seal.as_ref()?.start_height;
+            create_lock_submission(state, view, payer).filter(|submission| {
+                payer == self.member
+                    || view.height >= start_height + delay_blocks
+                    || get_encoded_size(submission) <= MAX_UNSTAGGERED_LOCK_BYTES
+            })
+        });
+        due.take(MAX_LOCK_SUBMISSIONS_PER_BLOCK)
     }
 
     fn update_tasks(&mut self, state: &impl SettlementState, view: &LedgerView) {
@@ -177,7 +204,7 @@ impl Watcher {
         self.remove_finished_tasks(view);
         self.watch_interval(&outflows, view);
         self.watch_checkpoints(&outflows, view);
-        self.watch_closings(state, &outflows, view);
+        self.watch_seals(state, &outflows, view);
         if self.recent_outflows.len() == STALENESS_GRACE_VIEWS {
             self.recent_outflows.pop_front();
         }
@@ -244,18 +271,21 @@ impl Watcher {
         }
     }
 
-    fn watch_closings(
+    fn watch_seals(
         &mut self,
         state: &impl SettlementState,
         outflows: &Outflows,
         view: &LedgerView,
     ) {
         let deadline_height = (self.committee.members())
-            .filter(|&payer| transactions::needs_closing_report(state, view, payer))
-            .filter_map(|payer| view.get_account(payer).closing_height)
+            .filter(|&payer| transactions::needs_checkpoint(state, view, payer))
+            .filter_map(|payer| view.get_account(payer).seal.as_ref())
+            .map(|seal| {
+                seal.start_height.saturating_add(self.get_parameters().closing_window_blocks)
+            })
             .min();
-        let earlier_task = self.tasks[Reason::Closing as usize].take();
-        self.tasks[Reason::Closing as usize] = deadline_height.map(|_| Task {
+        let earlier_task = self.tasks[Reason::Seal as usize].take();
+        self.tasks[Reason::Seal as usize] = deadline_height.map(|_| Task {
             deadline_height,
             is_urgent: true,
             ..earlier_task.unwrap_or_else(|| self.create_task(outflows, view.height))

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::MissingRange;
 use kupari_types::ledger::LedgerView;
-use kupari_types::{Batch, Certificate, Committee, Cut, Digest, Header, MemberId, MemberSet};
+use kupari_types::{Certificate, Committee, Cut, Digest, Header, MemberId, MemberSet};
 
 pub(crate) use self::chains::Chains;
 use crate::Config;
@@ -36,10 +36,8 @@ pub(crate) struct Checker {
     pub chains: Chains,
     /// By the message that endorsers sign.
     proposals: HashMap<Digest, Proposal>,
-    /// By header digest: every batch seen, including those with wrong payments or signatures.
-    batches: HashMap<Digest, Vec<Arc<Batch>>>,
-    /// By payer and index: the endorsers of each header.
-    endorsements: HashMap<(MemberId, u64), Vec<(Digest, MemberSet)>>,
+    /// By payer and parent: the endorsers of each header.
+    endorsements: HashMap<(MemberId, Digest), Vec<(Digest, MemberSet)>>,
     /// By honest payer: the headers that it signed.
     signed_headers: Vec<Vec<Header>>,
     /// By member and offset: the checksum of the history there.
@@ -58,7 +56,6 @@ impl Checker {
             rolled_back: MemberSet::default(),
             chains: Chains::new(committee),
             proposals: HashMap::new(),
-            batches: HashMap::new(),
             endorsements: HashMap::new(),
             signed_headers: vec![Vec::new(); member_count],
             history_checksums: HashMap::new(),
@@ -95,12 +92,7 @@ impl Checker {
         let (PeerMessage::Bundle(bundle) | PeerMessage::RelayedBundle(bundle)) = message else {
             return;
         };
-        for batch in &bundle.batches {
-            let variants = self.batches.entry(*batch.digest()).or_default();
-            if !variants.contains(batch) {
-                variants.push(batch.clone());
-            }
-        }
+        self.chains.observe_batches(&bundle.batches);
         let root = bundle.build_tree().root();
         let message = Certificate::get_endorsed_message(&self.committee, &root);
         self.proposals.entry(message).or_insert_with(|| Proposal {
@@ -121,8 +113,8 @@ impl Checker {
         let proposal = self.proposals.get_mut(message).ok_or_else(|| {
             violation!(NodeContract, "member {endorser} endorsed a bundle that nobody sent")
         })?;
-        for (Header { payer, index, .. }, digest) in &proposal.headers {
-            let conflicts = self.endorsements.entry((*payer, *index)).or_default();
+        for (Header { payer, index, previous, .. }, digest) in &proposal.headers {
+            let conflicts = self.endorsements.entry((*payer, *previous)).or_default();
             require!(
                 !is_intact
                     || conflicts.iter().all(|it| it.0 == *digest || !it.1.contains(endorser)),
@@ -138,9 +130,9 @@ impl Checker {
             && proposal.honest_endorsers.len() + self.byzantine.len() == self.quorum_size
         {
             tracing::info!(root = ?proposal.root, "a quorum has endorsed");
-            for (header, digest) in &proposal.headers {
+            for (header, _) in &proposal.headers {
                 let is_honest = !self.byzantine.contains(header.payer);
-                self.chains.certify_header(header, &self.batches[digest], is_honest)?;
+                self.chains.certify_header(header, is_honest)?;
                 self.chains.check_solvency(header.payer, ledger)?;
             }
         }
@@ -164,6 +156,13 @@ impl Checker {
 
     /// Checks the ledger after a block against the certified chains.
     pub fn check_ledger(&mut self, view: &LedgerView, accepted: &Cut) -> Outcome {
+        for payer in self.committee.members() {
+            if let Some(entry) =
+                accepted.get_entry(payer).filter(|entry| entry.head.header().is_seal())
+            {
+                self.chains.apply_seal(&entry, self.is_honest(payer))?;
+            }
+        }
         self.chains.check_cut(accepted, view, "the ledger")?;
         require!(!view.is_halted, ConflictingCertificates, "the ledger has halted");
         let settled_flows = self.chains.compute_settled_flows(view);

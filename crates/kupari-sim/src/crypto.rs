@@ -5,9 +5,11 @@
 //! signature. By convention only a [`RecordingSigner`] does, so the checker sees every one.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
-use kupari_types::crypto::{Endorsement, EndorsementKey, PublicKey, Signature, Signer, Verifier};
+use kupari_types::crypto::{
+    Endorsement, EndorsementKey, PublicKey, SecretKeys, Signature, Signer, Verifier,
+};
 use kupari_types::{Digest, MemberId, MemberRecord, MemberSet};
 
 /// One use of a member's key.
@@ -49,6 +51,13 @@ fn decode_tag(endorsement: &Endorsement) -> Option<u64> {
 /// Returns a well-formed but invalid share. Two shares with opposite `offset`s have a valid sum.
 pub(crate) fn shift_endorsement(endorsement: &Endorsement, offset: i64) -> Endorsement {
     Endorsement(encode_tag(decode_tag(endorsement).unwrap_or(0).wrapping_add_signed(offset)))
+}
+
+/// Returns the ledger's keys, which are real: it signs only once per seal.
+pub(crate) fn get_ledger_keys() -> Arc<SecretKeys> {
+    static KEYS: LazyLock<Arc<SecretKeys>> =
+        LazyLock::new(|| Arc::new(SecretKeys::from_seed(&[0; 32])));
+    KEYS.clone()
 }
 
 /// Returns a genesis record whose keys are distinct placeholders.

@@ -291,6 +291,7 @@ impl Simulation {
                 self.handle_response(group, call, result)?;
             }
             Effect::SubmitTransaction(transaction) => self.send_transaction(id.host, transaction),
+            Effect::QueryLedgerHeight { nonce } => self.send_ledger_height(id.host, nonce),
             Effect::FetchLedgerHeads(head_indexes) => {
                 self.report.increment("fetch of the ledger's heads");
                 self.send_ledger_update(id.host, &head_indexes);

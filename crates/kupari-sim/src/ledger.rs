@@ -7,12 +7,12 @@ use kupari_contract::{AdmissionError, Contract, MemoryLedger};
 use kupari_protocol::Input;
 use kupari_types::ledger::api::Outcome as TransactionOutcome;
 use kupari_types::ledger::{
-    AcceptedHeads, LedgerUpdate, LedgerView, SignedTransaction, Transaction,
+    AcceptedHeads, HeightAnswer, LedgerUpdate, LedgerView, SignedTransaction, Transaction,
 };
 use kupari_types::{Committee, Digest, MemberId};
 use rand::RngExt;
 
-use crate::crypto::RecordingSigner;
+use crate::crypto::{RecordingSigner, get_ledger_keys};
 use crate::host::HostId;
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{Event, START_UNIX_MS, Simulation};
@@ -34,7 +34,7 @@ impl Ledger {
     pub fn new(committee: &Arc<Committee>) -> Self {
         let mut view = LedgerView::from_genesis(committee);
         view.accounts.iter_mut().for_each(|account| account.wallet = OPENING_WALLET);
-        let contract = Contract::from_view(committee.clone(), &view, Vec::new());
+        let contract = Contract::from_view(committee.clone(), get_ledger_keys(), &view, Vec::new());
         Self {
             server: MemoryLedger::from_contract(committee.clone(), contract),
             is_down: false,
@@ -92,6 +92,17 @@ impl Simulation {
         }
     }
 
+    pub fn send_ledger_height(&mut self, host: HostId, nonce: u64) {
+        if let Some(process) = &self.hosts[host].process
+            && self.ledger.is_reachable(host)
+        {
+            let input =
+                Input::LedgerHeight(HeightAnswer { nonce, height: self.ledger.view().height });
+            let event = Event::Deliver(process.id, input.into());
+            self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
+        }
+    }
+
     pub fn send_transaction(&mut self, host: HostId, transaction: Transaction) {
         if self.ledger.is_reachable(host)
             && !self.rng.random_bool(self.network.config.loss_probability)
@@ -119,9 +130,15 @@ impl Simulation {
         if self.ledger.is_down {
             return Ok(());
         }
+        if let Transaction::SubmitLocks { batches, .. } = &signed.transaction {
+            self.checker.chains.observe_batches(batches);
+        }
         let is_honest = signed.sender().is_some_and(|sender| self.checker.is_honest(sender));
-        // A `Reconfigure` may lose its compare-and-swap.
-        let must_succeed = !matches!(signed.transaction, Transaction::Reconfigure { .. });
+        // A `Reconfigure` may lose its compare-and-swap, and a `RequestSeal` may be too early.
+        let must_succeed = !matches!(
+            signed.transaction,
+            Transaction::Reconfigure { .. } | Transaction::RequestSeal { .. }
+        );
         match self.ledger.server.submit_transaction(signed) {
             Ok(status) if is_honest && must_succeed => {
                 self.ledger.honest_submissions.insert(status.id);

@@ -21,7 +21,7 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::workload::{Finality, Payment, Workload};
-use crate::crypto::RecordingSigner;
+use crate::crypto::{RecordingSigner, get_ledger_keys};
 use crate::links::{LinkOutput, Links, NetworkShape};
 use crate::queue::EventQueue;
 use crate::simulation::{START_UNIX_MS, create_committee};
@@ -97,7 +97,7 @@ impl LoadSimulation {
             rewriter: None,
             members: committee.members().map(create_member).collect(),
             links: Links::new(shape, &Vec::from_iter(0..member_count), rng.random()),
-            ledger: MemoryLedger::new(committee),
+            ledger: MemoryLedger::new(committee, get_ledger_keys()),
             block_interval_ms: config.parameters.block_interval_ms,
             workload: Workload::new(member_count, rng.random()),
             delayed_inputs: EventQueue::new(),

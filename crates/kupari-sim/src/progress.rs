@@ -32,7 +32,6 @@ impl Simulation {
             self.groups[payer.index()].client.add_payment(payee, 1);
         }
         let check_all = |simulation: &mut Self| {
-            simulation.fund_stranded_batches();
             honest_members.iter().try_for_each(|&member| {
                 simulation.check_finished(member)?;
                 simulation.check_cut_is_settled(member)
@@ -76,21 +75,6 @@ impl Simulation {
         Ok(())
     }
 
-    /// Makes one more deposit for an honest closed account whose reserved batch has lost its funds.
-    fn fund_stranded_batches(&mut self) {
-        let view = self.ledger.view().clone();
-        for member in self.iter_honest_members().collect::<Vec<_>>() {
-            let account = view.get_account(member);
-            let limit = account.compute_outflow_limit(self.checker.chains.cut().get_inflow(member));
-            if account.status == AccountStatus::Closed
-                && account.reservations.iter().any(|reservation| reservation.outflow > limit)
-            {
-                let deposit = Transaction::Deposit { id: Digest([1; 32]), amount: FINAL_DEPOSIT };
-                self.submit_as_member(member, deposit);
-            }
-        }
-    }
-
     fn count_byzantine_payments(&self) -> usize {
         let payers = self.committee.members().filter(|&payer| !self.checker.is_honest(payer));
         payers.map(|payer| self.checker.chains.get_payments(payer).len()).sum()
@@ -125,8 +109,7 @@ impl Simulation {
                 && !self.checker.is_honest(payment.request.payee)
         };
         let withheld_count = client.payments.iter().filter(|it| is_withheld(it)).count();
-        let is_blocked = self.are_locks_split(member)
-            || withheld_count >= self.config.tuning.max_queued_payments;
+        let is_blocked = withheld_count >= self.config.tuning.max_queued_payments;
         for (index, payment) in client.payments.iter().enumerate().filter(|_| !is_blocked) {
             require!(
                 payment.is_finished() || is_withheld(payment),
@@ -142,32 +125,11 @@ impl Simulation {
         let account = view.get_account(member);
         require!(
             account.status == AccountStatus::Active
-                || is_blocked && account.status == AccountStatus::Closed
                 || (account.status, account.settled) == (AccountStatus::Closed, 0),
             Progress,
             "member {member} has not got its funds out: {account:?}"
         );
         Ok(())
-    }
-
-    /// Returns whether `payer` was rolled back, honest members hold locks on it, and no locked header
-    /// can reach a quorum of them.
-    fn are_locks_split(&self, payer: MemberId) -> bool {
-        if self.checker.is_intact(payer) {
-            return false;
-        }
-        let states: Vec<_> = self.iter_honest_members().map(|it| self.get_state(it)).collect();
-        let locks: Vec<_> = states.iter().filter_map(|state| state.get_lock(payer)).collect();
-        !locks.is_empty()
-            && locks.iter().all(|candidate| {
-                let supporters = states.iter().filter(|state| {
-                    !state.is_lock_contested(payer)
-                        && state
-                            .get_lock(payer)
-                            .is_none_or(|lock| lock.digest() == candidate.digest())
-                });
-                supporters.count() < self.committee.quorum_size()
-            })
     }
 
     fn get_state(&self, member: MemberId) -> &MemberState {
@@ -196,12 +158,8 @@ impl Simulation {
     fn check_payer_is_settled(&self, member: MemberId, payer: MemberId) -> Outcome {
         let (group, chains) = (&self.groups[member.index()], &self.checker.chains);
         let cut = self.get_state(member).cut();
-        // With split locks, the Byzantine members' endorsements can certify one header that nobody applies.
-        let has_hidden_head = self.are_locks_split(payer)
-            && cut.get_index(payer) + 1 == chains.cut().get_index(payer);
         require!(
             !self.checker.is_honest(payer)
-                || has_hidden_head
                 || cut.get_outflow(payer) == chains.cut().get_outflow(payer),
             Progress,
             "member {member} lacks certified payments of {payer}"

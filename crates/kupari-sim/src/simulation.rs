@@ -4,7 +4,6 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use kupari_protocol::Input;
-use kupari_types::crypto::PublicKey;
 use kupari_types::ledger::SignedTransaction;
 use kupari_types::{Committee, Currency, Genesis, MemberId};
 use rand::{RngExt, SeedableRng};
@@ -12,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use crate::byzantine::{Adversary, Behavior};
 use crate::checker::Checker;
 use crate::client::Client;
-use crate::crypto::{SimulatedVerifier, create_member_record};
+use crate::crypto::{SimulatedVerifier, create_member_record, get_ledger_keys};
 use crate::faults::Repair;
 use crate::host::{Host, HostId, ProcessId};
 use crate::ledger::Ledger;
@@ -93,7 +92,7 @@ pub(crate) fn create_committee(config: &Config) -> Arc<Committee> {
         format_version: Genesis::FORMAT_VERSION,
         name: format!("simulation-{}", config.seed),
         currency: Currency::DEFAULT,
-        ledger_key: PublicKey([0; 32]),
+        ledger_key: get_ledger_keys().get_public_key(),
         issuer_key: None,
         parameters: config.parameters,
         members: members.map(|(id, it)| create_member_record(id, it.deposit, BOND)).collect(),

@@ -15,7 +15,7 @@ const COMMITTEE_ID: u64 = 0;
 
 /// Takes the place of the length of a signer bitmap in a certificate of the ledger.
 const LEDGER_MARKER: [u8; 4] = [0xff; 4];
-/// Takes the place of the payer's signature in the head of a seal, which only the ledger signs.
+/// Takes the place of the payer's signature in a head that the ledger certifies.
 const NO_SIGNATURE: Signature = Signature([0; 64]);
 
 /// A quorum's endorsements of one bundle, or the ledger's signature of the outcome of a seal.
@@ -196,16 +196,16 @@ impl Head {
         Self { certified, signature: NO_SIGNATURE }
     }
 
-    /// Returns `signed` with the ledger's certificate, if this is a seal that follows it.
-    pub fn certify_previous(&self, signed: &SignedHeader) -> Option<Self> {
+    /// Returns `header` with the ledger's certificate, if this is a seal that follows it.
+    pub fn certify_previous(&self, header: &Header) -> Option<Self> {
         let seal = self.header();
-        (seal.is_seal() && seal.previous == signed.header.compute_digest()).then(|| Self {
+        (seal.is_seal() && seal.previous == header.compute_digest()).then(|| Self {
             certified: CertifiedHeader {
-                header: signed.header.clone(),
+                header: header.clone(),
                 certificate: self.certified.certificate.clone(),
                 proof: build_seal_tree(seal).create_proof(1),
             },
-            signature: signed.signature,
+            signature: NO_SIGNATURE,
         })
     }
 
@@ -305,11 +305,12 @@ impl CertificateVerifier {
         for (certified, signature) in headers {
             let message =
                 Header::get_signed_message(&self.committee, &certified.check_inclusion()?);
-            if !certified.header.is_seal() {
-                items.push((certified.header.payer, message, signature));
-            } else if certified.certificate.ledger_signature.is_none() || signature != NO_SIGNATURE
-            {
-                return Err(CertificateError::InvalidLedgerSignature);
+            match certified.certificate.ledger_signature {
+                None if !certified.header.is_seal() => {
+                    items.push((certified.header.payer, message, signature));
+                }
+                Some(_) if signature == NO_SIGNATURE => {}
+                _ => return Err(CertificateError::InvalidLedgerSignature),
             }
             certificates.push(certified.certificate.as_ref());
         }

@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use crate::header::get_first_index;
 use crate::{
-    Batch, BatchError, Digest, Header, HeaderBody, MAX_BATCH_PAYMENTS, MemberId, PaymentList,
-    Totals, get_generation,
+    Batch, BatchError, Digest, Generation, Header, HeaderBody, MAX_BATCH_PAYMENTS, MemberId,
+    PaymentList, Totals,
 };
 
 /// The most headers that an endorser locks above a payer's certified head.
@@ -67,8 +67,8 @@ impl<'a> ChainTip<'a> {
         self.create_header(0, self.totals.compute_digest(), HeaderBody::Empty)
     }
 
-    /// Returns the header with which the block at `block_height` starts the next generation.
-    pub fn create_seal_header(&self, block_height: u64) -> Header {
+    /// Returns the header with which the block at `block_height` starts `generation`.
+    pub fn create_seal_header(&self, generation: Generation, block_height: u64) -> Header {
         let (previous, previous_index) = match self.header {
             Some(&Header { previous, body: HeaderBody::Seal { previous_index }, .. }) => {
                 (previous, previous_index)
@@ -77,7 +77,7 @@ impl<'a> ChainTip<'a> {
         };
         let body = HeaderBody::Seal { previous_index };
         let header = self.create_header(SEAL_SEQUENCE_COUNT, self.totals.compute_digest(), body);
-        let index = get_first_index(get_generation(self.index()) + 1);
+        let index = get_first_index(generation);
         Header { index, previous, session: None, block_height, ..header }
     }
 

@@ -27,6 +27,8 @@ pub enum CutError {
     UnknownPayer(MemberId),
     #[error("totals of payer {0} do not match its head")]
     InvalidTotals(MemberId),
+    #[error("head of payer {0} was executed by a seal, which replaces it")]
+    SealedHead(MemberId),
     #[error("head of payer {0}: {1}")]
     InvalidHead(MemberId, CertificateError),
 }
@@ -52,6 +54,9 @@ impl CutEntry {
             || self.totals.compute_outflow() != header.outflow
         {
             return Err(CutError::InvalidTotals(header.payer));
+        }
+        if self.head.is_from_ledger() && !header.is_seal() {
+            return Err(CutError::SealedHead(header.payer));
         }
         verifier.verify_head(&self.head).map_err(|error| CutError::InvalidHead(header.payer, error))
     }

@@ -11,6 +11,8 @@ pub mod v1;
 mod view;
 mod writer_record;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::credential::Credential;
@@ -26,7 +28,7 @@ pub use self::signed::{
 pub use self::update::{AcceptedHeads, LedgerUpdate, SignedView, UpdateAnswer, UpdateQuery};
 pub use self::view::{BlockStamp, LedgerView};
 pub use self::writer_record::{ClaimKind, WriterRecord};
-use crate::{CutEntry, Digest, Header, MemberId, SignedHeader};
+use crate::{Batch, CutEntry, Digest, Generation, Header, MemberId, MemberSet, SignedHeader};
 
 /// The index of a node among its member's nodes: 0, 1 or 2.
 pub type ReplicaId = u8;
@@ -54,9 +56,9 @@ pub struct SoleWriter {
 pub enum AccountStatus {
     /// The member may pay.
     Active,
-    /// The closing window runs. Only skips and reserved headers are endorsed.
+    /// The last seal is under way.
     Closing,
-    /// The closing window has ended, and funds beyond the reserve are released.
+    /// The last seal has ended, and funds beyond the reserve are released.
     Closed,
 }
 
@@ -90,23 +92,54 @@ pub struct AccountView {
     pub accepted_outflow: u128,
     /// The member's payments below this sequence number are in the matured cut.
     pub settled_next_sequence: u64,
-    /// The block that ends the closing window, unless the account is active.
+    /// The block from which funds are released, unless the account is active. Until the seal ends,
+    /// it is the end of the closing window.
     pub closing_height: Option<u64>,
-    /// What the ledger holds back from release for the header after the accepted head: one at most.
-    pub reservations: Vec<Reservation>,
+    /// The number of seals that have started. Members endorse only headers of this generation.
+    pub generation: Generation,
+    /// The seal that is under way.
+    pub seal: Option<SealView>,
+    /// What the ledger holds back from release, because a seal has found a fork.
+    pub reservation: Option<Reservation>,
     /// The member's node set.
     pub node_set: NodeSet,
     /// The latest record for which a two-node member needed the ledger. Its witnesses may hold a higher one.
     pub writer_record: WriterRecord,
 }
 
-/// A signed header of a closing payer that may have a certificate which the ledger has not seen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// What the ledger has collected for a seal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealView {
+    /// The block that started the seal.
+    pub start_height: u64,
+    /// The members that have reported.
+    pub reporters: MemberSet,
+    /// The digests of the headers above the accepted head that the seal would execute.
+    pub candidates: Vec<Digest>,
+    /// The largest outflow that the accepted cut funds.
+    pub outflow_limit: u128,
+}
+
+/// Bounds the branches of a fork, one of which may have a certificate that the ledger has not seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reservation {
-    /// The index of the header. The reservation lasts until the accepted head reaches it.
+    /// The largest index.
     pub index: u64,
-    /// The outflow of the header.
+    /// The largest outflow.
     pub outflow: u128,
+}
+
+impl Reservation {
+    /// Returns whether `header` is within the bounds.
+    pub fn covers(&self, header: &Header) -> bool {
+        header.index <= self.index && header.outflow <= self.outflow
+    }
+
+    /// Raises the bounds to cover `header`.
+    pub fn extend(&mut self, header: &Header) {
+        (self.index, self.outflow) =
+            (self.index.max(header.index), self.outflow.max(header.outflow));
+    }
 }
 
 /// The kind of a [`WalletTransfer`]. Each kind has its own ids.
@@ -134,21 +167,13 @@ pub struct WalletTransfer {
 }
 
 impl AccountView {
-    /// Returns whether the ledger holds back enough to pay `header` for as long as it could still
-    /// be submitted.
-    pub fn is_reserved(&self, header: &Header) -> bool {
-        self.reservations.iter().any(|it| it.index >= header.index && it.outflow >= header.outflow)
-    }
-
-    /// Returns whether a member may endorse `header` of this account, funds aside.
-    ///
-    /// An index that the ledger has accepted needs no reserve: it has a certificate, so no other
-    /// header there can get one. Members that never saw that certificate must be able to make another.
-    pub fn permits_endorsement(&self, header: &Header) -> bool {
-        self.status == AccountStatus::Active
-            || header.is_skip()
-            || header.index <= self.accepted_index
-            || self.is_reserved(header)
+    /// Returns whether a seal would execute `header`, or has reserved the funds for it.
+    pub fn has_candidate(&self, header: &Header) -> bool {
+        self.reservation.is_some_and(|reservation| reservation.covers(header))
+            || self
+                .seal
+                .as_ref()
+                .is_some_and(|seal| seal.candidates.contains(&header.compute_digest()))
     }
 
     /// Returns the largest solvent outflow for a member that has received `inflow`.
@@ -164,7 +189,7 @@ pub enum Transaction {
     SubmitCheckpoint {
         /// The heads and totals, in payer order.
         entries: Vec<CutEntry>,
-        /// The sender's locks on closing payers, in payer order. They raise the reserves.
+        /// Must be empty. Only blocks of format version 1 have locks here.
         locks: Vec<SignedHeader>,
     },
     /// Slashes a Byzantine member.
@@ -199,4 +224,21 @@ pub enum Transaction {
         /// A higher record.
         record: WriterRecord,
     },
+    /// Starts sealing the sender's chain, after which the sender pays again.
+    RequestSeal {
+        /// The generation to seal. Makes a repeat harmless.
+        generation: Generation,
+    },
+    /// Gives a seal that is under way what a member holds of that chain.
+    SubmitLocks {
+        /// The owner of the chain.
+        payer: MemberId,
+        /// Its head, if that is ahead of the accepted cut and needs no other payer's.
+        head: Option<CutEntry>,
+        /// The chain of locked batches above the member's head.
+        batches: Vec<Arc<Batch>>,
+    },
+    /// States, for each payer in order, that the sender endorses no header below this generation
+    /// any more, and that the ledger has its head and its locks.
+    ReportSeals(Vec<(MemberId, Generation)>),
 }

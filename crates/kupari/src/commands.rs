@@ -14,6 +14,7 @@ mod confirm;
 mod demo;
 mod deposit;
 mod devnet;
+mod end_abstention;
 mod fault_test;
 mod genesis;
 mod keys;
@@ -100,6 +101,8 @@ pub enum Command {
     Restore(restore::Args),
     /// Resume payments after a loss of all disks left some payments to a payee unrecovered.
     Reconcile(reconcile::Args),
+    /// Endorse again at once after a rollback, because too few other members do.
+    EndAbstention(end_abstention::Args),
 }
 
 impl Command {
@@ -134,6 +137,7 @@ impl Command {
             Self::Backup(args) => backup::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Restore(args) => restore::run(args),
+            Self::EndAbstention(args) => end_abstention::run(args),
             Self::Reconcile(args) => reconcile::run(args),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kupari_node::Setup;
 use kupari_protocol::api::{FundsPolicy, PaymentOptions, PaymentRequest, Request};
-use kupari_protocol::message::{Bundle, CutRequest, CutScope, Direction, ReceiptQuery, Summary};
+use kupari_protocol::message::{Bundle, CutRequest, CutScope, Direction, ReceiptQuery};
 use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
 use kupari_sim::Behavior;
 use kupari_types::{Batch, Cut, Digest, MemberId, MemberSet, PaymentList, Remittance, Time};
@@ -190,15 +190,16 @@ impl Attacker {
     /// Sends a small request with a large or costly answer to a member that payers depend on.
     fn send_request(&self, now: Time, links: &mut Links) {
         let member_count = self.ranking.len();
-        let summary = Summary { indexes: vec![0; member_count], locks: vec![None; member_count] };
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let batch = links.observations.batches.choose(&mut links.rng).cloned();
         let request = match links.rng.random_range(0..5) {
             0 => PeerMessage::CutRequest(CutRequest {
-                indexes: summary.indexes,
+                indexes: vec![0; member_count],
                 scope: CutScope::Full,
             }),
-            1 => PeerMessage::LockQuery { nonce: links.rng.random(), summary },
+            1 => {
+                PeerMessage::LockQuery { nonce: links.rng.random(), indexes: vec![0; member_count] }
+            }
             2 => PeerMessage::ReceiptQuery(query),
             3 => PeerMessage::Probe,
             _ => batch.map_or(PeerMessage::Probe, PeerMessage::Submit),

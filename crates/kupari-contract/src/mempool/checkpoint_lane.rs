@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use kupari_types::ledger::{LedgerView, Transaction};
-use kupari_types::{Committee, CutEntry, Digest, MemberId};
+use kupari_types::{Committee, CutEntry, Digest, MAX_LOCKED_HEADERS, MemberId};
 
 use crate::limits::{
     CHECKPOINT_LANE_BYTES, CHECKPOINT_LANE_WORK, HEAD_WORK, QUEUED_CHECKPOINTS_PER_MEMBER,
@@ -88,11 +88,12 @@ impl CheckpointLane {
 
 /// Bounds the work of executing `checkpoint` after `view`, whether or not it is valid.
 fn estimate_work(checkpoint: &AuthenticatedTransaction, view: &LedgerView) -> usize {
-    let Transaction::SubmitCheckpoint { entries, locks } = &checkpoint.signed.transaction else {
-        return 0;
+    let Transaction::SubmitCheckpoint { entries, .. } = &checkpoint.signed.transaction else {
+        // It has overflowed from the seal lane, and has at most one head.
+        return HEAD_WORK + MAX_LOCKED_HEADERS;
     };
     let is_ahead = |entry: &&CutEntry| {
         entry.head.header().index > view.get_account(entry.payer()).accepted_index
     };
-    entries.iter().filter(is_ahead).count() * HEAD_WORK + locks.len()
+    entries.iter().filter(is_ahead).count() * HEAD_WORK
 }

@@ -17,8 +17,8 @@ fn cuts_mature_in_order_each_after_its_own_window() {
     let mut fixture = Fixture::new(4);
     let first = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
     let second = fixture.extend_cut(&first, &[(PAYER, PAYEE, 10)]);
-    fixture.assert_applied(PAYER, fixture.create_checkpoint(&first, &[]));
-    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&second, &[]));
+    fixture.assert_applied(PAYER, fixture.create_checkpoint(&first));
+    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&second));
     fixture.produce_blocks(CHALLENGE_WINDOW - 2);
     for (settled, next_sequence) in [(1_000, 1), (900, 2), (890, 3)] {
         let account = fixture.get_account(PAYER);
@@ -32,7 +32,7 @@ fn stale_checkpoint_neither_lowers_credit_nor_slashes_its_sender() {
     let mut fixture = Fixture::new(4);
     let stale = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
     fixture.settle_cut(&fixture.extend_cut(&stale, &[(PAYER, PAYEE, 10)]));
-    fixture.assert_redundant(PAYER, fixture.create_checkpoint(&stale, &[]));
+    fixture.assert_redundant(PAYER, fixture.create_checkpoint(&stale));
     fixture.produce_blocks(CHALLENGE_WINDOW);
     assert_eq!(fixture.get_settled_balances(), [890, 1_110, 1_000, 1_000]);
     assert!(!fixture.get_account(PAYER).is_slashed);
@@ -69,7 +69,7 @@ fn cyclic_cut_is_accepted_whole_and_rejected_in_part() {
 fn withdrawal_is_paid_once_when_its_cut_matures() {
     let mut fixture = Fixture::new(4);
     let cut = fixture.create_cut(&[(PAYER, fixture.network.committee.ledger_payee(), 300)]);
-    fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut, &[]));
+    fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut));
     fixture.produce_blocks(CHALLENGE_WINDOW - 1);
     assert_eq!(fixture.get_account(PAYER).withdrawn, 0);
     fixture.settle_cut(&cut);
@@ -119,11 +119,20 @@ fn repeated_or_unknown_payer_is_refused() {
     let entry = fixture.create_cut(&[(PAYER, PAYEE, 5)]).get_entry(PAYER).unwrap();
     let mut unknown = entry.clone();
     Arc::make_mut(&mut unknown.head).certified.header.payer = MemberId(4);
-    let locks = vec![unknown.head.to_signed()];
+    for malformed in [
+        Transaction::SubmitCheckpoint { entries: Vec::new(), locks: vec![entry.head.to_signed()] },
+        Transaction::SubmitLocks { payer: MemberId(4), head: None, batches: Vec::new() },
+        Transaction::SubmitLocks { payer: PAYER, head: Some(unknown.clone()), batches: Vec::new() },
+    ] {
+        assert_eq!(
+            fixture.submit_transaction(PAYER, malformed),
+            Err(AdmissionError::MalformedLocks)
+        );
+    }
     let checkpoints = [
         create_partial_checkpoint([entry.clone(), entry]),
         create_partial_checkpoint([unknown]),
-        Transaction::SubmitCheckpoint { entries: Vec::new(), locks },
+        Transaction::ReportSeals(vec![(MemberId(4), 1)]),
     ];
     for checkpoint in checkpoints {
         assert_eq!(

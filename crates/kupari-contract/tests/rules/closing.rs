@@ -1,7 +1,7 @@
 //! Closing, against a payer whose last certificate only its offline payee has seen.
 
 use kupari_types::ledger::{AccountStatus, Transaction};
-use kupari_types::{Cut, Header, SignedHeader};
+use kupari_types::{Batch, Cut, Header};
 
 use crate::fixture::*;
 
@@ -11,7 +11,7 @@ struct Scenario {
     /// What the endorsers have applied.
     public: Cut,
     /// The endorsers' lock.
-    lock: SignedHeader,
+    lock: Batch,
     /// `public` with the certificate of `lock`.
     hidden: Cut,
 }
@@ -23,7 +23,8 @@ impl Scenario {
         let public = fixture.create_cut(&[(ACCOMPLICE, PAYER, inflow), (PAYER, PAYEE, 100)]);
         let hidden = fixture.extend_cut(&public, &[(PAYER, PAYEE, hidden_amount)]);
         fixture.assert_applied(PAYER, Transaction::CloseAccount);
-        Self { lock: hidden.get_head(PAYER).unwrap().to_signed(), fixture, public, hidden }
+        let lock = fixture.network.create_batch(&public, PAYER, &[(PAYEE, hidden_amount)]);
+        Self { lock, fixture, public, hidden }
     }
 
     fn wait_for_last_block(&mut self) {
@@ -32,16 +33,19 @@ impl Scenario {
     }
 
     fn queue_honest_report(&mut self) {
-        let report = self.fixture.create_checkpoint(&self.public, std::slice::from_ref(&self.lock));
+        let report = self.fixture.create_checkpoint(&self.public);
         self.fixture.submit_transaction(ENDORSER, report).unwrap();
+        self.fixture
+            .submit_transaction(ENDORSER, create_locks(std::slice::from_ref(&self.lock)))
+            .unwrap();
     }
 
     /// Queues a lock by `PAYER` that differs from the true one by `modify`.
     fn queue_false_lock(&mut self, modify: impl FnOnce(&mut Header)) {
-        let (network, mut header) = (&self.fixture.network, self.lock.header.clone());
+        let mut header = self.lock.header().clone();
         modify(&mut header);
-        let locks = vec![header.sign(&network.committee, network.keys[PAYER.index()].as_ref())];
-        let transaction = Transaction::SubmitCheckpoint { entries: Vec::new(), locks };
+        let signed = self.fixture.network.sign_batch(header).signed().clone();
+        let transaction = create_locks(&[Batch::new(signed, self.lock.payments().clone())]);
         self.fixture.submit_transaction(PAYER, transaction).unwrap();
     }
 
@@ -84,7 +88,11 @@ fn released_funds_cannot_be_spent_again() {
     fixture.assert_applied(PAYER, Transaction::CloseAccount);
     fixture.produce_blocks(CLOSING_WINDOW);
     let cut = fixture.create_cut(&[(PAYER, ACCOMPLICE, 1)]);
-    fixture.assert_rejected(PAYER, fixture.create_checkpoint(&cut, &[]), "insolvent");
+    fixture.assert_redundant(PAYER, fixture.create_checkpoint(&cut));
+    let mut cut = fixture.ledger.contract().accepted_cut().clone();
+    fixture.network.pay(&mut cut, PAYER, &[]);
+    fixture.network.pay(&mut cut, PAYER, &[(ACCOMPLICE, 1)]);
+    fixture.assert_rejected(PAYER, fixture.create_checkpoint(&cut), "insolvent");
 }
 
 #[test]
@@ -94,7 +102,7 @@ fn report_in_the_last_block_is_in_time() {
     scenario.queue_honest_report();
     scenario.fixture.produce_block();
     assert_eq!(scenario.fixture.get_account(PAYER).withdrawn, 400);
-    assert!(scenario.fixture.get_account(PAYER).is_reserved(&scenario.lock.header));
+    assert_eq!(scenario.fixture.get_account(PAYER).accepted_outflow, 600);
     scenario.assert_payee_is_paid(600, 401);
 }
 
@@ -109,12 +117,12 @@ fn header_that_moves_a_total_to_an_accomplice_is_never_executed() {
         (header.totals_digest, header.outflow) = (totals_digest, outflow)
     });
     scenario.fixture.produce_blocks(2 * CLOSING_WINDOW);
-    assert_eq!(scenario.fixture.get_settled_balances()[..3], [600, 1_100, 999]);
+    assert_eq!(scenario.fixture.get_settled_balances()[..3], [0, 1_600, 999]);
     scenario.assert_payee_is_paid(600, 401);
 }
 
 #[test]
-fn fork_or_decoy_in_the_last_block_does_not_lower_the_reserve() {
+fn fork_or_decoy_in_the_last_block_does_not_replace_the_lock() {
     for index in [2, 3, 4, u64::MAX] {
         for is_report_early in [false, true] {
             let mut scenario = Scenario::new(1, 500);
@@ -131,20 +139,20 @@ fn fork_or_decoy_in_the_last_block_does_not_lower_the_reserve() {
 }
 
 #[test]
-fn huge_unfunded_header_holds_back_only_its_signers_funds() {
+fn huge_unfunded_header_holds_back_no_funds() {
     let mut scenario = Scenario::new(1, 500);
     scenario.queue_honest_report();
     scenario.fixture.produce_block();
     scenario.queue_false_lock(|header| header.outflow = u128::MAX);
     scenario.fixture.produce_blocks(2 * CLOSING_WINDOW);
-    assert_eq!(scenario.fixture.get_account(PAYER).withdrawn, 0);
+    assert_eq!(scenario.fixture.get_account(PAYER).withdrawn, 401);
     let others = scenario.fixture.extend_cut(&scenario.public, &[(ENDORSER, ACCOMPLICE, 9)]);
     scenario.fixture.settle_cut(&others);
     scenario.assert_payee_is_paid(600, 401);
 }
 
 #[test]
-fn inflow_that_settles_late_stays_reserved_for_the_hidden_certificate() {
+fn inflow_that_settles_late_funds_the_hidden_certificate() {
     let mut scenario = Scenario::new(800, 1_600);
     scenario.wait_for_last_block();
     scenario.queue_honest_report();
@@ -156,21 +164,13 @@ fn inflow_that_settles_late_stays_reserved_for_the_hidden_certificate() {
 }
 
 #[test]
-fn certified_skip_frees_the_reserve_of_its_index() {
+fn lock_without_its_payers_signature_is_not_executed_and_blocks_no_cut() {
     let mut scenario = Scenario::new(1, 500);
+    let mut signed = scenario.lock.signed().clone();
+    signed.signature.0[0] ^= 1;
+    scenario.lock = Batch::new(signed, scenario.lock.payments().clone());
     scenario.queue_honest_report();
     scenario.fixture.produce_blocks(CLOSING_WINDOW);
-    scenario.hidden = scenario.public.clone();
-    scenario.fixture.network.pay(&mut scenario.hidden, PAYER, &[]);
-    scenario.assert_payee_is_paid(100, 901);
-}
-
-#[test]
-fn lock_without_its_payers_signature_reserves_nothing_and_blocks_no_cut() {
-    let mut scenario = Scenario::new(1, 500);
-    scenario.lock.header.outflow += 1;
-    scenario.queue_honest_report();
-    scenario.fixture.produce_block();
     let account = scenario.fixture.get_account(PAYER);
-    assert_eq!((account.accepted_outflow, account.reservations.len()), (100, 0));
+    assert_eq!((account.status, account.accepted_outflow), (AccountStatus::Closed, 100));
 }

@@ -31,10 +31,23 @@ pub fn create_credit(id: u64, member: MemberId, amount: u64) -> Transaction {
     Transaction::Credit { id: create_id(id), member, amount }
 }
 
+/// Returns the transaction that submits the chain `batches` without a head.
+pub fn create_locks(batches: &[Batch]) -> Transaction {
+    let payer = batches[0].header().payer;
+    Transaction::SubmitLocks {
+        payer,
+        head: None,
+        batches: batches.iter().cloned().map(Into::into).collect(),
+    }
+}
+
 impl Fixture {
     pub fn new(member_count: usize) -> Self {
         let network = TestNetwork::new(member_count, DEPOSIT);
-        Self { ledger: MemoryLedger::new(network.committee.clone()), network }
+        Self {
+            ledger: MemoryLedger::new(network.committee.clone(), network.ledger_keys.clone()),
+            network,
+        }
     }
 
     /// Returns the cut after one certified batch for each `(payer, payee, amount)`.
@@ -65,9 +78,9 @@ impl Fixture {
         cut.apply_batch(batch, self.network.certify(batch, signers));
     }
 
-    pub fn create_checkpoint(&self, cut: &Cut, locks: &[SignedHeader]) -> Transaction {
+    pub fn create_checkpoint(&self, cut: &Cut) -> Transaction {
         let entries = self.network.committee.members().filter_map(|payer| cut.get_entry(payer));
-        Transaction::SubmitCheckpoint { entries: entries.collect(), locks: locks.to_vec() }
+        Transaction::SubmitCheckpoint { entries: entries.collect(), locks: Vec::new() }
     }
 
     /// Returns a valid proof against `payer`. Each `variant` gives another one.
@@ -146,7 +159,7 @@ impl Fixture {
     /// Submits `cut` and waits until it has matured.
     #[track_caller]
     pub fn settle_cut(&mut self, cut: &Cut) {
-        let outcome = self.execute_transaction(PAYEE, self.create_checkpoint(cut, &[]));
+        let outcome = self.execute_transaction(PAYEE, self.create_checkpoint(cut));
         assert!(
             matches!(outcome, Outcome::Applied { .. } | Outcome::Redundant { .. }),
             "{outcome:?}"

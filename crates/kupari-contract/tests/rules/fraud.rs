@@ -59,7 +59,8 @@ fn contract_slashes_once_without_the_help_of_the_mempool() {
         let signed = fixture.sign_transaction(PAYEE, fixture.create_double_spend(PAYER, variant));
         AuthenticatedTransaction::new(committee, signed).unwrap()
     });
-    let executed = Contract::new(committee.clone()).execute_block(0, proofs.into());
+    let executed = Contract::new(committee.clone(), fixture.network.ledger_keys.clone())
+        .execute_block(0, proofs.into());
     assert_eq!(executed.block.transactions.len(), 1);
     assert_eq!((executed.view.get_account(PAYEE).rewarded, executed.view.forfeited), (100, 900));
 }
@@ -115,7 +116,7 @@ fn shrunk_totals_are_rejected_in_a_checkpoint_and_slash_as_a_proof() {
     let paid = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
     let forked = fixture.create_cut(&[(PAYER, ACCOMPLICE, 100), (PAYER, ACCOMPLICE, 1)]);
     fixture.settle_cut(&paid);
-    fixture.assert_rejected(PAYER, fixture.create_checkpoint(&forked, &[]), "smaller");
+    fixture.assert_rejected(PAYER, fixture.create_checkpoint(&forked), "smaller");
     let entries = [forked, paid].map(|cut| cut.get_entry(PAYER).unwrap());
     fixture.assert_applied(
         PAYEE,
@@ -130,7 +131,7 @@ fn conflicting_certificates_slash_all_who_signed_both_and_stop_payouts() {
     let mut fixture = Fixture::new(7);
     let cut = fixture.create_cut(&[(ACCOMPLICE, fixture.network.committee.ledger_payee(), 500)]);
     fixture.submit_transaction(ENDORSER, Transaction::CloseAccount).unwrap();
-    fixture.assert_applied(ACCOMPLICE, fixture.create_checkpoint(&cut, &[]));
+    fixture.assert_applied(ACCOMPLICE, fixture.create_checkpoint(&cut));
     let (left, right) = ([0, 1, 2, 3, 4].map(MemberId), [2, 3, 4, 5, 6].map(MemberId));
     let proof = fixture.create_conflicting_certificates([&left, &right]);
     fixture.assert_applied(PAYEE, proof.clone());

@@ -24,14 +24,12 @@ fn create_largest_checkpoint(fixture: &Fixture, template: &CutEntry, variant: u6
     let create_entry = |payer| {
         let mut head = (*template.head).clone();
         (head.certified.header.payer, head.certified.header.index) = (payer, 1_000 + variant);
-        head.certified.header.session = None;
         head.certified.proof.siblings = vec![Digest::default(); 16];
         Arc::make_mut(&mut head.certified.certificate).signers = committee.members().collect();
         CutEntry { head: Arc::new(head), totals: totals.clone() }
     };
     let entries: Vec<_> = committee.members().map(create_entry).collect();
-    let locks = entries.iter().map(|entry| entry.head.to_signed()).collect();
-    Transaction::SubmitCheckpoint { entries, locks }
+    Transaction::SubmitCheckpoint { entries, locks: Vec::new() }
 }
 
 #[test]
@@ -61,7 +59,7 @@ fn spam_from_99_members_delays_a_checkpoint_10_blocks_and_a_proof_none() {
     });
     assert_eq!(block_count, Some(Limits::new(300).get_inclusion_bound(99)));
     // Every spammer has had a turn, so a member that has not goes first.
-    fixture.assert_applied(MemberId(200), fixture.create_checkpoint(&cut, &[]));
+    fixture.assert_applied(MemberId(200), fixture.create_checkpoint(&cut));
 }
 
 #[test]
@@ -70,15 +68,15 @@ fn full_queue_makes_room_for_a_member_whose_turn_is_earlier() {
     let cut = fixture.create_cut(&[(PAYER, PAYEE, 5)]);
     let mut admitted_count = 0;
     for variant in 1..=3 {
-        let lock = fixture.sign_header(&cut, PAYER, PAYEE, variant);
+        let spam = fixture.create_checkpoint(&fixture.create_cut(&[(PAYEE, PAYER, variant)]));
         for spammer in (0..MEMBER_COUNT - 1).map(MemberId) {
-            let spam = Transaction::SubmitCheckpoint { entries: vec![], locks: vec![lock.clone()] };
-            admitted_count += usize::from(fixture.submit_transaction(spammer, spam).is_ok());
+            admitted_count +=
+                usize::from(fixture.submit_transaction(spammer, spam.clone()).is_ok());
         }
     }
     assert_eq!(admitted_count, Limits::new(300).max_queued_checkpoints);
     fixture
-        .submit_transaction(MemberId(MEMBER_COUNT - 1), fixture.create_checkpoint(&cut, &[]))
+        .submit_transaction(MemberId(MEMBER_COUNT - 1), fixture.create_checkpoint(&cut))
         .unwrap();
     assert_eq!(fixture.produce_block().statuses.len(), admitted_count);
     assert_eq!(fixture.get_account(PAYER).accepted_outflow, 5);
@@ -90,8 +88,7 @@ fn all_members_close_and_challenge_at_once_and_are_paid() {
     let cut = fixture.create_cut(&[(PAYER, PAYEE, 5)]);
     for member in fixture.network.committee.members() {
         let proof = fixture.create_double_spend(MemberId(member.0 % SPAMMER_COUNT), 0);
-        for transaction in [Transaction::CloseAccount, proof, fixture.create_checkpoint(&cut, &[])]
-        {
+        for transaction in [Transaction::CloseAccount, proof, fixture.create_checkpoint(&cut)] {
             fixture.submit_transaction(member, transaction).unwrap();
         }
     }
@@ -102,4 +99,39 @@ fn all_members_close_and_challenge_at_once_and_are_paid() {
     let accounts = &fixture.ledger.view().accounts;
     assert!(accounts.iter().all(|it| it.status == AccountStatus::Closed && it.settled == 0));
     assert_eq!((accounts[0].withdrawn, accounts[1].withdrawn), (995, 1_005));
+}
+
+/// The spammers fill every lane before the honest members submit, and seal their own chains too.
+#[test]
+fn seal_finishes_within_three_blocks_while_99_members_spam() {
+    let mut fixture = Fixture::new(MEMBER_COUNT.into());
+    let payer = MemberId(MEMBER_COUNT - 1);
+    let cut = fixture.create_cut(&[(payer, PAYEE, 5)]);
+    let lock = Arc::new(fixture.network.create_batch(&cut, payer, &[(PAYEE, 1); 500]));
+    let head = cut.get_entry(payer).unwrap();
+    let large_checkpoint = create_largest_checkpoint(&fixture, &head, 0);
+    let locks = Transaction::SubmitLocks { payer, head: Some(head), batches: vec![lock] };
+    let honest_members = || (SPAMMER_COUNT..MEMBER_COUNT - 1).map(MemberId).collect();
+    let steps: [(Vec<_>, _); 3] = [
+        (vec![payer], Transaction::RequestSeal { generation: 0 }),
+        (honest_members(), locks),
+        (honest_members(), Transaction::ReportSeals(vec![(payer, 1)])),
+    ];
+    for (senders, transaction) in steps {
+        for spammer in (0..SPAMMER_COUNT).map(MemberId) {
+            let batches = (1..=12).map(|count| {
+                fixture.network.create_batch(&cut, spammer, &vec![(PAYEE, 1); 100 * count])
+            });
+            let mut spam = vec![Transaction::CloseAccount, large_checkpoint.clone()];
+            spam.extend(batches.map(|batch| create_locks(&[batch])));
+            let results = spam.into_iter().map(|spam| fixture.submit_transaction(spammer, spam));
+            assert!(results.filter(Result::is_err).count() > 0, "the spam exceeds the quotas");
+        }
+        for sender in senders {
+            fixture.submit_transaction(sender, transaction.clone()).unwrap();
+        }
+        fixture.produce_block();
+    }
+    let account = fixture.get_account(payer);
+    assert_eq!((&account.seal, account.generation, account.accepted_outflow), (&None, 1, 505));
 }

@@ -8,5 +8,6 @@ mod fraud;
 mod inclusion;
 mod properties;
 mod restore;
+mod seals;
 mod settlements;
 mod wallets;

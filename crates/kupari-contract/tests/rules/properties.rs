@@ -125,7 +125,10 @@ impl Model {
             hidden: vec![None; MEMBER_COUNT.into()],
             cuts: vec![public.clone()],
             views: vec![fixture.ledger.view().clone()],
-            replica: Contract::new(fixture.network.committee.clone()),
+            replica: Contract::new(
+                fixture.network.committee.clone(),
+                fixture.network.ledger_keys.clone(),
+            ),
             public,
             fixture,
         };
@@ -152,11 +155,11 @@ impl Model {
                 (sender, Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
             }
             Step::SubmitLock { payer, index_offset, amount } => {
-                let mut header = fixture.sign_header(&self.public, payer, PAYEE, amount).header;
+                let batch = fixture.network.create_batch(&self.public, payer, &[(PAYEE, amount)]);
+                let mut header = batch.header().clone();
                 header.index = header.index + index_offset - 1;
-                let keys = fixture.network.keys[payer.index()].as_ref();
-                let locks = vec![header.sign(&fixture.network.committee, keys)];
-                (payer, Transaction::SubmitCheckpoint { entries: Vec::new(), locks })
+                let signed = fixture.network.sign_batch(header).signed().clone();
+                (payer, create_locks(&[Batch::new(signed, batch.payments().clone())]))
             }
             Step::Deposit { sender, id, amount } => {
                 let credit = create_credit(id.into(), sender, amount / 2 * u64::from(id));
@@ -182,8 +185,7 @@ impl Model {
         let amount = limit.saturating_sub(self.public.get_outflow(payer)) as u64 * percent / 100;
         if amount > 0 && self.hidden[payer.index()].is_none() {
             let batch = self.fixture.network.create_batch(&self.public, payer, &[(payee, amount)]);
-            self.hidden[payer.index()] =
-                Some(batch).filter(|it| account.permits_endorsement(it.header()));
+            self.hidden[payer.index()] = Some(batch).filter(|_| account.generation == 0);
         }
     }
 
@@ -198,13 +200,19 @@ impl Model {
     fn produce_block(&mut self) {
         let next_height = Some(self.fixture.get_height() + 1);
         if self.fixture.ledger.view().accounts.iter().any(|it| it.closing_height == next_height) {
-            let locks: Vec<_> =
-                self.hidden.iter().flatten().map(|it| it.signed().clone()).collect();
-            let report = self.fixture.create_checkpoint(&self.public, &locks);
-            if self.fixture.submit_transaction(ENDORSER, report.clone()).is_err() {
+            let locks =
+                self.hidden.iter().flatten().map(|batch| create_locks(std::slice::from_ref(batch)));
+            let report: Vec<_> =
+                locks.chain([self.fixture.create_checkpoint(&self.public)]).collect();
+            let submit_report = |fixture: &mut Fixture| {
+                report.iter().try_for_each(|part| {
+                    fixture.submit_transaction(ENDORSER, part.clone()).map(drop)
+                })
+            };
+            if submit_report(&mut self.fixture).is_err() {
                 // Earlier steps used this member's quota, which an honest member would not do.
                 self.fixture.ledger.restart();
-                self.fixture.submit_transaction(ENDORSER, report).unwrap();
+                submit_report(&mut self.fixture).unwrap();
             }
         }
         let executed = self.fixture.produce_block();
@@ -212,8 +220,12 @@ impl Model {
         let transactions = (executed.block.transactions.into_iter())
             .map(|signed| AuthenticatedTransaction::new(committee, signed).unwrap());
         let state = decode(&encode(self.replica.state())).unwrap();
-        self.replica =
-            Contract::from_state(committee.clone(), state, self.replica.transfers().into());
+        self.replica = Contract::from_state(
+            committee.clone(),
+            self.fixture.network.ledger_keys.clone(),
+            state,
+            self.replica.transfers().into(),
+        );
         let replayed = self.replica.execute_block(executed.block.time_ms, transactions.collect());
         assert_eq!(replayed.view, executed.view);
         self.views.push(executed.view);
@@ -254,7 +266,11 @@ proptest! {
         fixture.settle_cut(&public);
         for member in members() {
             let account = fixture.get_account(member);
-            let expected = account.deposited + public.get_inflow(member) - public.get_outflow(member);
+            // A seal also executes the uncertified locks that a payer submits itself.
+            let cut = fixture.ledger.contract().accepted_cut();
+            prop_assert!(cut.get_totals(member).is_at_least(public.get_totals(member)));
+            prop_assert!(account.generation > 0 || cut.get_totals(member) == public.get_totals(member));
+            let expected = account.deposited + cut.get_inflow(member) - cut.get_outflow(member);
             prop_assert_eq!(account.settled + account.released, expected);
         }
     }

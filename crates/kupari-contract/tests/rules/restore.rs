@@ -8,7 +8,12 @@ use crate::fixture::*;
 
 fn rebuild_from_view(fixture: &mut Fixture) {
     let (committee, view) = (fixture.network.committee.clone(), fixture.ledger.view().clone());
-    let contract = Contract::from_view(committee.clone(), &view, Vec::new());
+    let contract = Contract::from_view(
+        committee.clone(),
+        fixture.network.ledger_keys.clone(),
+        &view,
+        Vec::new(),
+    );
     fixture.ledger = MemoryLedger::from_contract(committee, contract);
     assert!(fixture.produce_block().view.may_follow(&view));
 }
@@ -28,7 +33,7 @@ fn rebuilt_contract_repeats_no_withdrawal_deposit_or_credit() {
     assert!(fixture.ledger.view().has_lost_cut());
     fixture.assert_redundant(MemberId::ISSUER, create_credit(1, PAYER, 70));
     fixture.assert_redundant(PAYER, create_deposit(1, 20));
-    fixture.assert_rejected(PAYER, fixture.create_checkpoint(&old_cut, &[]), "settled payment");
+    fixture.assert_rejected(PAYER, fixture.create_checkpoint(&old_cut), "settled payment");
     fixture.produce_blocks(2 * CHALLENGE_WINDOW);
     fixture.settle_cut(&cut);
     assert_eq!(fixture.ledger.view().accounts, accounts);
@@ -40,7 +45,7 @@ fn rebuilt_contract_does_not_release_what_a_lost_head_spends() {
     let cut = fixture.create_cut(&[(PAYER, PAYEE, 700)]);
     fixture.assert_applied(PAYER, Transaction::CloseAccount);
     fixture.produce_blocks(CLOSING_WINDOW - 2);
-    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut, &[]));
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
     rebuild_from_view(&mut fixture);
     fixture.produce_blocks(CLOSING_WINDOW / 2);
     fixture.settle_cut(&cut);

@@ -22,7 +22,7 @@ fn settlement_time_does_not_decrease_when_the_block_time_is_corrected() {
     let mut cut = fixture.create_cut(&[]);
     let times_ms = [9_000_000, 1_000].map(|time_ms| {
         fixture.network.pay(&mut cut, PAYER, &[(PAYEE, 1)]);
-        fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut, &[]));
+        fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut));
         fixture.produce_blocks(CHALLENGE_WINDOW - 1);
         let executed = fixture.ledger.produce_block(time_ms);
         (executed.view.time_ms, executed.matured.unwrap().block.time_ms)
@@ -36,11 +36,14 @@ fn one_member_cannot_cause_a_settlement_in_every_block() {
     let mut genesis = fixture.network.committee.genesis().clone();
     genesis.parameters.settlement_interval_ms = 120 * genesis.parameters.block_interval_ms;
     fixture.network.committee = kupari_types::Committee::new(genesis).unwrap().into();
-    fixture.ledger = kupari_contract::MemoryLedger::new(fixture.network.committee.clone());
+    fixture.ledger = kupari_contract::MemoryLedger::new(
+        fixture.network.committee.clone(),
+        fixture.network.ledger_keys.clone(),
+    );
     let mut cut = fixture.create_cut(&[]);
     for _ in 0..240 {
         fixture.network.pay(&mut cut, PAYER, &[(PAYEE, 1)]);
-        fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut, &[]));
+        fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut));
     }
     fixture.produce_blocks(15 + CHALLENGE_WINDOW);
     assert_eq!(fixture.ledger.view().settlement_count, 64 + 240 / 15);

@@ -71,9 +71,8 @@ impl IntoResponse for ApiError {
             Self::Admission(QuotaExceeded) => {
                 (StatusCode::TOO_MANY_REQUESTS, Problem::QUOTA_EXCEEDED, true)
             }
-            Self::Admission(UnorderedPayers | UnknownMember(_)) | Self::InvalidRequest(_) => {
-                (StatusCode::BAD_REQUEST, "invalid_request", false)
-            }
+            Self::Admission(UnorderedPayers | MalformedLocks | UnknownMember(_))
+            | Self::InvalidRequest(_) => (StatusCode::BAD_REQUEST, "invalid_request", false),
             Self::BodyTimeout => (StatusCode::REQUEST_TIMEOUT, "timeout", true),
             Self::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded", true),
             Self::UnknownPath | Self::UnknownBlock(_) => {

@@ -35,7 +35,7 @@ impl Directory {
 
     fn open(&self) -> Restore {
         let keys = SecretKeys::from_seed(&LEDGER_SEED);
-        Restore::open(&self.config, self.committee.clone(), keys).unwrap()
+        Restore::open(&self.config, self.committee.clone(), keys.into()).unwrap()
     }
 
     /// Runs the ledger for one block, which credits 1 to member 0 under each of `ids`.

@@ -3,6 +3,7 @@
 use kupari_contract::v1::ContractState;
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{AccountView, LedgerSigned, LedgerView, v1};
+use kupari_types::testing::TestNetwork;
 use kupari_types::{Digest, MemberId};
 
 use crate::signed::{read_committee, read_golden};
@@ -17,7 +18,7 @@ fn released_state_keeps_its_funds_and_matures_its_checkpoint() {
     let (_, signed) = read_golden::<(Digest, LedgerSigned<v1::LedgerView>)>("LedgerView");
     let expected = signed.verify(&committee).unwrap().migrate();
     let state: ContractState = decode(STATE).unwrap();
-    let mut contract = state.migrate(committee.into());
+    let mut contract = state.migrate(committee.into(), TestNetwork::new(4, 0).ledger_keys);
     assert_eq!(contract.transfers().len(), 1);
 
     let view = contract.create_view();

@@ -135,6 +135,25 @@ pub(super) async fn request_settlement(
     call_for_acknowledgement(&api, Request::Settle).await
 }
 
+/// End the member's abstention
+///
+/// After a rollback of its disks, a member endorses no payer until that payer has a newer header.
+/// Call this only if so many members abstain or are down that no header gets a quorum. The member
+/// may then contradict an endorsement that it has forgotten, and so counts as one of the faulty
+/// members that the network tolerates. Requires the `admin` scope.
+#[utoipa::path(
+    post, path = "/v1/abstention/end", tag = "account",
+    responses((status = 202, description = "The member endorses every payer.", body = Acknowledgement)),
+)]
+pub(super) async fn end_abstention(
+    api: ApiState,
+    caller: Caller,
+    _: Query<NoParameters>,
+) -> Result<impl IntoResponse, ApiError> {
+    caller.require_scope(Scope::Admin)?;
+    call_for_acknowledgement(&api, Request::EndAbstention).await
+}
+
 /// Executes a `request` that starts background work.
 pub(super) async fn call_for_acknowledgement(
     api: &Api,

@@ -125,6 +125,10 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
             _ => format!("the latest ledger block is {} intervals old", node.ledger_lag_blocks),
         });
     }
+    if let Some(member) = member.filter(|member| member.abstained_payer_count > 0) {
+        let count = member.abstained_payer_count;
+        warnings.push(format!("the member abstains on {count} payers after a rollback"));
+    }
     if let Some(member) = member.filter(|member| member.clock_error_ms != 0) {
         let seconds = member.clock_error_ms / 1_000;
         warnings
@@ -196,6 +200,7 @@ fn convert_member_status(node: &NodeHandle, status: &core::MemberStatus) -> Memb
         pending_count: status.pending_count,
         oldest_queued_at: status.oldest_queued_ms.map(to_timestamp),
         oldest_pending_at: status.oldest_pending_ms.map(to_timestamp),
+        abstained_payer_count: status.abstained_payer_count,
         incomplete_feed_count: status.incomplete_feed_count,
         holding_payments: status.has_forgotten_ids,
         clock_error_ms: status.clock_error_ms,

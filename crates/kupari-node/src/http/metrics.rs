@@ -105,7 +105,7 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
     gauges.into_iter().chain(next_settlement).chain(challenge_deadline).chain(optional_gauges)
 }
 
-fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 9] {
+fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 10] {
     let quorum_margin = i64::from(member.connected_member_count) - quorum_size as i64;
     let pending_seconds = member
         .oldest_pending_at
@@ -126,6 +126,11 @@ fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 9] {
             "clock_error_seconds",
             "The leader's clock minus the network's",
             member.clock_error_ms / 1_000,
+        ),
+        (
+            "abstained_payers",
+            "Payers not endorsed after a rollback",
+            member.abstained_payer_count.into(),
         ),
         ("incomplete_feeds", "Payers ahead of the event feed", member.incomplete_feed_count.into()),
     ]

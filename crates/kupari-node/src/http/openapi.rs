@@ -29,6 +29,7 @@ use super::{
         payments::cancel_payment,
         payments::confirm_payment,
         payments::reconcile_payee,
+        account::end_abstention,
         checks::check_payments,
         search::list_payments,
         statements::list_statements,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Batch, Certificate, CutEntry, Head, Header, MemberId, MerkleTree};
+use kupari_types::{
+    Batch, Certificate, CertifiedHeader, CutEntry, Head, Header, MemberId, MerkleTree,
+};
 
 use super::context::Context;
 use super::feed::IncomingBatch;
@@ -77,6 +79,23 @@ pub(super) fn apply_update(context: &mut Context, update: CutUpdate) -> Result<(
     apply_certified(context, entries, batches)
 }
 
+/// Applies a prefix of a locked chain, whose last header is the verified `certified`.
+pub(super) fn apply_locks(
+    context: &mut Context,
+    locks: &[Arc<Batch>],
+    certified: CertifiedHeader,
+) -> Result<(), InvalidData> {
+    let Some((last, ancestors)) = locks.split_last() else { return Ok(()) };
+    let head = Arc::new(Head { certified, signature: last.signed().signature });
+    if ancestors.is_empty() || head.is_from_ledger() {
+        return apply_certified(context, Vec::new(), vec![(last.clone(), head)]);
+    }
+    // The certificate certifies the ancestors too, but is no receipt for them.
+    let tip = context.state().cut().get_tip(last.header().payer);
+    let totals = Arc::new(tip.append_checked(locks.iter().map(Arc::as_ref)).totals().clone());
+    apply_certified(context, vec![CutEntry { head, totals }], Vec::new())
+}
+
 /// Returns whether `head` is later than the member's head of that payer, or a header that conflicts with it.
 fn is_unknown(context: &Context, head: &Head) -> bool {
     let own_head = context.state().cut().get_head(head.header().payer);
@@ -92,7 +111,8 @@ pub(super) fn apply_certified(
     mut entries: Vec<CutEntry>,
     mut batches: Vec<(Arc<Batch>, Arc<Head>)>,
 ) -> Result<(), InvalidData> {
-    batches.retain(|(_, head)| is_unknown(context, head));
+    // A batch that the ledger has executed enters the cut only through its seal.
+    batches.retain(|(_, head)| is_unknown(context, head) && !head.is_from_ledger());
     // A certificate does not cover the payer's signature, which a checkpoint needs.
     let is_locked = |batch: &Batch| {
         context
@@ -147,8 +167,9 @@ pub(super) fn apply_certified(
 fn is_safe_from_release(context: &Context, header: &Header) -> bool {
     let account = context.state().ledger().get_account(header.payer);
     header.outflow <= context.state().cut().get_outflow(header.payer)
-        || account.status == AccountStatus::Active && !context.is_ledger_view_stale()
-        || account.is_reserved(header)
+        || (account.status == AccountStatus::Active || account.seal.is_some())
+            && !context.get_voter().is_view_stale()
+        || account.has_candidate(header)
 }
 
 /// Merges `entries` and then applies `batches`, which together leave the cut solvent.
@@ -158,13 +179,30 @@ pub(super) fn record_advance(
     batches: Vec<(Arc<Batch>, Arc<Head>)>,
 ) {
     context.merged_payers.extend(entries.iter().map(CutEntry::payer));
+    let executed: Vec<_> =
+        entries.iter().filter_map(|entry| find_executed_lock(context, &entry.head)).collect();
     context.record(Record::Advance { entries, batches: batches.clone() });
+    queue_incoming(context, &executed);
     let applied = batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head });
     publish_applied(context, applied.collect());
 }
 
+/// Returns the lock that `head` has executed, if it is a seal.
+fn find_executed_lock(context: &Context, head: &Head) -> Option<AppliedBatch> {
+    let chain = context.state().get_locked_chain(head.header().payer);
+    let batch = chain.find_prefix(&head.header().previous)?.last()?.clone();
+    Some(AppliedBatch { head: head.certify_previous(batch.header())?.into(), batch })
+}
+
 /// Hands batches that were just applied, in this order, to the feed and to the recent batches.
 fn publish_applied(context: &mut Context, batches: Vec<AppliedBatch>) {
+    queue_incoming(context, &batches);
+    for applied in batches {
+        context.recent.push(applied);
+    }
+}
+
+fn queue_incoming(context: &mut Context, batches: &[AppliedBatch]) {
     let (member, first_incoming) = (context.member, context.incoming_batches.len());
     let mut totals = BTreeMap::new();
     for applied in batches.iter().rev() {
@@ -180,5 +218,4 @@ fn publish_applied(context: &mut Context, batches: Vec<AppliedBatch>) {
         }
     }
     context.incoming_batches[first_incoming..].reverse();
-    batches.into_iter().for_each(|applied| context.recent.push(applied));
 }

@@ -39,7 +39,7 @@ impl Auditor {
         if self.headers.is_empty() && self.checked_version != Some(context.cut_version()) {
             self.checked_version = Some(context.cut_version());
             let slots =
-                context.committee.members().map(|payer| context.state().get_lock_slot(payer));
+                context.committee.members().map(|payer| context.state().get_locked_chain(payer));
             self.headers =
                 Arc::new(slots.filter_map(|slot| slot.overtaken.as_deref().cloned()).collect());
         }
@@ -78,7 +78,11 @@ pub(super) fn check_overtaken_locks(
             Some(applied) => Some(applied.head.to_signed()),
             None => find_signed_header(committed.history, header.payer, header.first_sequence)?,
         };
-        if let Some(certified) = certified {
+        // A header that a seal has executed lacks its payer's signature.
+        let is_evidence = |certified: &SignedHeader| {
+            certified.header.conflicts_with(header) && certified.verify(&context.committee)
+        };
+        if let Some(certified) = certified.filter(is_evidence) {
             context.check_double_spend(&certified, signed);
         }
     }

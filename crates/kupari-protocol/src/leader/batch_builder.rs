@@ -66,6 +66,18 @@ impl Timers {
     }
 }
 
+/// Makes `header` the pending one, with the block that it must name, and returns the result.
+pub(super) fn record_batch(
+    context: &mut Context,
+    mut header: Header,
+    salt_seed: [u8; 16],
+    queue_indexes: Vec<QueueIndex>,
+) -> Header {
+    header.block_height = header.block_height.max(context.named_blocks.get_target_height());
+    context.record(Record::BuildBatch { header: header.clone(), salt_seed, queue_indexes });
+    header
+}
+
 impl BatchBuilder {
     /// Makes the next scans read the whole queue.
     pub fn reset(&mut self) {
@@ -93,8 +105,8 @@ impl BatchBuilder {
         let (list, remittances) = split_payments(&salt_seed, payments);
         let header = state.cut().create_payment_header(context.member, &list, remittances.root());
         let header = header.expect("the scan checked every total");
-        self.built = Some((header.clone(), list, remittances));
-        context.record(Record::BuildBatch { header, salt_seed, queue_indexes });
+        self.built =
+            Some((record_batch(context, header, salt_seed, queue_indexes), list, remittances));
         true
     }
 

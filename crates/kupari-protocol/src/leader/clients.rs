@@ -76,13 +76,14 @@ pub(super) struct Clients {
 }
 
 /// Until its skip is certified, the member cannot know which ids it has paid. What it receives does
-/// not depend on that, and stays readable even if split locks keep the skip out for good.
+/// not depend on that, and stays readable while the skip waits for a quorum or a seal.
 fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
     match request {
         Request::GetMemberStatus | Request::Settle => true,
         Request::GetEvents { .. }
         | Request::GetReceipt { .. }
         | Request::ImportReceipt(_)
+        | Request::EndAbstention
         | Request::GetBalance => stage == Recovery::Skip,
         Request::List(query) => query.limit == 0 && stage == Recovery::Skip,
         Request::Submit { .. }
@@ -152,6 +153,10 @@ impl Clients {
             Request::Confirm { ref mut id } => {
                 context.ids.resolve_id(committed.history, id)?;
                 confirm_payment(context, id);
+                Work::Other(request)
+            }
+            Request::EndAbstention => {
+                context.record(Record::SetAbstention(None));
                 Work::Other(request)
             }
             Request::SetBalanceAlert(alert) => {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use kupari_types::{Batch, CertificateVerifier, Committee, MemberId, Time};
 use rand::rngs::StdRng;
 
+use super::abstention::NamedBlocks;
 use super::cadence::Cadence;
 use super::conflicts::Conflicts;
 use super::feed::IncomingBatch;
@@ -19,7 +20,8 @@ use super::wall_clock::WallClock;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
-use crate::state::{HistorySink, MemberState, Record, Recovery};
+use crate::safety::Voter;
+use crate::state::{HistorySink, MemberState, Record};
 use crate::{Effect, Tuning};
 
 /// The number of uncommitted log entries at which the leader takes no new work.
@@ -41,6 +43,7 @@ pub(super) struct Context {
     pub topology: Topology,
     pub recent: RecentBatches,
     pub conflicts: Conflicts,
+    pub named_blocks: NamedBlocks,
     pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
     pub rng: StdRng,
@@ -69,6 +72,7 @@ impl Context {
             peers: Peers::new(&committee, member),
             topology: Topology::new(committee.member_count()),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
+            named_blocks: NamedBlocks::default(),
             conflicts: Conflicts::new(committee.member_count()),
             fetch_queue: FetchQueue::default(),
             // Enough for the certificates of every head, and of the bundles of several minutes.
@@ -203,25 +207,14 @@ impl Context {
         batch.header().index <= self.state.cut().get_index(batch.header().payer)
     }
 
-    /// Returns whether the observed ledger block is older than half the closing window.
-    pub fn is_ledger_view_stale(&self) -> bool {
-        let parameters = &self.committee.genesis().parameters;
-        let window_ms =
-            parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms);
-        self.now.unix_ms.saturating_sub(self.state.ledger().time_ms) > window_ms / 2
-    }
-
     /// Returns why the member endorses nothing at present, if so.
     pub fn get_endorsement_blocker(&self) -> Option<&'static str> {
-        if self.state.recovery() == Some(Recovery::Locks) {
-            Some("lock reports from a quorum of members")
-        } else if self.is_ledger_view_stale() {
-            // A payer may have started closing unseen. An endorsement made now could reach the
-            // ledger after that payer's funds are released.
-            Some("a ledger block younger than half the closing window")
-        } else {
-            None
-        }
+        self.get_voter().get_blocker()
+    }
+
+    pub fn get_voter(&self) -> Voter<'_> {
+        let view_age_ms = self.now.unix_ms.saturating_sub(self.state.ledger().time_ms);
+        self.state.get_voter(&self.committee, view_age_ms)
     }
 
     pub fn list_reachable_peers(&self) -> Vec<MemberId> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use kupari_types::{Certificate, MemberId};
 
 use super::Leader;
+use super::abstention::handle_block_request;
 use super::catch_up::{EarlyBundle, handle_announcement, handle_certified};
 use super::invalid::{InvalidData, check_member_list, check_payer_order};
 use super::jobs::Job;
@@ -97,10 +98,10 @@ impl Leader {
             {
                 self.jobs.push(from, Job::ApplyUpdate(update));
             }
-            PeerMessage::LockQuery { nonce, summary } => {
-                check_member_list(context, &summary.indexes)?;
-                check_member_list(context, &summary.locks)?;
-                self.jobs.push(from, Job::AnswerLockQuery { nonce, summary });
+            PeerMessage::NameBlock { height } => handle_block_request(context, height),
+            PeerMessage::LockQuery { nonce, indexes } => {
+                check_member_list(context, &indexes)?;
+                self.jobs.push(from, Job::AnswerLockQuery { nonce, indexes });
             }
             PeerMessage::LockReport(report) if self.lock_recovery.is_some() => {
                 self.jobs.push(from, Job::ApplyLockReport(report));

@@ -8,12 +8,10 @@ use kupari_types::{Batch, Certificate, MemberId, MerkleTree};
 use super::apply::apply_bundle;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
-use super::gate::Action;
 use super::invalid::{InvalidData, check_payer_order};
 use super::ranking::Ranking;
-use super::rules::{Validation, is_ahead_of_cut, validate_batch};
+use super::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
-use crate::state::Record;
 
 const MAX_BUNDLES_PER_AGGREGATOR: usize = 3;
 const MAX_HELD_BYTES: usize = 8 * MAX_BUNDLE_BYTES;
@@ -230,50 +228,36 @@ impl HeldBundle {
     /// Endorses the bundle, refuses it or defers it. Returns whether it endorsed.
     fn examine(&mut self, context: &mut Context, is_expected: bool) -> Result<bool, InvalidData> {
         self.progress = Progress::Answered;
-        let (mut fresh, mut objections, mut is_behind) = (Vec::new(), Vec::new(), false);
-        for batch in &self.bundle.batches {
-            let payer = batch.header().payer;
-            match validate_batch(context, batch) {
-                Validation::Fresh => fresh.push(batch.clone()),
-                Validation::Known => {}
-                Validation::Behind => is_behind = true,
-                Validation::Conflict(other) => {
-                    context.check_double_spend(&other, batch.signed());
-                    objections.push(Objection { payer, conflict: Some(*other) });
-                }
-                Validation::Stale | Validation::Closing => {
-                    objections.push(Objection { payer, conflict: None });
-                }
-                Validation::Invalid => return Err(InvalidData("invalid batch in a bundle")),
-            }
-        }
-        let root = self.tree.root();
-        if !objections.is_empty() {
-            context.send(self.aggregator, PeerMessage::Refuse { root, objections });
-            return Ok(false);
-        }
-        if is_behind {
-            // A payer's outflow limit has fallen since the cut reached its batch.
-            self.progress = Progress::start_waiting(context);
-            return Ok(false);
-        }
+        let batches = &self.bundle.batches;
         // Anybody can bundle certified batches again. An honest aggregator that does so is only
         // behind, and their heads tell it that without a signature or a round among the nodes.
-        if !is_expected && self.bundle.batches.iter().all(|batch| context.is_applied(batch)) {
+        let is_certified = |batch: &Arc<Batch>| {
+            context.is_applied(batch) && validate_batch(context, batch) == Validation::Known
+        };
+        if !is_expected && batches.iter().all(is_certified) {
             context.send(self.aggregator, PeerMessage::Announce(self.list_heads()));
             return Ok(false);
         }
-        // The member's own aggregator has verified each signature on arrival.
-        if self.aggregator != context.member
-            && !Batch::verify_signatures(&context.committee, fresh.iter().map(Arc::as_ref))
-        {
-            return Err(InvalidData("invalid payer signature in a bundle"));
+        match endorse_bundle(context, self.aggregator, batches) {
+            Ok(()) => return Ok(true),
+            Err(Refusal::InvalidBatch) => return Err(InvalidData("invalid batch in a bundle")),
+            Err(Refusal::InvalidSignature) => {
+                return Err(InvalidData("invalid payer signature in a bundle"));
+            }
+            // A payer's outflow limit or locked chain has changed since the cut reached its batch.
+            Err(Refusal::Behind) => self.progress = Progress::start_waiting(context),
+            Err(Refusal::Objections(refused)) => {
+                let create_objection = |(index, conflict): (usize, Option<_>)| {
+                    let signed = batches[index].signed();
+                    conflict.iter().for_each(|other| context.check_double_spend(other, signed));
+                    Objection { payer: signed.header.payer, conflict }
+                };
+                let objections = refused.into_iter().map(create_objection).collect();
+                let root = self.tree.root();
+                context.send(self.aggregator, PeerMessage::Refuse { root, objections });
+            }
         }
-        if !fresh.is_empty() {
-            context.record(Record::create_lock(fresh));
-        }
-        context.after_commit(Action::Endorse { aggregator: self.aggregator, root });
-        Ok(true)
+        Ok(false)
     }
 }
 

@@ -63,7 +63,7 @@ impl Context {
     }
 
     fn record_evidence(&mut self, proof: FraudProof) {
-        if self.state().is_new_evidence(&proof) {
+        if proof.has_conflict() && self.state().is_new_evidence(&proof) {
             self.record(Record::KeepEvidence(proof));
         }
     }

@@ -1,5 +1,5 @@
-//! The one path to a signed header or an endorsement, and to anything else that must wait for
-//! durability.
+//! The one path to a signed header, an endorsement or a report on a seal, each of which needs a
+//! permit from `safety`, and to an answer that must wait for durability.
 //!
 //! The leader changes its working state at once and queues the record here, together with the
 //! actions that the record justifies. An action is released only when every record queued before it
@@ -12,17 +12,18 @@ use std::sync::Arc;
 use kupari_replication::Replica;
 use kupari_types::crypto::{Endorsement, Signer};
 use kupari_types::encoding::encode;
-use kupari_types::{Certificate, Committee, Digest, Header, MemberId, SignedHeader};
+use kupari_types::ledger::Transaction;
+use kupari_types::{Certificate, Committee, Digest, MemberId, SignedHeader};
 
 use super::clients::CallId;
-use crate::message::PeerMessage;
+use crate::safety::{EndorsementPermit, HeaderPermit, ReportPermit};
 use crate::state::Record;
 
 /// Something that must not happen before the records that precede it are committed.
 pub(super) enum Action {
-    Endorse { aggregator: MemberId, root: Digest },
-    Sign(Header),
-    Send(MemberId, PeerMessage),
+    Endorse { aggregator: MemberId, permit: EndorsementPermit },
+    Sign(HeaderPermit),
+    Report(ReportPermit),
     Answer(CallId),
 }
 
@@ -30,7 +31,7 @@ pub(super) enum Action {
 pub(super) enum Released {
     Endorsement { aggregator: MemberId, root: Digest, endorsement: Endorsement },
     Header(SignedHeader),
-    Send(MemberId, PeerMessage),
+    Report(Transaction),
     Answer(CallId),
 }
 
@@ -142,7 +143,8 @@ impl Gate {
             !lacks_state && (it.index <= index && it.round <= round)
         });
         let perform = |waiting: Waiting| match waiting.action {
-            Action::Endorse { aggregator, root } => {
+            Action::Endorse { aggregator, permit } => {
+                let root = permit.root();
                 let message = Certificate::get_endorsed_message(committee, &root);
                 Released::Endorsement {
                     aggregator,
@@ -150,8 +152,10 @@ impl Gate {
                     endorsement: self.signer.endorse(&message),
                 }
             }
-            Action::Sign(header) => Released::Header(header.sign(committee, self.signer.as_ref())),
-            Action::Send(to, message) => Released::Send(to, message),
+            Action::Sign(permit) => {
+                Released::Header(permit.into_header().sign(committee, self.signer.as_ref()))
+            }
+            Action::Report(permit) => Released::Report(permit.into_transaction()),
             Action::Answer(call) => Released::Answer(call),
         };
         ready.map(perform).collect()

@@ -11,13 +11,13 @@ use kupari_types::{MemberId, RateLimit, SignedHeader};
 use super::page_check::VerifiedPage;
 use crate::message::{
     Bundle, CutRequest, CutUpdate, Direction, LockReport, MAX_PEER_MESSAGE_BYTES, ReceiptPage,
-    ReceiptQuery, Summary,
+    ReceiptQuery,
 };
 
 pub(super) enum Job {
     AnswerCutRequest(CutRequest),
     ApplyUpdate(CutUpdate),
-    AnswerLockQuery { nonce: u64, summary: Summary },
+    AnswerLockQuery { nonce: u64, indexes: Vec<u64> },
     ApplyLockReport(LockReport),
     AnswerReceiptQuery(ReceiptQuery),
     CheckReceiptPage(ReceiptPage),
@@ -73,7 +73,7 @@ impl Job {
             Self::AnswerCutRequest(request) => get_encoded_size(request),
             // All requesters share the bundle's memory.
             Self::SendBundle(_) => 0,
-            Self::AnswerLockQuery { summary, .. } => get_encoded_size(summary),
+            Self::AnswerLockQuery { indexes, .. } => get_encoded_size(indexes),
             Self::ApplyUpdate(update) => get_encoded_size(update),
             Self::ApplyLockReport(report) => get_encoded_size(report),
             Self::AnswerReceiptQuery(query) => get_encoded_size(query),
@@ -246,8 +246,8 @@ mod tests {
     fn largest_reports_are_dropped_when_the_queue_is_full() {
         let mut queue = JobQueue::new(300);
         for (peer, head_count) in (0..).map(MemberId).zip([1_500_000, 1_400_000, 1, 1_300_000]) {
-            let (later_heads, locks) = (vec![(peer, 0); head_count], Vec::new());
-            let report = LockReport { nonce: 0, later_heads, locks, is_truncated: false };
+            let later_heads = vec![(peer, 0); head_count];
+            let report = LockReport { nonce: 0, later_heads, lock: None };
             queue.push(peer, Job::ApplyLockReport(report));
         }
         let peers = std::iter::from_fn(|| queue.pop_job(0)).map(|(peer, _)| peer.0);

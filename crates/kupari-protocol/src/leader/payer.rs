@@ -1,34 +1,31 @@
 //! Extends the member's own chain, one batch at a time.
 //!
-//! # Why an honest member never signs two payment headers at one index
+//! Every new leader, and every leader after a seal, opens a [`Session`] with a skip. A header that
+//! the member signed and then forgot can only be at the index of the skip of its recovery. That skip
+//! uses up the largest batch's worth of sequence numbers, so no later header overlaps the forgotten
+//! one. After a failover without recovery nothing signed is forgotten, and the skip uses none.
 //!
-//! A leader batches payments only while it is *fenced*: a skip with a nonce that it drew itself has
-//! been certified, and every later header is its own. Two leaders cannot both be fenced at one
-//! head, so at most one payment header per index ever exists, on any disk or backup, committed or
-//! not. Whoever finds that header may sign it again: the bytes are the same.
-//!
-//! A header that the member signed and then forgot can only be at the index of the skip that ends
-//! its recovery, and skips are not evidence. That skip uses up the largest batch's worth of
-//! sequence numbers, so no later header overlaps the forgotten one. After a failover without
-//! recovery nothing signed is forgotten, and the skip uses none. A backup may still hold a batch
-//! that was built at that skip's index and never signed; lock recovery finds the skip first.
+//! A seal may drop a certified skip and execute the forgotten header instead. So that header is void,
+//! and the recovery ends, only once a header above the skip is certified.
 //!
 //! # Why the chain reveals a rollback
 //!
-//! Every change to the queue is followed by a header: a skip, if no payment can be batched. A disk
-//! that lacks the change also lacks that header, so recovery finds the chain ahead of it.
+//! Every change to the queue is followed by a header: an empty one, if no payment can be batched. A
+//! disk that lacks the change also lacks that header, so recovery finds the chain ahead of it.
 
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Batch, Digest, MAX_BATCH_PAYMENTS, MemberId, SignedHeader};
+use kupari_types::{Batch, Header, MAX_BATCH_PAYMENTS, MemberId, SignedHeader};
 use rand::RngExt;
 
-use super::batch_builder::BatchBuilder;
+use super::batch_builder::{BatchBuilder, record_batch};
 use super::context::Context;
 use super::gate::Action;
 use super::ranking::Ranking;
+use super::seals::is_chain_sealed;
 use crate::message::PeerMessage;
+use crate::safety::Session;
 use crate::state::{Record, Recovery};
 
 /// Short enough for a payer to be back within 5 s of the end of an outage.
@@ -52,6 +49,8 @@ struct Outstanding {
     /// How often the present aggregator has earned more time.
     extension_count: u32,
     has_seen_certificate: bool,
+    /// Since when the batch has been out while a quorum could have endorsed it.
+    waiting_since_ms: u64,
 }
 
 #[derive(Default)]
@@ -68,23 +67,29 @@ enum Phase {
 #[derive(Default)]
 pub(super) struct Payer {
     phase: Phase,
-    /// The latest header in the run that began with this leader's own skip.
-    fence: Option<Digest>,
-    /// Whether that skip has been certified.
-    is_skip_certified: bool,
+    session: Session,
     batch_builder: BatchBuilder,
     /// Whether a certificate arrived in this step, so that a new batch would share its sync.
     is_cycle_start: bool,
 }
 
 impl Payer {
+    pub fn new(context: &Context) -> Self {
+        let inherited = context.state().outbox().pending().map(|pending| &pending.header);
+        Self { session: Session::new(inherited), ..Self::default() }
+    }
+
     /// Returns whether this leader has proved that the chain is where it believes it is.
-    pub fn is_fenced(&self, context: &Context) -> bool {
+    pub fn has_open_session(&self, context: &Context) -> bool {
         let state = context.state();
-        self.fence.is_some_and(|fence| {
-            fence == *state.cut().get_head_digest(context.member)
-                || (self.is_skip_certified && state.outbox().pending().is_some())
-        })
+        let head_digest = state.cut().get_head_digest(context.member);
+        self.session.is_open(head_digest, state.outbox().pending().is_some())
+    }
+
+    /// Returns the uncertified header, and for how long a quorum could have endorsed it.
+    pub fn get_outstanding(&self, now_ms: u64) -> Option<(&Header, u64)> {
+        let Phase::Outstanding(outstanding) = &self.phase else { return None };
+        Some((outstanding.batch.header(), now_ms - outstanding.waiting_since_ms))
     }
 
     /// Returns whether the outstanding batch has outlasted several aggregators.
@@ -158,6 +163,7 @@ impl Payer {
             unextended_retry_ms: retry_ms,
             extension_count: 0,
             has_seen_certificate: false,
+            waiting_since_ms: context.now_ms(),
         });
     }
 
@@ -182,26 +188,24 @@ impl Payer {
             self.start_batch(context, ranking);
         }
         self.is_cycle_start = false;
-        if self.is_stranded(context) {
-            // A closed account batches no payment again, so it needs no fence, and batching only
-            // refuses what is queued.
-            if context.state().recovery().is_some() {
-                context.record(Record::FinishRecovery);
-            }
-            self.batch_builder.build_batch(context);
+        if !is_account_active(context) {
+            self.refuse_queue(context);
         }
         if context.state().recovery().is_none() {
             self.batch_builder.expire_payments(context);
         }
     }
 
-    /// Returns whether the ledger released the funds of the outstanding batch before any member
-    /// reported a lock on it. The batch stays pending until a deposit or a payment funds it again.
-    fn is_stranded(&self, context: &Context) -> bool {
-        let state = context.state();
-        state.ledger().get_account(context.member).status == AccountStatus::Closed
-            && matches!(&self.phase, Phase::Outstanding(outstanding)
-                if outstanding.batch.header().outflow > state.get_outflow_limit(context.member))
+    /// Fails the queued payments of a closing account. Its last seal decides every forgotten header,
+    /// and so ends a recovery.
+    fn refuse_queue(&mut self, context: &mut Context) {
+        if context.state().recovery().is_some() {
+            if context.state().ledger().get_account(context.member).seal.is_some() {
+                return;
+            }
+            context.record(Record::FinishRecovery);
+        }
+        self.batch_builder.build_batch(context);
     }
 
     fn start_batch(&mut self, context: &mut Context, ranking: &Ranking) {
@@ -214,47 +218,60 @@ impl Payer {
             if pending_header.is_some() {
                 context.record(Record::RequeueBatch);
             }
-            self.fence = None;
+            self.session = Session::default();
             return self.submit(context, ranking, lock);
         }
-        if pending_header.is_none() {
-            self.is_skip_certified = self.fence == Some(*state.cut().get_head_digest(member));
-            if !self.is_skip_certified {
+        if pending_header.is_none() && is_account_active(context) && !is_chain_sealed(context) {
+            if self.session.can_continue(state.cut().get_head_digest(member)) {
+                self.continue_session(context);
+            } else {
                 build_skip(context);
                 self.batch_builder.reset();
-            } else if !self.build_from_queue(context) {
-                return;
             }
-            let pending = context.state().outbox().pending();
-            self.fence = pending.map(|pending| pending.header.compute_digest());
         }
-        if let Some(header) = context.state().outbox().pending().map(|it| it.header.clone()) {
-            self.phase = Phase::Signing { index: header.index };
-            context.after_commit(Action::Sign(header));
+        if let Some(pending) = context.state().outbox().pending() {
+            let permit = self.session.permit_header(&pending.header);
+            self.phase = Phase::Signing { index: pending.header.index };
+            context.after_commit(Action::Sign(
+                permit.expect("the header is inherited or in the session"),
+            ));
         }
     }
 
-    /// Batches payments, or else a skip if the queue has changed. Returns whether it built a header.
-    fn build_from_queue(&mut self, context: &mut Context) -> bool {
+    /// Batches payments, or else builds an empty header if the chain needs one.
+    fn continue_session(&mut self, context: &mut Context) {
         if context.state().recovery().is_some() {
+            let head = context.state().cut().get_head(context.member).map(|head| head.header());
+            if head.is_some_and(|header| header.is_skip() && header.sequence_count > 0) {
+                return build_empty_header(context);
+            }
             context.record(Record::FinishRecovery);
         }
-        let is_idle = context.state().outbox().queue().is_empty() && !is_skip_required(context);
+        let is_idle = context.state().outbox().queue().is_empty() && !is_header_required(context);
         if is_idle
             || !(self.is_cycle_start || context.poll_deadline(context.cadence.get_build_time_ms()))
         {
-            return false;
+            return;
         }
-        if !self.batch_builder.build_batch(context) && is_skip_required(context) {
-            build_skip(context);
+        if !self.batch_builder.build_batch(context) && is_header_required(context) {
+            build_empty_header(context);
         }
-        context.state().outbox().pending().is_some()
     }
 
     /// Resends the same bytes to the next aggregator, if the present one is late or gone.
     fn retry_if_due(&mut self, context: &mut Context, ranking: &mut Ranking) {
         let timeout_ms = context.cadence.get_timeout_ms();
         let Phase::Outstanding(outstanding) = &mut self.phase else { return };
+        if !context.has_quorum_connected() || context.get_endorsement_blocker().is_some() {
+            outstanding.waiting_since_ms = context.now_ms();
+        }
+        if is_chain_sealed(context) {
+            // The watcher submits locks, so the seal then executes the batch.
+            if context.state().get_lock(context.member).is_none() {
+                context.record(Record::create_lock([outstanding.batch.clone()]));
+            }
+            return;
+        }
         if !context.has_quorum_connected() {
             // No aggregator is to blame. Retry soon after the links are back.
             outstanding.retry_ms = context.now_ms() + context.tuning.min_hedge_ms;
@@ -281,35 +298,32 @@ impl Payer {
         let backoff_ms = timeout_ms << (outstanding.attempt_count / 3).min(4);
         outstanding.retry_ms = context.schedule(backoff_ms.min(MAX_HEDGE_MS));
         context.send(outstanding.aggregator, PeerMessage::Submit(outstanding.batch.clone()));
-        lock_if_closing(context, &outstanding.batch);
     }
 }
 
-/// Returns whether the chain must still reflect a change to the queue. A closing account pays
-/// nothing from a restored queue, so it needs no skip.
-fn is_skip_required(context: &Context) -> bool {
+fn is_account_active(context: &Context) -> bool {
+    context.state().ledger().get_account(context.member).status == AccountStatus::Active
+}
+
+/// Returns whether the chain must still reflect a change to the queue, or end an abstention.
+fn is_header_required(context: &Context) -> bool {
     let state = context.state();
     state.outbox().has_unanchored_change()
-        && state.ledger().get_account(context.member).status == AccountStatus::Active
+        || state.cut().get_block_height(context.member) < context.named_blocks.get_target_height()
 }
 
 fn build_skip(context: &mut Context) {
     let nonce = context.rng.random();
     let state = context.state();
-    let may_have_forgotten =
-        state.recovery().is_some() && state.cut().get_index(context.member) > 0;
+    // Only a skip can start a chain or follow a seal.
+    let may_have_forgotten = state.recovery().is_some()
+        && state.cut().get_head(context.member).is_some_and(|head| !head.header().is_seal());
     let sequence_count = if may_have_forgotten { MAX_BATCH_PAYMENTS as u32 } else { 0 };
     let header = state.cut().create_skip_header(context.member, sequence_count, nonce);
-    context.record(Record::BuildBatch { header, salt_seed: [0; 16], queue_indexes: Vec::new() });
+    record_batch(context, header, [0; 16], Vec::new());
 }
 
-/// A batch that was signed just before the account began closing is endorsed only once the ledger
-/// reserves it. The watcher submits locks, so the payer locks the batch itself.
-fn lock_if_closing(context: &mut Context, batch: &Arc<Batch>) {
-    let state = context.state();
-    if state.ledger().get_account(context.member).status != AccountStatus::Active
-        && state.get_lock(context.member).is_none()
-    {
-        context.record(Record::create_lock([batch.clone()]));
-    }
+fn build_empty_header(context: &mut Context) {
+    let header = context.state().cut().get_tip(context.member).create_empty_header();
+    record_batch(context, header, [0; 16], Vec::new());
 }

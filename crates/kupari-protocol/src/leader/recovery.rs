@@ -1,9 +1,12 @@
-//! Relearns the member's locks when all of its disks may be a restored backup.
+//! Finds out whether the member's disks are old, after all of its nodes have restarted.
 //!
-//! Whatever the member endorsed and forgot matters only if it is, or becomes, certified. A header
-//! that has a certificate is locked or applied at q members. Among any q - 1 other members, at
-//! least one is such a member and honest, counting this one toward f. So after it has merged the
-//! cuts and adopted the locks of q - 1 others, the member endorses no header that conflicts with a certified header.
+//! The member merges the cuts of q - 1 others, and asks them for their locks on its own chain. A
+//! header of its own that its disks lack reveals a rollback, and so does a certificate with its
+//! signature on a header that it has not locked. It then abstains. A member whose rollback nothing
+//! reveals counts toward f.
+//!
+//! A forgotten header that others have locked is finished before the next skip, which would
+//! otherwise split the locks and need a seal.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,8 +16,8 @@ use rand::RngExt;
 
 use super::catch_up::{handle_announcement, list_head_indexes};
 use super::context::Context;
-use super::invalid::{InvalidData, check_payer_order};
-use crate::message::{LockReport, MAX_PEER_MESSAGE_BYTES, PeerMessage, Summary};
+use super::invalid::InvalidData;
+use crate::message::{LockReport, PeerMessage};
 use crate::state::Record;
 
 /// How long the member waits for the remaining reports once it has enough.
@@ -65,32 +68,17 @@ impl LockRecovery {
             self.schedule_query(from, context.now_ms() + REQUERY_MS);
             return Ok(());
         }
-        let mut locks = report.locks;
-        check_payer_order(context, locks.iter().map(|batch| batch.header().payer))?;
-        locks.retain(|batch| {
-            let slot = context.state().get_lock_slot(batch.header().payer);
-            !context.is_applied(batch)
-                && slot.contested_by.is_none()
-                && slot.batch.as_ref().is_none_or(|lock| lock.digest() != batch.digest())
-        });
-        if locks.iter().any(|batch| context.state().cut().check_extension(batch).is_err())
-            || !Batch::verify_signatures(&context.committee, locks.iter().map(Arc::as_ref))
-        {
-            return Err(InvalidData("invalid lock in a report"));
-        }
-        for batch in locks {
-            if batch.header().payer == context.member {
+        if let Some(batch) = report.lock {
+            if batch.header().payer != context.member || !batch.signed().verify(&context.committee)
+            {
+                return Err(InvalidData("reported lock is not signed by this member"));
+            }
+            if context.state().cut().check_extension(&batch).is_ok() {
                 let entry = self.own_batches.entry(*batch.digest());
                 entry.or_insert((MemberSet::default(), batch)).0.insert(from);
-            } else {
-                adopt_lock(context, batch);
             }
         }
-        if report.is_truncated {
-            self.schedule_query(from, context.now_ms() + REQUERY_MS);
-        } else {
-            self.reporters.insert(from);
-        }
+        self.reporters.insert(from);
         Ok(())
     }
 
@@ -107,19 +95,32 @@ impl LockRecovery {
         if report_count < context.committee.member_count() && !context.poll_deadline(finish_ms) {
             return false;
         }
-        let mut own_batches: Vec<_> = std::mem::take(&mut self.own_batches).into_values().collect();
-        own_batches.sort_by_key(|(reporters, _)| reporters.len());
-        for (_, batch) in own_batches.into_iter().rev() {
-            if !context.is_applied(&batch) {
-                adopt_lock(context, batch);
-            }
-        }
+        self.adopt_own_batch(context);
         context.record(Record::FinishLockRecovery);
         true
     }
 
+    fn adopt_own_batch(&mut self, context: &mut Context) {
+        self.own_batches.retain(|_, (_, batch)| !context.is_applied(batch));
+        let lock = context.state().get_lock(context.member).cloned();
+        let pending = context.state().outbox().pending();
+        let known_headers =
+            [lock.as_deref().map(Batch::header), pending.map(|pending| &pending.header)];
+        if self
+            .own_batches
+            .values()
+            .any(|(_, batch)| !known_headers.contains(&Some(batch.header())))
+        {
+            context.record(Record::ReportRollback);
+        }
+        let most_reported = self.own_batches.values().max_by_key(|(reporters, _)| reporters.len());
+        if let Some((_, batch)) = most_reported.filter(|_| lock.is_none()) {
+            context.record(Record::create_lock([batch.clone()]));
+        }
+    }
+
     fn send_queries(&mut self, context: &mut Context) {
-        let (now_ms, summary) = (context.now_ms(), create_summary(context));
+        let (now_ms, indexes) = (context.now_ms(), list_head_indexes(context));
         self.next_query_ms = now_ms + QUERY_TIMEOUT_MS;
         for (peer, query_ms) in context.committee.members().zip(&mut self.query_ms) {
             if self.reporters.contains(peer) || !context.peers.is_reachable(peer, now_ms) {
@@ -129,7 +130,7 @@ impl LockRecovery {
                 *query_ms = now_ms + QUERY_TIMEOUT_MS;
                 context.send(
                     peer,
-                    PeerMessage::LockQuery { nonce: self.nonce, summary: summary.clone() },
+                    PeerMessage::LockQuery { nonce: self.nonce, indexes: indexes.clone() },
                 );
             }
             self.next_query_ms = self.next_query_ms.min(*query_ms);
@@ -138,41 +139,20 @@ impl LockRecovery {
     }
 }
 
-fn create_summary(context: &Context) -> Summary {
-    let get_digest = |payer| context.state().get_lock(payer).map(|lock| *lock.digest());
-    let locks = context.committee.members().map(get_digest).collect();
-    Summary { indexes: list_head_indexes(context), locks }
-}
-
-/// Adopts a verified `batch` that extends its payer's head. An existing lock is never replaced.
-fn adopt_lock(context: &mut Context, batch: Arc<Batch>) {
-    match context.state().get_lock(batch.header().payer).cloned() {
-        None => context.record_lazily(Record::create_lock([batch])),
-        Some(lock) => {
-            context.check_double_spend(lock.signed(), batch.signed());
-            context.record_lazily(Record::Contest(batch.signed().clone()));
-        }
-    }
-}
-
-/// Answers a query with a checked `summary`. A member answers while it is recovering itself, so
-/// that a whole network can restart.
-pub(super) fn create_lock_report(context: &Context, nonce: u64, summary: &Summary) -> LockReport {
+/// Answers the query of `peer`, whose `indexes` are checked. A member answers while it is recovering
+/// itself, so that a whole network can restart.
+pub(super) fn create_lock_report(
+    context: &Context,
+    peer: MemberId,
+    nonce: u64,
+    indexes: &[u64],
+) -> LockReport {
     let state = context.state();
-    let mut report =
-        LockReport { nonce, later_heads: Vec::new(), locks: Vec::new(), is_truncated: false };
-    let mut byte_count = 0;
-    for payer in context.committee.members() {
-        let (peer_index, index) = (summary.indexes[payer.index()], state.cut().get_index(payer));
-        if index > peer_index {
-            report.later_heads.push((payer, index));
-        }
-        let Some(lock) = state.get_lock(payer).filter(|_| index >= peer_index) else { continue };
-        if summary.locks[payer.index()] != Some(*lock.digest()) {
-            byte_count += lock.estimate_size();
-            report.is_truncated = byte_count > MAX_PEER_MESSAGE_BYTES / 2;
-            report.locks.extend(Some(lock.clone()).filter(|_| !report.is_truncated));
-        }
+    let heads = context.committee.members().map(|payer| (payer, state.cut().get_index(payer)));
+    let mut locks = state.get_locked_chain(peer).batches.iter();
+    LockReport {
+        nonce,
+        later_heads: heads.filter(|&(payer, index)| index > indexes[payer.index()]).collect(),
+        lock: locks.find(|lock| lock.header().index > indexes[peer.index()]).cloned(),
     }
-    report
 }

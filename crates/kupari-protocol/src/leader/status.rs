@@ -5,6 +5,7 @@ use kupari_types::ledger::AccountStatus;
 use super::context::Context;
 use super::payer::Payer;
 use super::ranking::Ranking;
+use super::seals::is_chain_sealed;
 use crate::api::{MemberStatus, MissingRange};
 use crate::message::Direction::{Incoming, Outgoing};
 use crate::watcher::SettlementStall;
@@ -32,6 +33,7 @@ pub(super) fn get_member_status(
         settlement_stall: settlement_stall.map(SettlementStall::to_string),
         is_accepting: state.recovery().is_none(),
         is_endorsing: context.get_endorsement_blocker().is_none(),
+        abstained_payer_count: state.iter_abstained_payers().count() as u16,
         connected_member_count: context.peers.connected_count() as u16,
         aggregator: ranking.select_aggregator(context),
         next_sequence,
@@ -54,14 +56,21 @@ fn find_payment_blocker(context: &Context, payer: &Payer) -> Option<String> {
             .to_owned()
     } else if account.status != AccountStatus::Active {
         "nothing: the account is closing or closed, and makes no further payment".to_owned()
+    } else if let Some(seal) = account.seal.as_ref().filter(|_| is_chain_sealed(context)) {
+        let (reported, needed) = (seal.reporters.len(), context.committee.quorum_size());
+        format!(
+            "the ledger's seal of its chain: {reported} members have reported, and {needed} are needed"
+        )
     } else if !context.has_quorum_connected() {
         let (connected, needed) =
             (context.peers.connected_count(), context.committee.quorum_size());
         format!("a quorum: {connected} members are connected, and {needed} are needed")
     } else if let Some(blocker) = context.get_endorsement_blocker() {
         blocker.to_owned()
-    } else if !payer.is_fenced(context) || state.recovery().is_some() {
-        "a quorum to certify the skip that follows a change of leader".to_owned()
+    } else if !payer.has_open_session(context) || state.recovery().is_some() {
+        let abstains = state.iter_abstained_payers().any(|payer| payer == context.member);
+        let suffix = if abstains { "; this member abstains after a rollback" } else { "" };
+        format!("a quorum to certify the skip that follows a change of leader{suffix}")
     } else if payer.is_stalled() {
         "a quorum to certify the pending batch".to_owned()
     } else {

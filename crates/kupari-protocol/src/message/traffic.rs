@@ -38,6 +38,7 @@ impl PeerMessage {
             Self::LockReport(_) => ("lock_report", Repair, LIFETIME_MS),
             Self::ReceiptQuery(_) => ("receipt_query", Control, LIFETIME_MS),
             Self::ReceiptPage(_) => ("receipt_page", Repair, LIFETIME_MS),
+            Self::NameBlock { .. } => ("name_block", Control, ROUND_LIFETIME_MS),
             Self::Audit(_) => ("audit", Repair, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }

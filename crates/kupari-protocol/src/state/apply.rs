@@ -1,6 +1,6 @@
 //! Passes each record to the part of the state that it changes.
 
-use kupari_types::{Head, MemberId, Receipt};
+use kupari_types::{Head, Receipt};
 
 use super::{HistorySink, MemberState, Record, Recovery};
 use crate::history::HistoryBody;
@@ -24,9 +24,9 @@ impl MemberState {
             }
             Record::RequeueBatch => self.outbox.requeue_batch(),
             Record::Lock(batches) => {
-                for batch in batches.iter().map(|logged| logged.to_batch(&self.cut)) {
-                    let slot = &mut self.locks[batch.header().payer.index()];
-                    assert!(slot.batch.replace(batch).is_none(), "a lock is never replaced");
+                for logged in batches {
+                    let batch = logged.to_batch(self);
+                    self.locks[batch.header().payer.index()].push(batch);
                 }
             }
             Record::Contest(signed) => {
@@ -37,8 +37,7 @@ impl MemberState {
             }
             Record::Advance { entries, batches } => {
                 for entry in entries {
-                    self.cut.merge_entry(entry);
-                    self.handle_new_head(&entry.head, history);
+                    self.advance_head(&entry.head, history, |cut| _ = cut.merge_entry(entry));
                 }
                 for (batch, head) in batches {
                     self.apply_batch(batch, head.clone(), history);
@@ -80,11 +79,12 @@ impl MemberState {
                 self.ledger = self.ledger.with_stamp(*stamp).into()
             }
             Record::FinishLockRecovery => {
-                // The member has forgotten what it endorsed at indexes that are now certified.
-                for (payer, slot) in (0..).map(MemberId).zip(&mut self.locks) {
-                    slot.floor = self.cut.get_index(payer);
-                }
+                self.raise_floors();
                 self.recovery = Some(Recovery::Skip);
+            }
+            Record::SetAbstention(abstention) => {
+                self.raise_floors();
+                self.abstention = *abstention;
             }
             Record::FinishRecovery => self.recovery = None,
             Record::SetBalanceAlert(alert) => self.set_balance_alert(*alert),

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use kupari_types::{Batch, Certificate, Head, MemberId, MerkleTree};
+use kupari_types::{Batch, Certificate, Cut, Head, HeaderBody, MemberId, MerkleTree};
 
-use super::{HistorySink, MemberState};
+use super::{HistorySink, MemberState, Recovery};
 use crate::history::{HistoryBody, SentBatch};
+use crate::safety::Abstention;
 
 impl MemberState {
     pub(super) fn certify_locks(
@@ -34,24 +35,65 @@ impl MemberState {
         head: Arc<Head>,
         history: &mut HistorySink<'_>,
     ) {
-        self.cut.apply_batch(batch, head.clone());
-        self.handle_new_head(&head, history);
+        self.advance_head(&head, history, |cut| cut.apply_batch(batch, head.clone()));
     }
 
-    pub(super) fn handle_new_head(&mut self, head: &Head, history: &mut HistorySink<'_>) {
+    /// Moves a chain to `head` by `update_cut`, and updates everything that depends on the head.
+    pub(super) fn advance_head(
+        &mut self,
+        head: &Head,
+        history: &mut HistorySink<'_>,
+        update_cut: impl FnOnce(&mut Cut),
+    ) {
+        let (header, payer) = (head.header(), head.header().payer);
+        let was_abstaining =
+            self.abstention.is_some_and(|abstention| abstention.covers(&self.cut, payer));
+        // Whether this is a seal that has executed nothing beyond the previous head.
+        let is_known_seal = header.outflow == self.cut.get_outflow(payer)
+            && matches!(header.body, HeaderBody::Seal { previous_index } if previous_index <= self.cut.get_index(payer));
+        update_cut(&mut self.cut);
+        self.release_locks(head, was_abstaining);
+        if payer == self.member {
+            let pending = self.outbox.pending();
+            let executed = pending.and_then(|pending| head.certify_previous(&pending.header));
+            self.finish_pending_batch(executed.as_ref().unwrap_or(head), is_known_seal, history);
+        }
+    }
+
+    fn release_locks(&mut self, head: &Head, was_abstaining: bool) {
+        let (header, digest) = (head.header(), *self.cut.get_head_digest(head.header().payer));
+        let chain = &mut self.locks[header.payer.index()];
+        let released = chain.release(header.index, &digest);
+        if header.is_version_1() {
+            // It ends no abstention, and its endorsers may have recovered their locks from peers.
+        } else if was_abstaining {
+            chain.floor = chain.floor.max(header.index);
+        } else if self.recovery == Some(Recovery::Locks)
+            && head.certified.certificate.signers.contains(self.member)
+            && released.last().is_none_or(|lock| *lock.digest() != digest)
+        {
+            // The member has endorsed a header that its disks lack, so they are old. Its own chain
+            // does not show that if it has not paid since.
+            self.abstention = Some(Abstention::AwaitingHeight);
+        }
+        released.iter().for_each(|lock| self.check_released_lock(lock, head));
+    }
+
+    /// Saves the pending batch if `head` certifies it, and otherwise returns it to the queue.
+    fn finish_pending_batch(
+        &mut self,
+        head: &Head,
+        is_known_seal: bool,
+        history: &mut HistorySink<'_>,
+    ) {
         let header = head.header();
-        let lock = self.locks[header.payer.index()]
-            .release(header.index, self.cut.get_head_digest(header.payer));
-        if let Some(lock) = lock {
-            self.check_released_lock(&lock, head);
-        }
-        if header.payer != self.member {
-            return;
-        }
         let Some(batch) = self.outbox.take_certified(header) else {
+            self.outbox.requeue_batch();
+            if is_known_seal {
+                return self.outbox.note_change();
+            }
             // The chain is ahead of the disks. If it contains the pending payments, `outgoing` now
             // lags the cut, which holds them in the queue until their payees return their ids.
-            self.outbox.requeue_batch();
             return self.report_rollback(history);
         };
         for (_, payment) in &batch.payments {

@@ -4,9 +4,11 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Batch, CompactBatch, Cut};
+use kupari_types::{Batch, CompactBatch};
 
-/// A batch that extends its payer's head at this point of the log. Its encoding is always compact.
+use super::MemberState;
+
+/// A batch that extends its payer's locked chain at this point of the log. Its encoding is always compact.
 #[derive(Clone, Debug)]
 pub(crate) enum LoggedBatch {
     /// On the leader that created the record.
@@ -15,10 +17,12 @@ pub(crate) enum LoggedBatch {
 }
 
 impl LoggedBatch {
-    pub(super) fn to_batch(&self, cut: &Cut) -> Arc<Batch> {
+    pub(super) fn to_batch(&self, state: &MemberState) -> Arc<Batch> {
         match self {
             Self::Whole(batch) => batch.clone(),
-            Self::Compact(compact) => Arc::new(compact.expand(cut)),
+            Self::Compact(compact) => {
+                Arc::new(compact.expand_after(&state.get_locked_tip(compact.payer())))
+            }
         }
     }
 }

@@ -177,8 +177,9 @@ impl Outbox {
             .iter()
             .map(|&queue_index| (queue_index, self.dequeue(queue_index)))
             .collect();
+        // A seal may drop a skip, even a certified one.
+        self.has_unanchored_change &= header.is_skip() && !header.is_version_1();
         self.pending = Some(PendingBatch { header, salt_seed, payments });
-        self.has_unanchored_change = false;
     }
 
     pub(super) fn requeue_batch(&mut self) {

@@ -14,6 +14,7 @@ use super::{MemberState, QueueIndex};
 use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::history::{AcceptedPayment, HistoryBody};
 use crate::message::Direction;
+use crate::safety::Abstention;
 
 /// One change to a [`MemberState`]. The leader verifies everything in a record
 /// before it creates one, and its siblings trust it.
@@ -33,9 +34,9 @@ pub(crate) enum Record {
     BuildBatch { header: Header, salt_seed: [u8; 16], queue_indexes: Vec<QueueIndex> },
     /// Requeues a restored pending batch, because the member signed another header at its index.
     RequeueBatch,
-    /// Locks batches that extend their payers' heads.
+    /// Locks batches that extend their payers' locked chains.
     Lock(Vec<LoggedBatch>),
-    /// Notes that the member may have endorsed this header instead of its lock, and forgotten.
+    /// In released logs: the member may have endorsed this header instead of its lock.
     Contest(SignedHeader),
     /// Applies the locks on `payers`, which are the whole certified bundle.
     CertifyLocks {
@@ -92,6 +93,8 @@ pub(crate) enum Record {
     ReportRange(Direction, MissingRange),
     /// Notes that the operator has reconciled the forgotten payments to this payee.
     ReconcilePayee(MemberId),
+    /// Gives an abstention its height, or ends it.
+    SetAbstention(Option<Abstention>),
 }
 
 impl Record {

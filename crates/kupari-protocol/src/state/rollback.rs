@@ -5,13 +5,15 @@ use std::sync::Arc;
 use super::{HistorySink, MemberState};
 use crate::api::{Failure, Rollback};
 use crate::history::HistoryBody;
+use crate::safety::Abstention;
 
 impl MemberState {
-    /// Holds the restored payments, and tells the clients that later ones are lost. It runs only
+    /// Starts abstaining, holds the restored payments, and tells the clients that later ones are lost. It runs only
     /// during a recovery, before a client can submit or cancel, so once per recovery is enough.
     pub(super) fn report_rollback(&mut self, history: &mut HistorySink<'_>) {
         self.is_rollback_due = false;
         if !std::mem::replace(&mut self.is_rollback_reported, true) {
+            self.abstention = Some(Abstention::AwaitingHeight);
             self.outbox.require_confirmation();
             self.confirmed.clear();
             self.reconciled_payees.clear();

@@ -1,12 +1,15 @@
 //! The state as data directory version 2 stored it. Its encoding never changes: before a type that
 //! it contains gets a new one, a copy of the old type moves here.
 
+use std::sync::Arc;
+
 use borsh::BorshDeserialize;
 use kupari_types::ledger::{FraudProof, v1};
-use kupari_types::{Committee, Cut, MemberId};
+use kupari_types::{Batch, Committee, Cut, MemberId, SignedHeader};
 
-use super::{Coverage, LockSlot, MemberState, Outbox, Recovery};
+use super::{Coverage, MemberState, Outbox, Recovery};
 use crate::api::{BalanceAlert, MissingRange};
+use crate::safety::{Abstention, LockedChain};
 
 #[derive(BorshDeserialize)]
 pub(super) struct State {
@@ -26,12 +29,30 @@ pub(super) struct State {
     balance_alert: Option<(BalanceAlert, bool)>,
 }
 
+#[derive(BorshDeserialize)]
+struct LockSlot {
+    batch: Option<Arc<Batch>>,
+    contested_by: Option<SignedHeader>,
+    floor: u64,
+    overtaken: Option<Box<SignedHeader>>,
+}
+
+impl LockSlot {
+    fn migrate(self) -> LockedChain {
+        let Self { batch, contested_by, floor, overtaken } = self;
+        let mut chain = LockedChain { contested_by, floor, overtaken, ..LockedChain::default() };
+        batch.into_iter().for_each(|batch| chain.push(batch));
+        chain
+    }
+}
+
 impl State {
     pub fn migrate(self, committee: &Committee) -> MemberState {
         let mut state = MemberState::new(committee, self.member);
         state.time_ms = self.time_ms;
         state.cut = self.cut;
-        state.locks = self.locks;
+        state.locks = self.locks.into_iter().map(LockSlot::migrate).collect();
+        state.abstention = self.is_rollback_reported.then_some(Abstention::AwaitingHeight);
         state.outbox = self.outbox;
         state.incoming = self.incoming;
         state.outgoing = self.outgoing;

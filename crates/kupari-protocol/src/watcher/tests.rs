@@ -24,8 +24,8 @@ impl SettlementState for State {
         &self.cut
     }
 
-    fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
-        self.lock.as_ref().filter(|lock| lock.header().payer == payer)
+    fn get_locks(&self, payer: MemberId) -> &[Arc<Batch>] {
+        if payer == PAYER { self.lock.as_slice() } else { &[] }
     }
 
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof> {
@@ -52,7 +52,7 @@ impl Fixture {
         let committee = &network.committee;
         let create_watcher = |(id, replica)| Watcher::new(committee.clone(), MemberId(id), replica);
         Self {
-            ledger: MemoryLedger::new(committee.clone()),
+            ledger: MemoryLedger::new(committee.clone(), network.ledger_keys.clone()),
             state: State { cut: Cut::new(committee), lock: None, evidence: Vec::new() },
             watchers: nodes.into_iter().map(create_watcher).collect(),
             network,
@@ -214,14 +214,17 @@ fn first_block_after_a_ledger_outage_starts_a_settlement() {
 }
 
 #[test]
-fn closing_payer_gets_its_head_and_lock_reported_once() {
+fn closing_payer_gets_its_head_and_lock_submitted_once_per_node() {
     let mut fixture = Fixture::with_all_nodes(4);
     fixture.send_payment(100);
     let lock = fixture.network.create_batch(&fixture.state.cut, PAYER, &[(PAYEE, 50)]);
     fixture.state.lock = Some(Arc::new(lock));
     fixture.submit_transaction(PAYER, Transaction::CloseAccount);
     fixture.run_blocks(45);
-    assert_eq!((fixture.submission_count, fixture.get_accepted_outflow()), (1, 100));
+    assert_eq!(
+        (fixture.submission_count, fixture.get_accepted_outflow()),
+        (fixture.watchers.len(), 150)
+    );
     assert_eq!(fixture.ledger.view().get_account(PAYER).released, u128::from(DEPOSIT - 150));
 }
 

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use kupari_types::ledger::{AccountStatus, FraudProof, LedgerView, Transaction};
-use kupari_types::{Batch, Committee, Cut, MemberId, SignedHeader};
+use kupari_types::ledger::{FraudProof, LedgerView, Transaction};
+use kupari_types::{Batch, Committee, Cut, MemberId};
 
 use crate::MemberState;
+use crate::safety::select_candidates;
 
 /// The part of a member's state that concerns the ledger. The watcher's tests implement it too.
 pub trait SettlementState {
     /// Returns the applied cut, which is solvent and funds every lock.
     fn cut(&self) -> &Cut;
-    /// Returns the batch of `payer` above its head that this member may have endorsed.
-    fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>>;
+    /// Returns the chain of `payer` above its head that this member may have endorsed.
+    fn get_locks(&self, payer: MemberId) -> &[Arc<Batch>];
     /// Iterates over the verified evidence.
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof>;
 }
@@ -22,8 +23,8 @@ impl SettlementState for MemberState {
         self.cut()
     }
 
-    fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
-        self.get_lock(payer)
+    fn get_locks(&self, payer: MemberId) -> &[Arc<Batch>] {
+        &self.get_locked_chain(payer).batches
     }
 
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof> {
@@ -31,11 +32,7 @@ impl SettlementState for MemberState {
     }
 }
 
-/// Returns the part of the cut that is ahead of `view`, with the locks that the ledger still has
-/// to reserve, or `None` if there is neither.
-///
-/// Locks always travel with the whole cut: a hidden certificate settles only together with the
-/// inflow that funds it, which its endorsers may be the only ones to hold.
+/// Returns the part of the cut that is ahead of `view`, if there is one.
 pub fn create_checkpoint(
     committee: &Committee,
     state: &impl SettlementState,
@@ -46,13 +43,7 @@ pub fn create_checkpoint(
         .filter(|&payer| cut.get_index(payer) > view.get_account(payer).accepted_index)
         .filter_map(|payer| cut.get_entry(payer))
         .collect();
-    let locks: Vec<_> = committee
-        .members()
-        .filter_map(|payer| find_unreserved_lock(state, view, payer))
-        .cloned()
-        .collect();
-    (!entries.is_empty() || !locks.is_empty())
-        .then_some(Transaction::SubmitCheckpoint { entries, locks })
+    (!entries.is_empty()).then_some(Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
 }
 
 /// Iterates over the evidence whose effect `view` does not show.
@@ -64,37 +55,51 @@ pub fn iter_fraud_proofs(
     unresolved.cloned().map(Transaction::SubmitFraudProof)
 }
 
-/// Returns whether the ledger could release funds of `payer` that its head or lock here spends.
-pub(super) fn needs_closing_report(
+/// Returns the head and the locks of `payer` that a seal in `view` lacks, if there are any.
+pub fn create_lock_submission(
+    state: &impl SettlementState,
+    view: &LedgerView,
+    payer: MemberId,
+) -> Option<Transaction> {
+    let (account, cut) = (view.get_account(payer), state.cut());
+    let outflow_limit = account.seal.as_ref()?.outflow_limit;
+    let is_head_missing = cut.get_index(payer) > account.accepted_index;
+    let head =
+        cut.get_entry(payer).filter(|_| is_head_missing && cut.get_outflow(payer) <= outflow_limit);
+    let batches = list_missing_locks(state, view, payer).to_vec();
+    (head.is_some() || !batches.is_empty()).then_some(Transaction::SubmitLocks {
+        payer,
+        head,
+        batches,
+    })
+}
+
+/// Returns whether a seal of `payer` lacks inflow that funds its head or its locks. The endorsers
+/// of a hidden certificate may be the only ones to hold that inflow.
+pub(super) fn needs_checkpoint(
     state: &impl SettlementState,
     view: &LedgerView,
     payer: MemberId,
 ) -> bool {
-    let account = view.get_account(payer);
-    let has_unreserved_head = || {
-        let header = state.cut().get_head(payer).map(|head| head.header());
-        header.is_some_and(|it| it.outflow > account.accepted_outflow && !account.is_reserved(it))
-    };
-    // A skip adds no outflow, but only its certificate frees the funds reserved at its index.
-    let has_decided_reservation =
-        || account.reservations.iter().any(|it| it.index <= state.cut().get_index(payer));
-    account.status != AccountStatus::Active
-        && (has_unreserved_head()
-            || has_decided_reservation()
-            || find_unreserved_lock(state, view, payer).is_some())
+    view.get_account(payer).seal.as_ref().is_some_and(|seal| {
+        let last_lock = list_missing_locks(state, view, payer).last();
+        let outflow =
+            last_lock.map_or(state.cut().get_outflow(payer), |lock| lock.header().outflow);
+        outflow > seal.outflow_limit
+    })
 }
 
-/// The ledger reserves only the successor of its accepted head, as it will be after the merge.
-fn find_unreserved_lock<'a>(
+fn list_missing_locks<'a>(
     state: &'a impl SettlementState,
     view: &LedgerView,
     payer: MemberId,
-) -> Option<&'a SignedHeader> {
+) -> &'a [Arc<Batch>] {
     let account = view.get_account(payer);
-    let lock = state.get_lock(payer)?.signed();
-    let is_unreserved = account.status != AccountStatus::Active
-        && !lock.header.is_skip()
-        && lock.header.index == state.cut().get_index(payer).max(account.accepted_index) + 1
-        && !account.is_reserved(&lock.header);
-    is_unreserved.then_some(lock)
+    let own_limit = account.compute_outflow_limit(state.cut().get_inflow(payer));
+    let outflow_limit = own_limit.max(account.seal.as_ref().map_or(0, |seal| seal.outflow_limit));
+    let locks = select_candidates(state.get_locks(payer), outflow_limit);
+    let is_missing = |lock: &Arc<Batch>| {
+        lock.header().index > account.accepted_index && !account.has_candidate(lock.header())
+    };
+    if locks.last().is_some_and(is_missing) { locks } else { &[] }
 }

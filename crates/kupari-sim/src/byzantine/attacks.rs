@@ -82,11 +82,8 @@ impl Simulation {
             Behavior::CloseAccount if is_rare_attack_due => {
                 self.submit_as_member(member, Transaction::CloseAccount);
                 let amount = *[1, u64::MAX / 2].choose(&mut self.rng).expect("two options");
-                let locks = vec![self.create_random_batch(member, amount).signed().clone()];
-                self.submit_as_member(
-                    member,
-                    Transaction::SubmitCheckpoint { entries: vec![], locks },
-                );
+                let batch = self.create_random_batch(member, amount);
+                self.submit_locks(member, vec![batch]);
                 "attack: closing with a false lock"
             }
             _ => return Ok(()),
@@ -94,6 +91,12 @@ impl Simulation {
         tracing::info!(%member, name);
         self.report.increment(name);
         Ok(())
+    }
+
+    /// Gives the ledger a chain of `batches`, as the Byzantine member `sender`.
+    pub fn submit_locks(&mut self, sender: MemberId, batches: Vec<Arc<Batch>>) {
+        let payer = batches[0].header().payer;
+        self.submit_as_member(sender, Transaction::SubmitLocks { payer, head: None, batches });
     }
 
     /// Returns what `member` could spend if every certified payment were known.

@@ -193,11 +193,11 @@ impl<R: Rng> Corrupter<'_, R> {
             }
             PeerMessage::LockReport(report) => match rng.random_range(0..4) {
                 0 => report.later_heads = vec![(MemberId(0), u64::MAX)],
-                1 => report.is_truncated = true,
-                2 => report.locks.clear(),
+                1 => report.later_heads.clear(),
+                2 => report.lock = None,
                 _ => {
                     let batches: Vec<_> = self.observations.batches.iter().rev().take(8).collect();
-                    report.locks = batches.choose(rng).map(|&it| it.clone()).into_iter().collect();
+                    report.lock = batches.choose(rng).map(|&batch| batch.clone());
                 }
             },
             PeerMessage::ReceiptPage(page) => match rng.random_range(0..4) {

@@ -1,11 +1,13 @@
-//! The reference model: every batch for which a certificate can be formed.
+//! The reference model: every batch for which a certificate can be formed, or that a seal executed.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
 use kupari_types::ledger::LedgerView;
-use kupari_types::{Batch, Certificate, Committee, Cut, Head, Header, MemberId, MerkleTree};
+use kupari_types::{
+    Batch, Certificate, Committee, Cut, CutEntry, Digest, Head, Header, MemberId, MerkleTree,
+};
 
 use crate::report::{Outcome, require, violation};
 
@@ -13,8 +15,12 @@ pub(crate) struct Chains {
     committee: Arc<Committee>,
     /// Its certificates are placeholders.
     cut: Cut,
-    /// By payer, in index order.
-    headers: Vec<Vec<Header>>,
+    /// By payer and index. An index has two only if a seal has replaced a skip.
+    headers: Vec<BTreeMap<u64, Vec<Header>>>,
+    /// By header digest: every batch seen, including those with wrong payments or signatures.
+    batches: HashMap<Digest, Vec<Arc<Batch>>>,
+    /// By header digest: the head and totals after each certified header.
+    entries: HashMap<Digest, CutEntry>,
     /// By payer and sequence number: the payee and the amount.
     payments: Vec<BTreeMap<u64, (MemberId, u64)>>,
     /// By honest payer and amount: the sequence numbers. A client never uses an amount twice.
@@ -26,7 +32,9 @@ impl Chains {
         Self {
             committee: committee.clone(),
             cut: Cut::new(committee),
-            headers: vec![Vec::new(); committee.member_count()],
+            headers: vec![BTreeMap::new(); committee.member_count()],
+            batches: HashMap::new(),
+            entries: HashMap::new(),
             payments: vec![BTreeMap::new(); committee.member_count()],
             sequences: HashMap::new(),
         }
@@ -47,37 +55,103 @@ impl Chains {
 
     pub fn is_certified(&self, header: &Header) -> bool {
         let chain = self.headers.get(header.payer.index());
-        chain.and_then(|chain| chain.get(header.index.wrapping_sub(1) as usize)) == Some(header)
+        chain
+            .and_then(|chain| chain.get(&header.index))
+            .is_some_and(|headers| headers.contains(header))
     }
 
-    /// Adds `header`, which a quorum has endorsed. Its payments are in one of `variants`.
-    pub(super) fn certify_header(
-        &mut self,
-        header: &Header,
-        variants: &[Arc<Batch>],
-        is_honest: bool,
-    ) -> Outcome {
+    /// Iterates over the certified indexes of `payer`.
+    pub fn iter_indexes(&self, payer: MemberId) -> impl DoubleEndedIterator<Item = u64> {
+        self.headers[payer.index()].keys().copied()
+    }
+
+    pub fn observe_batches(&mut self, batches: &[Arc<Batch>]) {
+        for batch in batches {
+            let variants = self.batches.entry(*batch.digest()).or_default();
+            if !variants.contains(batch) {
+                variants.push(batch.clone());
+            }
+        }
+    }
+
+    /// Adds `header`, which a quorum has endorsed, and with it its ancestors.
+    pub(super) fn certify_header(&mut self, header: &Header, is_honest: bool) -> Outcome {
         let Header { payer, index, .. } = *header;
         if self.is_certified(header) {
             return Ok(());
         }
+        let head = self.cut.get_head(payer);
+        if header.is_skip()
+            && head.is_some_and(|head| head.header().generation() > header.generation())
+        {
+            self.add_header(header);
+            return Ok(());
+        }
+        let (root, digests) = self.list_uncertified(header.compute_digest());
         require!(
-            index > self.cut.get_index(payer),
+            root == *self.cut.get_head_digest(payer),
             ConflictingCertificates,
-            "quorums endorsed two headers of payer {payer} at index {index}"
+            "quorums endorsed two chains of payer {payer} at index {index}"
         );
-        let is_valid = |batch: &&Arc<Batch>| {
-            self.cut.check_extension(batch).is_ok() && batch.signed().verify(&self.committee)
-        };
-        let batch = variants.iter().find(is_valid).ok_or_else(|| {
-            violation!(UncertifiedPayment, "a quorum endorsed an invalid batch: {header:?}")
-        })?;
+        for digest in digests {
+            let batch = extend_cut(&self.committee, &mut self.cut, &self.batches[&digest])?;
+            self.entries.extend(self.cut.get_entry(payer).map(|entry| (digest, entry)));
+            self.add_batch(&batch, is_honest)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the batches that the seal in `entry` has executed, and checks that it has dropped
+    /// nothing but skips.
+    pub(super) fn apply_seal(&mut self, entry: &CutEntry, is_honest: bool) -> Outcome {
+        let (seal, payer) = (entry.head.header(), entry.payer());
+        if self.is_certified(seal) {
+            return Ok(());
+        }
+        let (root, digests) = self.list_uncertified(seal.previous);
+        let mut cut = Cut::new(&self.committee);
+        self.entries.get(&root).into_iter().for_each(|entry| _ = cut.merge_entry(entry));
+        let mut dropped = self.headers[payer.index()]
+            .range(cut.get_index(payer) + 1..)
+            .flat_map(|(_, headers)| headers);
+        if let Some(header) = dropped.find(|header| !header.is_skip() && !header.is_seal()) {
+            return Err(violation!(ConflictingCertificates, "a seal dropped {header:?}"));
+        }
+        for digest in digests {
+            let batch = extend_cut(&self.committee, &mut cut, &self.batches[&digest])?;
+            self.entries.extend(cut.get_entry(payer).map(|entry| (digest, entry)));
+            self.add_batch(&batch, is_honest)?;
+        }
+        require!(
+            *cut.get_totals(payer) == *entry.totals,
+            UncertifiedPayment,
+            "wrong totals in {seal:?}"
+        );
+        self.cut.merge_entry(entry);
+        self.entries.insert(seal.compute_digest(), entry.clone());
+        self.add_header(seal);
+        Ok(())
+    }
+
+    /// Returns the latest certified ancestor of `tip`, and the chain from its child up to `tip`.
+    fn list_uncertified(&self, mut tip: Digest) -> (Digest, Vec<Digest>) {
+        let mut digests = Vec::new();
+        while let Some(variants) =
+            self.batches.get(&tip).filter(|_| !self.entries.contains_key(&tip))
+        {
+            digests.insert(0, std::mem::replace(&mut tip, variants[0].header().previous));
+        }
+        (tip, digests)
+    }
+
+    fn add_header(&mut self, header: &Header) {
         tracing::info!(?header, "certified");
-        let tree = MerkleTree::new(vec![*batch.digest()]);
-        let (signers, aggregate) = (Default::default(), Endorsement([0; 48]));
-        let certificate = Arc::new(Certificate::new(tree.root(), signers, aggregate));
-        self.cut.apply_batch(batch, Arc::new(Head::new(batch, &certificate, &tree, 0)));
-        self.headers[payer.index()].push(header.clone());
+        self.headers[header.payer.index()].entry(header.index).or_default().push(header.clone());
+    }
+
+    fn add_batch(&mut self, batch: &Batch, is_honest: bool) -> Outcome {
+        let (header, payer) = (batch.header(), batch.header().payer);
+        self.add_header(header);
         for payment in batch.payments().iter() {
             let (sequence, amount) =
                 (header.first_sequence + u64::from(payment.offset), payment.amount);
@@ -140,4 +214,23 @@ impl Chains {
         }
         flows
     }
+}
+
+/// Applies the one of `variants` that is signed and extends `cut`, with a placeholder certificate.
+fn extend_cut(
+    committee: &Committee,
+    cut: &mut Cut,
+    variants: &[Arc<Batch>],
+) -> Outcome<Arc<Batch>> {
+    let is_valid = |batch: &&Arc<Batch>| {
+        cut.check_extension(batch).is_ok() && batch.signed().verify(committee)
+    };
+    let batch = variants.iter().find(is_valid).ok_or_else(|| {
+        violation!(UncertifiedPayment, "an invalid batch is certified: {:?}", variants[0].header())
+    })?;
+    let tree = MerkleTree::new(vec![*batch.digest()]);
+    let certificate =
+        Arc::new(Certificate::new(tree.root(), Default::default(), Endorsement([0; 48])));
+    cut.apply_batch(batch, Arc::new(Head::new(batch, &certificate, &tree, 0)));
+    Ok(batch.clone())
 }

@@ -9,7 +9,7 @@ use kupari_types::ledger::api::Outcome as TransactionOutcome;
 use kupari_types::{Digest, Header};
 use rand::seq::IndexedRandom;
 
-use crate::crypto::{KeyUse, RecordingSigner};
+use crate::crypto::{KeyUse, RecordingSigner, get_ledger_keys};
 use crate::host::{Host, HostId};
 use crate::report::{Outcome, require, violation};
 use crate::simulation::Simulation;
@@ -48,7 +48,8 @@ impl Simulation {
 
     fn find_signed_header(&self, host: HostId, message: &Digest) -> Option<Header> {
         let member = self.hosts[host].member;
-        let indexes = (1..=self.checker.chains.cut().get_index(member) + 1).rev();
+        let indexes =
+            self.checker.chains.iter_indexes(member).rev().chain([0]).map(|index| index + 1);
         let mut headers = indexes.flat_map(|index| {
             self.iter_group_hosts(host).flat_map(move |it| it.disk.iter_headers(member, index))
         });
@@ -135,7 +136,12 @@ impl Simulation {
         let transaction = AuthenticatedTransaction::new(&self.committee, signed)
             .map_err(|error| violation!(LoneSettlement, "checkpoint of {member}: {error}"))?;
         let contract_state = self.ledger.server.contract().state().clone();
-        let mut contract = Contract::from_state(self.committee.clone(), contract_state, Vec::new());
+        let mut contract = Contract::from_state(
+            self.committee.clone(),
+            get_ledger_keys(),
+            contract_state,
+            Vec::new(),
+        );
         let outcome = contract.execute_block(0, vec![transaction]).statuses.remove(0).outcome;
         require!(
             !matches!(outcome, TransactionOutcome::Rejected { .. }),

@@ -178,6 +178,10 @@ impl Simulation {
             Status,
             "member {member} denied {view:?} after accepting it"
         );
+        // A seal returns a pending payment that it does not execute to the queue.
+        let is_sealed = self.ledger.view().get_account(member).generation > 0;
+        let earlier = earlier
+            .filter(|status| !(is_sealed && matches!(status, PaymentStatus::Pending { .. })));
         let decisions = earlier.and_then(get_decision).zip(get_decision(view.status));
         require!(
             (view.payee, view.amount) == (request.payee, request.amount)

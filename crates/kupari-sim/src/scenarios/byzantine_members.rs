@@ -72,26 +72,6 @@ fn double_spender_that_keeps_paying_until_its_batch_is_no_longer_retained_is_sla
 }
 
 #[test]
-fn certified_skip_frees_the_reservation_at_its_index() -> Outcome {
-    let mut simulation = start_network(create_config(4, 1))?;
-    simulation.certify_publicly(&[])?;
-    let cut = simulation.checker.chains.cut().clone();
-    let locks = vec![simulation.create_batch(&cut, BYZANTINE, &[(PAYEE, AMOUNT)]).signed().clone()];
-    let host = simulation.find_leader(PAYEE).expect("the payee has a leader");
-    let node = &simulation.hosts[host].process.as_ref().expect("it runs").node;
-    let entries = Vec::from_iter(node.get_committed_state().cut().get_entry(BYZANTINE));
-    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
-    simulation.run_for(2_000)?;
-    simulation.submit_as_member(BYZANTINE, Transaction::SubmitCheckpoint { entries, locks });
-    let is_reserved =
-        |it: &Simulation| !it.ledger.view().get_account(BYZANTINE).reservations.is_empty();
-    simulation.wait_for("the reservation", is_reserved)?;
-    simulation.run_for(30_000)?;
-    simulation.certify_publicly(&[])?;
-    simulation.wait_for("the reservation to be freed", |it| !is_reserved(it))
-}
-
-#[test]
 fn overdraft_is_not_endorsed() -> Outcome {
     let mut simulation = start_network(create_config(4, 1))?;
     simulation.certify_publicly(&[])?;
@@ -171,12 +151,10 @@ fn run_closing_attack(
     simulation.crash_member(PAYEE);
     let hidden = simulation.propose_next_batch(&[(PAYEE, amount)], &ENDORSERS)?;
     let lock = create_lock(&mut simulation, hidden.batches[0].header().clone());
-    let decoy = simulation.sign_batch(lock.header.clone(), PaymentList::default());
+    let decoy = simulation.sign_batch(lock.header, hidden.batches[0].payments().clone());
     simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
     while simulation.ledger.view().get_account(BYZANTINE).status != AccountStatus::Closed {
-        let locks = vec![lock.clone()];
-        simulation
-            .submit_as_member(BYZANTINE, Transaction::SubmitCheckpoint { entries: vec![], locks });
+        simulation.submit_locks(BYZANTINE, vec![decoy.clone()]);
         simulation.run_for(simulation.config.parameters.block_interval_ms)?;
     }
     simulation.run_for(20_000)?;
@@ -252,7 +230,7 @@ fn payer_with_split_locks_keeps_them_and_leaves_by_the_ledger() -> Outcome {
         assert_eq!(simulation.get_lock(holder, BYZANTINE).as_ref(), held.batches.first());
     }
     simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
-    simulation.wait_for("the release of the funds beyond the reserve", |simulation| {
+    simulation.wait_for("the release of the funds beyond the locked payment", |simulation| {
         simulation.ledger.view().get_account(BYZANTINE).released == u128::from(DEPOSIT - AMOUNT)
     })?;
     simulation.finish()

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_protocol::message::{Objection, Summary};
+use kupari_protocol::message::Objection;
 use kupari_protocol::{PeerMessage, SiblingMessage};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::fuzz_decoder;
@@ -73,17 +73,12 @@ fn fuzz_peer_and_sibling_messages() -> Outcome {
     Ok(())
 }
 
-/// Without the limit, a 16 MiB message of either kind would decode to more than 500 MiB.
+/// Without the limit, a 16 MiB refusal would decode to more than 500 MiB.
 #[test]
 fn list_of_empty_items_is_limited_to_the_largest_committee() {
     for (count, is_expected) in [(MAX_MEMBER_COUNT, true), (MAX_MEMBER_COUNT + 1, false)] {
         let objections = vec![Objection { payer: MemberId(0), conflict: None }; count];
-        let summary = Summary { indexes: Vec::new(), locks: vec![None; count] };
-        for message in [
-            PeerMessage::Refuse { root: Digest::default(), objections },
-            PeerMessage::LockQuery { nonce: 0, summary },
-        ] {
-            assert_eq!(decode::<PeerMessage>(&encode(&message)).is_ok(), is_expected);
-        }
+        let message = PeerMessage::Refuse { root: Digest::default(), objections };
+        assert_eq!(decode::<PeerMessage>(&encode(&message)).is_ok(), is_expected);
     }
 }

@@ -103,28 +103,25 @@ fn saved_payment_settles_after_its_closed_payer_had_ledger_only_inflow() -> Outc
     simulation.wait_for_settled_balance(payee, DEPOSIT + AMOUNT)
 }
 
-/// The survivor lacks the blocks that close the account, and sees only one of two certificates.
+/// The survivor lacks the blocks that close the account, and then sees a hidden certificate.
 #[test]
 fn member_with_an_old_ledger_view_keeps_a_cut_that_settles() -> Outcome {
     let (closed_payer, payee, survivor) = (MemberId(1), MemberId(2), MemberId(6));
-    let (mut simulation, endorsers) = (start_with_open_chains(7, 2)?, list_members(2..=4));
+    let mut simulation = start_with_open_chains(7, 2)?;
     let host = simulation.get_hosts(survivor)[0];
-    // The ledger must have the opening skip, to reserve the header after it.
-    let amount = simulation.pay_and_wait(payee, survivor)?;
-    simulation.wait_for_settled_balance(survivor, DEPOSIT + amount)?;
     simulation.ledger.disconnected_hosts.insert(host);
     simulation.set_filter(move |from, to, _| from == BYZANTINE || ![from, to].contains(&survivor));
+    let [batch, fork] = [AMOUNT, 1]
+        .map(|amount| create_next_batch(&mut simulation, closed_payer, &[(payee, amount)]));
+    simulation.propose_bundle(BYZANTINE, vec![batch.clone()], &list_members(2..=4));
+    simulation.propose_bundle(BYZANTINE, vec![fork], &[MemberId(5)]);
+    simulation.run_for(300)?;
     close_account(&mut simulation, closed_payer)?;
-    let batch = create_next_batch(&mut simulation, closed_payer, &[(payee, AMOUNT)]);
-    let locks = vec![batch.signed().clone()];
-    simulation
-        .submit_as_member(BYZANTINE, Transaction::SubmitCheckpoint { entries: vec![], locks });
-    // No checkpoint is due during the rest.
-    let interval_ms = simulation.config.parameters.settlement_interval_ms;
-    simulation.run_for(2 * interval_ms + 3_000 - simulation.queue.now_ms() % interval_ms)?;
-    let inflow = simulation.propose_next_batch(&[(closed_payer, AMOUNT)], &endorsers)?;
-    simulation.reveal_certificate(&inflow, &endorsers)?;
-    let bundle = simulation.propose_bundle(BYZANTINE, vec![batch], &list_members([2, 3, 4, 6]));
+    assert_eq!(
+        simulation.ledger.view().get_account(closed_payer).released,
+        (DEPOSIT - AMOUNT).into()
+    );
+    let bundle = simulation.propose_bundle(BYZANTINE, vec![batch], &[survivor]);
     simulation.run_for(300)?;
     let certificate = simulation.create_certificate(&bundle).expect("a quorum has endorsed");
     let message = PeerMessage::Certificate { certificate, time_ms: 0 };

@@ -85,7 +85,7 @@ fn backup_with_a_pending_skip_gets_nobody_slashed() -> Outcome {
     let backup = simulation.hosts[host].disk.durable.clone();
     assert_eq!(simulation.get_certified_index(PAYER), 1);
     simulation.network.filter = None;
-    simulation.wait_for("the skip", |simulation| simulation.get_certified_index(PAYER) == 2)?;
+    simulation.wait_for("the skip", |simulation| simulation.get_certified_index(PAYER) >= 2)?;
     simulation.run_for(3_000)?;
     simulation.hide_header_and_restore(host, backup)
 }
@@ -136,7 +136,7 @@ fn closed_account_whose_pending_batch_lost_its_funds_finishes_recovery() -> Outc
 }
 
 #[test]
-fn retry_of_a_payment_in_a_forgotten_stranded_batch_is_not_refused() -> Outcome {
+fn retry_of_a_payment_in_a_forgotten_batch_that_closing_executes_is_not_refused() -> Outcome {
     let mut config = create_config(7, 0);
     config.parameters.closing_window_blocks = 40;
     let mut simulation = start_network(config)?;
@@ -144,7 +144,6 @@ fn retry_of_a_payment_in_a_forgotten_stranded_batch_is_not_refused() -> Outcome 
     let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
     simulation.wait_for("the lock", |it| it.get_lock(PAYEE, PAYER).is_some())?;
     let locked = simulation.get_lock(PAYEE, PAYER).unwrap();
-    simulation.crash_member(PAYEE);
     assert!(simulation.checker.permit_rollback(PAYER));
     for host in simulation.get_hosts(PAYER) {
         simulation.replace_disk(host, DiskImage::default());
@@ -153,8 +152,6 @@ fn retry_of_a_payment_in_a_forgotten_stranded_batch_is_not_refused() -> Outcome 
     simulation.wait_for("the release", |it| it.ledger.view().get_account(PAYER).released > 0)?;
 
     simulation.network.filter = None;
-    simulation.start_member(PAYEE)?;
-    simulation.run_for(5_000)?;
     simulation.start_member(PAYER)?;
     let later = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
     let get_status =
@@ -163,7 +160,6 @@ fn retry_of_a_payment_in_a_forgotten_stranded_batch_is_not_refused() -> Outcome 
     simulation.wait_for("the refusal", |simulation| is_refusal(get_status(simulation, later)))?;
     simulation.run_for(10_000)?;
     assert!(!is_refusal(get_status(&simulation, index)));
-    // A deposit funds the batch again.
     simulation.finish()?;
     assert!(simulation.checker.chains.is_certified(locked.header()));
     Ok(())

@@ -50,10 +50,10 @@ pub struct Account {
     /// The sum of the rewards for fraud proofs. They are locked, like the bond.
     #[serde(with = "decimal")]
     pub rewarded_minor: u128,
-    /// What closing holds back for a header that may have a hidden certificate.
+    /// What a seal holds back for a fork that may have a hidden certificate.
     #[serde(with = "decimal")]
     pub reserved_minor: u128,
-    /// The block that ends the closing window, unless the account is active.
+    /// The block by which closing ends, unless the account is active.
     pub closing_height: Option<u64>,
 }
 
@@ -85,7 +85,7 @@ impl AccountList {
 impl Account {
     /// Returns the JSON form of `account`.
     pub fn from_view(name: &str, account: &AccountView) -> Self {
-        let reserve = account.reservations.iter().map(|it| it.outflow).max().unwrap_or(0);
+        let reserve = account.reservation.map_or(0, |reservation| reservation.outflow);
         Self {
             name: name.to_owned(),
             status: match account.status {

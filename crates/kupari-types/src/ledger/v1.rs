@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AccountStatus, LedgerStatement, Lineage, NodeSet, Reservation};
+use super::{AccountStatus, LedgerStatement, Lineage, NodeSet, Reservation, SealView};
 use crate::{Digest, Domain};
 
 /// The first encoding of [`LedgerView`](super::LedgerView).
@@ -58,7 +58,10 @@ impl LedgerView {
             accepted_outflow: account.accepted_outflow,
             settled_next_sequence: account.settled_next_sequence,
             closing_height: account.closing_height,
-            reservations: account.reservations.clone(),
+            // The upgraded ledger starts a seal of every account that is not active.
+            generation: (account.status != AccountStatus::Active).into(),
+            seal: (account.status != AccountStatus::Active).then(SealView::default),
+            reservation: None,
             node_set: account.node_set,
             writer_record: account.node_set.into(),
         });

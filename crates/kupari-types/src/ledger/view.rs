@@ -59,7 +59,9 @@ impl LedgerView {
             accepted_outflow: 0,
             settled_next_sequence: 1,
             closing_height: None,
-            reservations: Vec::new(),
+            generation: 0,
+            seal: None,
+            reservation: None,
             node_set: NodeSet::default(),
             writer_record: WriterRecord::default(),
         });
@@ -125,7 +127,11 @@ impl LedgerView {
     fn reverts(&self, other: &Self) -> bool {
         let list_counters = |account: &AccountView| {
             let flags = [account.is_slashed, account.closing_height.is_some()].map(u128::from);
-            let indexes = [account.settled_next_sequence, account.node_set.version];
+            let indexes = [
+                account.generation.into(),
+                account.settled_next_sequence,
+                account.node_set.version,
+            ];
             let amounts = [account.deposited, account.released, account.withdrawn];
             amounts.into_iter().chain(indexes.map(u128::from)).chain(flags)
         };

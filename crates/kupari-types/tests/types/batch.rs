@@ -76,10 +76,10 @@ fn seal_certifies_its_previous_header_and_is_followed_by_a_skip() {
     let mut cut = create_opened_cut(&network);
     let batch = network.create_batch(&cut, PAYER, &[(PAYEE, 5)]);
     let tip = cut.get_tip(PAYER).check_extension(&batch).unwrap();
-    let sign_seal = |keys| Head::sign_seal(&network.committee, keys, tip.create_seal_header(9));
+    let sign_seal = |keys| Head::sign_seal(&network.committee, keys, tip.create_seal_header(1, 9));
     let (seal, mut verifier) = (sign_seal(network.ledger_keys.as_ref()), create_verifier(&network));
     assert_eq!(decode::<Head>(&encode(&seal)).unwrap(), seal);
-    assert_eq!(verifier.verify_head(&seal.certify_previous(batch.signed()).unwrap()), Ok(()));
+    assert_eq!(verifier.verify_head(&seal.certify_previous(batch.header()).unwrap()), Ok(()));
     assert!(verifier.verify_head(&sign_seal(network.keys[0].as_ref())).is_err());
     let endorsed_seal = network.sign_batch(seal.header().clone());
     assert!(verifier.verify_head(&network.certify(&endorsed_seal, &QUORUM)).is_err());

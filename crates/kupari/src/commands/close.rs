@@ -30,8 +30,9 @@ pub async fn run(args: Args) -> Result<()> {
         println!("{}", serde_json::to_string(&account)?);
     } else {
         println!(
-            "the ledger releases the funds of {name} from block {closing_height} on; if none of \
-             its nodes runs, run kupari settle --config FILE to add the payments that it received"
+            "the ledger releases the funds of {name} once a quorum has reported on its chain, and by \
+             block {closing_height} at the latest; if none of its nodes runs, \
+             run kupari settle --config FILE to add the payments that it received"
         );
     }
     Ok(())

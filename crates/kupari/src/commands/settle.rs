@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use kupari_client::NodeClient;
 use kupari_node::Setup;
 use kupari_protocol::MemberState;
-use kupari_protocol::watcher::create_checkpoint;
+use kupari_protocol::watcher::{create_checkpoint, create_lock_submission};
 use serde::Serialize;
 
 use crate::connection::ConnectionArgs;
@@ -103,6 +103,11 @@ pub async fn settle_state(
     if let Some(checkpoint) = create_checkpoint(&setup.committee, state, &view) {
         session.execute_transaction(&checkpoint).await?;
         view = session.get_view().await?;
+    }
+    for payer in setup.committee.members() {
+        if let Some(locks) = create_lock_submission(state, &view, payer) {
+            session.execute_transaction(&locks).await?;
+        }
     }
     anyhow::ensure!(!view.is_halted, "conflicting certificates have halted the ledger's payouts");
     let window = setup.committee.genesis().parameters.challenge_window_blocks;

@@ -110,6 +110,13 @@ async fn certificate_shown_only_to_its_payee_settles_after_the_endorsers_restart
 
         cluster.kill_all().unwrap();
         cluster.wipe(&cluster.list_member_nodes(2)).unwrap();
+        cluster.heal().unwrap();
+        cluster.restart_ledger().await.unwrap();
+        cluster
+            .restart(&[0, 1].map(|member| cluster.list_member_nodes(member)).concat())
+            .await
+            .unwrap();
+        cluster.restart_without_abstention(2).await;
         cluster.up().await.unwrap();
         cluster.settle_balance(2, BYZANTINE, (DEPOSIT - 500).into()).await;
     };

@@ -45,7 +45,8 @@ async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_
     let paid = if is_first_saved { DEPOSIT } else { 0 };
     let mut expected = vec![DEPOSIT; member_count.into()];
     (expected[0], expected[1]) = (DEPOSIT + paid + 1, DEPOSIT - INFLOW - 1);
-    expected[usize::from(byzantine)] = DEPOSIT + INFLOW - paid;
+    // The seal releases the rest, and reserves the deposit unless a certificate decides the fork.
+    expected[usize::from(byzantine)] = DEPOSIT - paid;
     cluster.create_client(1).call(|node| node.request_settlement()).await.unwrap();
     let accounts = wait_until("every saved payment settles", async || {
         let accounts = get_accounts().await;

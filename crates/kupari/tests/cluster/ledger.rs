@@ -18,7 +18,7 @@ use kupari_node::storage::read_stored_log;
 use kupari_protocol::MemberState;
 use kupari_types::ledger::{AccountView, LedgerView, Transaction};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Cut, Header, MemberId};
+use kupari_types::{Batch, Cut, Header, MemberId, PaymentList};
 use serde_json::Value;
 
 use crate::harness::{Cluster, TIMEOUT, create_options, expect_success, run_kupari, wait_until};
@@ -62,10 +62,18 @@ fn create_checkpoint(cluster: &Cluster, cut: &Cut) -> Transaction {
 }
 
 /// Returns a transaction that only posts `header`, signed by its payer, as a lock.
-fn create_lock_transaction(cluster: &Cluster, header: Header) -> Transaction {
+fn create_lock_transaction(
+    cluster: &Cluster,
+    header: Header,
+    payments: &PaymentList,
+) -> Transaction {
     let keys = cluster.read_keys(header.payer.0).unwrap();
-    let locks = vec![header.sign(cluster.committee(), &keys)];
-    Transaction::SubmitCheckpoint { entries: Vec::new(), locks }
+    let batch = Batch::new(header.sign(cluster.committee(), &keys), payments.clone());
+    Transaction::SubmitLocks {
+        payer: batch.header().payer,
+        head: None,
+        batches: vec![batch.into()],
+    }
 }
 
 async fn execute_transaction(

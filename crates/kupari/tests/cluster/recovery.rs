@@ -170,7 +170,7 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
         cluster.kill(&cluster.list_member_nodes(3)).unwrap();
         cluster.wipe(&nodes).unwrap();
         drop(pause);
-        cluster.restart_and_wait(&nodes).await;
+        cluster.restart_without_abstention(MEMBER).await;
 
         let has_one_range = |it: &MemberStatus| it.unrecovered.len() == 1;
         let status = cluster.wait_for_member_status(MEMBER, "lacks one range", has_one_range).await;

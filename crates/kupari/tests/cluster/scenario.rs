@@ -53,6 +53,14 @@ impl Cluster {
         Self::start_with(&create_uniform_options(4, replica_count)).await
     }
 
+    /// Starts the rolled-back `member` while a quorum needs its vote, as its operator would.
+    pub async fn restart_without_abstention(&self, member: u16) {
+        let nodes = self.list_member_nodes(member);
+        self.restart(&nodes).await.unwrap();
+        self.create_client(member).call(|node| node.end_abstention()).await.unwrap();
+        self.wait_until_ready(&nodes, TIMEOUT).await.unwrap();
+    }
+
     /// Offers an uneven load while `scenario` runs. Asserts that every payment arrives once, in
     /// order and with its reference, that all of them settle, and that nobody is slashed.
     pub async fn run_under_load<T>(&self, scenario: impl AsyncFnOnce() -> T) -> T {

@@ -161,7 +161,7 @@ pub(super) async fn attack_survivor(
     let checkpoint = timeout(step_timeout, wait_for_answer).await;
     let checkpoint = checkpoint.context("the survivor does not answer")?;
     tracing::info!("the survivor answered: {checkpoint}");
-    // The latest view before the answer matures shows which payments earlier checkpoints had.
+    // The latest view before any answer matures shows which payments earlier checkpoints had.
     let maturity_height = checkpoint.height + parameters.challenge_window_blocks;
     let closing_height = close_height + parameters.closing_window_blocks;
     let is_byzantine_closed = closing_height <= maturity_height + MAX_STEP_BLOCKS;
@@ -169,7 +169,7 @@ pub(super) async fn attack_survivor(
     let mut view = ledger.get_view().await?;
     while view.height < end_height {
         let next_view = timeout(step_timeout, ledger.wait_for_view(Some(view.height))).await;
-        if view.height < maturity_height {
+        if view.height <= close_height + parameters.challenge_window_blocks {
             earlier_view = view;
         }
         view = next_view.context("the ledger produces no blocks")??;

@@ -82,8 +82,13 @@ impl Round {
                     .fetch_queue
                     .push(from, FetchReason::Heads(vec![(payer, batch.header().index)]));
             }
-            // Without evidence, an objection counts once an honest member must have made it.
-            if conflict.is_some() || *count > context.committee.fault_tolerance() {
+            // Without evidence, an objection counts once an honest member must have made it, or if
+            // the payer has failed to end an abstention.
+            let block_height = context.state().cut().get_block_height(payer);
+            if conflict.is_some()
+                || context.named_blocks.is_outdated(block_height)
+                || *count > context.committee.fault_tolerance()
+            {
                 tracing::debug!(
                     payer = payer.0,
                     is_conflict = conflict.is_some(),

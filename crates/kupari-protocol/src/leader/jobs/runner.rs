@@ -10,7 +10,6 @@ use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, check_overtaken_locks};
 use crate::leader::backfill::create_receipt_page;
 use crate::leader::catch_up::create_update;
 use crate::leader::context::Context;
-use crate::leader::gate::Action;
 use crate::leader::invalid::InvalidData;
 use crate::leader::recovery::create_lock_report;
 use crate::leader::{CheckedPage, Committed, Leader};
@@ -46,13 +45,10 @@ impl Leader {
                     context.send(peer, PeerMessage::RelayedBundle(bundle));
                     Ok(())
                 }
-                Job::AnswerLockQuery { nonce, summary } => {
-                    let report = create_lock_report(context, nonce, &summary);
+                Job::AnswerLockQuery { nonce, indexes } => {
+                    let report = create_lock_report(context, peer, nonce, &indexes);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&report));
-                    // Through the gate, because a deposed leader's report could omit a lock. Lazily,
-                    // so that a peer cannot force a sync per query.
-                    let action = Action::Send(peer, PeerMessage::LockReport(report));
-                    context.gate.push_action(action, context.get_lazy_deadline_ms());
+                    context.send(peer, PeerMessage::LockReport(report));
                     Ok(())
                 }
                 Job::ApplyLockReport(report) => match &mut self.lock_recovery {

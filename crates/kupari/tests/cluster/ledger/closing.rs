@@ -1,7 +1,7 @@
 //! A payer closes its account while the certificate of its last payment is hidden.
 
 use kupari_client::api::ReceiptDocument;
-use kupari_types::{Batch, Head, Receipt};
+use kupari_types::{Head, Receipt};
 
 use super::*;
 use crate::harness::DEPOSIT;
@@ -78,9 +78,13 @@ async fn moved_total_old_fork_and_decoy_do_not_rob_the_offline_payee() {
         Header { index: header.index - 1, outflow: 1, ..header.clone() },
         Header { index: header.index + 1_000, outflow: 1, ..header.clone() },
     ];
-    let transactions = false_locks.map(|header| create_lock_transaction(&cluster, header));
+    let transactions = false_locks
+        .map(|header| create_lock_transaction(&cluster, header, hidden.batch.payments()));
     let account = act_until_closed(&cluster, BYZANTINE, &transactions).await;
-    assert!(account.is_reserved(header) && account.withdrawn <= RELEASABLE.into(), "{account:?}");
+    assert!(
+        account.accepted_outflow == header.outflow && account.withdrawn <= RELEASABLE.into(),
+        "{account:?}"
+    );
 
     // The payee returns after the window, with the receipt that the Byzantine member showed it.
     let returning = [PAYEE, BYSTANDER].map(|it| cluster.list_member_nodes(it)).concat();
@@ -109,15 +113,20 @@ async fn unfunded_header_and_late_inflow_do_not_keep_the_hidden_payment_out() {
         Cluster::start_with(&DevnetOptions { challenge_window, ..create_closing_options(7) }).await;
     let HiddenPayment { mut cut, batch, head } = hide_payment_and_close(&cluster).await;
     wait_for_account(&cluster, BYZANTINE, "paid its late inflow", |it| it.withdrawn > 0).await;
-    let account =
-        wait_for_account(&cluster, BYZANTINE, "reserved", |it| it.is_reserved(batch.header()))
-            .await;
+    let account = wait_for_account(&cluster, BYZANTINE, "sealed", |account| {
+        account.accepted_outflow == batch.header().outflow
+    })
+    .await;
     assert_eq!(account.withdrawn, RELEASABLE.into());
 
     let unfunded = Header { outflow: u128::MAX, ..batch.header().clone() };
-    execute_transaction(&cluster, BYZANTINE, &create_lock_transaction(&cluster, unfunded))
-        .await
-        .unwrap();
+    execute_transaction(
+        &cluster,
+        BYZANTINE,
+        &create_lock_transaction(&cluster, unfunded, batch.payments()),
+    )
+    .await
+    .unwrap();
     cut.apply_batch(&batch, head);
     execute_transaction(&cluster, PAYEE, &create_checkpoint(&cluster, &cut)).await.unwrap();
     assert_payee_is_paid(&cluster).await;

@@ -9,6 +9,7 @@ use kupari_types::ledger::api::{Problem, Status};
 use kupari_types::ledger::{FraudProof, LedgerStatement};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
 use crate::harness::{DEPOSIT, expect_failure};
@@ -74,7 +75,6 @@ async fn bad_request_gets_a_problem_that_names_the_cause() {
     let create_url = |path: &str| format!("{}/v1/{path}", cluster.ledger_url());
     let cases = [
         (http.post(create_url("transactions")).body(vec![7; 100]), "invalid_request"),
-        (http.post(create_url("transactions")).body(vec![0; 10_000]), "too_large"),
         (http.get(create_url("view?after=-1")), "invalid_request"),
         (http.get(create_url("transactions/xyz")), "invalid_request"),
         (
@@ -88,6 +88,18 @@ async fn bad_request_gets_a_problem_that_names_the_cause() {
         assert_eq!(response.headers()["content-type"], "application/problem+json");
         assert_eq!(response.json::<Problem>().await.unwrap().code, code);
     }
+    // The ledger answers without reading the body, which a client that sends one may never see.
+    let address = cluster.ledger_url().trim_start_matches("http://");
+    let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+    let request = "POST /v1/transactions HTTP/1.1\r\nhost: ledger\r\nconnection: close\r\n\
+                   content-length: 800000\r\n\r\n";
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).await.unwrap();
+    assert!(
+        response.contains("application/problem+json") && response.contains("too_large"),
+        "{response}"
+    );
     let result =
         cluster.ledger().submit_transaction(Sender::Outsider, &Transaction::CloseAccount).await;
     assert!(matches!(result, Err(LedgerError::Refused(it)) if it.code == "invalid_signature"));

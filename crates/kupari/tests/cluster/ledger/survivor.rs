@@ -131,10 +131,19 @@ async fn attack_survivor(
 
     execute_transaction(cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();
     let CutEntry { head, .. } = stale.get_entry(byzantine).unwrap();
-    let fork = create_lock_transaction(cluster, Header { outflow: 1, ..head.header().clone() });
+    let fork = create_lock_transaction(
+        cluster,
+        Header { outflow: 1, ..head.header().clone() },
+        &PaymentList::default(),
+    );
     let account = act_until_closed(cluster, BYZANTINE, &[stale_checkpoint, fork]).await;
 
-    let cut = read_state(cluster, NodeId::new(SURVIVOR, 0)).cut().clone();
+    let state = read_state(cluster, NodeId::new(SURVIVOR, 0));
+    let mut cut = state.cut().clone();
+    // The seal has also executed the batch that was in flight.
+    if let Some(lock) = state.get_lock(byzantine) {
+        cut.apply_batch(lock, load_network(cluster).certify(lock, &[byzantine]));
+    }
     let payers = cluster.committee().members();
     let sequence_count: u64 = payers.map(|payer| cut.get_next_sequence(payer) - 1).sum();
     println!("the survivor's cut has {sequence_count} sequence numbers");

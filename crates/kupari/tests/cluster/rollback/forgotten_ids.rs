@@ -24,7 +24,7 @@ async fn forget_payments(cluster: &Cluster, ids: &[&str]) {
     cluster.settle_balance(MEMBER, MEMBER, (DEPOSIT - AMOUNT * ids.len() as u64).into()).await;
     cluster.kill(&cluster.list_member_nodes(OFFLINE_PAYEE)).unwrap();
     cluster.wipe(&cluster.list_member_nodes(MEMBER)).unwrap();
-    cluster.restart_and_wait(&cluster.list_member_nodes(MEMBER)).await;
+    cluster.restart_without_abstention(MEMBER).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,55 @@
+//! The queue of the locks and reports of seals.
+//!
+//! Every member has an equal share of each block, so nobody can delay another's transaction. One
+//! that exceeds the share takes the member's turn in the checkpoint lane instead.
+
+use kupari_types::{Committee, MemberId};
+
+use crate::AuthenticatedTransaction;
+use crate::limits::{PROOF_LANE_BYTES, SEAL_TRANSACTIONS_PER_MEMBER};
+
+pub(super) struct SealLane {
+    /// By sender, in order of arrival.
+    queues: Vec<Vec<AuthenticatedTransaction>>,
+}
+
+impl SealLane {
+    pub(super) fn new(committee: &Committee) -> Self {
+        Self { queues: vec![Vec::new(); committee.member_count()] }
+    }
+
+    /// Returns whether `transaction` fits the share of `sender`.
+    pub(super) fn has_room(
+        &self,
+        sender: MemberId,
+        transaction: &AuthenticatedTransaction,
+    ) -> bool {
+        let queue = &self.queues[sender.index()];
+        queue.len() < SEAL_TRANSACTIONS_PER_MEMBER
+            && count_bytes(queue) + transaction.byte_count <= PROOF_LANE_BYTES / self.queues.len()
+    }
+
+    pub(super) fn push(&mut self, sender: MemberId, transaction: AuthenticatedTransaction) {
+        self.queues[sender.index()].push(transaction);
+    }
+
+    /// Removes and returns what fits beside `proofs`. The two lanes share their bytes, because
+    /// only a few blocks ever have proofs.
+    pub(super) fn select_transactions(
+        &mut self,
+        proofs: &[AuthenticatedTransaction],
+    ) -> Vec<AuthenticatedTransaction> {
+        let (mut selection, mut free_bytes) = (Vec::new(), PROOF_LANE_BYTES - count_bytes(proofs));
+        for queue in &mut self.queues {
+            if let Some(remaining_bytes) = free_bytes.checked_sub(count_bytes(queue)) {
+                free_bytes = remaining_bytes;
+                selection.append(queue);
+            }
+        }
+        selection
+    }
+}
+
+fn count_bytes(transactions: &[AuthenticatedTransaction]) -> usize {
+    transactions.iter().map(|transaction| transaction.byte_count).sum()
+}

@@ -1,0 +1,187 @@
+//! The seal, which ends a generation of one payer's chain. It serves a payer whose locks have
+//! split, closing and slashing alike.
+//!
+//! Members that see a seal start stop endorsing the generation, submit their heads and locks, and
+//! report once a view shows those. A quorum of reports includes an honest endorser of every
+//! certified header, so the ledger then holds every certified payment, even one whose certificate
+//! is hidden. It cannot tell which candidates are certified, so it executes them all. If they fork,
+//! the payer has committed fraud, and the ledger reserves enough for whichever branch is certified.
+//!
+//! Without a quorum the seal ends with the closing window. That assumes that one honest endorser of
+//! each certified header reaches the ledger within the window.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::ledger::{FraudProof, Reservation, SealView};
+use kupari_types::{Batch, Cut, CutEntry, Generation, Head, MAX_GENERATION, MemberId, MemberSet};
+
+use crate::{Contract, ExecutionError};
+
+/// The least number of blocks between the starts of two seals that a payer requests.
+const REQUEST_INTERVAL_BLOCKS: u64 = 8;
+
+/// A seal that is under way.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Seal {
+    pub(crate) start_height: u64,
+    reporters: MemberSet,
+    /// The valid, funded batches above the accepted head, without a skip. Empty after a fork.
+    candidates: Vec<Arc<Batch>>,
+}
+
+impl Seal {
+    pub(crate) fn new(start_height: u64) -> Self {
+        Self { start_height, reporters: MemberSet::default(), candidates: Vec::new() }
+    }
+
+    pub(crate) fn create_view(&self, outflow_limit: u128) -> SealView {
+        SealView {
+            start_height: self.start_height,
+            reporters: self.reporters.clone(),
+            candidates: self.candidates.iter().map(|batch| *batch.digest()).collect(),
+            outflow_limit,
+        }
+    }
+
+    /// Drops the candidates that the new accepted head of `payer` decides.
+    pub(crate) fn handle_new_head(&mut self, accepted: &Cut, payer: MemberId) {
+        self.candidates = select_descendants(&self.candidates, accepted, payer).to_vec();
+    }
+}
+
+impl Contract {
+    /// Starts sealing `generation`, unless that has happened. Returns whether it did.
+    pub(crate) fn request_seal(
+        &mut self,
+        payer: MemberId,
+        generation: Generation,
+    ) -> Result<bool, ExecutionError> {
+        let (height, account) = (self.state.height, &mut self.state.accounts[payer.index()]);
+        if generation < account.generation || !account.is_active() || account.seal.is_some() {
+            return Ok(false);
+        }
+        // Closing needs one more generation.
+        if generation > account.generation || generation == MAX_GENERATION - 1 {
+            return Err(ExecutionError::UnsealableGeneration(generation));
+        }
+        if height < account.next_request_height {
+            return Err(ExecutionError::EarlySealRequest(account.next_request_height));
+        }
+        account.next_request_height = height + REQUEST_INTERVAL_BLOCKS;
+        account.start_seal(height);
+        Ok(true)
+    }
+
+    /// Merges `head`, and adds `batches` to the candidates as far as they are valid and funded.
+    /// Returns whether the state changed.
+    pub(crate) fn add_locks(
+        &mut self,
+        sender: MemberId,
+        payer: MemberId,
+        head: Option<&CutEntry>,
+        batches: &[Arc<Batch>],
+    ) -> Result<bool, ExecutionError> {
+        if self.state.accounts[payer.index()].seal.is_none() {
+            return Ok(false);
+        }
+        let has_advanced = self.merge_checkpoint(head.map_or(&[], std::slice::from_ref))?;
+        let batches = self.select_valid_batches(payer, batches);
+        let account = &mut self.state.accounts[payer.index()];
+        let (Some(seal), Some(last)) = (&mut account.seal, batches.last()) else {
+            return Ok(has_advanced);
+        };
+        if let Some(reservation) = &mut account.reservation {
+            let was_covered = reservation.covers(last.header());
+            reservation.extend(last.header());
+            return Ok(has_advanced || !was_covered);
+        }
+        let mut pairs = seal.candidates.iter().zip(batches);
+        let Some((known, new)) = pairs.find(|(known, new)| known.digest() != new.digest()) else {
+            let new_batches = batches.get(seal.candidates.len()..).unwrap_or_default();
+            seal.candidates.extend_from_slice(new_batches);
+            return Ok(has_advanced || !new_batches.is_empty());
+        };
+        let proof =
+            FraudProof::DoubleSpend(Box::new([known, new].map(|batch| batch.signed().clone())));
+        let reservation = account.reservation.insert(Reservation::default());
+        for batch in std::mem::take(&mut seal.candidates).iter().chain(batches) {
+            reservation.extend(batch.header());
+        }
+        self.slash_offenders(&proof, Some(sender));
+        Ok(true)
+    }
+
+    /// Returns the part of the chain `batches` that honest members could have endorsed above the
+    /// accepted head, up to its first skip.
+    fn select_valid_batches<'a>(
+        &self,
+        payer: MemberId,
+        batches: &'a [Arc<Batch>],
+    ) -> &'a [Arc<Batch>] {
+        let (accepted, account) = (&self.state.accepted, &self.state.accounts[payer.index()]);
+        let batches = select_descendants(batches, accepted, payer);
+        let outflow_limit = account.compute_outflow_limit(accepted.get_inflow(payer));
+        let mut tip = accepted.get_tip(payer);
+        let valid = batches.iter().take_while(|batch| {
+            !batch.header().is_skip()
+                && batch.header().outflow <= outflow_limit
+                && batch.signed().verify(&self.committee)
+                && tip.check_extension(batch).map(|next| tip = next).is_ok()
+        });
+        &batches[..valid.count()]
+    }
+
+    /// Counts the `reports` of `sender`. Returns whether one was new.
+    pub(crate) fn add_reports(
+        &mut self,
+        sender: MemberId,
+        reports: &[(MemberId, Generation)],
+    ) -> bool {
+        let mut has_changed = false;
+        for &(payer, generation) in reports {
+            let account = &mut self.state.accounts[payer.index()];
+            if let Some(seal) = account.seal.as_mut().filter(|_| account.generation == generation) {
+                has_changed |= seal.reporters.insert(sender);
+            }
+        }
+        has_changed
+    }
+
+    /// Ends the seals that have a quorum of reports, or whose closing window ends in this block.
+    pub(crate) fn finish_seals(&mut self) {
+        let (committee, state) = (&self.committee, &mut self.state);
+        let window = committee.genesis().parameters.closing_window_blocks;
+        for (payer, account) in committee.members().zip(&mut state.accounts) {
+            let is_finished = |seal: &mut Seal| {
+                seal.reporters.len() >= committee.quorum_size()
+                    || seal.start_height.saturating_add(window) <= state.height
+            };
+            let Some(seal) = account.seal.take_if(is_finished) else { continue };
+            account.finish_closing(state.height);
+            if account.reservation.is_some() {
+                continue;
+            }
+            let candidates = seal.candidates.iter().map(Arc::as_ref);
+            let tip = state.accepted.get_tip(payer).append_checked(candidates);
+            let header = tip.create_seal_header(account.generation, state.height);
+            if header.outflow > state.accepted.get_outflow(payer) {
+                state.checkpoint_height = state.height;
+            }
+            let head = Arc::new(Head::sign_seal(committee, self.signer.as_ref(), header));
+            let entry = CutEntry { head, totals: Arc::new(tip.totals().clone()) };
+            state.accepted.merge_entry(&entry);
+        }
+    }
+}
+
+/// Returns the part of the chain `batches` that is above the head of `payer` in `cut`, or nothing
+/// if the chain does not pass through that head.
+fn select_descendants<'a>(
+    batches: &'a [Arc<Batch>],
+    cut: &Cut,
+    payer: MemberId,
+) -> &'a [Arc<Batch>] {
+    let is_child = |batch: &Arc<Batch>| batch.header().previous == *cut.get_head_digest(payer);
+    &batches[batches.iter().position(is_child).unwrap_or(batches.len())..]
+}

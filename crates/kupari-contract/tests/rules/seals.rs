@@ -1,0 +1,169 @@
+//! What a seal executes, and when it ends.
+
+use kupari_types::ledger::{AccountStatus, FraudProof, Transaction};
+use kupari_types::{Batch, Cut, CutEntry, Digest, Header, MemberId, PaymentList};
+
+use crate::fixture::*;
+
+const QUORUM: [MemberId; 3] = [PAYEE, ACCOMPLICE, ENDORSER];
+
+/// Returns a ledger that has accepted a payment of 100 by `PAYER` and is sealing its chain.
+fn start_seal() -> (Fixture, Cut) {
+    let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYER, Transaction::RequestSeal { generation: 0 });
+    (fixture, cut)
+}
+
+fn finish_seal(fixture: &mut Fixture) {
+    let generation = fixture.get_account(PAYER).generation;
+    for member in QUORUM {
+        assert!(fixture.get_account(PAYER).seal.is_some());
+        fixture.assert_applied(member, Transaction::ReportSeals(vec![(PAYER, generation)]));
+    }
+    assert_eq!(fixture.get_account(PAYER).seal, None);
+    fixture.produce_blocks(CHALLENGE_WINDOW);
+}
+
+/// Returns one batch of `PAYER` per payment above `cut`, and the cut with their certificates.
+fn create_chain(fixture: &Fixture, cut: &Cut, payments: &[(MemberId, u64)]) -> (Vec<Batch>, Cut) {
+    let mut cut = cut.clone();
+    let batches = payments.iter().map(|&payment| fixture.network.pay(&mut cut, PAYER, &[payment]));
+    (batches.collect(), cut)
+}
+
+#[test]
+fn whole_window_is_executed_and_the_payer_pays_again() {
+    let (mut fixture, cut) = start_seal();
+    let (window, hidden) = create_chain(&fixture, &cut, &[(PAYEE, 1), (PAYEE, 2), (ENDORSER, 4)]);
+    fixture.assert_applied(PAYEE, create_locks(&window[..1]));
+    fixture.assert_applied(ENDORSER, create_locks(&window));
+    fixture.assert_redundant(ACCOMPLICE, create_locks(&window[..2]));
+    finish_seal(&mut fixture);
+    fixture.assert_redundant(PAYEE, fixture.create_checkpoint(&hidden));
+    assert_eq!(fixture.get_settled_balances(), [893, 1_103, 1_000, 1_004]);
+
+    let mut cut = fixture.ledger.contract().accepted_cut().clone();
+    fixture.network.pay(&mut cut, PAYER, &[]);
+    fixture.settle_cut(&fixture.extend_cut(&cut, &[(PAYER, PAYEE, 893)]));
+    assert_eq!(fixture.get_settled_balances()[..2], [0, 1_996]);
+}
+
+#[test]
+fn report_counts_once_and_only_for_its_generation() {
+    let (mut fixture, _) = start_seal();
+    finish_seal(&mut fixture);
+    fixture.assert_redundant(PAYER, Transaction::RequestSeal { generation: 0 });
+    fixture.assert_rejected(PAYER, Transaction::RequestSeal { generation: 2 }, "generation 2");
+    fixture.assert_applied(PAYER, Transaction::RequestSeal { generation: 1 });
+    fixture.assert_redundant(PAYER, Transaction::ReportSeals(vec![(PAYER, 1)]));
+    fixture.assert_applied(PAYER, Transaction::ReportSeals(vec![(PAYER, 2)]));
+    fixture.assert_redundant(PAYER, Transaction::ReportSeals(vec![(PAYER, 2)]));
+    for member in [PAYEE, ENDORSER] {
+        fixture.assert_applied(member, Transaction::ReportSeals(vec![(PAYER, 2)]));
+    }
+    fixture.assert_rejected(PAYER, Transaction::RequestSeal { generation: 2 }, "next seal");
+}
+
+#[test]
+fn header_that_no_honest_member_would_endorse_is_not_executed() {
+    let (mut fixture, cut) = start_seal();
+    let network = &fixture.network;
+    let valid = network.create_batch(&cut, PAYER, &[(ACCOMPLICE, 50)]);
+    let shrunk_totals =
+        fixture.create_cut(&[(PAYER, ACCOMPLICE, 150)]).get_totals(PAYER).compute_digest();
+    let sign = |header, payments| Batch::new(network.sign_batch(header).signed().clone(), payments);
+    let (header, payments) = (|| valid.header().clone(), || valid.payments().clone());
+    let mut skipped = cut.clone();
+    let chains = [
+        vec![sign(Header { totals_digest: shrunk_totals, ..header() }, payments())],
+        vec![sign(Header { session: Some(9), ..header() }, payments())],
+        vec![sign(Header { first_sequence: 1, ..header() }, payments())],
+        vec![sign(Header { previous: Digest::default(), ..header() }, payments())],
+        vec![sign(header(), PaymentList::new([(ENDORSER, 50)]))],
+        vec![network.create_batch(&cut, PAYER, &[(ACCOMPLICE, 901)])],
+        [&[][..], &[(ACCOMPLICE, 50)]]
+            .map(|payments| network.pay(&mut skipped, PAYER, payments))
+            .into(),
+    ];
+    for chain in chains {
+        fixture.assert_redundant(ACCOMPLICE, create_locks(&chain));
+    }
+    finish_seal(&mut fixture);
+    assert_eq!(fixture.get_settled_balances(), [900, 1_100, 1_000, 1_000]);
+}
+
+#[test]
+fn certified_head_voids_the_candidates_that_conflict_with_it() {
+    let (mut fixture, mut cut) = start_seal();
+    let (window, _) = create_chain(&fixture, &cut, &[(PAYEE, 1), (PAYEE, 2)]);
+    fixture.assert_applied(PAYEE, create_locks(&window));
+    fixture.network.pay(&mut cut, PAYER, &[]);
+    let head =
+        Transaction::SubmitLocks { payer: PAYER, head: cut.get_entry(PAYER), batches: vec![] };
+    fixture.assert_applied(ENDORSER, head);
+    finish_seal(&mut fixture);
+    assert_eq!(fixture.get_account(PAYER).accepted_outflow, 100);
+}
+
+#[test]
+fn dropped_skips_are_no_evidence_against_the_payment_that_replaced_them() {
+    let (mut fixture, cut) = start_seal();
+    let (window, executed_cut) = create_chain(&fixture, &cut, &[(PAYEE, 1)]);
+    fixture.assert_applied(PAYEE, create_locks(&window));
+    finish_seal(&mut fixture);
+    let mut next_generation = fixture.ledger.contract().accepted_cut().clone();
+    let seal = next_generation.get_entry(PAYER).unwrap();
+    let head = seal.head.certify_previous(window[0].header()).unwrap().into();
+    let executed = CutEntry { head, ..executed_cut.get_entry(PAYER).unwrap() };
+    fixture.network.pay(&mut next_generation, PAYER, &[]);
+    let mut hidden = cut;
+    for _ in 0..2 {
+        fixture.network.pay(&mut hidden, PAYER, &[]);
+        let skip = hidden.get_entry(PAYER).unwrap();
+        for later in [&executed, &seal, &next_generation.get_entry(PAYER).unwrap()] {
+            for proof in [
+                FraudProof::ConflictingCertificates([skip.head.clone(), later.head.clone()]),
+                FraudProof::ShrunkTotals(Box::new([skip.clone(), later.clone()])),
+            ] {
+                let transaction = Transaction::SubmitFraudProof(proof);
+                let error = fixture.submit_transaction(ACCOMPLICE, transaction).unwrap_err();
+                assert!(error.to_string().contains("do not conflict"), "{error}");
+                fixture.produce_block();
+            }
+        }
+    }
+}
+
+#[test]
+fn fork_is_slashed_and_both_payees_of_the_certified_branch_claim_in_turn() {
+    let (mut fixture, cut) = start_seal();
+    let (_, first_claim) = create_chain(&fixture, &cut, &[(PAYEE, 10)]);
+    let (window, second_claim) = create_chain(&fixture, &cut, &[(PAYEE, 10), (ENDORSER, 20)]);
+    fixture
+        .assert_applied(PAYER, create_locks(&create_chain(&fixture, &cut, &[(ACCOMPLICE, 1)]).0));
+    fixture.assert_applied(PAYEE, create_locks(&window[..1]));
+    fixture.assert_applied(ENDORSER, create_locks(&window));
+    finish_seal(&mut fixture);
+    for claim in [first_claim, second_claim] {
+        fixture.produce_blocks(CLOSING_WINDOW);
+        fixture.settle_cut(&claim);
+    }
+    assert_eq!(fixture.get_settled_balances(), [0, 1_110, 1_000, 1_020]);
+    let account = fixture.get_account(PAYER);
+    assert_eq!((account.status, account.bond, account.released), (AccountStatus::Closed, 0, 870));
+    fixture.assert_redundant(PAYER, Transaction::RequestSeal { generation: 1 });
+}
+
+#[test]
+fn closing_during_a_requested_seal_ends_with_that_seal() {
+    let (mut fixture, _) = start_seal();
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    finish_seal(&mut fixture);
+    let account = fixture.get_account(PAYER);
+    assert_eq!(
+        (account.status, account.generation, account.released),
+        (AccountStatus::Closed, 1, 900)
+    );
+}

@@ -1,0 +1,55 @@
+//! Asks the ledger to seal the member's chain when it is stuck, and reports on everybody's seals.
+//!
+//! The watcher of every node supplies the heads and locks that a report waits for.
+
+use kupari_types::ledger::Transaction;
+use kupari_types::{Header, get_generation};
+
+use super::context::Context;
+use super::gate::Action;
+use crate::Effect;
+
+/// How long a header may stay uncertified after the member has seen one that conflicts with it.
+const SPLIT_TIMEOUT_MS: u64 = 5_000;
+/// The same during a recovery, in which silent members can hide a split.
+const RECOVERY_TIMEOUT_MS: u64 = 60_000;
+
+/// Each transaction is repeated after every block, until a view shows its effect.
+#[derive(Default)]
+pub(super) struct Seals {
+    handled_height: u64,
+}
+
+impl Seals {
+    /// `outstanding` is the member's uncertified header, with the time for which a quorum has been
+    /// connected since it was sent.
+    pub fn advance(&mut self, context: &mut Context, outstanding: Option<(&Header, u64)>) {
+        let height = context.state().ledger().height;
+        if std::mem::replace(&mut self.handled_height, height) == height {
+            return;
+        }
+        if let Some(permit) = context.get_voter().permit_reports(context.member) {
+            context.after_commit(Action::Report(permit));
+        }
+        if let Some((header, age_ms)) = outstanding
+            && is_stuck(context, header, age_ms)
+        {
+            tracing::warn!(index = header.index, age_ms, "requesting a seal of the member's chain");
+            let request = Transaction::RequestSeal { generation: header.generation() };
+            context.effects.push(Effect::SubmitTransaction(request));
+        }
+    }
+}
+
+/// Returns whether a seal has stopped the generation of the member's head.
+pub(super) fn is_chain_sealed(context: &Context) -> bool {
+    let (state, member) = (context.state(), context.member);
+    get_generation(state.cut().get_index(member)) < state.ledger().get_account(member).generation
+}
+
+fn is_stuck(context: &Context, header: &Header, age_ms: u64) -> bool {
+    let is_split = context.conflicts.is_suspect(header, context.now_ms());
+    !is_chain_sealed(context)
+        && (is_split && age_ms >= SPLIT_TIMEOUT_MS
+            || context.state().recovery().is_some() && age_ms >= RECOVERY_TIMEOUT_MS)
+}

@@ -1,0 +1,202 @@
+//! When the member may endorse a bundle.
+//!
+//! The first certificate of a header includes an honest member whose solvent cut funded it. That
+//! member keeps the batch and the cut until it has applied them, so the header can always settle.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use kupari_types::ledger::AccountStatus;
+use kupari_types::{
+    Batch, Digest, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MerkleTree, SignedHeader,
+};
+
+use super::Voter;
+
+/// What the member may do with a batch whose signature is yet to be checked.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Validation {
+    /// Lock it, then endorse it.
+    Fresh,
+    /// Endorse it: it is locked or certified already.
+    Known,
+    /// Decide later: the member lacks a certificate, a ledger block or the funds that it needs.
+    Behind,
+    /// Refuse: the payer signed this other header at the same index.
+    Conflict(Box<SignedHeader>),
+    /// Refuse: the head is at or past its index, and the member's record does not confirm it.
+    Stale,
+    /// Refuse: the member has endorsed another payment at one of its sequence numbers.
+    ReusedSequence,
+    /// Refuse: a seal of its generation has started, or the account is closed.
+    Sealed,
+    /// No honest member would forward it.
+    Invalid,
+}
+
+/// Why the member does not endorse a bundle.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Refusal {
+    /// The bundle may become endorsable.
+    Behind,
+    /// The indexes of the refused batches, each with the header that it conflicts with, if any.
+    Objections(Vec<(usize, Option<SignedHeader>)>),
+    InvalidBatch,
+    InvalidSignature,
+}
+
+/// The right to endorse a bundle, once its new locks are committed.
+#[derive(Debug, PartialEq)]
+pub(crate) struct EndorsementPermit {
+    root: Digest,
+    new_locks: Vec<Arc<Batch>>,
+}
+
+impl EndorsementPermit {
+    pub fn root(&self) -> Digest {
+        self.root
+    }
+
+    pub fn new_locks(&self) -> &[Arc<Batch>] {
+        &self.new_locks
+    }
+}
+
+impl<'a> Voter<'a> {
+    /// Returns the permit for the bundle of `batches`.
+    ///
+    /// `find_applied` returns the certified header at the index of a header below the head, if the
+    /// member still has it. `verify_signatures` checks the payers' signatures of the new locks.
+    pub fn permit_endorsement(
+        &self,
+        batches: &[Arc<Batch>],
+        find_applied: impl Fn(&Header) -> Option<&'a Head>,
+        verify_signatures: impl FnOnce(&[Arc<Batch>]) -> bool,
+    ) -> Result<EndorsementPermit, Refusal> {
+        if !self.committee.are_ordered_members(batches.iter().map(|batch| batch.header().payer)) {
+            return Err(Refusal::InvalidBatch);
+        }
+        let (mut new_locks, mut objections) = (Vec::new(), Vec::new());
+        let mut is_behind = self.get_blocker().is_some();
+        for (index, batch) in batches.iter().enumerate() {
+            match self.validate_batch(batch, &find_applied) {
+                Validation::Invalid => return Err(Refusal::InvalidBatch),
+                Validation::Conflict(other) => objections.push((index, Some(*other))),
+                _ if self.abstains_on(batch.header().payer) => objections.push((index, None)),
+                Validation::Stale | Validation::ReusedSequence | Validation::Sealed => {
+                    objections.push((index, None));
+                }
+                Validation::Behind => is_behind = true,
+                Validation::Fresh => new_locks.push(batch.clone()),
+                Validation::Known => {}
+            }
+        }
+        if !objections.is_empty() {
+            Err(Refusal::Objections(objections))
+        } else if is_behind {
+            Err(Refusal::Behind)
+        } else if !verify_signatures(&new_locks) {
+            Err(Refusal::InvalidSignature)
+        } else {
+            let root = MerkleTree::compute_root(batches.iter().map(|batch| *batch.digest()));
+            Ok(EndorsementPermit { root, new_locks })
+        }
+    }
+
+    /// Validates `batch` as a member that does not abstain would.
+    pub fn validate_batch(
+        &self,
+        batch: &Batch,
+        find_applied: impl Fn(&Header) -> Option<&'a Head>,
+    ) -> Validation {
+        let header = batch.header();
+        if !self.committee.contains(header.payer) {
+            return Validation::Invalid;
+        }
+        if header.index <= self.cut.get_index(header.payer) {
+            return self.validate_applied_header(header, find_applied);
+        }
+        let locks = &self.locks[header.payer.index()].batches;
+        let validation = self.validate_new_header(batch);
+        let has_valid_contents = match validation {
+            Validation::Fresh => {
+                let tip = self.cut.get_tip(header.payer);
+                tip.append_checked(locks.iter().map(Arc::as_ref)).check_extension(batch).is_ok()
+            }
+            // The digest covers only the header. An aggregator that took other payments for the
+            // locked ones would send them to members without the lock, and be banned by them.
+            Validation::Known => locks
+                .iter()
+                .any(|lock| lock.digest() == batch.digest() && lock.payments() == batch.payments()),
+            _ => true,
+        };
+        if has_valid_contents { validation } else { Validation::Invalid }
+    }
+
+    /// Validates a `batch` above the head of a member, without reading its payments.
+    pub fn validate_new_header(&self, batch: &Batch) -> Validation {
+        let (header, payer) = (batch.header(), batch.header().payer);
+        let (chain, account) = (&self.locks[payer.index()], self.view.get_account(payer));
+        let depth = usize::try_from(header.index - self.cut.get_index(payer) - 1);
+        let Some((ancestors, rest)) = depth.ok().and_then(|at| chain.batches.split_at_checked(at))
+        else {
+            return Validation::Behind;
+        };
+        if ancestors.last().is_some_and(|parent| *parent.digest() != header.previous) {
+            return Validation::Behind;
+        }
+        let lock = rest.first();
+        let other = lock.filter(|lock| lock.digest() != batch.digest()).map(|lock| lock.signed());
+        if let Some(other) = other.or(chain.contested_by.as_ref().filter(|_| ancestors.is_empty()))
+        {
+            return Validation::Conflict(Box::new(other.clone()));
+        }
+        match header.generation().cmp(&account.generation) {
+            Ordering::Equal if account.status == AccountStatus::Active => {}
+            Ordering::Greater => return Validation::Behind,
+            _ => return Validation::Sealed,
+        }
+        // A certified head proves that the block which it names exists.
+        let is_block_seen =
+            header.block_height <= self.view.height.max(self.cut.get_block_height(payer));
+        let is_funded = header.outflow <= self.get_outflow_limit(payer);
+        let is_in_window =
+            ancestors.is_empty() || chain.contested_by.is_none() && fits_window(ancestors, batch);
+        if !is_block_seen || !is_funded || !is_in_window {
+            Validation::Behind
+        } else if lock.is_some() {
+            Validation::Known
+        } else if header.has_payments() && header.first_sequence < chain.next_sequence {
+            Validation::ReusedSequence
+        } else {
+            Validation::Fresh
+        }
+    }
+
+    /// A batch that went to two aggregators reaches members that have applied it already.
+    fn validate_applied_header(
+        &self,
+        header: &Header,
+        find_applied: impl Fn(&Header) -> Option<&'a Head>,
+    ) -> Validation {
+        let head = self.cut.get_head(header.payer).map(Arc::as_ref);
+        let head = head.filter(|head| head.header().index == header.index);
+        match head.or_else(|| find_applied(header)).filter(|head| !head.is_from_ledger()) {
+            Some(head) if head.header() != header => {
+                Validation::Conflict(Box::new(head.to_signed()))
+            }
+            Some(_) if header.index > self.locks[header.payer.index()].floor => Validation::Known,
+            _ => Validation::Stale,
+        }
+    }
+}
+
+/// Returns whether `batch` may be locked above its uncertified `ancestors`.
+fn fits_window(ancestors: &[Arc<Batch>], batch: &Batch) -> bool {
+    let batches = ancestors.iter().map(Arc::as_ref).chain([batch]);
+    let payment_count: usize = batches.map(|batch| batch.payments().iter().len()).sum();
+    let is_session_certified = !ancestors.iter().any(|ancestor| ancestor.header().is_skip());
+    ancestors.len() < MAX_LOCKED_HEADERS
+        && payment_count <= MAX_LOCKED_PAYMENTS
+        && (is_session_certified || batch.header().is_skip())
+}

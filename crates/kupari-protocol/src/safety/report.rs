@@ -1,0 +1,53 @@
+//! When the member may tell the ledger that a seal has everything that the member knows.
+
+use std::sync::Arc;
+
+use kupari_types::ledger::Transaction;
+use kupari_types::{Batch, Generation, MemberId};
+
+use super::Voter;
+
+/// The right to report on seals, once the block that shows their start is committed. From then on
+/// no leader of the member endorses the sealed generations.
+#[derive(Debug, PartialEq)]
+pub(crate) struct ReportPermit(Vec<(MemberId, Generation)>);
+
+impl ReportPermit {
+    pub fn into_transaction(self) -> Transaction {
+        Transaction::ReportSeals(self.0)
+    }
+}
+
+impl Voter<'_> {
+    /// Returns the permit for the seals on which `member`, this voter, can report and has not yet.
+    pub fn permit_reports(&self, member: MemberId) -> Option<ReportPermit> {
+        let accounts = self.committee.members().zip(&self.view.accounts);
+        let reportable = accounts.filter(|&(payer, account)| {
+            account.seal.as_ref().is_some_and(|seal| !seal.reporters.contains(member))
+                && !self.is_rollback_unchecked
+                && !self.abstains_on(payer)
+                && self.is_chain_on_ledger(payer)
+        });
+        let reports: Vec<_> =
+            reportable.map(|(payer, account)| (payer, account.generation)).collect();
+        (!reports.is_empty()).then_some(ReportPermit(reports))
+    }
+
+    fn is_chain_on_ledger(&self, payer: MemberId) -> bool {
+        let (chain, account) = (&self.locks[payer.index()], self.view.get_account(payer));
+        let candidates = select_candidates(&chain.batches, self.get_outflow_limit(payer));
+        let contested = chain.contested_by.iter().map(|signed| &signed.header);
+        let mut headers = (candidates.iter().map(|batch| batch.header()))
+            .chain(contested.filter(|header| !header.is_skip()));
+        self.cut.get_index(payer) == account.accepted_index
+            && headers.all(|header| account.has_candidate(header))
+    }
+}
+
+/// Returns the `locks` that a seal can execute: those below the first skip. An endorsed batch is
+/// always within `outflow_limit`, but a lock that was only adopted from a peer need not be.
+pub(crate) fn select_candidates(locks: &[Arc<Batch>], outflow_limit: u128) -> &[Arc<Batch>] {
+    let is_candidate =
+        |batch: &&Arc<Batch>| !batch.header().is_skip() && batch.header().outflow <= outflow_limit;
+    &locks[..locks.iter().take_while(is_candidate).count()]
+}

@@ -1,0 +1,316 @@
+//! One test for each reason to withhold a signature.
+
+use std::sync::Arc;
+
+use kupari_types::ledger::{AccountStatus, AccountView, Reservation, SealView};
+use kupari_types::testing::TestNetwork;
+use kupari_types::{
+    Batch, ChainTip, Digest, Header, MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS, PaymentList,
+};
+
+use super::*;
+
+const MEMBER: MemberId = MemberId(0);
+const PAYER: MemberId = MemberId(1);
+const DEPOSIT: u64 = 1_000_000;
+const HEIGHT: u64 = 10;
+
+struct Fixture {
+    network: TestNetwork,
+    cut: Cut,
+    locks: Vec<LockedChain>,
+    view: LedgerView,
+    abstention: Option<Abstention>,
+}
+
+impl Fixture {
+    /// The chain of `PAYER` has one certified skip.
+    fn new() -> Self {
+        let network = TestNetwork::new(4, DEPOSIT);
+        let mut cut = Cut::new(&network.committee);
+        network.pay(&mut cut, PAYER, &[]);
+        let view = LedgerView { height: HEIGHT, ..LedgerView::from_genesis(&network.committee) };
+        Self { network, cut, locks: vec![LockedChain::default(); 4], view, abstention: None }
+    }
+
+    fn get_voter(&self) -> Voter<'_> {
+        let Self { network, cut, locks, view, abstention } = self;
+        let (committee, abstention) = (&*network.committee, *abstention);
+        Voter {
+            committee,
+            cut,
+            locks,
+            view,
+            view_age_ms: 0,
+            abstention,
+            is_rollback_unchecked: false,
+        }
+    }
+
+    fn chain_mut(&mut self) -> &mut LockedChain {
+        &mut self.locks[PAYER.index()]
+    }
+
+    fn account_mut(&mut self) -> &mut AccountView {
+        &mut self.view.accounts[PAYER.index()]
+    }
+
+    fn get_tip(&self) -> ChainTip<'_> {
+        let locks = self.locks[PAYER.index()].batches.iter().map(Arc::as_ref);
+        self.cut.get_tip(PAYER).append_checked(locks)
+    }
+
+    /// Returns a batch that extends the locked chain with one payment per amount.
+    fn create_payments(&self, amounts: &[u64]) -> Arc<Batch> {
+        let list = PaymentList::new(amounts.iter().map(|&amount| (MEMBER, amount)));
+        let header = self.get_tip().create_payment_header(&list, Digest::default()).unwrap();
+        Arc::new(Batch::new(self.network.sign_batch(header).signed().clone(), list))
+    }
+
+    fn create_skip(&self, sequence_count: u32) -> Arc<Batch> {
+        self.network.sign_batch(self.get_tip().create_skip_header(sequence_count, [7; 16])).into()
+    }
+
+    fn create_empty(&self, block_height: u64) -> Arc<Batch> {
+        let header = Header { block_height, ..self.get_tip().create_empty_header() };
+        self.network.sign_batch(header).into()
+    }
+
+    fn endorse(&mut self, batch: &Arc<Batch>) -> Result<(), Refusal> {
+        let permit = request_permit(self.get_voter(), batch)?;
+        permit.new_locks().iter().for_each(|lock| self.chain_mut().push(lock.clone()));
+        Ok(())
+    }
+
+    fn certify(&mut self, batch: &Batch) {
+        self.cut.apply_batch(batch, self.network.certify(batch, &[PAYER]));
+        self.chain_mut().release(batch.header().index, batch.digest());
+    }
+
+    fn start_seal(&mut self) {
+        let accepted_index = self.cut.get_index(PAYER);
+        let account = self.account_mut();
+        (account.generation, account.accepted_index) = (1, accepted_index);
+        account.seal = Some(SealView::default());
+    }
+
+    fn can_report(&self) -> bool {
+        self.get_voter().permit_reports(MEMBER).is_some()
+    }
+}
+
+fn request_permit(voter: Voter<'_>, batch: &Arc<Batch>) -> Result<EndorsementPermit, Refusal> {
+    voter.permit_endorsement(std::slice::from_ref(batch), |_| None, |_| true)
+}
+
+fn create_objection(conflict: Option<&Arc<Batch>>) -> Result<(), Refusal> {
+    Err(Refusal::Objections(vec![(0, conflict.map(|batch| batch.signed().clone()))]))
+}
+
+#[test]
+fn header_that_conflicts_with_any_lock_is_refused() {
+    let mut fixture = Fixture::new();
+    for _ in 0..3 {
+        let [locked, other] = [1, 2].map(|amount| fixture.create_payments(&[amount]));
+        assert_eq!([fixture.endorse(&locked), fixture.endorse(&locked)], [Ok(()), Ok(())]);
+        assert_eq!(fixture.endorse(&other), create_objection(Some(&locked)));
+    }
+}
+
+#[test]
+fn certificate_keeps_the_locks_on_its_descendants() {
+    let mut fixture = Fixture::new();
+    let parent = fixture.create_payments(&[1]);
+    fixture.endorse(&parent).unwrap();
+    let [locked, other] = [1, 2].map(|amount| fixture.create_payments(&[amount]));
+    fixture.endorse(&locked).unwrap();
+    fixture.certify(&parent);
+    assert_eq!(fixture.endorse(&other), create_objection(Some(&locked)));
+    assert_eq!(fixture.endorse(&parent), Ok(()));
+}
+
+#[test]
+fn child_of_an_unknown_or_conflicting_parent_waits() {
+    let [mut fixture, mut other] = [Fixture::new(), Fixture::new()];
+    other.endorse(&other.create_payments(&[2])).unwrap();
+    let child = other.create_payments(&[1]);
+    assert_eq!(fixture.endorse(&child), Err(Refusal::Behind));
+    fixture.endorse(&fixture.create_payments(&[1])).unwrap();
+    assert_eq!(fixture.endorse(&child), Err(Refusal::Behind));
+}
+
+#[test]
+fn window_bounds_headers_and_payments() {
+    for (batch_count, payment_count) in [(MAX_LOCKED_HEADERS, 1), (2, MAX_BATCH_PAYMENTS)] {
+        let mut fixture = Fixture::new();
+        for _ in 0..batch_count {
+            fixture.endorse(&fixture.create_payments(&vec![1; payment_count])).unwrap();
+        }
+        assert_eq!(fixture.endorse(&fixture.create_payments(&[1])), Err(Refusal::Behind));
+    }
+}
+
+#[test]
+fn payment_waits_for_the_certificate_of_its_skip() {
+    let mut fixture = Fixture::new();
+    let skip = fixture.create_skip(0);
+    fixture.endorse(&skip).unwrap();
+    let payment = fixture.create_payments(&[1]);
+    assert_eq!(fixture.endorse(&payment), Err(Refusal::Behind));
+    fixture.certify(&skip);
+    assert_eq!(fixture.endorse(&payment), Ok(()));
+}
+
+#[test]
+fn locked_payments_count_toward_the_funds() {
+    let mut fixture = Fixture::new();
+    fixture.endorse(&fixture.create_payments(&[DEPOSIT])).unwrap();
+    assert_eq!(fixture.endorse(&fixture.create_payments(&[1])), Err(Refusal::Behind));
+}
+
+#[test]
+fn header_that_names_an_unseen_block_waits() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.endorse(&fixture.create_empty(HEIGHT + 1)), Err(Refusal::Behind));
+    assert_eq!(fixture.endorse(&fixture.create_empty(HEIGHT)), Ok(()));
+}
+
+#[test]
+fn sequence_number_of_a_released_lock_is_not_endorsed_again() {
+    for (skipped_count, expected) in [(1, create_objection(None)), (2, Ok(()))] {
+        let mut fixture = Fixture::new();
+        let skip = fixture.create_skip(skipped_count);
+        fixture.endorse(&fixture.create_payments(&[1, 1])).unwrap();
+        fixture.certify(&skip);
+        assert_eq!(fixture.endorse(&fixture.create_payments(&[1])), expected);
+    }
+}
+
+#[test]
+fn certified_header_is_not_endorsed_after_a_conflicting_one() {
+    let mut fixture = Fixture::new();
+    let [locked, certified] = [1, 2].map(|amount| fixture.create_payments(&[amount]));
+    fixture.endorse(&locked).unwrap();
+    fixture.certify(&certified);
+    assert_eq!(fixture.endorse(&certified), create_objection(None));
+    assert_eq!(fixture.endorse(&locked), create_objection(Some(&certified)));
+}
+
+#[test]
+fn invalid_contents_and_signatures_are_refused() {
+    let mut fixture = Fixture::new();
+    let batch = fixture.create_payments(&[1]);
+    let bundle = [batch.clone(), fixture.create_payments(&[2])];
+    let voter = fixture.get_voter();
+    let result = voter.permit_endorsement(&bundle[..1], |_| None, |_| false);
+    assert_eq!(result, Err(Refusal::InvalidSignature));
+    assert_eq!(voter.permit_endorsement(&bundle, |_| None, |_| true), Err(Refusal::InvalidBatch));
+    let altered = Arc::new(Batch::new(batch.signed().clone(), PaymentList::new([(MEMBER, 2)])));
+    assert_eq!(fixture.endorse(&altered), Err(Refusal::InvalidBatch));
+    fixture.endorse(&batch).unwrap();
+    assert_eq!(fixture.endorse(&altered), Err(Refusal::InvalidBatch));
+}
+
+#[test]
+fn sealed_generation_and_closed_account_are_refused() {
+    let modifications: [fn(&mut Fixture); 2] =
+        [Fixture::start_seal, |fixture| fixture.account_mut().status = AccountStatus::Closed];
+    for modify in modifications {
+        let mut fixture = Fixture::new();
+        let locked = fixture.create_payments(&[1]);
+        fixture.endorse(&locked).unwrap();
+        modify(&mut fixture);
+        assert_eq!(fixture.endorse(&locked), create_objection(None));
+        assert_eq!(fixture.endorse(&fixture.create_skip(0)), create_objection(None));
+    }
+}
+
+#[test]
+fn old_view_and_unchecked_disks_stop_endorsements() {
+    let mut fixture = Fixture::new();
+    let (voter, batch) = (fixture.get_voter(), fixture.create_payments(&[1]));
+    assert!(request_permit(Voter { view_age_ms: 20_000, ..voter }, &batch).is_ok());
+    assert!(request_permit(Voter { view_age_ms: 20_001, ..voter }, &batch).is_err());
+    assert!(request_permit(Voter { is_rollback_unchecked: true, ..voter }, &batch).is_err());
+    fixture.start_seal();
+    let voter = Voter { is_rollback_unchecked: true, ..fixture.get_voter() };
+    assert_eq!(voter.permit_reports(MEMBER), None);
+}
+
+#[test]
+fn abstention_lasts_until_the_head_names_a_later_block() {
+    let mut fixture = Fixture::new();
+    for (abstention, head_height, is_voting) in [
+        (Abstention::Through(5), 5, false),
+        (Abstention::AwaitingHeight, 6, false),
+        (Abstention::Through(5), 6, true),
+    ] {
+        fixture.abstention = Some(abstention);
+        fixture.certify(&fixture.create_empty(head_height));
+        fixture.start_seal();
+        assert_eq!(fixture.can_report(), is_voting);
+        fixture.account_mut().generation = 0;
+        assert_eq!(fixture.endorse(&fixture.create_empty(HEIGHT)).is_ok(), is_voting);
+    }
+}
+
+#[test]
+fn report_waits_until_the_ledger_has_the_head_and_every_lock() {
+    let mut fixture = Fixture::new();
+    assert!(!fixture.can_report());
+    let mut digests = Vec::new();
+    for _ in 0..2 {
+        let batch = fixture.create_payments(&[1]);
+        fixture.endorse(&batch).unwrap();
+        digests.push(*batch.digest());
+    }
+    fixture.endorse(&fixture.create_skip(0)).unwrap();
+    fixture.start_seal();
+    for digest in digests {
+        assert!(!fixture.can_report());
+        fixture.account_mut().seal.as_mut().unwrap().candidates.push(digest);
+    }
+    assert!(fixture.can_report());
+    fixture.account_mut().accepted_index -= 1;
+    assert!(!fixture.can_report());
+}
+
+#[test]
+fn report_after_a_fork_waits_until_the_reserve_covers_the_lock() {
+    let mut fixture = Fixture::new();
+    fixture.endorse(&fixture.create_payments(&[5])).unwrap();
+    fixture.start_seal();
+    for (index, outflow, expected) in [(2, 4, false), (1, 5, false), (2, 5, true)] {
+        fixture.account_mut().reservation = Some(Reservation { index, outflow });
+        assert_eq!(fixture.can_report(), expected);
+    }
+}
+
+#[test]
+fn contested_lock_is_neither_endorsed_nor_reported_alone() {
+    let mut fixture = Fixture::new();
+    let (skip, payment) = (fixture.create_skip(0), fixture.create_payments(&[1]));
+    fixture.endorse(&skip).unwrap();
+    fixture.chain_mut().contested_by = Some(payment.signed().clone());
+    assert_eq!(fixture.endorse(&skip), create_objection(Some(&payment)));
+    assert_eq!(fixture.endorse(&fixture.create_skip(0)), Err(Refusal::Behind));
+    fixture.start_seal();
+    assert!(!fixture.can_report());
+    fixture.account_mut().seal.as_mut().unwrap().candidates.push(*payment.digest());
+    assert!(fixture.can_report());
+}
+
+#[test]
+fn leader_continues_only_its_own_session_and_only_once() {
+    let mut fixture = Fixture::new();
+    let [inherited, other] = [1, 2].map(|amount| fixture.create_payments(&[amount]));
+    let mut session = Session::new(Some(inherited.header()));
+    let mut is_permitted = |batch: &Batch| session.permit_header(batch.header()).is_some();
+    assert!(is_permitted(&inherited) && !is_permitted(&other));
+    fixture.certify(&inherited);
+    let skip = fixture.create_skip(0);
+    assert!(!is_permitted(&fixture.create_payments(&[1])) && is_permitted(&skip));
+    fixture.certify(&skip);
+    let [first, second] = [1, 2].map(|amount| fixture.create_payments(&[amount]));
+    assert!(is_permitted(&first) && is_permitted(&first) && !is_permitted(&second));
+}

@@ -1,0 +1,56 @@
+//! The part of the state on which the member's endorsements and reports depend.
+
+use std::sync::Arc;
+
+use kupari_types::ledger::AccountStatus;
+use kupari_types::{Batch, ChainTip, Committee, MemberId};
+
+use super::{MemberState, Recovery};
+use crate::safety::{Abstention, LockedChain, Voter};
+
+impl MemberState {
+    pub(crate) fn get_voter<'a>(&'a self, committee: &'a Committee, view_age_ms: u64) -> Voter<'a> {
+        Voter {
+            committee,
+            cut: &self.cut,
+            locks: &self.locks,
+            view: &self.ledger,
+            view_age_ms,
+            abstention: self.abstention,
+            is_rollback_unchecked: self.recovery == Some(Recovery::Locks),
+        }
+    }
+
+    /// Returns the batch after the head of `payer`, if the member may have endorsed one.
+    pub fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
+        self.locks[payer.index()].batches.first()
+    }
+
+    pub(crate) fn get_locked_chain(&self, payer: MemberId) -> &LockedChain {
+        &self.locks[payer.index()]
+    }
+
+    pub(super) fn get_locked_tip(&self, payer: MemberId) -> ChainTip<'_> {
+        let locks = self.locks[payer.index()].batches.iter();
+        self.cut.get_tip(payer).append_checked(locks.map(Arc::as_ref))
+    }
+
+    pub(crate) fn abstention(&self) -> Option<Abstention> {
+        self.abstention
+    }
+
+    /// Iterates over the payers with an active account on which the member abstains.
+    pub fn iter_abstained_payers(&self) -> impl Iterator<Item = MemberId> {
+        (0..).map(MemberId).take(self.locks.len()).filter(|&payer| {
+            self.abstention.is_some_and(|abstention| abstention.covers(&self.cut, payer))
+                && self.ledger.get_account(payer).status == AccountStatus::Active
+        })
+    }
+
+    /// Notes that the member may have forgotten what it endorsed at the indexes that are certified.
+    pub(super) fn raise_floors(&mut self) {
+        for (payer, chain) in (0..).map(MemberId).zip(&mut self.locks) {
+            chain.floor = chain.floor.max(self.cut.get_index(payer));
+        }
+    }
+}
