@@ -7,6 +7,7 @@ mod final_views;
 mod injector;
 mod payer;
 mod readers;
+mod repeater;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -246,6 +246,11 @@ pub(crate) struct FinalView {
 }
 
 impl Transcript {
+    /// Stores `terms` under the next index, and returns them with that index.
+    pub(crate) fn add_payment(&mut self, terms: PaymentTerms) -> PaymentTerms {
+        *self.payments.push_mut(PaymentTerms { index: self.payments.len() as u32, ..terms })
+    }
+
     pub(crate) fn find_member(&self, name: Option<&String>) -> Option<u16> {
         self.members.iter().position(|member| Some(&member.name) == name).map(|index| index as u16)
     }

@@ -31,7 +31,7 @@ pub(super) struct Caller {
     transcript: Mutex<Transcript>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) enum Reply<T> {
     Success(T),
     /// An error that is not retryable, with its `code`.

@@ -8,9 +8,10 @@ use anyhow::{Context, ensure};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::caller::Caller;
+use super::repeater::repeat_in_flight;
 use super::{FaultTestOptions, RECOVERY_TIMEOUT, Random};
 use crate::transcript::Rollback;
 use crate::{NodeId, Target};
@@ -33,7 +34,7 @@ pub enum FaultKind {
     KillAll,
     /// Pause a node for seconds.
     PauseNode,
-    /// Pause a node many times for milliseconds.
+    /// Pause a node many times for milliseconds, while a client floods it with repeats.
     StallNode,
     /// Cut a node off from all other nodes.
     IsolateNode,
@@ -148,13 +149,20 @@ async fn interrupt_nodes(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
             devnet.resume(&nodes)
         }
         FaultKind::StallNode => {
-            for step in 0..duration.as_millis() as u64 / 30 {
-                for signal in [Signal::STOP, Signal::CONT] {
-                    devnet.get_process(node).send_signal(signal)?;
-                    sleep(Duration::from_millis(1 + step * 7 % 29)).await;
+            let stall_node = async {
+                for step in 0..duration.as_millis() as u64 / 30 {
+                    for (signal, max_ms) in [(Signal::STOP, 41), (Signal::CONT, 17)] {
+                        devnet.get_process(node).send_signal(signal)?;
+                        sleep(Duration::from_millis(step * 7 % max_ms)).await;
+                    }
                 }
-            }
-            Ok(())
+                Ok(())
+            };
+            let (stalled, repeated) = tokio::join!(
+                stall_node,
+                timeout(RECOVERY_TIMEOUT, repeat_in_flight(caller, node, duration))
+            );
+            repeated.context("the repeated payments did not finish").and(stalled)
         }
         _ => {
             devnet.partition(&match kind {

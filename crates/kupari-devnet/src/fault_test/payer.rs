@@ -18,9 +18,9 @@ use super::Random;
 use super::caller::{Caller, Page, Problem, REQUEST_TIMEOUT, RETRY_DELAY, Reply};
 use crate::NodeId;
 use crate::history::Status;
-use crate::transcript::{Answer, Call, Item, Operation, PaymentTerms};
+use crate::transcript::{Answer, Call, Exchange, Item, Operation, PaymentTerms};
 
-const SUBMIT: Operation = Operation::Submit { variant: 0 };
+pub(super) const SUBMIT: Operation = Operation::Submit { variant: 0 };
 const SUBMIT_CHANGED: Operation = Operation::Submit { variant: 1 };
 const PAYMENT_INTERVAL: Duration = Duration::from_millis(50);
 const DEPOSIT_INTERVAL: Duration = Duration::from_secs(3);
@@ -37,10 +37,16 @@ struct Attempt {
 }
 
 #[derive(Deserialize)]
-struct BulkRow {
+pub(super) struct BulkRow {
     error: Option<Problem>,
     #[serde(flatten)]
     payment: Item,
+}
+
+impl BulkRow {
+    pub fn into_reply(self) -> Reply<Item> {
+        self.error.map_or(Reply::Success(self.payment), Reply::from)
+    }
 }
 
 struct Payer {
@@ -113,18 +119,15 @@ impl Payer {
             self.random.random_bool(0.05).then(|| now_ms + self.random.random_range(0..1_500));
         let lifetime_ms = self.random.random_range(1..if is_funded { 60 } else { 1_200 });
         let has_expiry = !is_funded || self.random.random_bool(0.1);
-        let mut transcript = self.caller.lock_transcript();
-        let terms = PaymentTerms {
-            index: transcript.payments.len() as u32,
+        self.caller.lock_transcript().add_payment(PaymentTerms {
+            index: 0,
             payer: self.member,
             payees,
             is_funded,
             refuses_if_unfunded: self.random.random_bool(0.5),
             process_after_ms,
             expires_at_ms: has_expiry.then(|| process_after_ms.unwrap_or(now_ms) + lifetime_ms),
-        };
-        transcript.payments.push(terms);
-        terms
+        })
     }
 
     fn plan_attempt(&mut self, operation: Operation) -> Attempt {
@@ -183,6 +186,8 @@ impl Payer {
             is_cancelling |= needs_confirmation && is_changed;
             let operation = match answer {
                 Answer::IdConflict | Answer::NotCancellable => Lookup,
+                // A member that has lost ids cannot cancel one that it does not know.
+                Answer::Unknown if self.random.random_bool(0.1) => SUBMIT,
                 _ if is_cancelling => Cancel,
                 _ if needs_confirmation => Confirm,
                 _ => SUBMIT,
@@ -205,7 +210,7 @@ fn find_fate(operation: Operation, answer: &Answer) -> Option<Status> {
     }
 }
 
-fn format_payment(caller: &Caller, terms: &PaymentTerms, variant: usize) -> Value {
+pub(super) fn format_payment(caller: &Caller, terms: &PaymentTerms, variant: usize) -> Value {
     let mut payment = json!({
         "id": terms.format_id(),
         "reference": terms.format_id(),
@@ -256,6 +261,17 @@ async fn send_attempt(caller: &Caller, terms: &PaymentTerms, attempt: Attempt) -
     } else {
         caller.send_request(node, request).await
     };
+    record_call(caller, terms, operation, exchange, reply)
+}
+
+pub(super) fn record_call(
+    caller: &Caller,
+    terms: &PaymentTerms,
+    operation: Operation,
+    exchange: Exchange,
+    reply: Reply<Item>,
+) -> Answer {
+    let id = terms.format_id();
     let answer = match reply {
         Reply::Success(payment) => Answer::Payment(Box::new(payment)),
         Reply::Unknown(_) => Answer::Unknown,
@@ -281,7 +297,7 @@ async fn send_attempt(caller: &Caller, terms: &PaymentTerms, attempt: Attempt) -
 fn take_first_row(reply: Reply<Page<BulkRow>>) -> Reply<Item> {
     match reply {
         Reply::Success(page) => match (page.data.into_iter().next(), page.next_cursor) {
-            (Some(row), _) => row.error.map_or(Reply::Success(row.payment), Reply::from),
+            (Some(row), _) => row.into_reply(),
             (None, None) => Reply::Refusal("not_found".to_owned()),
             (None, Some(_)) => Reply::Unknown("the page ended early".to_owned()),
         },
