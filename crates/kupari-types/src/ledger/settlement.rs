@@ -83,7 +83,7 @@ pub struct Settlement {
     pub pairs: Vec<SettledPair>,
 }
 
-/// The answer to a [`SettlementQuery`](super::api::SettlementQuery).
+/// The answer to a [`SettlementQuery`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SettlementList {
     /// The query that this answers. A list that ends early would pass as one that reaches genesis.

@@ -2,13 +2,34 @@
 
 use std::cell::RefCell;
 
-use kupari_types::encoding::encode;
+use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::iter_mutations;
 use tokio_util::sync::CancellationToken;
 
-use super::super::hello::Hello;
+use super::super::hello::{Hello, Refusal};
 use super::super::reader::{Received, read_frames};
 use super::*;
+
+/// A change here needs a new [`WIRE_VERSION`].
+#[test]
+fn wire_format_of_the_hello_is_unchanged() {
+    let fields = [&[7; 32][..], &[1, 0, 2], &[3, 0, 1], &[3], &9u64.to_le_bytes(), &[1]];
+    let hello: Hello = decode(&fields.concat()).unwrap();
+    assert_eq!((hello.dialer, hello.listener), (create_node_id(1, 2), create_node_id(3, 1)));
+    assert_eq!((hello.network_id.0, hello.replica_count, hello.process.id), ([7; 32], 3, 9));
+    use Refusal::*;
+    let refusals = [
+        WireVersion,
+        Network,
+        WrongNode,
+        ReplicaCount,
+        Denied,
+        NotLeading,
+        AlreadyDialing,
+        RateLimited,
+    ];
+    assert_eq!(encode(&refusals), [0, 1, 2, 3, 4, 5, 6, 7]);
+}
 
 #[tokio::test]
 async fn fuzz_hello() {
