@@ -164,6 +164,11 @@ impl Simulation {
             Progress,
             "member {member} lacks certified payments of {payer}"
         );
+        require!(
+            cut.get_index(payer) >= self.ledger.view().get_account(payer).accepted_index,
+            Progress,
+            "member {member} lacks a head of {payer} that the ledger has accepted"
+        );
         let (expected, actual) =
             (cut.get_totals(payer).get(member), group.client.feed.get_received_total(payer));
         require!(

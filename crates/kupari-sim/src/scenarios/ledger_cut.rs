@@ -1,8 +1,9 @@
-//! Certificates that only the ledger has seen, releases that a member has missed, and checkpoints
-//! that never arrive.
+//! Certificates that only the ledger has seen, releases that a member has missed, checkpoints that
+//! never arrive, and a ledger that has lost its cut.
 
 use std::sync::Arc;
 
+use kupari_contract::{Contract, MemoryLedger};
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::Bundle;
 use kupari_protocol::watcher::SettlementStall;
@@ -10,6 +11,7 @@ use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{Batch, MemberId};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
+use crate::crypto::get_ledger_keys;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
 
@@ -150,4 +152,36 @@ fn settlement_that_stops_without_any_error_is_reported() -> Outcome {
     simulation.wait_for("an overdue block", |simulation| {
         matches!(get_stall(simulation), Some(SettlementStall::NoNewBlock(_)))
     })
+}
+
+/// Rebuilds the ledger from its latest view, as after the loss of its disk.
+fn restore_ledger(simulation: &mut Simulation) -> Outcome {
+    simulation.ledger.is_down = true;
+    simulation.run_for(1_000)?;
+    let (committee, view) = (&simulation.committee, simulation.ledger.view());
+    let contract = Contract::from_view(committee.clone(), get_ledger_keys(), view, Vec::new());
+    simulation.ledger.server = MemoryLedger::from_contract(committee.clone(), contract);
+    simulation.ledger.is_down = false;
+    Ok(())
+}
+
+#[test]
+fn ledger_that_is_restored_at_any_stage_of_a_seal_settles_every_payment() -> Outcome {
+    let (payee, sealed_payer) = (MemberId(1), MemberId(2));
+    for block_count in 1..12 {
+        let mut simulation = start_with_open_chains(4, 1)?;
+        pay_in_secret(&mut simulation, BYZANTINE, (payee, AMOUNT), &list_members([2, 3]))?;
+        simulation.pay_and_wait(sealed_payer, MemberId(3))?;
+        simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
+        simulation.submit_as_member(sealed_payer, Transaction::RequestSeal { generation: 0 });
+        simulation.run_for(block_count * simulation.config.parameters.block_interval_ms)?;
+        restore_ledger(&mut simulation)?;
+        simulation.pay_and_wait(sealed_payer, MemberId(3))?;
+        simulation.wait_for_settled_balance(payee, DEPOSIT + AMOUNT)?;
+        simulation.wait_for("the release", |simulation| {
+            simulation.ledger.view().get_account(BYZANTINE).released == u128::from(DEPOSIT - AMOUNT)
+        })?;
+        simulation.finish()?;
+    }
+    Ok(())
 }
