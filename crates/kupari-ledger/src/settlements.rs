@@ -14,7 +14,8 @@ use kupari_contract::{ExecutedBlock, MaturedCut};
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{
-    LedgerView, MAX_DAILY_LIMIT, MAX_SETTLEMENT_LIMIT, SettledPair, Settlement, SettlementList,
+    LedgerView, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledPair,
+    Settlement, SettlementList,
 };
 use kupari_types::{Committee, Cut, MemberId, Totals};
 
@@ -57,7 +58,8 @@ impl SettlementDirectory {
     ) -> Result<SettlementList> {
         let member = MemberId(query.member);
         let max_limit = if query.is_daily { MAX_DAILY_LIMIT } else { MAX_SETTLEMENT_LIMIT };
-        let limit = query.limit.min(if query.with_pairs { 2 } else { max_limit });
+        let limit =
+            query.limit.min(if query.with_pairs { MAX_PAIRED_SETTLEMENT_LIMIT } else { max_limit });
         let (mut number, mut before_ms) = (query.last.min(settlement_count), query.before_ms);
         let mut settlements = Vec::new();
         while (settlements.len() as u64) < limit {
@@ -71,8 +73,8 @@ impl SettlementDirectory {
             let mut pairs = Vec::new();
             if query.with_pairs {
                 let name = format!("{}.cut", block.checkpoint_height);
-                let Some(chains) = self.read_file(name)? else { continue };
-                pairs = select_pairs(&chains, member);
+                let Some(chains) = self.read_file::<CutTotals>(name)? else { continue };
+                pairs = SettledPair::list_from_chains(&chains, member);
             }
             settlements.push(Settlement { block, account: accounts[member.index()], pairs });
             before_ms = query.is_daily.then(|| block.get_day_start_ms());
@@ -125,15 +127,6 @@ impl SettlementDirectory {
         let result = decode_checked(&path, &bytes);
         Ok(result.inspect_err(|error| tracing::error!(%error, "leaving out a settlement")).ok())
     }
-}
-
-fn select_pairs(chains: &CutTotals, member: MemberId) -> Vec<SettledPair> {
-    let create_pair = |(counterparty, sent): (MemberId, u64)| {
-        let chain = chains.get(counterparty.index());
-        let (next_sequence, received) = chain.map_or((0, 0), |it| (it.0, it.1.get(member)));
-        SettledPair { next_sequence, received, sent }
-    };
-    chains[member.index()].1.iter().map(create_pair).collect()
 }
 
 #[cfg(test)]

@@ -19,7 +19,7 @@ use kupari_node::handle::NodeHandle;
 use kupari_node::http::{ApiConfig, Scope, create_token, serve_listener};
 use kupari_node::reports::{Period, ReportError, Reports, export_statement};
 use kupari_node::storage::{DiskHistory, Identity, Storage};
-use kupari_protocol::api::{Listing, PaymentRequest, Response};
+use kupari_protocol::api::{Listing, PaymentRequest, Response, Statement};
 use kupari_protocol::history::{
     AcceptedPayment, HistoryBody, HistoryEntry, HistoryStore, SentBatch,
 };
@@ -204,11 +204,11 @@ async fn main() -> Result<()> {
     let (node, mut backend) = NodeHandle::new(committee.clone(), MEMBER, 0);
     backend.reports.send_replace(Some(reports));
     let listing = Listing {
-        unfinished: Vec::new(),
         history_end,
         settled_next_sequences: settlement.pairs.iter().map(|it| it.next_sequence).collect(),
         received_totals: generator.pairs.iter().map(|it| it.received).collect(),
         sent_totals: generator.pairs.iter().map(|it| it.sent).collect(),
+        ..Listing::default()
     };
     tokio::spawn(async move {
         while let Some(call) = backend.calls.recv().await {
@@ -226,7 +226,8 @@ async fn main() -> Result<()> {
     ));
     measure_queries(&client, payment_count).await?;
 
-    let period = Period::new(committee, MEMBER, &settlement, None);
+    let period =
+        Period::new(committee, Statement { member: MEMBER, opening: None, closing: settlement });
     for format in [StatementFormat::Csv, StatementFormat::Json, StatementFormat::Camt053] {
         // Resets the peak resident size.
         std::fs::write("/proc/self/clear_refs", "5")?;

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::LedgerLinkEvent;
-use kupari_types::ledger::api::{Outcome, Problem, TransactionStatus};
-use kupari_types::ledger::{HeightAnswer, LedgerView, Transaction};
+use kupari_types::ledger::api::{Outcome, Problem, SettlementQuery, TransactionStatus};
+use kupari_types::ledger::{HeightAnswer, LedgerView, SettlementList, Transaction};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
@@ -31,6 +31,7 @@ pub struct LedgerLink {
     client: LedgerClient,
     setup: Arc<Setup>,
     submissions: JoinSet<()>,
+    settlement_fetch: Option<AbortOnDropHandle<()>>,
     /// Counts the submitted checkpoints and fraud proofs.
     submission_count: watch::Sender<u64>,
     height_query: Option<AbortOnDropHandle<()>>,
@@ -51,6 +52,7 @@ impl LedgerLink {
             client,
             setup,
             submissions: JoinSet::new(),
+            settlement_fetch: None,
             submission_count: watch::Sender::default(),
             height_query: None,
             _follower: AbortOnDropHandle::new(task),
@@ -74,6 +76,22 @@ impl LedgerLink {
                     drop(inputs.send(Input::LedgerHeight(HeightAnswer { nonce, height })).await)
                 }
                 Err(error) => debug!(%error, "cannot query the ledger's height"),
+            }
+        })));
+    }
+
+    /// Makes one attempt to fetch the settlements of `query`, unless an earlier one is in progress.
+    pub fn fetch_settlements(&mut self, query: SettlementQuery) {
+        if self.settlement_fetch.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        let (client, inputs) = (self.client.clone(), self.input_sender.clone());
+        self.settlement_fetch = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            match client.list_settlements(&query).await {
+                Ok(settlements) => drop(
+                    inputs.send(Input::Settlements(SettlementList { query, settlements })).await,
+                ),
+                Err(error) => warn!(query.last, %error, "cannot fetch settlements"),
             }
         })));
     }

@@ -3,6 +3,7 @@
 //! The leader says where the history ends. The node that took the request then reads its own
 //! copy up to there, so every node gives the same answer and only that node does the work.
 
+mod catalog;
 mod export;
 mod fingerprint;
 mod index;
@@ -23,13 +24,14 @@ use kupari_protocol::history::HistoryPosition;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+pub use self::catalog::StatementCatalog;
 pub use self::export::{can_export, export_statement};
 pub use self::fingerprint::{Fingerprint, FingerprintSet};
 pub use self::index::IndexView;
 use self::index::{SEGMENT_BYTES, SearchIndex};
 pub use self::row::Row;
 pub use self::search::{Filter, Progress, Search, SearchCursor};
-pub use self::statement::{Period, summarize_settlement};
+pub use self::statement::{Period, summarize_statement};
 use crate::storage::{HistoryReader, SEARCH_INDEX_FILE};
 
 /// A node that has never been queried builds no index until its history has this size. It bounds
@@ -64,7 +66,7 @@ pub enum ReportError {
 
 /// The sources of the reports during one run of the core.
 pub struct Reports {
-    /// The ledger, which keeps the settlements.
+    /// The ledger, which may have a settlement that the member is about to fetch.
     pub ledger: LedgerClient,
     history: HistoryReader,
     index_path: PathBuf,

@@ -7,6 +7,7 @@ mod balance;
 mod event;
 mod listing;
 mod payment;
+mod statement;
 mod status;
 mod view;
 
@@ -17,6 +18,7 @@ pub use self::balance::*;
 pub use self::event::*;
 pub use self::listing::*;
 pub use self::payment::*;
+pub use self::statement::*;
 pub use self::status::*;
 pub use self::view::*;
 

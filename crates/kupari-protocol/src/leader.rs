@@ -3,7 +3,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed` |
+//! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
 //! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
 //! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher`, `ledger_cut` |
@@ -47,6 +47,7 @@ mod relay;
 mod rules;
 mod seals;
 mod shares;
+mod statements;
 mod status;
 mod topology;
 mod wall_clock;
@@ -56,7 +57,7 @@ use std::sync::Arc;
 
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
+use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
 use kupari_types::{Committee, Digest, MemberId, Receipt, Time};
 use rand::rngs::StdRng;
 
@@ -82,6 +83,7 @@ pub use ranking::rank_aggregators;
 use recovery::LockRecovery;
 use relay::Relay;
 use seals::Seals;
+use statements::StatementKeeper;
 use topology::LinkReporter;
 
 use crate::api::{Request, RequestError};
@@ -125,6 +127,7 @@ pub(crate) struct Leader {
     catch_up: CatchUp,
     feed: Feed,
     backfill: Backfill,
+    statements: StatementKeeper,
     page_checker: PageChecker,
     auditor: Auditor,
     lock_recovery: Option<LockRecovery>,
@@ -163,6 +166,7 @@ impl Leader {
             catch_up: CatchUp::default(),
             feed: Feed::new(&context),
             backfill: Backfill::default(),
+            statements: StatementKeeper::new(&context),
             page_checker: PageChecker::new(&context),
             auditor: Auditor::default(),
             lock_recovery: needs_locks.then(|| LockRecovery::new(&mut context)),
@@ -234,6 +238,10 @@ impl Leader {
         self.settlement_stall = stall;
     }
 
+    pub fn handle_settlements(&mut self, list: SettlementList) {
+        self.statements.handle_settlements(&mut self.context, list);
+    }
+
     pub fn handle_request(
         &mut self,
         committed: &mut Committed<'_>,
@@ -295,6 +303,7 @@ impl Leader {
         self.endorser.advance(context, &self.ranking);
         self.feed.advance(context, &mut self.backfill);
         self.backfill.advance(context);
+        self.statements.advance(context);
         self.payer.advance(context, &mut self.ranking);
         self.seals.advance(context, self.payer.get_outstanding(context.now_ms()));
         self.abstainer.advance(context);

@@ -202,6 +202,11 @@ impl<H: HistoryStore> Node<H> {
                 self.leader.iter_mut().for_each(|leader| leader.handle_ledger_height(&answer));
             }
             Input::LedgerLink(event) => self.handle_ledger_link_event(event),
+            Input::Settlements(list) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_settlements(list);
+                }
+            }
             Input::PageChecked(checked) => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_checked_page(checked);

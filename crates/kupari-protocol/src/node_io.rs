@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::{Install, Write};
 use kupari_types::MemberId;
-use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, Transaction};
+use kupari_types::ledger::api::SettlementQuery;
+use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList, Transaction};
 
 use crate::api::{Request, RequestError, RequestId, Response};
 use crate::history::{HistoryEntry, HistoryPosition};
@@ -39,6 +40,8 @@ pub enum Input {
     WritesCompleted { count: u64 },
     /// The result of an [`Effect::CheckPage`] of this run.
     PageChecked(CheckedPage),
+    /// The verified answer to an [`Effect::FetchSettlements`].
+    Settlements(SettlementList),
 }
 
 /// Something that the node asks its surroundings to do. Any message may be lost.
@@ -65,6 +68,8 @@ pub enum Effect {
     SetLeading(bool),
     /// Runs the check on any thread. Each result must come back as [`Input::PageChecked`], in any order.
     CheckPage(PageCheck),
+    /// Asks the ledger for settlements. The node repeats this until it gets [`Input::Settlements`].
+    FetchSettlements(SettlementQuery),
 }
 
 /// A message between the nodes of one member, which trust each other.

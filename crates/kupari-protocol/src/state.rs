@@ -14,6 +14,7 @@ mod queued_ids;
 mod record;
 mod rollback;
 mod snapshot;
+mod statements;
 mod v2;
 mod voting;
 
@@ -32,6 +33,7 @@ pub(crate) use history_sink::HistorySink;
 pub(crate) use holds::Holds;
 pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
+use statements::Statements;
 
 use crate::api::{BalanceAlert, MissingRange};
 use crate::message::{Direction, ReceiptGap};
@@ -71,6 +73,7 @@ pub struct MemberState {
     /// The payees that an operator has reconciled since then.
     reconciled_payees: BTreeSet<MemberId>,
     ledger: Arc<LedgerView>,
+    statements: Statements,
     /// Verified.
     evidence: Vec<FraudProof>,
     recovery: Option<Recovery>,
@@ -99,6 +102,7 @@ impl MemberState {
             confirmed: BTreeSet::new(),
             reconciled_payees: BTreeSet::new(),
             ledger: Arc::new(LedgerView::from_genesis(committee)),
+            statements: Statements::new(committee),
             evidence: Vec::new(),
             recovery: None,
             is_rollback_due: false,

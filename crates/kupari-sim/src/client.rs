@@ -1,5 +1,6 @@
 //! A member's own systems: they pay, retry on any node, follow the feed, and check every answer.
 
+mod books;
 mod feed;
 mod payments;
 
@@ -366,6 +367,7 @@ impl Simulation {
             }
             (CallKind::Other, Ok(response)) => {
                 if let Response::Balance(balance) = response {
+                    self.check_balance(group, &balance)?;
                     self.groups[group].client.latest_balance = Some(balance);
                 }
                 Ok(())

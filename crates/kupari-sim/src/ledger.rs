@@ -1,5 +1,7 @@
 //! The real contract and mempool, with block production, outages and the nodes' links to them.
 
+mod settlements;
+
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
@@ -12,6 +14,7 @@ use kupari_types::ledger::{
 use kupari_types::{Committee, Digest, MemberId};
 use rand::RngExt;
 
+use self::settlements::Settlements;
 use crate::crypto::{RecordingSigner, get_ledger_keys};
 use crate::host::HostId;
 use crate::report::{Outcome, require, violation};
@@ -23,6 +26,7 @@ const OPENING_WALLET: u128 = u64::MAX as u128;
 
 pub(crate) struct Ledger {
     pub server: MemoryLedger,
+    pub settlements: Settlements,
     pub is_down: bool,
     pub clock_offset_ms: i64,
     pub disconnected_hosts: BTreeSet<HostId>,
@@ -37,6 +41,7 @@ impl Ledger {
         let contract = Contract::from_view(committee.clone(), get_ledger_keys(), &view, Vec::new());
         Self {
             server: MemoryLedger::from_contract(committee.clone(), contract),
+            settlements: Settlements::default(),
             is_down: false,
             clock_offset_ms: 0,
             disconnected_hosts: BTreeSet::new(),
@@ -63,6 +68,8 @@ impl Simulation {
             (START_UNIX_MS + self.queue.now_ms())
                 .saturating_add_signed(self.ledger.clock_offset_ms),
         );
+        let accepted = self.ledger.server.contract().accepted_cut();
+        self.ledger.settlements.record_block(&self.committee, &executed, accepted);
         for status in executed.statuses {
             tracing::info!(?status.outcome, "executed a transaction");
             let is_honest = self.ledger.honest_submissions.remove(&status.id);

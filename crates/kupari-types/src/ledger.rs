@@ -19,8 +19,8 @@ pub use self::credential::Credential;
 pub use self::fraud_proof::{FraudProof, FraudProofError};
 pub use self::lineage::{BlockId, Lineage};
 pub use self::settlement::{
-    DAY_MS, MAX_DAILY_LIMIT, MAX_SETTLEMENT_LIMIT, SettledAccount, SettledPair, Settlement,
-    SettlementBlock, SettlementList,
+    DAY_MS, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledAccount,
+    SettledPair, Settlement, SettlementBlock, SettlementList,
 };
 pub use self::signed::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer,

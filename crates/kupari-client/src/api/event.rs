@@ -5,7 +5,7 @@ use kupari_types::Currency;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Payment, RemittanceDetails};
+use super::{Payment, RemittanceDetails, StatementSummary};
 use crate::amount::minor_units;
 
 /// The value of `after` that skips every existing event.
@@ -72,6 +72,21 @@ pub enum EventData {
     /// The member continues from an older state. Submit and confirm every unfinished payment.
     #[serde(rename = "member.rolled_back")]
     RolledBack(Rollback),
+    /// Deposits have added to the balance.
+    #[serde(rename = "account.deposited")]
+    Deposited(AccountChange),
+    /// The ledger has paid out balance of the closed account.
+    #[serde(rename = "account.released")]
+    Released(AccountChange),
+    /// The ledger has taken the bond after a fraud proof. The balance is unchanged.
+    #[serde(rename = "account.slashed")]
+    Slashed(AccountChange),
+    /// The member has earned a reward for a fraud proof, which is locked. The balance is unchanged.
+    #[serde(rename = "account.rewarded")]
+    Rewarded(AccountChange),
+    /// A settlement has a statement.
+    #[serde(rename = "statement.created")]
+    StatementCreated(StatementSummary),
 }
 
 impl EventData {
@@ -88,6 +103,11 @@ impl EventData {
             Self::Expired(_) => "payment.expired",
             Self::BalanceLow(_) => "balance.low",
             Self::BalanceRestored(_) => "balance.restored",
+            Self::Deposited(_) => "account.deposited",
+            Self::Released(_) => "account.released",
+            Self::Slashed(_) => "account.slashed",
+            Self::Rewarded(_) => "account.rewarded",
+            Self::StatementCreated(_) => "statement.created",
             Self::RolledBack(_) => "member.rolled_back",
         }
     }
@@ -158,4 +178,22 @@ pub struct BalanceCrossing {
 pub struct Rollback {
     /// The number of payments in the older state's queue. None is paid until it is confirmed.
     pub queued_count: u32,
+}
+
+/// What the ledger did to the member's account since the previous event of the same type.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountChange {
+    /// Minor units. One event may be the sum of several changes.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub amount_minor: u128,
+    /// The sum of all changes of this type since genesis.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub total_minor: u128,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
+    /// The ledger block in which the member saw the change.
+    pub ledger_height: u64,
 }

@@ -162,6 +162,13 @@ pub struct Payment {
     /// Present only if the payment is `refused`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal_reason: Option<RefusalReason>,
+    /// The number of the statement that has the payment. Only in a `settled` one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statement: Option<u64>,
+    /// The `settled_at` of that statement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub settled_at: Option<Timestamp>,
     /// When the member accepted the payment, or recovered it from its payee.
     #[schema(value_type = String, format = DateTime)]
     pub accepted_at: Timestamp,

@@ -146,6 +146,13 @@ pub struct ListedPayment {
     /// Present only if the payment is `refused`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub refusal_reason: Option<RefusalReason>,
+    /// The number of the statement that has the payment. Only in a `settled` one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub statement: Option<u64>,
+    /// The `settled_at` of that statement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub settled_at: Option<Timestamp>,
     /// What only the payer sees.
     #[serde(flatten)]
     pub private: PrivateFields,

@@ -110,7 +110,7 @@ pub struct StatementPage {
 /// opening bond - slashed = bond.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatementSummary {
-    /// The number of the settlement: from 1, without gaps, and the same for every member.
+    /// The number of the settlement: from 1, and the same for every member.
     pub number: u64,
     /// This member's name.
     pub member: String,
@@ -169,7 +169,7 @@ pub struct StatementSummary {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub slashed_minor: u128,
-    /// Rewards for fraud proofs in this period. They are paid out, not added to the balance.
+    /// Rewards for fraud proofs in this period. They are locked like the bond, not added to the balance.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub rewarded_minor: u128,
@@ -181,7 +181,7 @@ impl StatementSummary {
         let amounts =
             [self.opening_bond_minor, self.slashed_minor, self.bond_minor, self.rewarded_minor];
         let [opening, slashed, closing, rewarded] = amounts.map(format_decimal);
-        format!("bond {opening} - slashed {slashed} = {closing}; rewards paid out {rewarded}")
+        format!("bond {opening} - slashed {slashed} = {closing}; rewards {rewarded}")
     }
 }
 
@@ -233,7 +233,8 @@ pub struct StatementEntry<'a> {
 }
 
 /// `deposit` and `release` are the sums of the period. `undetailed` is the certified sum of the
-/// payments with one counterparty whose details the member could not obtain in time.
+/// payments with one counterparty whose details the member has not obtained. `bond` pays the
+/// `penalty` after it, and `reward_lock` locks the `reward` before it, so each pair adds up to 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
@@ -243,6 +244,10 @@ pub enum EntryKind {
     Withdrawal,
     Undetailed,
     Release,
+    Bond,
+    Penalty,
+    Reward,
+    RewardLock,
 }
 
 serde_plain::derive_display_from_serialize!(EntryKind);

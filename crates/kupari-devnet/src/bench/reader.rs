@@ -67,6 +67,11 @@ impl Reader<'_> {
                 session.lock_history().members[usize::from(member)].missing_ranges.push(range);
             }
             EventData::DetailsReceived(_)
+            | EventData::Deposited(_)
+            | EventData::Released(_)
+            | EventData::Slashed(_)
+            | EventData::Rewarded(_)
+            | EventData::StatementCreated(_)
             | EventData::UnrecoveredRange(_)
             | EventData::BalanceLow(_)
             | EventData::BalanceRestored(_)

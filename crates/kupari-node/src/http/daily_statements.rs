@@ -3,6 +3,9 @@
 //! The ledger's sums are cumulative, so a day's figures are the difference between its last
 //! settlement and the last one before it. They therefore equal the sums of the day's statements.
 
+use std::io;
+use std::ops::Range;
+
 use axum::Json;
 use axum::http::Version;
 use axum::response::Response;
@@ -11,17 +14,17 @@ use kupari_client::api::{
     DailyStatement, DailyStatementPage, DailyStatementQuery, Date, ErrorCode, ExportQuery,
     Statement,
 };
-use kupari_types::ledger::api::SettlementQuery;
-use kupari_types::ledger::{DAY_MS, MAX_DAILY_LIMIT, Settlement};
-use kupari_types::{Committee, MemberId};
+use kupari_protocol::api::StatementId;
 
 use super::ApiState;
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{Path, Query, check_limit};
-use super::statements::{fetch_settlements, stream_statement};
+use super::statements::{read_catalog, stream_statement};
 use crate::clock::to_timestamp;
-use crate::reports::summarize_settlement;
+use crate::reports::summarize_statement;
+
+const MAX_LIMIT: u32 = 31;
 
 /// List daily roll-ups of the statements
 ///
@@ -35,13 +38,25 @@ pub(super) async fn list_daily_statements(
     _: Caller,
     Query(query): Query<DailyStatementQuery>,
 ) -> Result<Json<DailyStatementPage>, ApiError> {
-    let limit = check_limit(query.limit, MAX_DAILY_LIMIT as u32 - 1)?;
-    // Read first, so that the list has every settlement up to this time.
-    let ledger_time_ms = api.node.get_local_status().node.map_or(0, |node| node.ledger_time_ms);
-    let query = create_daily_query(query.cursor, limit);
-    let settlements = fetch_settlements(&api, query).await?;
-    let (committee, member) = (api.node.committee(), api.node.member());
-    Ok(Json(create_page(committee, member, &settlements, limit as usize, ledger_time_ms)))
+    let limit = check_limit(query.limit, MAX_LIMIT)?;
+    let committee = api.node.committee().clone();
+    let page = read_catalog(&api, u64::MAX, move |catalog, listing| {
+        let ids = catalog.ids.clone();
+        let mut days = iter_days(&ids, query.cursor, listing.settled_time_ms);
+        let roll_up = |Day { date, is_complete, indexes }| {
+            let summary =
+                summarize_statement(&committee, &catalog.merge_statements(indexes.clone())?);
+            Ok(DailyStatement {
+                date,
+                complete: is_complete,
+                first_number: ids[indexes.start].number,
+                summary,
+            })
+        };
+        let data = days.by_ref().take(limit as usize).map(roll_up).collect::<io::Result<_>>()?;
+        Ok(DailyStatementPage { data, next_cursor: days.next().map(|day| day.date) })
+    });
+    page.await.map(Json)
 }
 
 /// Export a day as one statement
@@ -62,94 +77,79 @@ pub(super) async fn get_daily_statement(
     Path(date): Path<Date>,
     version: Version,
 ) -> Result<Response, ApiError> {
-    let query = SettlementQuery { with_pairs: true, ..create_daily_query(Some(date), 1) };
-    let settlements = fetch_settlements(&api, query).await?;
-    let last = settlements.first().filter(|last| get_date(last) == date).ok_or_else(|| {
+    let found = read_catalog(&api, u64::MAX, move |catalog, listing| {
+        let day = iter_days(&catalog.ids, Some(date), 0).next().filter(|day| day.date == date);
+        day.map(|day| Ok((catalog.merge_statements(day.indexes)?, listing))).transpose()
+    });
+    let (statement, listing) = found.await?.ok_or_else(|| {
         let detail = format!("{date} has no statement; /v1/daily-statements lists the days");
         ApiError::new(ErrorCode::NotFound, "date", detail)
     })?;
-    let (label, format) = (date.to_string(), format.unwrap_or_default());
-    stream_statement(&api, last, settlements.get(1), &label, format, version).await
+    stream_statement(
+        &api,
+        statement,
+        listing,
+        &date.to_string(),
+        format.unwrap_or_default(),
+        version,
+    )
+    .await
 }
 
-/// Selects the last settlement of each of `day_count` days up to `last_day`, and of one more.
-fn create_daily_query(last_day: Option<Date>, day_count: u32) -> SettlementQuery {
-    SettlementQuery {
-        last: u64::MAX,
-        limit: u64::from(day_count) + 1,
-        is_daily: true,
-        before_ms: last_day.map(get_day_end_ms),
-        ..SettlementQuery::default()
-    }
+struct Day {
+    date: Date,
+    is_complete: bool,
+    /// Of the day's statements.
+    indexes: Range<usize>,
 }
 
-fn get_day_end_ms(date: Date) -> u64 {
-    let day_count = date.duration_since(Date::constant(1970, 1, 1)).as_hours() / 24 + 1;
-    u64::try_from(day_count).unwrap_or(0) * DAY_MS
+fn get_date(unix_ms: u64) -> Date {
+    Offset::UTC.to_datetime(to_timestamp(unix_ms)).date()
 }
 
-fn get_date(settlement: &Settlement) -> Date {
-    Offset::UTC.to_datetime(to_timestamp(settlement.block.time_ms)).date()
-}
-
-/// `settlements` has the last one of each day, newest first, and one beyond `limit` if it exists.
-fn create_page(
-    committee: &Committee,
-    member: MemberId,
-    settlements: &[Settlement],
-    limit: usize,
-    ledger_time_ms: u64,
-) -> DailyStatementPage {
-    let days = settlements.iter().enumerate().take(limit).map(|(index, last)| {
-        let (date, previous) = (get_date(last), settlements.get(index + 1));
-        DailyStatement {
+/// Iterates over the days of `ids` up to `last_date`, newest first. `ids` has every statement up to
+/// `settled_time_ms`.
+fn iter_days(
+    ids: &[StatementId],
+    last_date: Option<Date>,
+    settled_time_ms: u64,
+) -> impl Iterator<Item = Day> {
+    let mut end = ids
+        .partition_point(|id| last_date.is_none_or(|last_date| get_date(id.time_ms) <= last_date));
+    std::iter::from_fn(move || {
+        let date = get_date(ids[..end].last()?.time_ms);
+        let indexes = ids.partition_point(|id| get_date(id.time_ms) < date)..end;
+        end = indexes.start;
+        Some(Day {
             date,
-            complete: index > 0 || ledger_time_ms >= get_day_end_ms(date),
-            first_number: previous.map_or(1, |it| it.block.number + 1),
-            summary: summarize_settlement(committee, member, last, previous),
-        }
-    });
-    DailyStatementPage { data: days.collect(), next_cursor: settlements.get(limit).map(get_date) }
+            is_complete: indexes.end < ids.len() || date < get_date(settled_time_ms),
+            indexes,
+        })
+    })
 }
 
 #[cfg(test)]
 mod tests {
-    use kupari_types::ledger::{SettledAccount, SettlementBlock};
-    use kupari_types::testing::TestNetwork;
+    use kupari_types::ledger::DAY_MS;
 
     use super::*;
 
     #[test]
     fn days_chain_and_are_complete_from_midnight() {
-        let committee = TestNetwork::new(4, 100).committee;
-        let days = [(9, 4 * DAY_MS - 1, 70), (5, DAY_MS, 30), (2, DAY_MS - 1, 10)];
-        let settlements = days.map(|(number, time_ms, received)| Settlement {
-            block: SettlementBlock {
-                number,
-                height: number,
-                time_ms,
-                block_digest: Default::default(),
-                checkpoint_height: 0,
-            },
-            account: SettledAccount { deposited: 100, received, ..Default::default() },
-            pairs: Vec::new(),
-        });
-        let list_days =
-            |limit, time_ms| create_page(&committee, MemberId(0), &settlements, limit, time_ms);
-        let figures = list_days(3, 4 * DAY_MS - 1).data.into_iter().map(|day| {
-            let amounts =
-                [day.summary.opening_minor, day.summary.received_minor, day.summary.closing_minor];
-            (day.date.day(), day.complete, day.first_number..=day.summary.number, amounts)
-        });
-        let expected = [
-            (4, false, 6..=9, [130, 40, 170]),
-            (2, true, 3..=5, [110, 20, 130]),
-            (1, true, 1..=2, [100, 10, 110]),
-        ];
-        assert_eq!(figures.collect::<Vec<_>>(), expected);
-        let page = list_days(1, 4 * DAY_MS);
-        assert!(page.data[0].complete);
-        assert_eq!(page.next_cursor.map(get_day_end_ms), Some(2 * DAY_MS));
-        assert_eq!(get_day_end_ms(Date::MIN), 0);
+        let times = [5, DAY_MS - 1, DAY_MS, DAY_MS, 3 * DAY_MS, 4 * DAY_MS - 1];
+        let ids = Vec::from_iter(
+            (1..).zip(times).map(|(number, time_ms)| StatementId { number, time_ms }),
+        );
+        let list_days = |last_date, time_ms| {
+            Vec::from_iter(
+                iter_days(&ids, last_date, time_ms)
+                    .map(|day| (day.date.day(), day.is_complete, day.indexes)),
+            )
+        };
+        let expected = [(4, false, 4..6), (2, true, 2..4), (1, true, 0..2)];
+        assert_eq!(list_days(None, 4 * DAY_MS - 1), expected);
+        assert_eq!(list_days(None, 4 * DAY_MS)[0], (4, true, 4..6));
+        assert_eq!(list_days(Some(Date::constant(1970, 1, 3)), 0), expected[1..]);
+        assert_eq!(list_days(Some(Date::MIN), 0), []);
     }
 }

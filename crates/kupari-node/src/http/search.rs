@@ -126,6 +126,8 @@ pub(super) fn convert_row(node: &NodeHandle, row: Row<'_>) -> ListedPayment {
         timestamp: payment.accepted_at,
         waiting_on: payment.waiting_on,
         refusal_reason: payment.refusal_reason,
+        statement: payment.statement,
+        settled_at: payment.settled_at,
         private: payment.private,
     }
 }

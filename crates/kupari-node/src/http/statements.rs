@@ -1,7 +1,7 @@
 //! The list of statements, and their export.
 
 use std::io::{self, BufWriter, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Body;
@@ -14,25 +14,32 @@ use bytes::Bytes;
 use kupari_client::api::{
     ErrorCode, ExportQuery, Problem, Statement, StatementFormat, StatementPage, StatementQuery,
 };
-use kupari_protocol::api::{ListQuery, RequestError};
+use kupari_protocol::api::{ListQuery, Listing, RequestError};
 use kupari_types::ledger::api::SettlementQuery;
-use kupari_types::ledger::{MAX_SETTLEMENT_LIMIT, Settlement};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{Path, Query, check_limit};
 use super::reports::{fetch_listing, get_reports};
 use super::{Api, ApiState};
-use crate::reports::{Period, ReportError, can_export, export_statement, summarize_settlement};
+use crate::reports::{
+    Period, ReportError, StatementCatalog, can_export, export_statement, summarize_statement,
+};
 
 /// The number of exports at once. Each has a thread.
 pub(super) const MAX_EXPORTS: usize = 4;
 const CHUNK_BYTES: usize = 64 << 10;
 /// The number of chunks by which an export may be ahead of its client.
 const CHUNK_QUEUE_CAPACITY: usize = 8;
-const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_LIMIT: u32 = 100;
+/// How long a request waits for the number of the ledger's latest settlement, before it goes on without.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it then waits for the member to fetch that settlement.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const FETCH_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// List statements
 ///
@@ -46,25 +53,27 @@ pub(super) async fn list_statements(
     _: Caller,
     Query(query): Query<StatementQuery>,
 ) -> Result<Json<StatementPage>, ApiError> {
-    let limit = check_limit(query.limit, MAX_SETTLEMENT_LIMIT as u32 - 1)?;
+    let limit = check_limit(query.limit, MAX_LIMIT)?;
     let last = query.cursor.map_or(Ok(u64::MAX), |cursor| cursor.parse()).map_err(|_| {
         ApiError::new(ErrorCode::InvalidParameter, "cursor", "cursor must be a page's next_cursor")
     })?;
-    let query = SettlementQuery { last, limit: u64::from(limit) + 1, ..Default::default() };
-    let settlements = fetch_settlements(&api, query).await?;
-    let (committee, member) = (api.node.committee(), api.node.member());
-    let summaries =
-        settlements.iter().enumerate().take(limit as usize).map(|(index, settlement)| {
-            summarize_settlement(committee, member, settlement, settlements.get(index + 1))
-        });
-    let next_cursor = settlements.get(limit as usize).map(|it| it.block.number.to_string());
-    Ok(Json(StatementPage { data: summaries.collect(), next_cursor }))
+    let committee = api.node.committee().clone();
+    let page = read_catalog(&api, last, move |catalog, _| {
+        let end = catalog.ids.partition_point(|id| id.number <= last);
+        let start = end.saturating_sub(limit as usize);
+        let summarize = |index| Ok(summarize_statement(&committee, catalog.read_statement(index)?));
+        Ok(StatementPage {
+            data: (start..end).rev().map(summarize).collect::<io::Result<_>>()?,
+            next_cursor: catalog.ids[..start].last().map(|id| id.number.to_string()),
+        })
+    });
+    page.await.map(Json)
 }
 
 /// Export a statement
 ///
-/// Streams the statement with all of its entries. The bytes are the same on every node and at any
-/// later time. If the export fails after it has started, the connection is aborted.
+/// Streams the statement with all of its entries. The bytes are the same on every node, and change
+/// only if details arrive late. If the export fails after it has started, the connection is aborted.
 #[utoipa::path(
     get, path = "/v1/statements/{number}", tag = "statements",
     params(
@@ -83,35 +92,37 @@ pub(super) async fn get_statement(
     version: Version,
 ) -> Result<Response, ApiError> {
     let format = query.format.unwrap_or_default();
-    let query = SettlementQuery { last: number, limit: 2, with_pairs: true, ..Default::default() };
-    let settlements = fetch_settlements(&api, query).await?;
-    let settlement =
-        settlements.first().filter(|it| it.block.number == number).ok_or_else(|| {
-            let detail = format!("there is no statement {number}; /v1/statements lists them");
-            ApiError::new(ErrorCode::NotFound, "number", detail)
-        })?;
-    stream_statement(&api, settlement, settlements.get(1), &number.to_string(), format, version)
-        .await
+    let found = read_catalog(&api, number, move |catalog, listing| {
+        let Ok(index) = catalog.ids.binary_search_by_key(&number, |id| id.number) else {
+            return Ok(None);
+        };
+        Ok(Some((catalog.read_statement(index)?.clone(), listing)))
+    });
+    let (statement, listing) = found.await?.ok_or_else(|| {
+        let detail = format!("there is no statement {number}; /v1/statements lists them");
+        ApiError::new(ErrorCode::NotFound, "number", detail)
+    })?;
+    stream_statement(&api, statement, listing, &number.to_string(), format, version).await
 }
 
-/// Exports the period from `previous` to `settlement`, as a file whose name ends with `label`.
+/// Exports `statement` from the history of `listing`, as a file whose name ends with `label`.
 pub(super) async fn stream_statement(
     api: &Api,
-    settlement: &Settlement,
-    previous: Option<&Settlement>,
+    statement: kupari_protocol::api::Statement,
+    listing: Listing,
     label: &str,
     format: StatementFormat,
     version: Version,
 ) -> Result<Response, ApiError> {
     let permit = api.exports.clone().try_acquire_owned().map_err(|_| RequestError::Overloaded)?;
     let (committee, member, number) =
-        (api.node.committee(), api.node.member(), settlement.block.number);
-    let period = Period::new(committee.clone(), member, settlement, previous);
+        (api.node.committee(), api.node.member(), statement.get_id().number);
+    let period = Period::new(committee.clone(), statement);
     if !can_export(&period, format) {
         let detail = "an amount of this statement exceeds the 18 digits of camt053";
         return Err(ApiError::new(ErrorCode::InvalidParameter, "format", detail));
     }
-    let (reports, listing) = fetch_listing(api, ListQuery::default()).await?;
+    let reports = get_reports(api)?;
     period.check_complete(&listing)?;
     // The permit moves to each thread, which outlives a cancelled request.
     let preparation = spawn_blocking(move || {
@@ -151,21 +162,48 @@ pub(super) async fn stream_statement(
     Ok((headers, length, Body::from_stream(stream)).into_response())
 }
 
-/// Asks the ledger `query` about this node's member.
-pub(super) async fn fetch_settlements(
+/// Runs `read` on another thread, once this node has every statement up to `last_number` that exists.
+pub(super) async fn read_catalog<T: Send + 'static>(
     api: &Api,
-    query: SettlementQuery,
-) -> Result<Vec<Settlement>, ApiError> {
-    let query = SettlementQuery { member: api.node.member().0, ..query };
-    let reports = get_reports(api)?;
-    let cause =
-        match tokio::time::timeout(LEDGER_TIMEOUT, reports.ledger.list_settlements(&query)).await {
-            Ok(Ok(settlements)) => return Ok(settlements),
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => format!("no response within {LEDGER_TIMEOUT:?}"),
-        };
-    let detail = format!("statements need the ledger's settlements: {cause}");
-    Err(ApiError(Problem::new(ErrorCode::NotReady, detail)))
+    last_number: u64,
+    read: impl FnOnce(&mut StatementCatalog, Listing) -> io::Result<T> + Send + 'static,
+) -> Result<T, ApiError> {
+    let (mut reports, mut listing) = fetch_listing(api, ListQuery::default()).await?;
+    let mut settlement_count = listing.settlement_count;
+    // The client may have seen a settlement on the ledger a moment before the member has.
+    let query = SettlementQuery {
+        member: api.node.member().0,
+        last: last_number,
+        limit: 1,
+        ..Default::default()
+    };
+    if settlement_count < last_number
+        && let Ok(Ok(settlements)) =
+            timeout(LEDGER_TIMEOUT, reports.ledger.list_settlements(&query)).await
+        && let Some(latest) = settlements.first()
+    {
+        settlement_count = settlement_count.max(latest.block.number);
+    }
+    let (start, expected_count) = (Instant::now(), settlement_count.min(last_number));
+    while listing.statement_count < expected_count {
+        if start.elapsed() >= FETCH_TIMEOUT {
+            let count = listing.statement_count;
+            let detail = format!(
+                "the member has fetched {count} of {expected_count} settlements from the ledger"
+            );
+            return Err(ApiError(Problem::new(ErrorCode::NotReady, detail)));
+        }
+        sleep(FETCH_POLL_INTERVAL).await;
+        (reports, listing) = fetch_listing(api, ListQuery::default()).await?;
+    }
+    // The permit moves to the thread, which outlives a cancelled request.
+    let permit = api.search_threads.clone().acquire_owned().await;
+    let task = spawn_blocking(move || {
+        let _permit = permit;
+        let mut catalog = StatementCatalog::new(&reports.open_view(listing.history_end)?);
+        Ok::<_, ReportError>(read(&mut catalog, listing)?)
+    });
+    Ok(task.await.map_err(|error| ReportError::Io(error.into()))??)
 }
 
 /// Counts bytes and discards them.

@@ -2,14 +2,15 @@
 
 use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails};
 use kupari_protocol::api::{
-    BalanceCrossing, Cursor, Event, EventBody, Failure, HoldReason, MissingRange, PaymentStatus,
-    PaymentView, Priority, WaitingOn,
+    AccountChange, AccountChangeKind, BalanceCrossing, Cursor, Event, EventBody, Failure,
+    HoldReason, MissingRange, PaymentStatus, PaymentView, Priority, WaitingOn,
 };
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{MemberId, Remittance};
 
 use crate::clock::to_timestamp;
 use crate::handle::NodeHandle;
+use crate::reports::summarize_statement;
 
 pub(super) fn get_name(node: &NodeHandle, member: MemberId) -> String {
     node.committee().get_name(member).to_owned()
@@ -59,6 +60,8 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         sequence: None,
         waiting_on: None,
         refusal_reason: None,
+        statement: None,
+        settled_at: None,
         accepted_at: to_timestamp(view.accepted_at_ms),
         private,
     };
@@ -81,7 +84,9 @@ pub(super) fn convert_payment(node: &NodeHandle, view: PaymentView) -> json::Pay
         PaymentStatus::Saved { sequence } => {
             (payment.status, payment.sequence) = (json::PaymentStatus::Saved, Some(sequence));
         }
-        PaymentStatus::Settled { sequence } => {
+        PaymentStatus::Settled { sequence, statement } => {
+            (payment.statement, payment.settled_at) =
+                statement.map(|id| (id.number, to_timestamp(id.time_ms))).unzip();
             (payment.status, payment.sequence) = (json::PaymentStatus::Settled, Some(sequence));
         }
         PaymentStatus::Failed(failure) => {
@@ -140,6 +145,24 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
                 currency: node.committee().currency(),
             })
         }
+        EventBody::Account(AccountChange { kind, amount, total, ledger_height }) => {
+            let create_data = match kind {
+                AccountChangeKind::Deposit => EventData::Deposited,
+                AccountChangeKind::Release => EventData::Released,
+                AccountChangeKind::Slashing => EventData::Slashed,
+                AccountChangeKind::Reward => EventData::Rewarded,
+            };
+            let currency = node.committee().currency();
+            create_data(json::AccountChange {
+                amount_minor: amount,
+                total_minor: total,
+                currency,
+                ledger_height,
+            })
+        }
+        EventBody::Statement(statement) => {
+            EventData::StatementCreated(summarize_statement(node.committee(), &statement))
+        }
         EventBody::RolledBack(rollback) => {
             EventData::RolledBack(json::Rollback { queued_count: rollback.queued_count })
         }
@@ -177,6 +200,11 @@ fn format_event_id(data: &EventData, cursor: &str) -> String {
         | EventData::Refused(payment)
         | EventData::Cancelled(payment)
         | EventData::Expired(payment) => format!("{kind}:{}", payment.id),
+        EventData::Deposited(change)
+        | EventData::Released(change)
+        | EventData::Slashed(change)
+        | EventData::Rewarded(change) => format!("{kind}:{}", change.total_minor),
+        EventData::StatementCreated(summary) => format!("{kind}:{}", summary.number),
         EventData::BalanceLow(_) | EventData::BalanceRestored(_) | EventData::RolledBack(_) => {
             format!("{kind}:{cursor}")
         }

@@ -21,7 +21,7 @@ use self::budget::READ_COST;
 pub use self::filter::Filter;
 use super::index::{Key, Segment};
 use super::row::{Row, list_rows};
-use super::{ReportError, Reports};
+use super::{IndexView, ReportError, Reports, StatementCatalog};
 
 /// The read size for entries that the index selects. It covers a typical receipt.
 const LOOKUP_BUFFER_BYTES: u64 = 2 << 10;
@@ -193,6 +193,17 @@ impl Search {
             return Ok(Continue(()));
         }
         let view = reports.open_view(self.cursor.history_end)?;
+        let flow = self.scan_segments(&view, settled_next_sequences)?;
+        let mut catalog = StatementCatalog::new(&view);
+        self.rows.iter_mut().try_for_each(|row| catalog.fill_statement(row))?;
+        Ok(flow)
+    }
+
+    fn scan_segments(
+        &mut self,
+        view: &IndexView,
+        settled_next_sequences: &[u64],
+    ) -> Result<ControlFlow<()>, ReportError> {
         let segments = view.segments.iter().map(AsRef::as_ref);
         let late_segments: Vec<&Segment> =
             segments.clone().filter(|it| it.summary.has_late_entry).collect();
@@ -273,7 +284,7 @@ impl Search {
             if let PaymentStatus::Saved { sequence } = row.status
                 && header.is_some_and(|it| sequence < settled_next_sequences[it.payer.index()])
             {
-                row.status = PaymentStatus::Settled { sequence };
+                row.status = PaymentStatus::Settled { sequence, statement: None };
             }
             self.examine_row(row)?;
             self.cursor.row = (offset, index + u32::from(!self.cursor.is_descending));

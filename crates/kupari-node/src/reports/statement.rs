@@ -1,4 +1,4 @@
-//! The statement of one settlement: its figures from the ledger, and its entries from the history.
+//! The statement of one settlement: its figures and its entries, both from the history.
 //!
 //! A payment belongs to the first matured cut that contains its sequence number, so payer and
 //! payee put it in the same statement whenever each learned of it.
@@ -14,14 +14,13 @@ mod payments;
 
 use std::borrow::Cow;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use kupari_client::api::{
     Direction, EntryKind, RemittanceDetails, StatementEntry, StatementSummary,
 };
-use kupari_protocol::api::Listing;
-use kupari_types::ledger::{SettledAccount, SettledPair, Settlement};
+use kupari_protocol::api::{Listing, Statement};
+use kupari_types::ledger::{SettledAccount, SettledPair};
 use kupari_types::{Committee, MemberId};
 
 use super::{IndexView, ReportError};
@@ -34,9 +33,7 @@ pub struct Period {
     pub(super) first_number: u64,
     pub(super) committee: Arc<Committee>,
     pub(super) member: MemberId,
-    /// By counterparty, the ledger last.
-    opening_pairs: Vec<SettledPair>,
-    closing_pairs: Vec<SettledPair>,
+    statement: Statement,
 }
 
 /// The number of a statement's entries in each direction.
@@ -46,23 +43,21 @@ pub(super) struct EntryCounts {
     pub outgoing: u64,
 }
 
-/// Returns the figures from `previous`, or else from genesis, to `settlement`.
-pub fn summarize_settlement(
-    committee: &Committee,
-    member: MemberId,
-    settlement: &Settlement,
-    previous: Option<&Settlement>,
-) -> StatementSummary {
+/// Returns the figures of `statement`, which needs no pairs.
+pub fn summarize_statement(committee: &Committee, statement: &Statement) -> StatementSummary {
+    let (member, previous) = (statement.member, statement.opening.as_ref());
     let record = &committee.genesis().members[member.index()];
     let (deposited, bond) = (record.deposit_minor.into(), record.bond_minor);
-    let opening =
-        previous.map_or(SettledAccount { deposited, bond, ..Default::default() }, |it| it.account);
-    let Settlement { block, account: closing, .. } = settlement;
+    let opening = previous
+        .map_or(SettledAccount { deposited, bond, ..Default::default() }, |previous| {
+            previous.account
+        });
+    let (block, closing) = (statement.closing.block, statement.closing.account);
     StatementSummary {
         number: block.number,
         member: record.name.clone(),
         currency: committee.currency(),
-        opened_at: previous.map(|it| to_timestamp(it.block.time_ms)),
+        opened_at: previous.map(|previous| to_timestamp(previous.block.time_ms)),
         settled_at: to_timestamp(block.time_ms),
         ledger_height: block.height,
         block_digest: block.block_digest.to_string(),
@@ -82,28 +77,30 @@ pub fn summarize_settlement(
 }
 
 impl Period {
-    /// Like [`summarize_settlement`], for settlements that have their pairs.
-    pub fn new(
-        committee: Arc<Committee>,
-        member: MemberId,
-        settlement: &Settlement,
-        previous: Option<&Settlement>,
-    ) -> Self {
-        let create_empty_pairs = || vec![SettledPair::default(); settlement.pairs.len()];
+    /// Returns the period of `statement`.
+    pub fn new(committee: Arc<Committee>, statement: Statement) -> Self {
+        let first_number = statement.opening.as_ref().map_or(1, |opening| opening.block.number + 1);
         Self {
-            summary: summarize_settlement(&committee, member, settlement, previous),
-            first_number: previous.map_or(1, |previous| previous.block.number + 1),
-            opening_pairs: previous.map_or_else(create_empty_pairs, |it| it.pairs.clone()),
-            closing_pairs: settlement.pairs.clone(),
+            first_number,
+            summary: summarize_statement(&committee, &statement),
             committee,
-            member,
+            member: statement.member,
+            statement,
         }
+    }
+
+    /// Iterates over the opening and closing totals with each counterparty, the ledger last.
+    fn iter_pairs(&self) -> impl Iterator<Item = (SettledPair, &SettledPair)> {
+        let opening_pairs =
+            self.statement.opening.iter().flat_map(|opening| &opening.pairs).copied();
+        opening_pairs
+            .chain(std::iter::repeat(SettledPair::default()))
+            .zip(&self.statement.closing.pairs)
     }
 
     /// Succeeds unless `listing` shows that details of the period's own payments are on their way.
     pub fn check_complete(&self, listing: &Listing) -> Result<(), ReportError> {
-        let pairs = self.opening_pairs.iter().zip(&self.closing_pairs);
-        for (counterparty, (opening, closing)) in (0..).map(MemberId).zip(pairs) {
+        for (counterparty, (opening, closing)) in (0..).map(MemberId).zip(self.iter_pairs()) {
             let get_total = |totals: &[u64]| totals.get(counterparty.index()).copied().unwrap_or(0);
             if get_total(&listing.received_totals).max(opening.received) < closing.received
                 || get_total(&listing.sent_totals).max(opening.sent) < closing.sent
@@ -113,11 +110,6 @@ impl Period {
             }
         }
         Ok(())
-    }
-
-    fn get_sequences(&self, payer: MemberId) -> Range<u64> {
-        let index = payer.index();
-        self.opening_pairs[index].next_sequence..self.closing_pairs[index].next_sequence
     }
 
     /// Passes each entry to `write_entry`, in one scan of the period's part of `view`.
@@ -152,12 +144,15 @@ impl Period {
                 writer.write_sum(EntryKind::Undetailed, direction, counterparty, amount.into())?;
             }
         }
-        writer.write_sum(
-            EntryKind::Release,
-            Direction::Outgoing,
-            ledger,
-            summary.released_minor,
-        )?;
+        for (kind, direction, amount) in [
+            (EntryKind::Release, Direction::Outgoing, summary.released_minor),
+            (EntryKind::Bond, Direction::Incoming, summary.slashed_minor),
+            (EntryKind::Penalty, Direction::Outgoing, summary.slashed_minor),
+            (EntryKind::Reward, Direction::Incoming, summary.rewarded_minor),
+            (EntryKind::RewardLock, Direction::Outgoing, summary.rewarded_minor),
+        ] {
+            writer.write_sum(kind, direction, ledger, amount)?;
+        }
         if writer.balance != summary.closing_minor as i128 {
             return Err(io::Error::other("the entries do not add up to the closing balance"));
         }
@@ -171,7 +166,8 @@ impl Period {
         view: &IndexView,
         writer: &mut EntryWriter<'_, impl FnMut(&StatementEntry<'_>) -> io::Result<()>>,
     ) -> io::Result<Vec<[u64; 2]>> {
-        let mut remainders: Vec<_> = (self.opening_pairs.iter().zip(&self.closing_pairs))
+        let mut remainders: Vec<_> = self
+            .iter_pairs()
             .map(|(opening, closing)| {
                 [closing.received - opening.received, closing.sent - opening.sent]
             })
@@ -246,7 +242,7 @@ impl<'a, F: FnMut(&StatementEntry<'_>) -> io::Result<()>> EntryWriter<'a, F> {
 
 #[cfg(test)]
 mod tests {
-    use kupari_types::ledger::SettlementBlock;
+    use kupari_types::ledger::{Settlement, SettlementBlock};
     use kupari_types::testing::TestNetwork;
 
     use super::*;
@@ -270,13 +266,22 @@ mod tests {
         let bond = u128::from(bond);
         let expected_figures = [[bond, 0, bond, 7], [bond, bond, 0, 0], [0; 4]];
         for (index, expected) in expected_figures.into_iter().enumerate() {
-            let previous = settlements[..index].last();
-            let it = summarize_settlement(&committee, MemberId(0), &settlements[index], previous);
+            let (opening, closing) =
+                (settlements[..index].last().cloned(), settlements[index].clone());
+            let summary = summarize_statement(
+                &committee,
+                &Statement { member: MemberId(0), opening, closing },
+            );
             assert_eq!(
-                [it.opening_bond_minor, it.slashed_minor, it.bond_minor, it.rewarded_minor],
+                [
+                    summary.opening_bond_minor,
+                    summary.slashed_minor,
+                    summary.bond_minor,
+                    summary.rewarded_minor
+                ],
                 expected
             );
-            assert_eq!((it.opening_minor, it.closing_minor), (100, 100));
+            assert_eq!((summary.opening_minor, summary.closing_minor), (100, 100));
         }
     }
 }

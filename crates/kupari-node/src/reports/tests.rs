@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use self::fixture::{Fixture, MEMBER, MEMBER_COUNT, create_payment};
+use self::fixture::{Fixture, MEMBER_COUNT, create_payment};
 use super::search::PageBudget;
 use super::*;
 
@@ -159,7 +159,7 @@ fn restored_history_rebuilds_the_index_and_refuses_old_cursors() {
 #[test]
 fn statement_adds_up_and_does_not_change_as_the_history_grows() {
     let mut fixture = Fixture::new(7);
-    let (reports, mut previous, mut exports) = (fixture.open_reports(), None, Vec::new());
+    let (reports, mut exports) = (fixture.open_reports(), Vec::new());
     let export_json = |fixture: &Fixture, period: &Period| {
         period.check_complete(&fixture.create_listing()).unwrap();
         let (view, mut bytes) = (reports.open_view(fixture.storage.history.get_end()), Vec::new());
@@ -167,11 +167,9 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
         serde_json::from_slice::<Statement>(&bytes).unwrap()
     };
     for number in 1..=5 {
-        let earlier_listing = fixture.create_listing();
+        let (earlier_listing, earlier_row_count) = (fixture.create_listing(), fixture.rows.len());
         assert!(fixture.append_entries(50) > 0, "no details arrived late");
-        let settlement = fixture.settle(number);
-        let period =
-            Period::new(fixture.network.committee.clone(), MEMBER, &settlement, previous.as_ref());
+        let period = Period::new(fixture.network.committee.clone(), fixture.settle(number));
         let result = period.check_complete(&earlier_listing);
         assert!(matches!(result, Err(ReportError::DetailsPending { .. })));
 
@@ -187,10 +185,19 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
         );
         assert_eq!(sum(EntryKind::Withdrawal), summary.withdrawn_minor);
         assert_eq!([EntryKind::Deposit, EntryKind::Release].map(sum), [50, 7]);
+        assert_eq!([EntryKind::Reward, EntryKind::RewardLock].map(sum), [3, 3]);
+        let penalty = if number == 2 { summary.opening_bond_minor } else { 0 };
+        assert_eq!([EntryKind::Bond, EntryKind::Penalty].map(sum), [penalty; 2]);
+        let saved_rows = fixture.rows[earlier_row_count..]
+            .iter()
+            .filter(|row| row.get_public_status().is_saved());
+        assert_eq!(
+            entries.iter().filter(|entry| entry.id.is_some()).count(),
+            saved_rows.filter(|row| row.remittance.is_some()).count()
+        );
         assert_eq!(entries.last().unwrap().balance_minor, summary.closing_minor as i128);
         assert_eq!(*entry_count, entries.len() as u64);
         exports.push((period, statement));
-        previous = Some(settlement);
     }
     for (period, statement) in &exports {
         assert_eq!(&export_json(&fixture, period), statement);

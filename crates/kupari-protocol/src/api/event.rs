@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{MemberId, Remittance};
 
-use super::PaymentView;
+use super::{PaymentView, Statement};
 use crate::history::HistoryPosition;
 
 /// A position in the member's event feed, valid on all of its nodes.
@@ -43,6 +43,7 @@ impl Event {
     pub fn estimate_bytes(&self) -> usize {
         /// Field names, numbers, times, the cursor and the members' names.
         const FIXED_BYTES: usize = 768;
+        const STATEMENT_FIGURE_BYTES: usize = 768;
         const METADATA_ENTRY_BYTES: usize = 64;
         let count_json_bytes = |text: &str| {
             let count_escaped_bytes = |byte| match byte {
@@ -66,6 +67,7 @@ impl Event {
                 });
                 count_remittance_bytes(&view.remittance) + entry_sizes.sum::<usize>()
             }
+            EventBody::Statement(_) => STATEMENT_FIGURE_BYTES,
             _ => 0,
         };
         FIXED_BYTES + text_bytes
@@ -90,6 +92,36 @@ pub enum EventBody {
     Balance(BalanceCrossing),
     /// The member lost committed writes.
     RolledBack(Rollback),
+    /// The ledger changed the member's funds or bond.
+    Account(AccountChange),
+    /// A settlement has a statement, here without its pairs.
+    Statement(Box<Statement>),
+}
+
+/// The growth of one of the ledger's sums for the member, between two blocks that the member saw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountChange {
+    /// Which sum grew.
+    pub kind: AccountChangeKind,
+    /// By how much.
+    pub amount: u128,
+    /// The sum of all changes of this kind since genesis.
+    pub total: u128,
+    /// The later of the two blocks.
+    pub ledger_height: u64,
+}
+
+/// The ways in which the ledger changes an account without a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AccountChangeKind {
+    /// Adds to the balance.
+    Deposit,
+    /// Pays out the balance of a closed account.
+    Release,
+    /// Takes the bond.
+    Slashing,
+    /// Pays for a fraud proof, outside the balance.
+    Reward,
 }
 
 /// The member continues from an older state. It has forgotten which payments it accepted, cancelled

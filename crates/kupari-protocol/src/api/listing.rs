@@ -17,7 +17,7 @@ pub struct ListQuery {
 }
 
 /// What a reader of the history needs from the state, all as of one instant.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Listing {
     /// The selected payments with their queue indexes.
     pub unfinished: Vec<(u64, PaymentView)>,
@@ -25,6 +25,12 @@ pub struct Listing {
     pub history_end: HistoryPosition,
     /// For each payer, the sequence number below which its payments are settled.
     pub settled_next_sequences: Vec<u64>,
+    /// The history has the statement of every settlement up to this Unix time.
+    pub settled_time_ms: u64,
+    /// The same as a number.
+    pub statement_count: u64,
+    /// The number of the latest settlement that the member knows of.
+    pub settlement_count: u64,
     /// For each payer, the sum that the history has recorded or given up on. `u64::MAX` if the payer
     /// has been silent for so long that a statement no longer waits for it.
     pub received_totals: Vec<u64>,

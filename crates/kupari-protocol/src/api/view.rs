@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{MemberId, Remittance};
 
-use super::SparseOptions;
+use super::{SparseOptions, StatementId};
 
 /// One of the member's own payments.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,8 +32,9 @@ pub enum PaymentStatus {
     Pending { sequence: u64 },
     /// Certified, and so final.
     Saved { sequence: u64 },
-    /// Included in the ledger's matured cut.
-    Settled { sequence: u64 },
+    /// Included in the ledger's matured cut. `statement` is `None` until the member has fetched it,
+    /// if an earlier version saw the payment settle or the ledger has lost that settlement.
+    Settled { sequence: u64, statement: Option<StatementId> },
     /// Never to be paid.
     Failed(Failure),
 }

@@ -12,7 +12,8 @@ use kupari_types::{
 };
 
 use crate::api::{
-    BalanceCrossing, DEFAULT_EXPIRY_MS, Failure, MissingRange, PaymentRequest, Rollback,
+    AccountChange, BalanceCrossing, DEFAULT_EXPIRY_MS, Failure, MissingRange, PaymentRequest,
+    Rollback, Statement,
 };
 
 /// One element of the history.
@@ -49,6 +50,10 @@ pub enum HistoryBody {
     DetailsReceived(Receipt),
     /// Outgoing payments that the member had lost did not come back with their ids.
     Unrecovered(MissingRange),
+    /// The ledger changed the member's funds or bond.
+    Account(AccountChange),
+    /// A cut matured on the ledger.
+    Statement(Box<Statement>),
 }
 
 /// How far the member has used a payment id. It only moves forward.
@@ -154,6 +159,12 @@ pub(super) fn create_batch_key(payer: MemberId, last_sequence: u64, payee: Membe
         .concat()
 }
 
+/// Returns the key of a statement. The one with the member's own payment is the first key at or after
+/// that payment's sequence number.
+pub(super) fn create_statement_key(last_sequence: u64) -> Vec<u8> {
+    [&b"t"[..], &last_sequence.to_be_bytes()].concat()
+}
+
 impl HistoryEntry {
     /// Returns the receipts that the entry stores, at most one per payer.
     pub fn get_receipts(&self) -> &[Receipt] {
@@ -226,6 +237,10 @@ impl HistoryEntry {
         let id_keys = ids.iter().copied().map(create_id_key).chain(spelling_keys);
         if let HistoryBody::CancelledId(id) = &self.body {
             return id_keys.chain([create_cancelled_id_key(id)]).collect();
+        }
+        if let HistoryBody::Statement(statement) = &self.body {
+            let last_sequence = statement.get_sequences(statement.member).next_back();
+            return last_sequence.map(create_statement_key).into_iter().collect();
         }
         let batch_keys = self.iter_headers().map(|header| {
             let payee = self.get_receipts().first().map_or(header.payer, |receipt| receipt.payee);

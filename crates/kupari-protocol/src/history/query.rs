@@ -2,16 +2,20 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::ops::Range;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::text::is_equivalent;
 use kupari_types::{Header, MemberId, Receipt, SignedHeader, Transfer};
 
-use super::entry::{create_batch_key, create_cancelled_id_key, create_id_key, create_spelling_key};
+use super::entry::{
+    create_batch_key, create_cancelled_id_key, create_id_key, create_spelling_key,
+    create_statement_key,
+};
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdState};
 use crate::api::{
     Cursor, EVENT_BYTES, Event, EventBody, PaymentRequest, PaymentStatus, PaymentView,
-    SparseOptions,
+    SparseOptions, StatementId,
 };
 
 /// The number of index entries that one receipt page examines.
@@ -80,6 +84,7 @@ fn iter_events(
     entry: &HistoryEntry,
     skip_count: usize,
 ) -> Box<dyn Iterator<Item = EventBody> + '_> {
+    let iter_single = |body| Box::new([body].into_iter().skip(skip_count));
     match &entry.body {
         HistoryBody::Received(group) => {
             let transfers = group.as_slice().iter().flat_map(|receipt| {
@@ -92,9 +97,7 @@ fn iter_events(
                 remittance: transfer.remittance.cloned(),
             }))
         }
-        HistoryBody::Missing(range) => {
-            Box::new([EventBody::Missing(*range)].into_iter().skip(skip_count))
-        }
+        HistoryBody::Missing(range) => iter_single(EventBody::Missing(*range)),
         HistoryBody::DetailsReceived(receipt) => {
             Box::new(receipt.iter_transfers().skip(skip_count).filter_map(|transfer| {
                 let Transfer { sequence, amount, remittance } = transfer;
@@ -102,15 +105,13 @@ fn iter_events(
                 Some(EventBody::DetailsReceived { payer, sequence, amount, remittance })
             }))
         }
-        HistoryBody::Unrecovered(range) => {
-            Box::new([EventBody::Unrecovered(*range)].into_iter().skip(skip_count))
+        HistoryBody::Unrecovered(range) => iter_single(EventBody::Unrecovered(*range)),
+        HistoryBody::Account(change) => iter_single(EventBody::Account(*change)),
+        HistoryBody::Statement(statement) => {
+            iter_single(EventBody::Statement(Box::new(statement.strip_pairs())))
         }
-        HistoryBody::RolledBack(rollback) => {
-            Box::new([EventBody::RolledBack(*rollback)].into_iter().skip(skip_count))
-        }
-        HistoryBody::Balance(crossing) => {
-            Box::new([EventBody::Balance(*crossing)].into_iter().skip(skip_count))
-        }
+        HistoryBody::RolledBack(rollback) => iter_single(EventBody::RolledBack(*rollback)),
+        HistoryBody::Balance(crossing) => iter_single(EventBody::Balance(*crossing)),
         _ => {
             let payments = iter_own_payments(entry, skip_count, |_| true);
             Box::new(payments.map(|payment| EventBody::Finished(payment.view)))
@@ -157,6 +158,19 @@ pub(crate) fn find_payments<'a>(
         found.extend(payments.map(|payment| (payment.view.remittance.id.clone(), payment)));
     }
     Ok(found)
+}
+
+/// Returns the statement with the member's own payment at `sequence`, and all of its own sequence
+/// numbers in that statement.
+pub(crate) fn find_statement(
+    history: &mut dyn HistoryStore,
+    sequence: u64,
+) -> io::Result<Option<(StatementId, Range<u64>)>> {
+    let [first, last] = [sequence, u64::MAX].map(create_statement_key);
+    let Some(start) = history.find_range(&first, &last, 1)?.pop() else { return Ok(None) };
+    let (entry, _) = history.read(start)?;
+    let HistoryBody::Statement(statement) = &entry.body else { return Ok(None) };
+    Ok(Some((statement.get_id(), statement.get_sequences(statement.member))))
 }
 
 /// Returns whether every event before `cursor`, which may be arbitrary, is in this history.

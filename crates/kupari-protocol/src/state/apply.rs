@@ -68,6 +68,9 @@ impl MemberState {
             Record::ReconcilePayee(payee) => self.reconcile_payee(*payee),
             Record::ReportRange(direction, range) => self.report_range(*direction, *range, history),
             Record::ConfirmPayment(queue_index) => self.confirm_payment(*queue_index),
+            Record::AddStatements { settlements, last_number } => {
+                self.add_statements(settlements, *last_number, history);
+            }
             Record::AppendHistory(body) => history.push(self.time_ms, || body.clone()),
             Record::FinishAudit(payers) => {
                 payers.iter().for_each(|payer| self.locks[payer.index()].overtaken = None);
@@ -93,6 +96,7 @@ impl MemberState {
                 queue_indexes.iter().for_each(|&it| self.outbox.confirm(it))
             }
         }
+        self.update_settled_view();
         self.update_balance_alert(history);
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, v1};
+use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, Settlement, v1};
 use kupari_types::{
     Batch, Certificate, CutEntry, Head, Header, MemberId, PaymentChunk, Receipt, RemittanceProof,
     SignedHeader,
@@ -95,6 +95,8 @@ pub(crate) enum Record {
     ReconcilePayee(MemberId),
     /// Gives an abstention its height, or ends it.
     SetAbstention(Option<Abstention>),
+    /// Adds the next statements, oldest first. The ledger has lost any others up to `last_number`.
+    AddStatements { settlements: Vec<Settlement>, last_number: u64 },
 }
 
 impl Record {

@@ -58,6 +58,7 @@ impl State {
         state.outgoing = self.outgoing;
         state.unrecovered = self.unrecovered;
         state.ledger = self.ledger.migrate().into();
+        state.update_settled_view();
         state.evidence = self.evidence;
         state.recovery = self.recovery;
         state.is_rollback_due = self.is_rollback_due;

@@ -9,6 +9,7 @@ use kupari_types::MemberId;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use super::books::Books;
 use super::{AMOUNT_UNIT, CallKind, create_id};
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{GroupId, Simulation};
@@ -23,6 +24,7 @@ pub(crate) struct Feed {
     received: BTreeMap<MemberId, Received>,
     finished_indexes: BTreeSet<usize>,
     is_balance_low: bool,
+    pub(super) books: Books,
     /// When the latest call was sent that got an empty page, and the number of events before that page.
     end: Option<(u64, usize)>,
 }
@@ -125,11 +127,17 @@ impl Simulation {
         }
         let known = &feed.events[start_index..];
         match result {
-            Ok(Response::Events { events, .. })
+            Ok(Response::Events { events, next_cursor })
                 if known.iter().zip(&events).all(|(a, b)| a == b) =>
             {
+                let ends_at_last_event = events.len() >= known.len();
                 let mut new_events = events.into_iter().skip(known.len());
-                new_events.try_for_each(|event| self.check_new_event(group, event))
+                new_events.try_for_each(|event| self.check_new_event(group, event))?;
+                if ends_at_last_event {
+                    self.check_booked_cursor(group, next_cursor)
+                } else {
+                    Ok(())
+                }
             }
             Ok(Response::Events { .. }) | Err(RequestError::UnknownCursor)
                 if !self.checker.is_intact(member) =>
@@ -153,7 +161,10 @@ impl Simulation {
                 "feed of member {member} ended after {event_count} events, later than {event:?}"
             );
         }
+        self.book_event(group, &event.body)?;
         match &event.body {
+            EventBody::Account(_) => self.report.increment("account changed"),
+            EventBody::Statement(_) => self.report.increment("statement created"),
             EventBody::Received { payer, sequence, amount, remittance } => {
                 require!(
                     !self.checker.is_honest(*payer)

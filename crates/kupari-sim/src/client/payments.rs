@@ -47,7 +47,7 @@ fn get_decision(status: PaymentStatus) -> Option<Result<u64, Failure>> {
         PaymentStatus::Queued { .. } => None,
         PaymentStatus::Pending { sequence }
         | PaymentStatus::Saved { sequence }
-        | PaymentStatus::Settled { sequence } => Some(Ok(sequence)),
+        | PaymentStatus::Settled { sequence, .. } => Some(Ok(sequence)),
         PaymentStatus::Failed(failure) => Some(Err(failure)),
     }
 }
@@ -207,8 +207,16 @@ impl Simulation {
         let is_justified = match view.status {
             PaymentStatus::Queued { .. } | PaymentStatus::Pending { .. } => true,
             PaymentStatus::Saved { sequence } => sequences.contains(&sequence),
-            PaymentStatus::Settled { sequence } => {
-                sequences.contains(&sequence) && sequence < account.settled_next_sequence
+            PaymentStatus::Settled { sequence, statement } => {
+                let is_settled_by = |number| {
+                    let settlement = self.ledger.settlements.get_settlement(member, number);
+                    settlement.is_some_and(|settlement| {
+                        sequence < settlement.pairs[member.index()].next_sequence
+                    })
+                };
+                sequences.contains(&sequence)
+                    && statement
+                        .is_some_and(|id| is_settled_by(id.number) && !is_settled_by(id.number - 1))
             }
             PaymentStatus::Failed(Failure::PossibleDuplicate) => !is_intact,
             PaymentStatus::Failed(_) if !sequences.is_empty() && is_intact => false,

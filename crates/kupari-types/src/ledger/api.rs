@@ -126,7 +126,8 @@ pub struct SettlementQuery {
     /// The number of the newest settlement to return, or of any that has not happened yet.
     pub last: u64,
     /// The largest number of settlements, which the ledger caps at
-    /// [`MAX_SETTLEMENT_LIMIT`](super::MAX_SETTLEMENT_LIMIT), or at 2 with pairs.
+    /// [`MAX_SETTLEMENT_LIMIT`](super::MAX_SETTLEMENT_LIMIT), or with pairs at
+    /// [`MAX_PAIRED_SETTLEMENT_LIMIT`](super::MAX_PAIRED_SETTLEMENT_LIMIT).
     pub limit: u64,
     /// Whether to fill [`Settlement::pairs`](super::Settlement::pairs).
     #[serde(default)]

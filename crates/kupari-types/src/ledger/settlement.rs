@@ -4,10 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::LedgerStatement;
 use super::api::SettlementQuery;
-use crate::{Digest, Domain};
+use crate::{Digest, Domain, MemberId, Totals};
 
 /// The largest number of settlements in one [`SettlementList`]: a page and its predecessor.
 pub const MAX_SETTLEMENT_LIMIT: u64 = 101;
+/// The same for a list with pairs.
+pub const MAX_PAIRED_SETTLEMENT_LIMIT: u64 = 16;
 /// The same for a daily list: a month and the day before it.
 pub const MAX_DAILY_LIMIT: u64 = 32;
 /// The length of a UTC day in Unix time, which has no leap seconds.
@@ -70,6 +72,19 @@ pub struct SettledPair {
     pub received: u64,
     /// The member's total to the counterparty.
     pub sent: u64,
+}
+
+impl SettledPair {
+    /// Returns the [`Settlement::pairs`] of `member`, from each payer's next sequence number and totals.
+    pub fn list_from_chains(chains: &[(u64, Totals)], member: MemberId) -> Vec<Self> {
+        let create_pair = |(counterparty, sent): (MemberId, u64)| {
+            let chain = chains.get(counterparty.index());
+            let (next_sequence, received) = chain
+                .map_or((0, 0), |(next_sequence, totals)| (*next_sequence, totals.get(member)));
+            Self { next_sequence, received, sent }
+        };
+        chains[member.index()].1.iter().map(create_pair).collect()
+    }
 }
 
 /// One member's part of one settlement.

@@ -291,7 +291,12 @@ impl Cluster {
                     EventData::MissingRange(range) | EventData::UnrecoveredRange(range) => {
                         panic!("{range:?} has no details")
                     }
-                    EventData::BalanceLow(_)
+                    EventData::Deposited(change) => expected += change.amount_minor as i128,
+                    EventData::Released(change) => expected -= change.amount_minor as i128,
+                    EventData::Slashed(_)
+                    | EventData::Rewarded(_)
+                    | EventData::StatementCreated(_)
+                    | EventData::BalanceLow(_)
                     | EventData::BalanceRestored(_)
                     | EventData::RolledBack(_) => {}
                 }

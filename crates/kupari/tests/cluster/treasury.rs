@@ -1,5 +1,6 @@
 //! Search, statements and ISO 20022 files, as a member's treasurer uses them.
 
+mod account_changes;
 mod benchmark;
 mod search;
 mod statements;

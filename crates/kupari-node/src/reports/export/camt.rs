@@ -21,8 +21,10 @@ const MAX_IDENTIFIER_CHARS: usize = 35;
 
 /// Returns the sums of the credit entries, of the debit entries and of all entries.
 fn compute_sums(summary: &StatementSummary) -> [u128; 3] {
-    let debit_sum = summary.sent_minor + summary.withdrawn_minor + summary.released_minor;
-    let credit_sum = summary.received_minor + summary.deposited_minor;
+    let offsetting_sum = summary.slashed_minor + summary.rewarded_minor;
+    let debit_sum =
+        offsetting_sum + summary.sent_minor + summary.withdrawn_minor + summary.released_minor;
+    let credit_sum = offsetting_sum + summary.received_minor + summary.deposited_minor;
     [credit_sum, debit_sum, credit_sum + debit_sum]
 }
 

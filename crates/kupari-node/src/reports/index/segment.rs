@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_client::api::Direction;
-use kupari_protocol::history::{HistoryEntry, HistoryPosition};
+use kupari_protocol::api::StatementId;
+use kupari_protocol::history::{HistoryBody, HistoryEntry, HistoryPosition};
 use kupari_types::MemberId;
 use kupari_types::encoding::{decode, encode};
 
@@ -45,6 +46,8 @@ pub(in crate::reports) struct Summary {
     /// The same for the entries that start in each [`TIME_BLOCK_BYTES`] of the segment.
     block_times: Vec<TimeRange>,
     pub has_late_entry: bool,
+    /// Each statement with the offset of its entry.
+    pub statements: Vec<(StatementId, u64)>,
     /// In payer order, the sequence numbers among which the payer's saved payments are.
     pub sequences: Vec<(MemberId, Range<u64>)>,
 }
@@ -125,6 +128,7 @@ impl SegmentBuilder {
             times: TimeRange::EMPTY,
             block_times: Vec::new(),
             has_late_entry: false,
+            statements: Vec::new(),
             sequences: Vec::new(),
         };
         Self { summary, postings: Vec::new() }
@@ -167,6 +171,9 @@ impl SegmentBuilder {
                 summary.has_late_entry = true;
                 add_key(Key::from_late_batch(header));
             }
+        }
+        if let HistoryBody::Statement(statement) = &entry.body {
+            summary.statements.push((statement.get_id(), summary.end.offset));
         }
         summary.times.include_time(entry.time_ms);
         let block_index = (offset / TIME_BLOCK_BYTES) as usize;

@@ -22,7 +22,7 @@ impl Period {
         mut visit_row: impl FnMut(u64, Row<'_>) -> io::Result<()>,
     ) -> io::Result<()> {
         let overlaps_period = |(payer, sequences): &(MemberId, Range<u64>)| {
-            let period = self.get_sequences(*payer);
+            let period = self.statement.get_sequences(*payer);
             sequences.start.max(period.start) < sequences.end.min(period.end)
         };
         let segments = view.segments.iter().map(AsRef::as_ref);
@@ -70,7 +70,10 @@ impl Period {
             let (PaymentStatus::Saved { sequence }, payer) = (row.status, header?.payer) else {
                 return None;
             };
-            self.get_sequences(payer).contains(&sequence).then_some(((payer, sequence), row))
+            self.statement
+                .get_sequences(payer)
+                .contains(&sequence)
+                .then_some(((payer, sequence), row))
         })
     }
 }

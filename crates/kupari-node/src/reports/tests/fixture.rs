@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kupari_client::api::{Direction, Order};
 use kupari_protocol::api::{
-    Failure, Listing, PaymentRequest, PaymentStatus, PaymentView, WaitingOn,
+    Failure, Listing, PaymentRequest, PaymentStatus, PaymentView, Statement, WaitingOn,
 };
 use kupari_protocol::history::{
     AcceptedPayment, HistoryBody, HistoryEntry, HistoryStore, SentBatch,
@@ -45,6 +45,7 @@ pub(super) struct Fixture {
     /// The cut of everything so far, and the cut that is settled.
     pairs: Vec<SettledPair>,
     settled_pairs: Vec<SettledPair>,
+    statements: Vec<Statement>,
 }
 
 impl Fixture {
@@ -65,6 +66,7 @@ impl Fixture {
             rows: Vec::new(),
             unfinished: Vec::new(),
             settled_pairs: pairs.clone(),
+            statements: Vec::new(),
             pairs,
         }
     }
@@ -202,7 +204,7 @@ impl Fixture {
         }
         self.append_open_group();
         for (receipt, rows) in late_batches {
-            self.append_entry(HistoryBody::ReceivedLate(receipt), rows);
+            self.append_entry(HistoryBody::DetailsReceived(receipt), rows);
         }
         undetailed_amount
     }
@@ -228,11 +230,11 @@ impl Fixture {
 
     pub fn create_listing(&self) -> Listing {
         Listing {
-            unfinished: Vec::new(),
             history_end: self.storage.history.get_end(),
             settled_next_sequences: self.settled_pairs.iter().map(|it| it.next_sequence).collect(),
             received_totals: self.pairs.iter().map(|it| it.received).collect(),
             sent_totals: self.pairs.iter().map(|it| it.sent).collect(),
+            ..Listing::default()
         }
     }
 
@@ -280,7 +282,13 @@ impl Fixture {
             if let PaymentStatus::Saved { sequence } = row.status
                 && sequence < self.settled_pairs[payer.index()].next_sequence
             {
-                row.status = PaymentStatus::Settled { sequence };
+                let mut statements = self.statements.iter();
+                let statement =
+                    statements.find(|statement| statement.get_sequences(payer).contains(&sequence));
+                row.status = PaymentStatus::Settled {
+                    sequence,
+                    statement: Some(statement.unwrap().get_id()),
+                };
             }
         }
         rows.extend(self.unfinished.iter().map(|it| Row::from(it.1.clone())));
@@ -300,7 +308,7 @@ impl Fixture {
         );
     }
 
-    pub fn settle(&mut self, number: u64) -> Settlement {
+    pub fn settle(&mut self, number: u64) -> Statement {
         self.settled_pairs = self.pairs.clone();
         let sum =
             |get: fn(&SettledPair) -> u64| u128::from(self.pairs.iter().map(get).sum::<u64>());
@@ -311,12 +319,18 @@ impl Fixture {
             sent: sum(|it| it.sent) - withdrawn,
             withdrawn,
             released: (7 * number).into(),
-            ..SettledAccount::default()
+            rewarded: (3 * number).into(),
+            bond: if number < 2 { TestNetwork::BOND } else { 0 },
         };
         let (time_ms, block_digest) = (self.time_ms, Digest::default());
         let block =
             SettlementBlock { number, height: number, time_ms, block_digest, checkpoint_height: 0 };
-        Settlement { block, account, pairs: self.pairs.clone() }
+        let closing = Settlement { block, account, pairs: self.pairs.clone() };
+        let opening = self.statements.last().map(|previous| previous.closing.clone());
+        let statement = Statement { member: MEMBER, opening, closing };
+        self.append_entry(HistoryBody::Statement(Box::new(statement.clone())), Vec::new());
+        self.statements.push(statement.clone());
+        statement
     }
 }
 

@@ -11,7 +11,7 @@ use crate::api::{
     PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
 };
 use crate::history::AcceptedPayment;
-use crate::history::query::{OwnPayment, find_payments, find_receipt};
+use crate::history::query::{OwnPayment, find_payments, find_receipt, find_statement};
 use crate::leader::Committed;
 use crate::leader::backfill::Backfill;
 use crate::leader::context::Context;
@@ -20,7 +20,8 @@ use crate::state::{Holds, MemberState, QueueIndex, Stage};
 
 pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balance {
     let (state, ledger) = (committed.state, committed.state.ledger());
-    let account = ledger.get_account(context.member);
+    let (account, settled_view) =
+        (ledger.get_account(context.member), &state.statements().settled_view);
     let (available, queued) = (state.get_available_balance(), state.outbox().queued_amount());
     let can_withdraw = account.status == AccountStatus::Active && !ledger.is_halted;
     Balance {
@@ -28,12 +29,12 @@ pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balan
         pending_out: state.get_pending_amount(),
         queued,
         saved: state.get_saved_balance(),
-        settled: account.settled,
-        bond: account.bond,
+        settled: settled_view.get_account(context.member).settled,
+        bond: settled_view.get_account(context.member).bond,
         withdrawable: if can_withdraw { available.saturating_sub(queued) } else { 0 },
         unreported: state.sum_uncovered(Direction::Incoming)
             - state.sum_uncovered(Direction::Outgoing),
-        ledger_height: ledger.height,
+        ledger_height: settled_view.height,
         cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
         time_ms: context.get_timestamp_ms(),
         alert: state.balance_alert(),
@@ -83,7 +84,8 @@ pub(super) fn create_listing(
     backfill: &Backfill,
     query: ListQuery,
 ) -> Listing {
-    let (state, accounts) = (committed.state, &committed.state.ledger().accounts);
+    let (state, statements) = (committed.state, committed.state.statements());
+    let accounts = &statements.settled_view.accounts;
     let lookup = PaymentLookup::from_parts(context, state, HashMap::new());
     let limit = query.limit.min(MAX_LIST_LIMIT) as usize;
     let payments =
@@ -104,15 +106,42 @@ pub(super) fn create_listing(
         unfinished: unfinished.collect(),
         history_end: committed.history.get_end(),
         settled_next_sequences: accounts.iter().map(|it| it.settled_next_sequence).collect(),
+        settled_time_ms: statements.settled_view.time_ms,
+        statement_count: statements.count,
+        settlement_count: state.ledger().settlement_count,
         received_totals: list_totals(Direction::Incoming, accounts.len()),
         sent_totals: list_totals(Direction::Outgoing, accounts.len() + 1),
     }
 }
 
+/// Changes the status of the saved `payments` that have settled. Reads each statement once.
+fn mark_settled<'a>(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    payments: impl Iterator<Item = &'a mut OwnPayment>,
+) -> io::Result<()> {
+    let settled_end =
+        committed.state.statements().settled_view.get_account(context.member).settled_next_sequence;
+    let mut settled = Vec::from_iter(payments.filter_map(|payment| match payment.view.status {
+        PaymentStatus::Saved { sequence } if sequence < settled_end => Some((sequence, payment)),
+        _ => None,
+    }));
+    settled.sort_unstable_by_key(|&(sequence, _)| sequence);
+    let (mut statement, mut next_sequence) = (None, 0);
+    for (sequence, payment) in settled {
+        if sequence >= next_sequence {
+            let found = find_statement(committed.history, sequence)?;
+            (statement, next_sequence) =
+                found.map_or((None, u64::MAX), |(id, sequences)| (Some(id), sequences.end));
+        }
+        payment.view.status = PaymentStatus::Settled { sequence, statement };
+    }
+    Ok(())
+}
+
 /// Looks up the member's own payments, wherever each one is.
 pub(super) struct PaymentLookup<'a> {
     state: &'a MemberState,
-    member: MemberId,
     holds: Holds<'a>,
     unix_ms: u64,
     finished: HashMap<String, OwnPayment>,
@@ -125,8 +154,9 @@ impl<'a> PaymentLookup<'a> {
         ids: impl Iterator<Item = &'b str>,
     ) -> io::Result<Self> {
         let state = committed.state;
-        let finished =
+        let mut finished =
             find_payments(committed.history, ids.filter(|id| !state.outbox().contains(id)))?;
+        mark_settled(context, committed, finished.values_mut())?;
         Ok(Self::from_parts(context, state, finished))
     }
 
@@ -136,19 +166,12 @@ impl<'a> PaymentLookup<'a> {
         finished: HashMap<String, OwnPayment>,
     ) -> Self {
         let unix_ms = context.clock.get_bounds(context.now).earliest_ms;
-        Self { state, member: context.member, holds: state.get_holds(), unix_ms, finished }
+        Self { state, holds: state.get_holds(), unix_ms, finished }
     }
 
     pub fn find(&self, id: &str) -> Option<OwnPayment> {
         let Some((payment, stage)) = self.state.outbox().find(id) else {
-            let mut payment = self.finished.get(id)?.clone();
-            let settled_end = self.state.ledger().get_account(self.member).settled_next_sequence;
-            if let PaymentStatus::Saved { sequence } = payment.view.status
-                && sequence < settled_end
-            {
-                payment.view.status = PaymentStatus::Settled { sequence };
-            }
-            return Some(payment);
+            return self.finished.get(id).cloned();
         };
         let status = match stage {
             Stage::Pending { sequence } => PaymentStatus::Pending { sequence },

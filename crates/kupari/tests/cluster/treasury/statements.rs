@@ -26,7 +26,7 @@ pub(super) async fn settle_member(cluster: &Cluster, member: u16) {
 }
 
 /// Returns the statements of `member`, oldest first, after checking that they add up and chain.
-async fn read_statements(cluster: &Cluster, member: u16) -> Vec<Statement> {
+pub(super) async fn read_statements(cluster: &Cluster, member: u16) -> Vec<Statement> {
     let client = cluster.create_client(member);
     let (mut query, mut summaries) = (StatementQuery { cursor: None, limit: Some(2) }, Vec::new());
     while summaries.is_empty() || query.cursor.is_some() {
