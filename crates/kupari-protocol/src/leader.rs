@@ -6,7 +6,7 @@
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
 //! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
-//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `finisher`, `ledger_cut` |
+//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `finisher`, `ledger_cut` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
@@ -27,6 +27,7 @@ mod context;
 mod dispatch;
 mod endorser;
 mod evidence;
+mod failure_backup;
 mod feed;
 mod fetch_queue;
 mod finisher;
@@ -180,6 +181,7 @@ impl Leader {
     /// Takes an entry that the history has appended.
     pub fn note_history_entry(&mut self, entry: &HistoryEntry) {
         self.context.ids.note_indexed(entry);
+        self.context.failure_backup.note_history_entry(entry);
     }
 
     pub fn term(&self) -> Term {
@@ -303,6 +305,7 @@ impl Leader {
         self.endorser.advance(context, &self.ranking);
         self.feed.advance(context, &mut self.backfill);
         self.backfill.advance(context);
+        context.failure_backup.advance(&mut context.effects);
         self.statements.advance(context);
         self.payer.advance(context, &mut self.ranking);
         self.seals.advance(context, self.payer.get_outstanding(context.now_ms()));

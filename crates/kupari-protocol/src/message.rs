@@ -132,4 +132,11 @@ pub enum PeerMessage {
         /// The first block after the sender's rollback.
         height: u64,
     },
+    /// Gives a custodian the sender's latest failed ids, or returns the receiver's.
+    FailedIds {
+        /// The member whose payments failed.
+        owner: MemberId,
+        /// Oldest first.
+        ids: Vec<FailedId>,
+    },
 }

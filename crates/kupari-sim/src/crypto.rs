@@ -88,6 +88,10 @@ impl RecordingSigner {
 }
 
 impl Signer for RecordingSigner {
+    fn derive_secret(&self) -> Digest {
+        Digest(encode_tag(self.member.0.into()))
+    }
+
     fn sign(&self, message: &Digest) -> Signature {
         self.record(KeyUse::Sign(*message));
         Signature(encode_tag(compute_tag(self.member, message)))

@@ -63,6 +63,13 @@ pub trait Signer: Send + Sync {
     fn sign(&self, message: &Digest) -> Signature;
     /// Returns the BLS signature of `message`.
     fn endorse(&self, message: &Digest) -> Endorsement;
+    /// Returns a value that only the key's holder can compute, and that survives a loss of its data.
+    fn derive_secret(&self) -> Digest {
+        Digest::compute(
+            Domain::MemberSecret,
+            &self.sign(&Digest::compute(Domain::MemberSecret, &())),
+        )
+    }
 }
 
 /// Checks the signatures of all members. An unknown member's signature is invalid.

@@ -42,6 +42,8 @@ pub enum Domain {
     RelayRanking = 41,
     BundleShard = 42,
     WitnessRequest = 60,
+    /// A member's secret, and the hashes that it keys.
+    MemberSecret,
 }
 
 /// A SHA-256 output.

@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use super::abstention::NamedBlocks;
 use super::cadence::Cadence;
 use super::conflicts::Conflicts;
+use super::failure_backup::FailureBackup;
 use super::feed::IncomingBatch;
 use super::fetch_queue::FetchQueue;
 use super::gate::{Action, Gate};
@@ -38,6 +39,7 @@ pub(super) struct Context {
     state: MemberState,
     pub gate: Gate,
     pub ids: IdRegistry,
+    pub failure_backup: FailureBackup,
     pub cadence: Cadence,
     pub peers: Peers,
     pub topology: Topology,
@@ -78,6 +80,11 @@ impl Context {
             // Enough for the certificates of every head, and of the bundles of several minutes.
             verifier: CertificateVerifier::new(committee.clone(), 3_500),
             ids,
+            failure_backup: FailureBackup::new(
+                member,
+                committee.member_count(),
+                gate.derive_secret(),
+            ),
             effects: Vec::new(),
             loopback: VecDeque::new(),
             outgoing_bundles: Vec::new(),

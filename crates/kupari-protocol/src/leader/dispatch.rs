@@ -21,6 +21,7 @@ impl Leader {
         if is_connected {
             self.resend_link_report(peer);
             self.catch_up.handle_connected(&mut self.context, peer);
+            self.context.failure_backup.handle_connected(peer, &mut self.context.effects);
             self.backfill.handle_connected(&mut self.context, peer);
             self.context.send(peer, PeerMessage::Time { unix_ms: self.context.now.unix_ms });
             if let Some(recovery) = &mut self.lock_recovery {
@@ -125,6 +126,9 @@ impl Leader {
             }
             PeerMessage::ProbeReply { is_serving } => {
                 self.ranking.handle_probe_reply(from, is_serving);
+            }
+            PeerMessage::FailedIds { owner, ids } => {
+                context.failure_backup.handle_ids(from, owner, ids)?
             }
             PeerMessage::Time { unix_ms } => {
                 context.clock.handle_peer_time(context.now, from, unix_ms)

@@ -84,6 +84,10 @@ impl Gate {
         self.flush_deadline_ms = self.flush_deadline_ms.min(deadline_ms);
     }
 
+    pub fn derive_secret(&self) -> Digest {
+        self.signer.derive_secret()
+    }
+
     /// Queues an `action` that waits for no record, but only for this leader to be confirmed.
     pub fn push_read(&mut self, action: Action) {
         self.reads.push(action);

@@ -1,4 +1,4 @@
-//! Queries for the receipts of payments between two members.
+//! What members keep of each other's payments: receipts, and failed ids.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Receipt;
@@ -43,4 +43,13 @@ pub struct ReceiptGap {
     pub next_sequence: u64,
     /// The sum of all of the pair's payments below `next_sequence`.
     pub total: u64,
+}
+
+/// A payment that will never be paid, in a form that only its payer can recognize.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FailedId {
+    /// A keyed hash of the id.
+    pub fingerprint: u64,
+    /// The encoded [`Failure`](crate::api::Failure), XORed with another byte of that hash.
+    pub masked_failure: u8,
 }

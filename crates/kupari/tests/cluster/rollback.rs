@@ -111,10 +111,14 @@ async fn payment_cancelled_after_a_disk_copy_is_not_paid(replica_count: u8) {
     let kept = queue_payment(&cluster, "kept").await;
     wait_until_idle(&cluster).await;
     cluster.copy_disks(&nodes);
+    let forgotten = queue_payment(&cluster, "forgotten").await;
+    cancel_payment(&cluster, "forgotten").await;
     cancel_payment(&cluster, "cancelled").await;
     wait_until_idle(&cluster).await;
     cluster.roll_back_disks(&nodes);
     cluster.restart_and_wait(&nodes).await;
+    let retry = submit_payment(&cluster.create_client(MEMBER), &forgotten, Duration::ZERO).await;
+    assert_eq!(retry.status, PaymentStatus::Cancelled);
     assert_queue_is_held(&cluster, &kept).await;
 }
 

@@ -48,13 +48,14 @@ impl Submit {
             let outcome = match id_state {
                 IdState::Used => Ok(true),
                 IdState::Cancelled => {
-                    context.record(Record::Accept(vec![payment.clone()]));
-                    let queue = context.state().outbox().queue();
-                    let (&queue_index, _) = queue.last_key_value().expect("it was just accepted");
-                    let holds = context.state().get_holds();
-                    let failure = holds.qualify_failure(queue_index, Failure::Cancelled);
-                    context.record(Record::Fail(queue_index, failure));
+                    accept_as_failed(context, &payment, Failure::Cancelled);
                     Ok(false)
+                }
+                IdState::Unused
+                    if let Some(failure) = context.failure_backup.find_failure(payment.id()) =>
+                {
+                    accept_as_failed(context, &payment, failure);
+                    Ok(true)
                 }
                 IdState::Unused
                     if accepted.len() == room || text_bytes >= MAX_QUEUED_TEXT_BYTES =>
@@ -107,4 +108,13 @@ impl Submit {
             || io::Error::new(io::ErrorKind::InvalidData, "history lacks an accepted payment");
         results.collect::<Option<_>>().map(Response::Submitted).ok_or_else(missing)
     }
+}
+
+/// Records `payment`, whose id has already failed.
+fn accept_as_failed(context: &mut Context, payment: &Arc<AcceptedPayment>, failure: Failure) {
+    context.record(Record::Accept(vec![payment.clone()]));
+    let state = context.state();
+    let (&queue_index, _) = state.outbox().queue().last_key_value().expect("it was just accepted");
+    context
+        .record(Record::Fail(queue_index, state.get_holds().qualify_failure(queue_index, failure)));
 }
