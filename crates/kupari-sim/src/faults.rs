@@ -27,7 +27,7 @@ pub(crate) enum FaultKind {
     PartitionMembers,
     PartitionNodes,
     SkewClock,
-    /// One clock, a node's or the ledger's, is off by up to a month, until the next such fault.
+    /// One clock, a node's or the ledger's, is off by up to a month. It is the same one throughout a run.
     BreakClock,
     StallDisk,
     /// One node returns with an old or empty disk.
@@ -113,21 +113,15 @@ impl Simulation {
         self.queue.schedule(delay_ms, Event::Repair(repair));
     }
 
-    fn break_clock(&mut self, host: HostId) -> &'static str {
-        self.ledger.clock_offset_ms = 0;
-        for host in self
-            .hosts
-            .iter_mut()
-            .filter(|host| host.clock_offset_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS)
-        {
-            host.clock_offset_ms = 0;
-        }
+    fn break_clock(&mut self) -> &'static str {
         let offsets_ms = [-30 * DAY_MS as i64, -60_000, 60_000, 30 * DAY_MS as i64];
         let offset_ms = *offsets_ms.choose(&mut self.rng).expect("the list is not empty");
-        if self.rng.random_bool(0.2) {
+        if self.config.seed.is_multiple_of(5) {
             self.ledger.clock_offset_ms = offset_ms;
             "fault: wrong ledger clock"
         } else {
+            // A member's first node usually leads.
+            let host = self.groups[self.config.seed as usize % self.groups.len()].hosts[0];
             self.hosts[host].clock_offset_ms = offset_ms;
             "fault: wrong node clock"
         }
@@ -167,7 +161,7 @@ impl Simulation {
                 self.hosts[host].clock_offset_ms = self.rng.random_range(-limit_ms..=limit_ms);
                 "fault: clock skew"
             }
-            FaultKind::BreakClock => self.break_clock(host),
+            FaultKind::BreakClock => self.break_clock(),
             FaultKind::StallDisk => {
                 let end_ms = self.queue.now_ms() + self.choose_duration_ms();
                 self.hosts[host].disk_stalled_until_ms = end_ms.min(self.config.fault_phase_ms);

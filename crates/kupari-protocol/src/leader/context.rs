@@ -70,7 +70,7 @@ impl Context {
         let super::LeaderOptions { committee, member, tuning, state, ids, rng, now } = options;
         Self {
             cadence: Cadence::new(&tuning, committee.member_count()),
-            clock: WallClock::new(&committee),
+            clock: WallClock::new(&committee, state.time_ms()),
             peers: Peers::new(&committee, member),
             topology: Topology::new(committee.member_count()),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),

@@ -31,16 +31,23 @@ pub(super) struct WallClock {
     ledger: LedgerClock,
     /// Each peer's Unix time at this node's monotonic time 0.
     peer_origins: BTreeMap<MemberId, u64>,
-    median_origin_ms: Option<u64>,
+    /// The least number of those that counts as a source. Fewer may be mostly Byzantine.
+    min_peer_count: usize,
+    /// Their lower and upper median.
+    median_origins: Option<[u64; 2]>,
+    /// The time of the member's latest record when this leader started.
+    inherited_ms: u64,
     next_broadcast_ms: u64,
 }
 
 impl WallClock {
-    pub fn new(committee: &Committee) -> Self {
+    pub fn new(committee: &Committee, inherited_ms: u64) -> Self {
         Self {
             ledger: LedgerClock::new(committee),
             peer_origins: BTreeMap::new(),
-            median_origin_ms: None,
+            min_peer_count: committee.quorum_size() - 1,
+            median_origins: None,
+            inherited_ms,
             next_broadcast_ms: 0,
         }
     }
@@ -52,7 +59,12 @@ impl WallClock {
     pub fn handle_peer_time(&mut self, now: Time, peer: MemberId, unix_ms: u64) {
         self.peer_origins.insert(peer, unix_ms.saturating_sub(now.monotonic_ms));
         let mut origins = Vec::from_iter(self.peer_origins.values().copied());
-        self.median_origin_ms = Some(*origins.select_nth_unstable(self.peer_origins.len() / 2).1);
+        let count = origins.len();
+        if count >= self.min_peer_count {
+            self.median_origins = Some(
+                [(count - 1) / 2, count / 2].map(|index| *origins.select_nth_unstable(index).1),
+            );
+        }
     }
 
     /// Returns the message for all peers if it is due. It sets no timer, because any later step will do.
@@ -64,21 +76,22 @@ impl WallClock {
     }
 
     pub fn get_bounds(&self, now: Time) -> TimeBounds {
-        let peer_ms =
-            self.median_origin_ms.map(|origin_ms| origin_ms.saturating_add(now.monotonic_ms));
-        let ledger_ms = self.ledger.is_set().then(|| self.ledger.clamp_time(now.monotonic_ms, 0));
-        let (earliest_ms, latest_ms) = match (peer_ms, ledger_ms) {
-            (Some(peer_ms), Some(ledger_ms)) => {
-                let max_ms = peer_ms.max(ledger_ms).saturating_add(DELIVERY_MS);
-                let median_ms = now.unix_ms.clamp(peer_ms.min(ledger_ms), max_ms);
-                // A block may have been old when it arrived, so the ledger's time has a range.
-                let agreed_ms = peer_ms.min(self.ledger.clamp_time(now.monotonic_ms, peer_ms));
-                (median_ms, median_ms.max(agreed_ms))
-            }
-            (Some(other_ms), None) | (None, Some(other_ms)) => {
-                (now.unix_ms.min(other_ms.saturating_add(DELIVERY_MS)), now.unix_ms.max(other_ms))
-            }
-            (None, None) => (0, now.unix_ms),
+        let [peer_low_ms, peer_high_ms] =
+            [0, 1].map(|index| Some(self.median_origins?[index].saturating_add(now.monotonic_ms)));
+        // A block may have been old when it arrived, so the ledger's time is a range.
+        let [ledger_low_ms, ledger_high_ms] = [0, peer_high_ms.unwrap_or(0)].map(|unix_ms| {
+            self.ledger.is_set().then(|| self.ledger.clamp_time(now.monotonic_ms, unix_ms))
+        });
+        let select_median = |[first_ms, second_ms]: [u64; 2]| {
+            now.unix_ms
+                .clamp(first_ms.min(second_ms), first_ms.max(second_ms).saturating_add(DELIVERY_MS))
+        };
+        // A missing source votes for neither bound.
+        let earliest_ms =
+            select_median([peer_low_ms, ledger_low_ms].map(|low_ms| low_ms.unwrap_or(0)));
+        let latest_ms = match [peer_high_ms, ledger_high_ms] {
+            [None, None] => now.unix_ms.max(self.inherited_ms),
+            high_times => select_median(high_times.map(|high_ms| high_ms.unwrap_or(u64::MAX))),
         };
         TimeBounds { earliest_ms, latest_ms }
     }
@@ -105,7 +118,7 @@ mod tests {
 
     /// Returns the bounds of a node that has heard of `ledger_ms` and `peer_times`.
     fn compute_bounds(own_ms: u64, ledger_ms: Option<u64>, peer_times: &[u64]) -> TimeBounds {
-        let mut clock = WallClock::new(&TestNetwork::new(4, 0).committee);
+        let mut clock = WallClock::new(&TestNetwork::new(4, 0).committee, 0);
         let now = Time { monotonic_ms: 7, unix_ms: own_ms };
         ledger_ms
             .into_iter()
@@ -120,8 +133,8 @@ mod tests {
     fn one_wrong_source_of_three_is_outvoted() {
         for wrong_ms in [1, TRUE_MS - 60_000, TRUE_MS + 60_000, u64::MAX / 2] {
             for bounds in [
-                compute_bounds(wrong_ms, Some(TRUE_MS), &[TRUE_MS]),
-                compute_bounds(TRUE_MS, Some(wrong_ms), &[TRUE_MS]),
+                compute_bounds(wrong_ms, Some(TRUE_MS), &[TRUE_MS; 2]),
+                compute_bounds(TRUE_MS, Some(wrong_ms), &[TRUE_MS; 2]),
                 compute_bounds(TRUE_MS, Some(TRUE_MS), &[wrong_ms, wrong_ms, u64::MAX]),
                 compute_bounds(wrong_ms, Some(TRUE_MS), &[TRUE_MS, wrong_ms, TRUE_MS]),
             ] {
@@ -136,9 +149,11 @@ mod tests {
         for wrong_ms in [1, TRUE_MS + 60_000] {
             for bounds in [
                 compute_bounds(wrong_ms, Some(TRUE_MS), &[]),
-                compute_bounds(wrong_ms, None, &[TRUE_MS]),
+                compute_bounds(wrong_ms, None, &[TRUE_MS; 2]),
                 compute_bounds(TRUE_MS, Some(wrong_ms), &[]),
-                compute_bounds(TRUE_MS, None, &[wrong_ms]),
+                compute_bounds(TRUE_MS, None, &[wrong_ms; 2]),
+                compute_bounds(wrong_ms, Some(TRUE_MS), &[wrong_ms]),
+                compute_bounds(wrong_ms, Some(TRUE_MS), &[wrong_ms, TRUE_MS]),
             ] {
                 assert!(
                     bounds.earliest_ms <= TRUE_MS + DELIVERY_MS && TRUE_MS <= bounds.latest_ms,
@@ -146,6 +161,6 @@ mod tests {
                 );
             }
         }
-        assert_eq!(compute_bounds(TRUE_MS, None, &[]).earliest_ms, 0);
+        assert_eq!(compute_bounds(TRUE_MS, None, &[]).earliest_ms, DELIVERY_MS);
     }
 }
