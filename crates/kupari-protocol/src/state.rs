@@ -68,6 +68,8 @@ pub struct MemberState {
     unrecovered: Vec<MissingRange>,
     /// By counterparty, the span of all ranges that were reported as a sum.
     gaps: BTreeMap<(Direction, MemberId), ReceiptGap>,
+    /// The number of [`Record::ImportDetails`], which shows whether one is not committed yet.
+    import_count: u64,
     /// The queued payments that a client has confirmed since the latest rollback, and some finished ones.
     confirmed: BTreeSet<QueueIndex>,
     /// The payees that an operator has reconciled since then.
@@ -99,6 +101,7 @@ impl MemberState {
             outgoing: vec![Coverage::default(); member_count + 1],
             unrecovered: Vec::new(),
             gaps: BTreeMap::new(),
+            import_count: 0,
             confirmed: BTreeSet::new(),
             reconciled_payees: BTreeSet::new(),
             ledger: Arc::new(LedgerView::from_genesis(committee)),
@@ -168,6 +171,10 @@ impl MemberState {
     fn observe_view(&mut self, view: Arc<LedgerView>) {
         self.ledger = view;
         self.remove_resolved_evidence();
+    }
+
+    pub(crate) fn import_count(&self) -> u64 {
+        self.import_count
     }
 
     pub(crate) fn time_ms(&self) -> u64 {

@@ -13,6 +13,7 @@ use std::io;
 use kupari_types::{MemberId, MemberSet, Receipt};
 
 use self::late_details::deliver_late_details;
+pub(super) use self::late_details::import_late_details;
 pub(super) use self::lost_payments::refuse_possible_duplicates;
 use self::lost_payments::{finish_outgoing, recover_payments};
 use super::Committed;

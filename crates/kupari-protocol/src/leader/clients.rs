@@ -19,7 +19,7 @@ use submit::Submit;
 use views::{create_listing, get_balance, get_payment, get_receipt};
 
 use super::Committed;
-use super::backfill::Backfill;
+use super::backfill::{Backfill, import_late_details};
 use super::context::Context;
 use super::gate::Action;
 use crate::api::{
@@ -158,6 +158,13 @@ impl Clients {
             Request::EndAbstention => {
                 context.record(Record::SetAbstention(None));
                 Work::Other(request)
+            }
+            Request::ImportReceipt(ref receipt)
+                if !import_late_details(context, committed, receipt)? =>
+            {
+                let reason = "its other nodes to confirm earlier details".to_owned();
+                context.respond(origin, Err(RequestError::NotReady(reason)));
+                return Ok(());
             }
             Request::SetBalanceAlert(alert) => {
                 context.record(Record::SetBalanceAlert(alert));

@@ -71,6 +71,10 @@ impl MemberState {
             Record::AddStatements { settlements, last_number } => {
                 self.add_statements(settlements, *last_number, history);
             }
+            Record::ImportDetails(receipt) => {
+                self.import_count += 1;
+                history.push(self.time_ms, || HistoryBody::DetailsReceived(receipt.clone()));
+            }
             Record::AppendHistory(body) => history.push(self.time_ms, || body.clone()),
             Record::FinishAudit(payers) => {
                 payers.iter().for_each(|payer| self.locks[payer.index()].overtaken = None);

@@ -97,6 +97,8 @@ pub(crate) enum Record {
     SetAbstention(Option<Abstention>),
     /// Adds the next statements, oldest first. The ledger has lost any others up to `last_number`.
     AddStatements { settlements: Vec<Settlement>, last_number: u64 },
+    /// Adds late details from a receipt that a client imported.
+    ImportDetails(Receipt),
 }
 
 impl Record {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use kupari_types::MemberId;
+use kupari_types::{MemberId, Receipt};
 
 use crate::history::HistoryBody;
 use crate::history::query::has_remittances;
@@ -23,6 +23,9 @@ pub(super) fn deliver_late_details(
     payer: MemberId,
     page: ReceiptPage,
 ) -> io::Result<Option<u64>> {
+    if context.state().import_count() != committed.state.import_count() {
+        return Ok(None);
+    }
     let committed_sequence = committed.state.get_coverage(Incoming, payer).next_sequence;
     let next_sequence = page.next_sequence.min(committed_sequence);
     let hole = context.state().get_coverage(Incoming, payer).hole;
@@ -47,4 +50,29 @@ pub(super) fn deliver_late_details(
         context.record_lazily(Record::DeliverLate { payer, receipts: Vec::new(), next_sequence });
     }
     Ok(Some(next_sequence))
+}
+
+/// Records the details in a client's verified `receipt`, if the feed has passed its batch without them.
+/// Returns false if that is unknown, because a record that may have them is not committed.
+pub(in crate::leader) fn import_late_details(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    receipt: &Receipt,
+) -> io::Result<bool> {
+    let (state, header) = (context.state(), &receipt.certified.header);
+    let [coverage, committed_coverage] =
+        [state, committed.state].map(|state| state.get_coverage(Incoming, header.payer));
+    if receipt.remittances.is_none()
+        || header.first_sequence >= coverage.next_sequence
+        || has_remittances(committed.history, header)?
+    {
+        return Ok(true);
+    }
+    let is_committed = header.first_sequence < committed_coverage.next_sequence
+        && (coverage.hole, state.import_count())
+            == (committed_coverage.hole, committed.state.import_count());
+    if is_committed {
+        context.record(Record::ImportDetails(receipt.clone()));
+    }
+    Ok(is_committed)
 }

@@ -186,6 +186,8 @@ async fn payments_without_details_are_a_sum_in_the_right_statement_until_those_a
     let payer_statements = read_statements(&cluster, 1).await;
     let sent = list_entries(&payer_statements, Direction::Outgoing);
     let expected: Vec<_> = sent.iter().map(|it| (it.0, EntryKind::Undetailed, "", it.3)).collect();
+    let payer = cluster.create_client(1);
+    let receipt = payer.call(|node| node.get_receipt(cluster.get_name(1), 1)).await.unwrap();
     // The other members retain the batches only in memory.
     for peer in [0, 2, 4, 5, 6] {
         cluster.restart_and_wait(&cluster.list_member_nodes(peer)).await;
@@ -198,6 +200,13 @@ async fn payments_without_details_are_a_sum_in_the_right_statement_until_those_a
     let statements = read_statements(&cluster, 3).await;
     assert_eq!(list_entries(&statements, Direction::Incoming), expected);
 
+    for _ in 0..2 {
+        payee.call(|node| node.import_receipt(&receipt)).await.unwrap();
+    }
+    assert_eq!(
+        list_entries(&read_statements(&cluster, 3).await, Direction::Incoming),
+        [sent[0], expected[1]]
+    );
     cluster.restart_and_wait(&payer_nodes).await;
     let query = Default::default();
     wait_until("search has the late details", async || {
