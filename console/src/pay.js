@@ -9,7 +9,7 @@
 /** @import { ApiClient } from "./api.js" */
 /** @import { Content } from "./dom.js" */
 /** @import { CheckedPayment } from "./duplicates.js" */
-/** @import { Balance, NewPayment, Payment, Status } from "./types.js" */
+/** @import { Balance, NewPayment, Payment, PaymentCheck, Status } from "./types.js" */
 import { ApiError, describeError } from "./api.js";
 import { createPaymentDetails, createPaymentSummary, isFailed } from "./details.js";
 import { createButton, createElement, delayPointerEvents, getElement, setText } from "./dom.js";
@@ -153,6 +153,26 @@ export class PaymentForm {
   }
 
   /**
+   * Sends `payment` again. If it never arrived, its invoice may have been paid another way since.
+   * @param {NewPayment} payment
+   */
+  async #retryPayment(payment) {
+    const submitPayment = () => this.#submitPayment(payment, { isRetry: true });
+    try {
+      /** @type {{result: {data: PaymentCheck[]}}} */
+      const { result } = await this.#client.postJson("payment-checks", {}, [payment]);
+      const earlier = result.data[0]?.duplicate_of;
+      if (!earlier) {
+        await submitPayment();
+      } else if (this.#outcome.checkVisibility()) {
+        showReview(payment, earlier, submitPayment);
+      }
+    } catch (error) {
+      this.#showUnknownOutcome(payment, describeError(error));
+    }
+  }
+
+  /**
    * @param {NewPayment} payment
    * @param {string} cause
    */
@@ -166,7 +186,7 @@ export class PaymentForm {
       "This payment may have been made",
       [createPaymentSummary(payment), createElement("p", "", explanation)],
       [
-        createButton("Retry", "primary", () => this.#submitPayment(payment, { isRetry: true })),
+        createButton("Retry", "primary", () => this.#retryPayment(payment)),
         createButton("Dismiss", "", dismissPayment),
       ],
     );

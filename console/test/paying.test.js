@@ -85,6 +85,16 @@ testSpending("a payment made during the review stops it", 600n, async (page) => 
   await assertStopped(page);
 });
 
+testSpending("a retry is stopped if its invoice was paid another way", 400n, async (page) => {
+  await page.route(/payments\?wait/, (route) => route.abort(), { times: 1 });
+  await enterPayment(page, { amount: "4", invoice: "LOST-1" });
+  await findPayButton(page).click();
+  await page.getByText("may have been made").waitFor();
+  await devnet.runCommand("pay --member 0 --payee member-1 --amount 4 --invoice LOST-1");
+  await page.getByRole("button", { name: "Retry" }).click();
+  await assertStopped(page);
+});
+
 testSpending("a refusal shows the shortfall, and the payment can be queued", 0n, async (page) => {
   await enterPayment(page, { amount: "9 000 000", id: "LARGE-1" });
   await findPayButton(page).click();

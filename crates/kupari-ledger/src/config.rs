@@ -35,9 +35,10 @@ pub struct Config {
 }
 
 impl Config {
-    /// Reads the file at `path`, and resolves relative paths against its directory.
+    /// Reads the file at `path` and the environment's settings. Resolves relative paths against the
+    /// file's directory.
     pub fn load(path: &Path) -> Result<Self> {
-        let mut config: Self = kupari_files::read_toml(path)?;
+        let mut config: Self = kupari_files::read_config(path)?;
         let directory = path.parent().unwrap_or(path);
         let paths = [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
         for path in paths.into_iter().chain(&mut config.settlement_directory) {
