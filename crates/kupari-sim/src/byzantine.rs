@@ -7,6 +7,7 @@
 mod attacks;
 mod corrupter;
 mod corruption;
+mod seals;
 
 use kupari_types::MemberId;
 
@@ -65,6 +66,10 @@ pub enum Behavior {
     Flood,
     /// Closes its account and posts misleading locks.
     CloseAccount,
+    /// Gets a window of headers locked, and sometimes a second branch at other members.
+    FillWindow,
+    /// Requests seals, reports on every seal at once, and submits every header that it has seen.
+    AbuseSeals,
     /// Endorses promptly, but drops or alters every shard that it relays, and answers no fetch.
     SabotageRelaying,
     /// Reports random distances and link qualities, other ones to each member.
@@ -94,6 +99,8 @@ impl Behavior {
         Self::HideCertificates,
         Self::Flood,
         Self::CloseAccount,
+        Self::FillWindow,
+        Self::AbuseSeals,
         Self::SabotageRelaying,
         Self::LieAboutLinks,
     ];

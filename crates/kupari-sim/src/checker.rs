@@ -5,8 +5,9 @@
 
 mod chains;
 mod nodes;
+mod rollbacks;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
@@ -31,8 +32,13 @@ pub(crate) struct Checker {
     quorum_size: usize,
     fault_tolerance: usize,
     pub byzantine: MemberSet,
-    /// Honest members that lost acknowledged writes on every disk. They count toward f.
+    /// Honest members that lost acknowledged writes on every disk.
     rolled_back: MemberSet,
+    /// Those of them that still count toward f, with the ledger's height at their latest rollback.
+    unrecovered: BTreeMap<MemberId, u64>,
+    /// Those that have contradicted an endorsement of their own. They count toward f for good.
+    equivocators: MemberSet,
+    ledger_height: u64,
     pub chains: Chains,
     /// By the message that endorsers sign.
     proposals: HashMap<Digest, Proposal>,
@@ -54,6 +60,9 @@ impl Checker {
             fault_tolerance,
             byzantine: committee.members().filter(is_byzantine).collect(),
             rolled_back: MemberSet::default(),
+            unrecovered: BTreeMap::new(),
+            equivocators: MemberSet::default(),
+            ledger_height: 0,
             chains: Chains::new(committee),
             proposals: HashMap::new(),
             endorsements: HashMap::new(),
@@ -69,17 +78,6 @@ impl Checker {
     /// Returns whether `member` is honest and has kept every acknowledged write.
     pub fn is_intact(&self, member: MemberId) -> bool {
         self.is_honest(member) && !self.rolled_back.contains(member)
-    }
-
-    /// Counts `member` toward f for the rest of the run, unless that would exceed f.
-    pub fn permit_rollback(&mut self, member: MemberId) -> bool {
-        if self.is_intact(member) {
-            if self.byzantine.len() + self.rolled_back.len() == self.fault_tolerance {
-                return false;
-            }
-            self.rolled_back.insert(member);
-        }
-        true
     }
 
     /// Returns the honest members that have endorsed `root`.
@@ -109,18 +107,22 @@ impl Checker {
         message: &Digest,
         ledger: &LedgerView,
     ) -> Outcome<&[(Header, Digest)]> {
-        let is_intact = self.is_intact(endorser);
         let proposal = self.proposals.get_mut(message).ok_or_else(|| {
             violation!(NodeContract, "member {endorser} endorsed a bundle that nobody sent")
         })?;
         for (Header { payer, index, previous, .. }, digest) in &proposal.headers {
             let conflicts = self.endorsements.entry((*payer, *previous)).or_default();
-            require!(
-                !is_intact
-                    || conflicts.iter().all(|it| it.0 == *digest || !it.1.contains(endorser)),
-                ConflictingEndorsements,
-                "member {endorser} endorsed two headers of payer {payer} at index {index}"
-            );
+            if conflicts
+                .iter()
+                .any(|(other, endorsers)| other != digest && endorsers.contains(endorser))
+            {
+                require!(
+                    self.unrecovered.contains_key(&endorser),
+                    ConflictingEndorsements,
+                    "member {endorser} endorsed two headers of payer {payer} at index {index}"
+                );
+                self.equivocators.insert(endorser);
+            }
             match conflicts.iter_mut().find(|(other, _)| other == digest) {
                 Some((_, endorsers)) => drop(endorsers.insert(endorser)),
                 None => conflicts.push((*digest, MemberSet::from_iter([endorser]))),
@@ -156,6 +158,7 @@ impl Checker {
 
     /// Checks the ledger after a block against the certified chains.
     pub fn check_ledger(&mut self, view: &LedgerView, accepted: &Cut) -> Outcome {
+        self.ledger_height = view.height;
         for payer in self.committee.members() {
             if let Some(entry) =
                 accepted.get_entry(payer).filter(|entry| entry.head.header().is_seal())

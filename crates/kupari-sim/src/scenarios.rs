@@ -10,6 +10,7 @@ mod ledger_cut;
 mod pacing;
 mod relays;
 mod restores;
+mod seals;
 
 use std::sync::Arc;
 

@@ -39,6 +39,14 @@ impl MemberState {
         self.abstention
     }
 
+    /// Returns the height that the ledger had after the latest rollback that the member found.
+    pub fn get_abstention_height(&self) -> Option<u64> {
+        match self.abstention? {
+            Abstention::Through(height) => Some(height),
+            Abstention::AwaitingHeight => None,
+        }
+    }
+
     /// Iterates over the payers with an active account on which the member abstains.
     pub fn iter_abstained_payers(&self) -> impl Iterator<Item = MemberId> {
         (0..).map(MemberId).take(self.locks.len()).filter(|&payer| {

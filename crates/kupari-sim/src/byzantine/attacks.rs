@@ -66,6 +66,8 @@ impl Simulation {
             Behavior::Flood => self.propose_seen_batches(member),
             // Balances must come to rest for the run to end.
             _ if self.is_healed => return Ok(()),
+            Behavior::FillWindow => self.propose_window(member, is_rare_attack_due),
+            Behavior::AbuseSeals => self.abuse_seals(member, is_rare_attack_due),
             Behavior::Equivocate if is_rare_attack_due => self.equivocate(member),
             Behavior::Overdraw if is_rare_attack_due => {
                 let batch = self.create_random_batch(member, self.get_balance(member) + 1);
@@ -132,7 +134,7 @@ impl Simulation {
     fn create_random_batch(&mut self, payer: MemberId, amount: u64) -> Arc<Batch> {
         let cut = self.checker.chains.cut().clone();
         let payments = [(self.choose_member(), amount)];
-        let is_skip = amount == 0 || cut.get_index(payer) == 0;
+        let is_skip = amount == 0 || cut.get_head(payer).is_none_or(|head| head.header().is_seal());
         self.create_batch(&cut, payer, if is_skip { &[] } else { &payments })
     }
 
@@ -199,7 +201,12 @@ impl Simulation {
         "attack: replayed batches"
     }
 
-    fn propose_to_random_members(&mut self, from: MemberId, batches: Vec<Arc<Batch>>, share: f64) {
+    pub(super) fn propose_to_random_members(
+        &mut self,
+        from: MemberId,
+        batches: Vec<Arc<Batch>>,
+        share: f64,
+    ) {
         let members = self.committee.members();
         let recipients: Vec<_> = members.filter(|_| self.rng.random_bool(share)).collect();
         let bundle = self.propose_bundle(from, batches, &recipients);

@@ -101,6 +101,7 @@ impl Simulation {
         let checked_index = std::mem::replace(&mut process.checked_index, status.applied_index);
         if checked_index != status.applied_index {
             let state = process.node.get_committed_state();
+            self.checker.check_recovery(member, state);
             for range in state.unrecovered() {
                 self.checker.check_unrecovered_range(member, range)?;
             }

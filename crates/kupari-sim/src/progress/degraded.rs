@@ -14,7 +14,7 @@ impl Simulation {
     /// each, and requires them to pay again.
     pub fn check_degraded_progress(&mut self) -> Outcome {
         let mut members: Vec<_> =
-            self.iter_honest_members().filter(|&it| self.checker.is_intact(it)).collect();
+            self.iter_honest_members().filter(|&member| self.checker.is_voting(member)).collect();
         members.shuffle(&mut self.rng);
         let live_count = self.config.members.len() - self.config.get_fault_tolerance();
         for member in members.split_off(live_count) {
@@ -45,7 +45,10 @@ impl Simulation {
 
     fn pay_from_each(&mut self, payers: &[MemberId]) -> Outcome {
         let payee = self.committee.ledger_payee();
-        for payer in payers {
+        // A member that was rolled back may still need its ids from a stopped payee.
+        let payers: Vec<_> =
+            payers.iter().filter(|&&payer| self.checker.is_intact(payer)).collect();
+        for payer in &payers {
             self.groups[payer.index()].client.add_payment(payee, 1);
         }
         self.wait_until(PROGRESS_TIMEOUT_MS, |simulation| {

@@ -18,7 +18,7 @@ const PAYEE: MemberId = MemberId(2);
 
 impl Simulation {
     /// Lets the batches of [`PAYER`] reach only the Byzantine member.
-    fn divert_batches(&mut self) {
+    pub(super) fn divert_batches(&mut self) {
         self.set_filter(|from, to, message| {
             let has_batch = matches!(message, PeerMessage::Submit(_) | PeerMessage::Bundle(_));
             from != PAYER || to == BYZANTINE || !has_batch

@@ -1,0 +1,50 @@
+//! Keeps rollbacks within the fault model of `docs/architecture.md`.
+
+use kupari_protocol::MemberState;
+use kupari_types::MemberId;
+
+use super::Checker;
+
+impl Checker {
+    /// Returns whether `member` is honest and does not count toward f.
+    pub fn is_voting(&self, member: MemberId) -> bool {
+        self.is_honest(member) && !self.unrecovered.contains_key(&member)
+    }
+
+    /// Counts `member` toward f until it has recovered. Returns `false` instead if that would
+    /// exceed f, or if some certificate could lose the last of its honest endorsers' locks, which a
+    /// seal without a quorum needs.
+    pub fn permit_rollback(&mut self, member: MemberId) -> bool {
+        let byzantine_count = self.byzantine.len();
+        if self.is_voting(member)
+            && byzantine_count + self.unrecovered.len() >= self.fault_tolerance
+            || self.is_intact(member)
+                && byzantine_count + self.rolled_back.len() + 1 >= self.quorum_size
+        {
+            return false;
+        }
+        self.note_rollback(member);
+        true
+    }
+
+    /// Notes a rollback of `member`, whatever the number of faulty members. Safety must still hold
+    /// if the member finds the rollback.
+    pub fn note_rollback(&mut self, member: MemberId) {
+        if self.is_honest(member) {
+            self.rolled_back.insert(member);
+            self.unrecovered.insert(member, self.ledger_height);
+        }
+    }
+
+    /// Stops counting `member` toward f if its committed `state` shows that it has found its
+    /// rollback, and votes on every honest payer again.
+    pub(super) fn check_recovery(&mut self, member: MemberId, state: &MemberState) {
+        let has_found = |&height: &u64| state.get_abstention_height() >= Some(height);
+        if self.unrecovered.get(&member).is_some_and(has_found)
+            && !self.equivocators.contains(member)
+            && !state.iter_abstained_payers().any(|payer| self.is_honest(payer))
+        {
+            self.unrecovered.remove(&member);
+        }
+    }
+}

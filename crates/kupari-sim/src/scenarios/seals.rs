@@ -1,0 +1,300 @@
+//! Abstention, the window and the seal.
+
+use std::sync::Arc;
+
+use kupari_protocol::PeerMessage;
+use kupari_protocol::message::Bundle;
+use kupari_types::ledger::{AccountStatus, Transaction};
+use kupari_types::{Batch, Digest, MemberId, PaymentList};
+
+use super::{BYZANTINE, DEPOSIT, create_config, start_network};
+use crate::disk::DiskImage;
+use crate::report::Outcome;
+use crate::simulation::Simulation;
+
+const PAYER: MemberId = MemberId(1);
+const PAYEE: MemberId = MemberId(2);
+
+fn list_members(indexes: impl IntoIterator<Item = u16>) -> Vec<MemberId> {
+    indexes.into_iter().map(MemberId).collect()
+}
+
+/// Starts single nodes that finish no lock by themselves. [`BYZANTINE`] has opened its chain.
+fn start_members(member_count: usize) -> Outcome<Simulation> {
+    let mut config = create_config(member_count, 1);
+    config.members.iter_mut().for_each(|member| member.node_count = 1);
+    config.tuning.finish_delay_ms = 10_000_000;
+    config.parameters.closing_window_blocks = 10_000;
+    let mut simulation = start_network(config)?;
+    simulation.certify_publicly(&[])?;
+    Ok(simulation)
+}
+
+impl Simulation {
+    fn restore_member(&mut self, member: MemberId, image: DiskImage) -> Outcome {
+        self.checker.note_rollback(member);
+        self.replace_disk(self.get_hosts(member)[0], image);
+        self.start_member(member)
+    }
+
+    fn wait_for_votes(&mut self, member: MemberId) -> Outcome {
+        self.wait_for("the end of an abstention", |simulation| simulation.checker.is_voting(member))
+    }
+
+    fn wait_for_seal(&mut self, payer: MemberId) -> Outcome {
+        self.wait_for("the end of a seal", |simulation| {
+            let account = simulation.ledger.view().get_account(payer);
+            account.generation > 0 && account.seal.is_none()
+        })
+    }
+
+    /// Returns two batches in which [`BYZANTINE`] spends its whole deposit.
+    fn create_double_spend(&mut self) -> [Arc<Batch>; 2] {
+        let cut = self.checker.chains.cut().clone();
+        [3, 4].map(|payee| self.create_batch(&cut, BYZANTINE, &[(MemberId(payee), DEPOSIT)]))
+    }
+
+    /// Proposes `batch` to `endorsers`, and returns its bundle.
+    fn collect_shares(
+        &mut self,
+        batch: &Arc<Batch>,
+        endorsers: &[MemberId],
+    ) -> Outcome<Arc<Bundle>> {
+        let bundle = self.propose_bundle(BYZANTINE, vec![batch.clone()], endorsers);
+        self.run_for(300).map(|()| bundle)
+    }
+
+    fn try_certificate(&mut self, batch: &Arc<Batch>, endorsers: &[u16]) -> Outcome<bool> {
+        let bundle = self.collect_shares(batch, &list_members(endorsers.iter().copied()))?;
+        Ok(self.create_certificate(&bundle).is_some())
+    }
+
+    /// Has `endorsers` lock a chain of [`BYZANTINE`] with one header per payment.
+    fn lock_window(
+        &mut self,
+        payments: &[(MemberId, u64)],
+        endorsers: &[MemberId],
+    ) -> Outcome<Vec<Arc<Bundle>>> {
+        let (cut, mut bundles) = (self.checker.chains.cut().clone(), Vec::<Arc<Bundle>>::new());
+        for &payment in payments {
+            let ancestors = bundles.iter().map(|bundle| bundle.batches[0].as_ref());
+            let (tip, list) =
+                (cut.get_tip(BYZANTINE).append_checked(ancestors), PaymentList::new([payment]));
+            let batch =
+                self.sign_batch(tip.create_payment_header(&list, Digest::default()).unwrap(), list);
+            bundles.push(self.collect_shares(&batch, endorsers)?);
+        }
+        Ok(bundles)
+    }
+
+    /// Waits for a batch of [`PAYER`] at its next index that [`BYZANTINE`] has seen.
+    fn capture_batch(&mut self, is_skip: bool) -> Outcome<Arc<Batch>> {
+        let expected = (PAYER, self.get_certified_index(PAYER) + 1, is_skip);
+        let find_batch = |simulation: &Self| {
+            let mut seen = simulation.adversary.observations.batches.iter();
+            seen.find(|batch| {
+                (batch.header().payer, batch.header().index, batch.header().is_skip()) == expected
+            })
+            .cloned()
+        };
+        self.wait_for("a diverted batch", |simulation| find_batch(simulation).is_some())?;
+        Ok(find_batch(self).unwrap())
+    }
+
+    /// Returns a payment that [`PAYER`] has forgotten, and its skip at the same index. Only
+    /// [`BYZANTINE`] has seen them.
+    fn forget_payment(&mut self) -> Outcome<[Arc<Batch>; 2]> {
+        self.divert_batches();
+        self.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+        let payment = self.capture_batch(false)?;
+        self.restore_member(PAYER, DiskImage::default())?;
+        Ok([payment, self.capture_batch(true)?])
+    }
+}
+
+#[test]
+fn consecutive_disk_losses_do_not_certify_two_headers() -> Outcome {
+    let mut simulation = start_members(7)?;
+    let [first, second] = simulation.create_double_spend();
+    for member in list_members([1, 2]) {
+        simulation.collect_shares(&first, &[member])?;
+        simulation.restore_member(member, DiskImage::default())?;
+        simulation.pay_and_wait(member, MemberId(3))?;
+        simulation.run_for(60_000)?;
+    }
+    assert!(simulation.try_certificate(&first, &[3, 4])?);
+    assert!(!simulation.try_certificate(&second, &[1, 2, 5, 6])?);
+    Ok(())
+}
+
+#[test]
+fn member_that_has_not_paid_finds_its_rollback_by_its_own_share() -> Outcome {
+    let mut simulation = start_members(4)?;
+    let copy = simulation.hosts[simulation.get_hosts(PAYER)[0]].disk.durable.clone();
+    simulation.pay_and_wait(PAYEE, MemberId(3))?;
+    let [first, second] = simulation.create_double_spend();
+    assert!(simulation.try_certificate(&first, &[1, 2])?);
+    simulation.restore_member(PAYER, copy)?;
+    simulation.run_for(10_000)?;
+    assert!(!simulation.report.counts.contains_key("rollback reported"));
+    assert!(!simulation.try_certificate(&second, &[1, 3])?);
+    Ok(())
+}
+
+#[test]
+fn start_of_a_generation_that_the_member_has_voted_in_ends_no_abstention() -> Outcome {
+    let mut simulation = start_members(4)?;
+    simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
+    simulation.wait_for_seal(BYZANTINE)?;
+    simulation.run_for(2_000)?;
+    let cut = simulation.checker.chains.cut().clone();
+    let [first, second] = [(); 2].map(|()| simulation.create_batch(&cut, BYZANTINE, &[]));
+    assert!(simulation.try_certificate(&first, &[1, 2])?);
+    simulation.restore_member(PAYER, DiskImage::default())?;
+    simulation.run_for(10_000)?;
+    assert!(!simulation.try_certificate(&second, &[1, 3])?);
+    Ok(())
+}
+
+#[test]
+fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() -> Outcome {
+    let mut simulation = start_members(7)?;
+    let [payment, skip] = simulation.forget_payment()?;
+    simulation.collect_shares(&payment, &list_members([2, 3, 4]))?;
+    simulation.collect_shares(&skip, &list_members([5, 6]))?;
+    simulation.network.filter = None;
+    simulation.pay_and_wait(PAYER, MemberId(3))?;
+    assert!(simulation.checker.chains.is_certified(payment.header()));
+    simulation.submit_as_member(PAYER, Transaction::CloseAccount);
+    simulation.wait_for_settled_balance(PAYER, 0)?;
+    let account = simulation.ledger.view().get_account(PAYER);
+    assert_eq!((account.generation, account.is_slashed), (2, false));
+    assert_eq!(account.released + account.accepted_outflow, DEPOSIT.into());
+    simulation.finish()
+}
+
+/// The payer sees the certificate of its skip, and no other honest member does.
+#[test]
+fn forgotten_payment_that_a_seal_executes_instead_of_a_certified_skip_is_paid_once() -> Outcome {
+    let mut simulation = start_members(7)?;
+    let [payment, skip] = simulation.forget_payment()?;
+    simulation.ledger.disconnected_hosts.insert(simulation.get_hosts(PAYER)[0]);
+    simulation.set_filter(|from, to, message| {
+        from != PAYER
+            || to == BYZANTINE
+            || matches!(message, PeerMessage::LockQuery { .. } | PeerMessage::Probe)
+    });
+    let bundle = simulation.collect_shares(&skip, &list_members(1..=6))?;
+    let certificate = simulation.create_certificate(&bundle).expect("a quorum has endorsed");
+    simulation.send_as_member(
+        BYZANTINE,
+        &[PAYER],
+        PeerMessage::Certificate { certificate, time_ms: 0 },
+    );
+    simulation.run_for(10_000)?;
+    // The client retries its payment all the while, and the payer must not take it as new yet.
+    assert!(!simulation.capture_batch(false)?.header().has_payments());
+    simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
+    for _ in 0..20 {
+        simulation.submit_locks(BYZANTINE, vec![payment.clone()]);
+        simulation.run_for(300)?;
+    }
+    simulation.finish()?;
+    assert!(
+        [payment, skip].iter().all(|batch| simulation.checker.chains.is_certified(batch.header()))
+    );
+    Ok(())
+}
+
+#[test]
+fn hidden_certificate_of_the_third_header_in_a_window_is_paid() -> Outcome {
+    for transaction in [Transaction::RequestSeal { generation: 0 }, Transaction::CloseAccount] {
+        let mut simulation = start_members(4)?;
+        simulation.crash_member(PAYEE);
+        let window = simulation
+            .lock_window(&[(PAYER, 1), (PAYER, 2), (PAYEE, 700)], &list_members([1, 3]))?;
+        assert!(simulation.create_certificate(&window[2]).is_some());
+        // The quorum of reports has only one of the endorsers.
+        simulation.crash_member(MemberId(3));
+        simulation.submit_as_member(BYZANTINE, transaction);
+        simulation.run_for(3_000)?;
+        simulation.submit_as_member(BYZANTINE, Transaction::ReportSeals(vec![(BYZANTINE, 1)]));
+        simulation.ledger.disconnected_hosts.insert(simulation.get_hosts(MemberId(3))[0]);
+        list_members([2, 3]).into_iter().try_for_each(|member| simulation.start_member(member))?;
+        simulation.wait_for_settled_balance(PAYEE, DEPOSIT + 700)?;
+        simulation.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn payees_of_a_forked_window_claim_one_after_the_other() -> Outcome {
+    let mut simulation = start_members(4)?;
+    simulation.lock_window(&[(BYZANTINE, 1)], &[MemberId(3)])?;
+    let window =
+        simulation.lock_window(&[(PAYER, 10), (PAYER, 5), (PAYEE, 700)], &[PAYER, PAYEE])?;
+    simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
+    simulation.wait_for_seal(BYZANTINE)?;
+    let account = simulation.ledger.view().get_account(BYZANTINE);
+    assert_eq!((account.status, account.is_slashed), (AccountStatus::Closed, true));
+    for (bundle, payee, amount) in [(&window[0], PAYER, 10), (&window[2], PAYEE, 700)] {
+        simulation.run_for(2_000)?;
+        simulation.reveal_certificate(bundle, &[payee])?;
+        simulation.wait_for_settled_balance(payee, DEPOSIT + amount)?;
+    }
+    simulation.finish()
+}
+
+/// The Byzantine member and the one honest member that did not endorse report at once.
+#[test]
+fn stale_node_of_an_endorser_completes_no_quorum_of_reports() -> Outcome {
+    let mut config = create_config(4, 1);
+    config.tuning.finish_delay_ms = 10_000_000;
+    let mut simulation = start_network(config)?;
+    simulation.certify_publicly(&[])?;
+    let leader = simulation.find_leader(PAYER).unwrap();
+    let stale_host = simulation.get_hosts(PAYER).into_iter().find(|&host| host != leader).unwrap();
+    simulation.run_for(1_000)?;
+    simulation.crash_process(stale_host);
+    let endorsers = list_members([1, 3]);
+    simulation.lock_window(&[(PAYEE, 700)], &endorsers)?;
+    endorsers.iter().for_each(|&member| simulation.crash_member(member));
+    simulation.start_process(stale_host)?;
+    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
+    simulation.run_for(2_000)?;
+    simulation.submit_as_member(BYZANTINE, Transaction::ReportSeals(vec![(BYZANTINE, 1)]));
+    simulation.run_for(10_000)?;
+    let seal = simulation.ledger.view().get_account(BYZANTINE).seal.as_ref();
+    assert_eq!(seal.map(|seal| seal.reporters.len()), Some(2));
+    endorsers.into_iter().try_for_each(|member| simulation.start_member(member))?;
+    simulation.wait_for_settled_balance(PAYEE, DEPOSIT + 700)
+}
+
+/// Each bundle with a batch of the Byzantine payer lacks its vote and both abstainers'.
+#[test]
+fn payer_that_never_ends_an_abstention_delays_nobody_else() -> Outcome {
+    let mut simulation = start_members(7)?;
+    for member in list_members([1, 2]) {
+        simulation.restore_member(member, DiskImage::default())?;
+        simulation.wait_for_votes(member)?;
+    }
+    simulation.run_for(15_000)?;
+    let ([batch, _], payers) = (simulation.create_double_spend(), list_members(3..=6));
+    for round in 0..5 {
+        for step in 0..100 {
+            simulation.send_as_member(
+                BYZANTINE,
+                &list_members(1..=6),
+                PeerMessage::Submit(batch.clone()),
+            );
+            if step == 50 {
+                simulation.submit_payment_from_each(&payers);
+            }
+            simulation.run_for(20)?;
+        }
+        for &payer in &payers {
+            assert_eq!(simulation.checker.chains.get_payments(payer).len(), round + 1);
+        }
+    }
+    Ok(())
+}
