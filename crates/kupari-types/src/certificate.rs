@@ -236,12 +236,18 @@ pub struct CertificateVerifier {
     /// must not pass, because its holder would store it and could not settle with it.
     verified: HashSet<Digest>,
     capacity: usize,
+    pairing_count: u64,
 }
 
 impl CertificateVerifier {
     /// Creates a verifier that remembers at most `capacity` certificates.
     pub fn new(committee: Arc<Committee>, capacity: usize) -> Self {
-        Self { committee, verified: HashSet::new(), capacity }
+        Self { committee, verified: HashSet::new(), capacity, pairing_count: 0 }
+    }
+
+    /// Returns the number of unknown certificates that it has checked.
+    pub fn pairing_count(&self) -> u64 {
+        self.pairing_count
     }
 
     /// Returns whether checking `certificate` would cost no pairing.
@@ -265,7 +271,7 @@ impl CertificateVerifier {
     ) -> Result<Self, CertificateError> {
         self.verify_certificates(certificates.clone())?;
         let verified = certificates.map(|it| Digest::compute(Domain::Certificate, it)).collect();
-        Ok(Self { committee: self.committee.clone(), verified, capacity: self.capacity })
+        Ok(Self { verified, ..Self::new(self.committee.clone(), self.capacity) })
     }
 
     /// Checks the unknown ones among `certificates` as one batch.
@@ -278,6 +284,7 @@ impl CertificateVerifier {
             .map(|certificate| (Digest::compute(Domain::Certificate, certificate), certificate))
             .filter(|(digest, _)| !self.verified.contains(digest))
             .collect();
+        self.pairing_count += unknown.len() as u64;
         Certificate::verify_all(&Vec::from_iter(unknown.values().copied()), &self.committee)?;
         if self.verified.len() + unknown.len() > self.capacity {
             self.verified.clear();

@@ -4,17 +4,19 @@
 //! the time, and a payer that collects its own quorum simply submits to itself.
 
 mod round;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{Batch, Digest, MemberId, RateLimit};
+use kupari_types::{Batch, Digest, FairShare, MemberId, RateLimit, ShareLimits};
 
 use self::round::Round;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
-use super::invalid::InvalidData;
+use super::invalid::{InvalidData, check_payees};
 use super::ranking::Ranking;
 use super::relay::Relay;
 use super::rules::{Validation, validate_batch};
@@ -28,6 +30,13 @@ const SUBMISSION_LIFETIME_MS: u64 = 20_000;
 const MAX_UNVERIFIED_COUNT: usize = 64;
 /// The submissions per second that are examined from all members together, in equal shares.
 const SUBMISSIONS_PER_SECOND: u64 = 30_000;
+/// The bytes of batches that are bundled. Every member receives and stores them, and accomplices can
+/// pay each other for free. The spare rate is that of about 400,000 payments per second.
+pub(super) const BUNDLE_BYTE_LIMITS: ShareLimits = ShareLimits {
+    reserved_per_second: 3 << 20,
+    reserved_burst: 20 << 10,
+    spare_per_second: 2 << 20,
+};
 
 struct Submission {
     batch: Arc<Batch>,
@@ -47,6 +56,8 @@ pub(super) struct Aggregator {
     isolated_until_ms: Vec<u64>,
     /// By sender. The burst lets a member pass on one batch of every payer.
     submission_limits: Vec<RateLimit>,
+    /// By payer.
+    bundle_bytes: FairShare,
     next_bundle_ms: u64,
     next_isolated_bundle_ms: u64,
     last_arrival_ms: u64,
@@ -67,6 +78,7 @@ impl Aggregator {
             stalled_at_version: None,
             rounds: Vec::new(),
             isolated_until_ms: vec![0; member_count],
+            bundle_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
             next_bundle_ms: 0,
             next_isolated_bundle_ms: 0,
             last_arrival_ms: 0,
@@ -85,6 +97,7 @@ impl Aggregator {
         {
             return Ok(());
         }
+        check_payees(&batch)?;
         let (payer, index) = (batch.header().payer, batch.header().index);
         match validate_batch(context, &batch) {
             Validation::Invalid => return Err(InvalidData("invalid batch")),
@@ -277,8 +290,6 @@ impl Aggregator {
             self.next_bundle_ms = context.now_ms() + context.cadence.get_interval_ms();
             let blocks_until_ms = context.schedule(context.cadence.get_timeout_ms());
             self.start_round(context, batches, Some(blocks_until_ms));
-        } else if !self.queue.keys().any(|&payer| self.is_isolated(context, payer)) {
-            self.stalled_at_version = Some(context.cut_version());
         }
     }
 
@@ -302,10 +313,11 @@ impl Aggregator {
         }
     }
 
-    /// Takes the oldest endorsable batches that fit a bundle, and drops those that never will be.
+    /// Takes the oldest endorsable batches that fit a bundle and their payers' allowances, and drops
+    /// those that will never be endorsable.
     fn take_batches(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         is_isolated: bool,
         limit: usize,
     ) -> Vec<Arc<Batch>> {
@@ -318,15 +330,28 @@ impl Aggregator {
             Validation::Behind => context.now_ms() < queued.received_ms + SUBMISSION_LIFETIME_MS,
             _ => false,
         });
+        if ready.is_empty() {
+            self.stalled_at_version = Some(context.cut_version());
+        }
         ready.retain(|&(_, payer)| self.is_isolated(context, payer) == is_isolated);
         ready.sort_unstable();
-        let (mut batches, mut byte_count) = (Vec::new(), 0);
-        for (_, payer) in ready.into_iter().take(limit) {
-            byte_count += self.queue[&payer].batch.estimate_size();
-            if byte_count > MAX_BUNDLE_BYTES {
-                break;
+        let (mut batches, mut byte_count, mut retry_ms) = (Vec::new(), 0, u64::MAX);
+        for (_, payer) in ready {
+            let batch_bytes = self.queue[&payer].batch.estimate_size();
+            if batches.len() == limit || byte_count + batch_bytes > MAX_BUNDLE_BYTES {
+                continue;
             }
-            batches.extend(self.queue.remove(&payer).map(|queued| queued.batch));
+            if self.bundle_bytes.try_acquire(context.now_ms(), payer, batch_bytes as u64) {
+                byte_count += batch_bytes;
+                batches.extend(self.queue.remove(&payer).map(|queued| queued.batch));
+            } else {
+                retry_ms = retry_ms.min(self.bundle_bytes.get_ready_ms(payer, batch_bytes as u64));
+            }
+        }
+        if batches.is_empty() && !is_isolated && retry_ms != u64::MAX {
+            // Otherwise every step would validate the waiting batches again.
+            let delay_ms = (retry_ms - context.now_ms()).min(context.cadence.get_interval_ms());
+            self.next_bundle_ms = context.schedule(delay_ms.max(1));
         }
         batches.sort_unstable_by_key(|batch| batch.header().payer);
         batches

@@ -10,9 +10,9 @@ use kupari_types::{
 
 use super::context::Context;
 use super::feed::IncomingBatch;
-use super::invalid::{InvalidData, check_payer_order};
+use super::invalid::InvalidData;
 use super::recent::AppliedBatch;
-use crate::message::{Bundle, CutUpdate};
+use crate::message::Bundle;
 use crate::state::Record;
 
 /// How many times an update is retried without the payers that it left insolvent.
@@ -53,32 +53,6 @@ pub(super) fn apply_bundle(
     apply_certified(context, Vec::new(), batches.collect())
 }
 
-/// Verifies a peer's answer to a `CutRequest`, and applies what is new in it.
-pub(super) fn apply_update(context: &mut Context, update: CutUpdate) -> Result<(), InvalidData> {
-    let committee = context.committee.clone();
-    check_payer_order(context, update.entries.iter().map(CutEntry::payer))?;
-    let mut entries = Vec::new();
-    for entry in update.entries {
-        if is_unknown(context, &entry.head) {
-            let result = entry.verify(&committee, &mut context.verifier);
-            result.map_err(|_| InvalidData("invalid cut entry"))?;
-            entries.push(entry);
-        }
-    }
-    let mut batches = Vec::new();
-    for (head, payments) in update.batches {
-        if !committee.contains(head.header().payer) {
-            return Err(InvalidData("batch of an unknown payer"));
-        }
-        if is_unknown(context, &head) {
-            let result = context.verifier.verify_header(&head.certified);
-            result.map_err(|_| InvalidData("invalid certificate"))?;
-            batches.push((Arc::new(Batch::new(head.to_signed(), payments)), head));
-        }
-    }
-    apply_certified(context, entries, batches)
-}
-
 /// Applies a prefix of a locked chain, whose last header is the verified `certified`.
 pub(super) fn apply_locks(
     context: &mut Context,
@@ -97,7 +71,7 @@ pub(super) fn apply_locks(
 }
 
 /// Returns whether `head` is later than the member's head of that payer, or a header that conflicts with it.
-fn is_unknown(context: &Context, head: &Head) -> bool {
+pub(super) fn is_unknown(context: &Context, head: &Head) -> bool {
     let own_head = context.state().cut().get_head(head.header().payer);
     own_head.is_none_or(|own| {
         own.header().index < head.header().index || own.header().conflicts_with(head.header())

@@ -1,14 +1,15 @@
 //! Holds other members' bundles, endorses them in a fair order, and applies their certificates.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::{Batch, Certificate, MemberId, MerkleTree};
+use kupari_types::{Batch, Certificate, FairShare, MemberId, MerkleTree, Usage};
 
+use super::aggregator::BUNDLE_BYTE_LIMITS;
 use super::apply::apply_bundle;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
-use super::invalid::{InvalidData, check_payer_order};
+use super::invalid::{InvalidData, check_payees, check_payer_order};
 use super::ranking::Ranking;
 use super::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
 use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
@@ -19,7 +20,8 @@ const BUNDLE_LIFETIME_MS: u64 = 20_000;
 /// A bundle that is ahead of the cut often follows a certificate that is still in transit.
 pub(super) const FETCH_GRACE_MS: u64 = 20;
 const FETCH_RETRY_MS: u64 = 1_000;
-/// Waiting this long gives a bundle the priority of one more new batch.
+/// Waiting this long gives a bundle the priority of one more new batch. The time is multiplied by the
+/// number of bundles that its aggregator has sent lately.
 const AGING_MS_PER_BATCH: u64 = 10;
 
 enum Progress {
@@ -54,6 +56,9 @@ pub(super) struct Endorser {
     next_turn_ms: Vec<u64>,
     /// The same, shared by all aggregators that the ranking does not expect.
     next_unexpected_turn_ms: u64,
+    /// The bytes that are examined for such aggregators.
+    unexpected_bytes: FairShare,
+    received_counts: Usage,
 }
 
 impl Endorser {
@@ -62,6 +67,8 @@ impl Endorser {
             bundles: Vec::new(),
             next_turn_ms: vec![0; member_count],
             next_unexpected_turn_ms: 0,
+            unexpected_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
+            received_counts: Usage::new(member_count),
         }
     }
 
@@ -78,6 +85,8 @@ impl Endorser {
         if batches.is_empty() || byte_count > MAX_BUNDLE_BYTES {
             return Err(InvalidData("bundle is empty or too large"));
         }
+        batches.iter().try_for_each(|batch| check_payees(batch))?;
+        self.received_counts.add_units(context.now_ms(), aggregator, 1);
         let tree = bundle.build_tree();
         self.bundles
             .retain(|held| held.aggregator != aggregator || held.tree.root() != tree.root());
@@ -92,11 +101,24 @@ impl Endorser {
         if self.iter_from(aggregator).count() > MAX_BUNDLES_PER_AGGREGATOR {
             self.evict_oldest(aggregator);
         }
-        while self.bundles.iter().map(|held| held.byte_count).sum::<usize>() > MAX_HELD_BYTES {
-            let largest = self.bundles.iter().min_by_key(|held| Reverse(held.byte_count));
-            self.evict_oldest(largest.map_or(aggregator, |held| held.aggregator));
-        }
         Ok(())
+    }
+
+    /// Evicts bundles of the aggregators that hold much and send often, and of expected ones last.
+    fn limit_memory(&mut self, context: &Context, ranking: &Ranking) {
+        while self.bundles.iter().map(|held| held.byte_count).sum::<usize>() > MAX_HELD_BYTES {
+            let mut weights = BTreeMap::<MemberId, u64>::new();
+            for held in &self.bundles {
+                let received_count =
+                    self.received_counts.get_units(context.now_ms(), held.aggregator);
+                *weights.entry(held.aggregator).or_default() +=
+                    held.byte_count as u64 * received_count.max(1);
+            }
+            let heaviest = weights.into_iter().max_by_key(|&(aggregator, weight)| {
+                (!ranking.is_expected(context, aggregator), weight)
+            });
+            heaviest.into_iter().for_each(|(aggregator, _)| self.evict_oldest(aggregator));
+        }
     }
 
     fn iter_from(&self, aggregator: MemberId) -> impl Iterator<Item = &HeldBundle> {
@@ -144,6 +166,7 @@ impl Endorser {
     ///
     /// Flooding cannot crowd out real work: each aggregator is paced, all unexpected ones together
     /// are paced like one, and among the due bundles the one with the most new batches goes first.
+    /// A payer that collects its own quorum passes those that send bundles all the time.
     /// Every examination is paced, and none happens while a bundle is ahead of the cut.
     pub fn advance(&mut self, context: &mut Context, ranking: &Ranking) {
         let now_ms = context.now_ms();
@@ -151,19 +174,27 @@ impl Endorser {
             now_ms < held.received_ms + BUNDLE_LIFETIME_MS
                 && !context.peers.is_banned(held.aggregator, now_ms)
         });
+        self.limit_memory(context, ranking);
         if context.get_endorsement_blocker().is_some() || context.is_backlogged() {
             return;
         }
         let mut best = None;
         for (index, held) in self.bundles.iter_mut().enumerate() {
-            if !held.poll_ready(context, ranking)
-                || !context.poll_deadline(self.next_turn_ms[held.aggregator.index()])
-            {
+            let (aggregator, turn_ms) =
+                (held.aggregator, self.next_turn_ms[held.aggregator.index()]);
+            if !held.poll_ready(context, ranking) || !context.poll_deadline(turn_ms) {
                 continue;
             }
-            let is_expected = ranking.is_expected(context, held.aggregator);
-            if is_expected || context.poll_deadline(self.next_unexpected_turn_ms) {
-                best = best.max(Some((is_expected, held.compute_priority(context), index)));
+            let is_expected = ranking.is_expected(context, aggregator);
+            let allowance_ms =
+                self.unexpected_bytes.get_ready_ms(aggregator, held.byte_count as u64);
+            if is_expected || context.poll_deadline(self.next_unexpected_turn_ms.max(allowance_ms))
+            {
+                let aging_ms =
+                    AGING_MS_PER_BATCH * self.received_counts.get_units(now_ms, aggregator).max(1);
+                let priority = held.count_new_batches(context)
+                    + (now_ms - held.received_ms.max(turn_ms)) / aging_ms;
+                best = best.max(Some((is_expected, priority, index)));
             }
         }
         let Some((is_expected, _, index)) = best else { return };
@@ -178,6 +209,7 @@ impl Endorser {
         self.next_turn_ms[held.aggregator.index()] = next_turn_ms;
         if !is_expected {
             self.next_unexpected_turn_ms = next_turn_ms;
+            self.unexpected_bytes.try_acquire(now_ms, held.aggregator, held.byte_count as u64);
         }
         if is_endorsed && is_expected {
             context.cadence.handle_endorsement(now_ms);
@@ -217,12 +249,11 @@ impl HeldBundle {
         headers.map(|header| (header.payer, header.index)).collect()
     }
 
-    fn compute_priority(&self, context: &Context) -> u64 {
+    fn count_new_batches(&self, context: &Context) -> u64 {
         let is_new = |batch: &&Arc<Batch>| {
             !context.is_applied(batch) && context.state().get_lock(batch.header().payer).is_none()
         };
-        let new_count = self.bundle.batches.iter().filter(is_new).count() as u64;
-        new_count + (context.now_ms() - self.received_ms) / AGING_MS_PER_BATCH
+        self.bundle.batches.iter().filter(is_new).count() as u64
     }
 
     /// Endorses the bundle, refuses it or defers it. Returns whether it endorsed.

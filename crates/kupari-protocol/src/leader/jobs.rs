@@ -1,13 +1,15 @@
 //! Peer messages that are expensive but not urgent.
 
 mod runner;
+mod update;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{MemberId, RateLimit, SignedHeader};
+use kupari_types::{FairShare, MemberId, ShareLimits, SignedHeader, Usage};
 
+use self::update::PendingUpdate;
 use super::page_check::VerifiedPage;
 use crate::message::{
     Bundle, CutRequest, CutUpdate, Direction, LockReport, MAX_PEER_MESSAGE_BYTES, ReceiptPage,
@@ -17,6 +19,7 @@ use crate::message::{
 pub(super) enum Job {
     AnswerCutRequest(CutRequest),
     ApplyUpdate(CutUpdate),
+    ContinueUpdate(PendingUpdate),
     AnswerLockQuery { nonce: u64, indexes: Vec<u64> },
     ApplyLockReport(LockReport),
     AnswerReceiptQuery(ReceiptQuery),
@@ -28,11 +31,15 @@ pub(super) enum Job {
 
 /// The share of one step of the leader that each kind of job takes, out of this total.
 const STEP_BUDGET: u32 = 32;
-/// The encoded size of all queued jobs. Beyond it the largest is dropped, as if it had been lost.
+/// The encoded size of all queued jobs. Beyond it a large job of a peer that has sent much is
+/// dropped, as if it had been lost.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_PEER_MESSAGE_BYTES;
-/// The rate of answers that all peers share equally, and again that any of them may use up.
-const ANSWER_BYTES_PER_SECOND: u64 = 16 << 20;
-const PEER_BURST_BYTES: u64 = 1 << 20;
+/// The bytes of answers.
+const ANSWER_LIMITS: ShareLimits = ShareLimits {
+    reserved_per_second: 16 << 20,
+    reserved_burst: 1 << 20,
+    spare_per_second: 16 << 20,
+};
 /// An answer counts as this many bytes more, for the work that does not depend on its size.
 const ANSWER_OVERHEAD_BYTES: usize = 8 << 10;
 /// The page checks that may be outside the node at once. It bounds their memory.
@@ -54,6 +61,7 @@ impl Job {
             Self::ApplyReceiptPage(page) => (peer, 6, Some(page.get_page().query.direction)),
             Self::Audit(_) => (peer, 7, None),
             Self::SendBundle(_) => (peer, 8, None),
+            Self::ContinueUpdate(_) => (peer, 9, None),
         }
     }
 
@@ -62,6 +70,7 @@ impl Job {
         !matches!(
             self,
             Self::ApplyUpdate(_)
+                | Self::ContinueUpdate(_)
                 | Self::ApplyLockReport(_)
                 | Self::CheckReceiptPage(_)
                 | Self::ApplyReceiptPage(_)
@@ -75,6 +84,7 @@ impl Job {
             Self::SendBundle(_) => 0,
             Self::AnswerLockQuery { indexes, .. } => get_encoded_size(indexes),
             Self::ApplyUpdate(update) => get_encoded_size(update),
+            Self::ContinueUpdate(update) => update.byte_count,
             Self::ApplyLockReport(report) => get_encoded_size(report),
             Self::AnswerReceiptQuery(query) => get_encoded_size(query),
             Self::CheckReceiptPage(page) => get_encoded_size(page),
@@ -89,7 +99,7 @@ impl Job {
             Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) | Self::SendBundle(_) => 8,
             Self::CheckReceiptPage(_) => 2,
             Self::ApplyReceiptPage(page) => 1 + page.get_page().receipts.len() as u32 / 3,
-            Self::ApplyUpdate(_) | Self::Audit(_) => STEP_BUDGET,
+            Self::ApplyUpdate(_) | Self::ContinueUpdate(_) | Self::Audit(_) => STEP_BUDGET,
         }
     }
 }
@@ -103,26 +113,25 @@ struct QueuedJob {
 /// Holds one job of each kind per peer, and runs them in order of arrival, a few per step. A peer
 /// that floods requests replaces its own, and delays a bundle by at most one step.
 ///
-/// A request runs on its peer's own allowance, or else on a spare one that all share. So flooders
-/// together cost a fixed rate and cannot hold up a peer that asks for little, while a lone peer that
-/// is catching up gets the whole spare rate. A busy aggregator has less to spare, because
-/// every payment waits for its thread.
+/// A request waits until its peer has an allowance for the answer. A busy aggregator has less to
+/// spare, because every payment waits for its thread.
 pub(super) struct JobQueue {
     jobs: VecDeque<QueuedJob>,
-    /// By peer.
-    allowances: Vec<RateLimit>,
-    spare_allowance: RateLimit,
+    answer_bytes: FairShare,
+    queued_bytes: Usage,
+    /// The time of the latest step.
+    now_ms: u64,
     running_check_count: usize,
     busy_until_ms: u64,
 }
 
 impl JobQueue {
     pub fn new(member_count: usize) -> Self {
-        let share = RateLimit::new(ANSWER_BYTES_PER_SECOND / member_count as u64, PEER_BURST_BYTES);
         Self {
             jobs: VecDeque::new(),
-            allowances: vec![share; member_count],
-            spare_allowance: RateLimit::new(ANSWER_BYTES_PER_SECOND, ANSWER_BYTES_PER_SECOND),
+            answer_bytes: FairShare::new(ANSWER_LIMITS, member_count),
+            queued_bytes: Usage::new(member_count),
+            now_ms: 0,
             running_check_count: 0,
             busy_until_ms: 0,
         }
@@ -135,17 +144,29 @@ impl JobQueue {
 
     pub fn push(&mut self, peer: MemberId, job: Job) {
         let new = QueuedJob { slot: job.get_slot(peer), byte_count: job.get_byte_count(), job };
+        if !matches!(new.job, Job::ContinueUpdate(_)) {
+            self.queued_bytes.add_units(self.now_ms, peer, new.byte_count as i64);
+        }
         match self.jobs.iter_mut().find(|queued| queued.slot == new.slot) {
+            // Starting again with every newer answer might never finish.
+            Some(_) if matches!(new.job, Job::ContinueUpdate(_)) => {}
             Some(queued) => *queued = new,
             // The member limits the updates that it asks for, and endorsements may wait for them.
             None if matches!(new.job, Job::ApplyUpdate(_)) => self.jobs.push_front(new),
             None => self.jobs.push_back(new),
         }
         while self.jobs.iter().map(|queued| queued.byte_count).sum::<usize>() > MAX_QUEUED_BYTES
-            && let Some(largest) = (0..self.jobs.len()).max_by_key(|&it| self.jobs[it].byte_count)
+            && let Some(index) = self.find_heaviest_job()
         {
-            self.jobs.remove(largest);
+            self.jobs.remove(index);
         }
+    }
+
+    fn find_heaviest_job(&self) -> Option<usize> {
+        (0..self.jobs.len()).max_by_key(|&index| {
+            let QueuedJob { slot: (peer, ..), byte_count, .. } = self.jobs[index];
+            self.queued_bytes.get_units(self.now_ms, peer).saturating_mul(byte_count as u64)
+        })
     }
 
     /// Returns when the next job may run.
@@ -155,27 +176,27 @@ impl JobQueue {
 
     /// Removes the first job that may run.
     fn pop_job(&mut self, now_ms: u64) -> Option<(MemberId, Job)> {
+        self.now_ms = now_ms;
         let index = self.jobs.iter().position(|queued| self.get_ready_ms(queued) <= now_ms)?;
         self.jobs.remove(index).map(|queued| (queued.slot.0, queued.job))
     }
 
     /// Charges `peer` for an answer of `byte_count` to the request that was just removed.
     fn charge_answer(&mut self, now_ms: u64, peer: MemberId, byte_count: usize) {
-        let (own, cost) =
-            (&mut self.allowances[peer.index()], (byte_count + ANSWER_OVERHEAD_BYTES) as u64);
-        if own.get_ready_ms() <= now_ms {
-            own.charge_units(now_ms, cost);
-        } else {
-            let factor = if now_ms < self.busy_until_ms { BUSY_COST_FACTOR } else { 1 };
-            self.spare_allowance.charge_units(now_ms, factor * cost);
-        }
+        let is_spare_scarce =
+            now_ms < self.busy_until_ms && self.answer_bytes.is_in_debt(now_ms, peer);
+        let factor = if is_spare_scarce { BUSY_COST_FACTOR } else { 1 };
+        self.answer_bytes.charge_units(
+            now_ms,
+            peer,
+            factor * (byte_count + ANSWER_OVERHEAD_BYTES) as u64,
+        );
     }
 
     fn get_ready_ms(&self, queued: &QueuedJob) -> u64 {
-        let own_ms = self.allowances[queued.slot.0.index()].get_ready_ms();
         match &queued.job {
             Job::CheckReceiptPage(_) if self.running_check_count >= MAX_RUNNING_CHECKS => u64::MAX,
-            job if job.is_request() => own_ms.min(self.spare_allowance.get_ready_ms()),
+            job if job.is_request() => self.answer_bytes.get_ready_ms(queued.slot.0, 0),
             _ => 0,
         }
     }
@@ -207,7 +228,8 @@ mod tests {
         }
         let rate = flood_bytes / 100;
         assert!(
-            (ANSWER_BYTES_PER_SECOND..ANSWER_BYTES_PER_SECOND * 3 / 2).contains(&rate),
+            (ANSWER_LIMITS.spare_per_second..ANSWER_LIMITS.spare_per_second * 3 / 2)
+                .contains(&rate),
             "{rate}"
         );
     }
@@ -234,7 +256,7 @@ mod tests {
             let answer_request = || {
                 queue.push(peer, create_request());
                 queue.pop_job(now_ms)?;
-                queue.charge_answer(now_ms, peer, PEER_BURST_BYTES as usize);
+                queue.charge_answer(now_ms, peer, ANSWER_LIMITS.reserved_burst as usize);
                 Some(())
             };
             std::iter::from_fn(answer_request).count()

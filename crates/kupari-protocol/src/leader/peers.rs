@@ -1,6 +1,13 @@
-//! Which members are reachable, and which have misbehaved.
+//! Which members are reachable, what they have cost, and which have misbehaved.
 
-use kupari_types::{Committee, MemberId};
+use kupari_types::{Committee, FairShare, MemberId, ShareLimits};
+
+/// The time that verifying a certificate takes.
+pub(super) const PAIRING_COST_US: u64 = 1_800;
+/// The microseconds of verification that add nothing to the cut. A third of the members can cause a
+/// quarter of a second per second.
+pub(super) const VERIFICATION_LIMITS: ShareLimits =
+    ShareLimits { reserved_per_second: 450_000, reserved_burst: 10_000, spare_per_second: 100_000 };
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -12,13 +19,15 @@ pub(super) struct Peers {
     member: MemberId,
     peers: Vec<Peer>,
     connected_count: usize,
+    pub verification_us: FairShare,
 }
 
 impl Peers {
     pub fn new(committee: &Committee, member: MemberId) -> Self {
         let mut peers = vec![Peer::default(); committee.member_count()];
         peers[member.index()].is_connected = true;
-        Self { member, peers, connected_count: 1 }
+        let verification_us = FairShare::new(VERIFICATION_LIMITS, peers.len());
+        Self { member, peers, verification_us, connected_count: 1 }
     }
 
     pub fn set_connected(&mut self, member: MemberId, is_connected: bool) {

@@ -1,5 +1,5 @@
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Cut, MemberSet};
+use kupari_types::{Cut, MAX_BATCH_PAYMENTS, MemberSet};
 
 use super::*;
 use crate::Effect;
@@ -7,7 +7,7 @@ use crate::leader::apply::apply_certified;
 use crate::leader::rules::VALIDATED_COUNT;
 
 const MEMBER_COUNT: usize = 31;
-const DEPOSIT: u64 = 1_000;
+const DEPOSIT: u64 = 100_000;
 
 /// The endorser of member 0, which is connected to no other member and so expects none.
 struct Fixture {
@@ -18,10 +18,10 @@ struct Fixture {
 }
 
 impl Fixture {
-    fn new() -> Self {
-        let network = TestNetwork::new(MEMBER_COUNT, DEPOSIT);
+    fn new(member_count: usize) -> Self {
+        let network = TestNetwork::new(member_count, DEPOSIT);
         let context = Context::from_test_network(&network);
-        let (ranking, endorser) = (Ranking::new(&network.committee), Endorser::new(MEMBER_COUNT));
+        let (ranking, endorser) = (Ranking::new(&network.committee), Endorser::new(member_count));
         Self { network, context, ranking, endorser }
     }
 
@@ -75,7 +75,7 @@ fn unverified_certificate_of_applied_batches_is_ignored() {
 
 #[test]
 fn bundles_ahead_of_the_cut_are_validated_once_and_paced() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new(MEMBER_COUNT);
     for payer in [1, 2, 20] {
         fixture.apply_batch(payer, &[]);
     }
@@ -102,7 +102,7 @@ fn bundles_ahead_of_the_cut_are_validated_once_and_paced() {
 
 #[test]
 fn unexpected_bundle_of_applied_batches_is_answered_with_their_heads() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new(MEMBER_COUNT);
     let (applied, fresh) = (fixture.apply_batch(1, &[]), fixture.create_batch(2, &[]));
     fixture.receive_bundle(20, vec![applied.clone()]);
     fixture.receive_bundle(21, vec![applied, fresh]);
@@ -113,4 +113,63 @@ fn unexpected_bundle_of_applied_batches_is_answered_with_their_heads() {
             if *heads == [(MemberId(1), 1)]
     ));
     assert!(fixture.context.state().get_lock(MemberId(2)).is_some());
+}
+
+/// Returns an endorser that is connected to 300 members, and 100 of them that it does not expect.
+fn create_connected_fixture() -> (Fixture, Vec<u16>) {
+    let mut fixture = Fixture::new(300);
+    (1..300).for_each(|member| fixture.context.peers.set_connected(MemberId(member), true));
+    let is_unexpected =
+        |&member: &u16| !fixture.ranking.is_expected(&fixture.context, MemberId(member));
+    let members = (1..299).filter(is_unexpected).take(100).collect();
+    (fixture, members)
+}
+
+#[test]
+fn bundles_that_wait_ahead_of_the_cut_evict_no_bundle_of_an_honest_aggregator() {
+    let (mut fixture, members) = create_connected_fixture();
+    let (&unexpected, flooders) = members.split_last().unwrap();
+    let selected = fixture.ranking.select_aggregator(&fixture.context).0;
+    let mut batches = Vec::from_iter((1..=20).map(|payer| {
+        fixture.apply_batch(payer, &[]);
+        fixture.create_batch(payer, &[(MemberId(299), 1); MAX_BATCH_PAYMENTS])
+    }));
+    let filler = fixture.create_batch(1, &[(MemberId(299), 1); 28_180]);
+    for (&flooder, index) in flooders.iter().flat_map(|flooder| [flooder; 3]).zip(1_000..) {
+        let mut signed = filler.signed().clone();
+        signed.header.index = index;
+        fixture.receive_bundle(flooder, vec![Batch::new(signed, filler.payments().clone()).into()]);
+    }
+    fixture.receive_bundle(unexpected, batches.split_off(19));
+    fixture.receive_bundle(selected, batches);
+    assert_eq!(fixture.count_validated_batches(100), 20);
+    assert!((1..=20).all(|payer| fixture.context.state().get_lock(MemberId(payer)).is_some()));
+    assert!(
+        fixture.endorser.bundles.iter().map(|held| held.byte_count).sum::<usize>()
+            <= MAX_HELD_BYTES
+    );
+}
+
+#[test]
+fn flooders_get_a_fixed_rate_and_a_payer_that_collects_its_own_quorum_passes_them() {
+    for payment_count in [1, 25_000] {
+        let (mut fixture, members) = create_connected_fixture();
+        let (&payer, flooders) = members.split_last().unwrap();
+        let batches = Vec::from_iter(flooders.iter().map(|&flooder| {
+            fixture.apply_batch(flooder, &[]);
+            fixture.create_batch(flooder, &vec![(MemberId(299), 1); payment_count])
+        }));
+        let mut validated_count = 0;
+        for _ in 0..3 {
+            for (&flooder, bundle) in flooders.iter().zip(batches.chunks(3).cycle()) {
+                fixture.receive_bundle(flooder, bundle.to_vec());
+            }
+            validated_count += fixture.count_validated_batches(1_000);
+        }
+        let validated_bytes = (validated_count * batches[0].estimate_size()) as u64;
+        assert!(validated_bytes < 5 * BUNDLE_BYTE_LIMITS.spare_per_second, "{validated_bytes}");
+        fixture.receive_bundle(payer, vec![fixture.create_batch(payer, &[])]);
+        fixture.count_validated_batches(1_000);
+        assert!(fixture.context.state().get_lock(MemberId(payer)).is_some(), "{payment_count}");
+    }
 }

@@ -4,8 +4,7 @@ use std::io;
 
 use kupari_types::encoding::get_encoded_size;
 
-use super::{Job, JobQueue, STEP_BUDGET};
-use crate::leader::apply::apply_update;
+use super::{Job, JobQueue, PendingUpdate, STEP_BUDGET};
 use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, check_overtaken_locks};
 use crate::leader::backfill::create_receipt_page;
 use crate::leader::catch_up::create_update;
@@ -39,7 +38,20 @@ impl Leader {
                     context.send(peer, PeerMessage::CutReply(update));
                     Ok(())
                 }
-                Job::ApplyUpdate(update) => apply_update(context, update),
+                Job::ApplyUpdate(update) => PendingUpdate::new(context, update)
+                    .and_then(|update| update.advance(context, peer))
+                    .map(|rest| {
+                        if let Some(rest) = rest {
+                            self.catch_up.set_verifying(now_ms, true);
+                            self.jobs.push(peer, Job::ContinueUpdate(rest));
+                        }
+                    }),
+                Job::ContinueUpdate(update) => {
+                    update.advance(context, peer).map(|rest| match rest {
+                        Some(rest) => self.jobs.push(peer, Job::ContinueUpdate(rest)),
+                        None => self.catch_up.set_verifying(now_ms, false),
+                    })
+                }
                 Job::SendBundle(bundle) => {
                     self.jobs.charge_answer(now_ms, peer, bundle.estimate_size());
                     context.send(peer, PeerMessage::RelayedBundle(bundle));

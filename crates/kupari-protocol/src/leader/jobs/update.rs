@@ -1,0 +1,153 @@
+//! Verifies a peer's answer to a `CutRequest` over several steps, and then applies it.
+//!
+//! Every head can have a certificate of its own, so even an honest answer can take seconds to verify.
+
+use std::sync::Arc;
+use std::vec;
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{Batch, CutEntry, Head, MemberId, PaymentList};
+
+use crate::leader::apply::{apply_certified, is_unknown};
+use crate::leader::catch_up::MAX_UPDATE_BATCHES;
+use crate::leader::context::Context;
+use crate::leader::invalid::{InvalidData, check_payer_order};
+use crate::leader::peers::PAIRING_COST_US;
+use crate::message::CutUpdate;
+
+const PAIRINGS_PER_STEP: u64 = 8;
+
+pub(in crate::leader) struct PendingUpdate {
+    unverified_entries: vec::IntoIter<CutEntry>,
+    unverified_batches: vec::IntoIter<(Arc<Head>, PaymentList)>,
+    entries: Vec<CutEntry>,
+    batches: Vec<(Arc<Batch>, Arc<Head>)>,
+    pairing_count: u64,
+    pub byte_count: usize,
+}
+
+impl PendingUpdate {
+    /// Checks the structure of `update`, which names each header at most once.
+    pub fn new(context: &Context, update: CutUpdate) -> Result<Self, InvalidData> {
+        check_payer_order(context, update.entries.iter().map(CutEntry::payer))?;
+        let mut positions =
+            update.batches.iter().map(|(head, _)| (head.header().payer, head.header().index));
+        if positions.len() > MAX_UPDATE_BATCHES
+            || !positions.clone().is_sorted_by(|left, right| left < right)
+            || !positions.all(|(payer, _)| context.committee.contains(payer))
+        {
+            return Err(InvalidData(
+                "update with too many batches, or not in order of payer and index",
+            ));
+        }
+        Ok(Self {
+            byte_count: get_encoded_size(&update),
+            unverified_entries: update.entries.into_iter(),
+            unverified_batches: update.batches.into_iter(),
+            entries: Vec::new(),
+            batches: Vec::new(),
+            pairing_count: 0,
+        })
+    }
+
+    /// Does one step's work on the update from `peer`. Returns the update unless it is finished.
+    pub fn advance(
+        mut self,
+        context: &mut Context,
+        peer: MemberId,
+    ) -> Result<Option<Self>, InvalidData> {
+        let (first_count, mut has_more) = (context.verifier.pairing_count(), true);
+        while has_more && context.verifier.pairing_count() < first_count + PAIRINGS_PER_STEP {
+            has_more = self.verify_next_head(context)?;
+        }
+        self.pairing_count += context.verifier.pairing_count() - first_count;
+        if has_more {
+            return Ok(Some(self));
+        }
+        let entry_heads = self.entries.iter().map(|entry| entry.head.clone());
+        let heads: Vec<_> =
+            entry_heads.chain(self.batches.iter().map(|(_, head)| head.clone())).collect();
+        apply_certified(context, self.entries, self.batches)?;
+        let unused_count = heads.iter().filter(|head| is_unknown(context, head)).count() as u64;
+        let cost_us = unused_count.min(self.pairing_count) * PAIRING_COST_US;
+        context.peers.verification_us.charge_units(context.now.monotonic_ms, peer, cost_us);
+        Ok(None)
+    }
+
+    /// Verifies the next head if the cut lacks it. Returns whether there was one.
+    fn verify_next_head(&mut self, context: &mut Context) -> Result<bool, InvalidData> {
+        if let Some(entry) = self.unverified_entries.find(|entry| is_unknown(context, &entry.head))
+        {
+            let result = entry.verify(&context.committee, &mut context.verifier);
+            result.map_err(|_| InvalidData("invalid cut entry"))?;
+            self.entries.push(entry);
+        } else if let Some((head, payments)) =
+            self.unverified_batches.find(|(head, _)| is_unknown(context, head))
+        {
+            let result = context.verifier.verify_header(&head.certified);
+            result.map_err(|_| InvalidData("invalid certificate"))?;
+            self.batches.push((Arc::new(Batch::new(head.to_signed(), payments)), head));
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Cut;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    const PEER: MemberId = MemberId(1);
+
+    /// Returns a skip and 19 payments of one minor unit by [`PEER`], each with its own certificate.
+    fn create_update(network: &TestNetwork) -> CutUpdate {
+        let mut cut = Cut::new(&network.committee);
+        let create_batch = |index: usize| {
+            let batch = network.pay(&mut cut, PEER, &[(MemberId(2), 1)][..index.min(1)]);
+            (cut.get_head(PEER).unwrap().clone(), batch.payments().clone())
+        };
+        CutUpdate { entries: Vec::new(), batches: (0..20).map(create_batch).collect() }
+    }
+
+    #[test]
+    fn update_is_verified_in_steps_and_its_sender_pays_only_for_unusable_heads() {
+        for (deposit, expected_index) in [(19, 20), (0, 0)] {
+            let network = TestNetwork::new(300, deposit);
+            let mut context = Context::from_test_network(&network);
+            let mut pending = PendingUpdate::new(&context, create_update(&network)).ok();
+            let mut pairing_counts = Vec::new();
+            while let Some(update) = pending {
+                pending = update.advance(&mut context, PEER).unwrap();
+                pairing_counts.push(context.verifier.pairing_count());
+            }
+            assert_eq!(pairing_counts, [8, 16, 20]);
+            assert_eq!(context.state().cut().get_index(PEER), expected_index);
+            assert_eq!(context.peers.verification_us.is_in_debt(0, PEER), expected_index == 0);
+        }
+    }
+
+    /// An aggregator can derive thousands of valid certificates for one header from its shares.
+    #[test]
+    fn update_that_repeats_a_header_or_has_too_many_is_invalid() {
+        let network = TestNetwork::new(300, 0);
+        let context = Context::from_test_network(&network);
+        let head =
+            network.certify(&network.create_batch(context.state().cut(), PEER, &[]), &[PEER]);
+        let is_valid = |indexes: Vec<u64>| {
+            let create_batch = |index| {
+                let mut head = Head::clone(&head);
+                head.certified.header.index = index;
+                (Arc::new(head), PaymentList::default())
+            };
+            let batches = indexes.into_iter().map(create_batch).collect();
+            PendingUpdate::new(&context, CutUpdate { entries: Vec::new(), batches }).is_ok()
+        };
+        let max_index = MAX_UPDATE_BATCHES as u64;
+        assert!(is_valid((1..=max_index).collect()));
+        assert!(!is_valid((0..=max_index).collect()) && !is_valid(vec![1, 1]));
+    }
+}
