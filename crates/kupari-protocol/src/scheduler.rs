@@ -27,7 +27,7 @@ use kupari_types::RateLimit;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use self::credit::{GRANT_LIMIT, RepairCredit};
+use self::credit::{GRANT_BYTES, GRANT_LIMIT, RepairCredit};
 pub use self::frame::{CHUNK_BYTES, Class, FRAME_HEADER_BYTES, Frame, FrameHeader, Traffic};
 use self::ping::PingTracker;
 pub use self::ping::{PingTiming, RoundTrip};
@@ -47,6 +47,8 @@ pub struct SendScheduler<Link, Payload> {
     grant_queue: BTreeSet<(u64, Link)>,
     grant_count: u64,
     grant_limit: RateLimit,
+    /// The credit of finished transfers, which the waiting links get besides `grant_limit`.
+    released_bytes: usize,
     uplink_delay_ms: u64,
     timing: PingTiming,
     rng: Xoshiro256PlusPlus,
@@ -89,6 +91,7 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
             grant_queue: BTreeSet::new(),
             grant_count: 0,
             grant_limit: GRANT_LIMIT,
+            released_bytes: 0,
             uplink_delay_ms: 0,
             timing,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
@@ -189,6 +192,10 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
             // A peer can hide a queue by faking a long path. The median cannot be faked, but is older.
             let delay_ms = round_trip.get_queueing_delay_ms().max(self.uplink_delay_ms / 2);
             state.credit.return_bytes(now_ms, byte_count, delay_ms, state.get_repair_bytes());
+            if state.get_repair_bytes() == 0 && !self.grant_queue.is_empty() {
+                self.released_bytes += state.credit.release_bytes(delay_ms);
+                self.grant_credit(now_ms);
+            }
             self.update_link(now_ms, link);
         }
     }
@@ -257,17 +264,21 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
     /// Serves the link with the oldest previous grant first, so a peer that asks for little does not
     /// wait behind those that ask all the time.
     fn grant_credit(&mut self, now_ms: u64) {
-        while self.grant_limit.get_ready_ms() <= now_ms
+        while (self.released_bytes >= GRANT_BYTES || self.grant_limit.get_ready_ms() <= now_ms)
             && let Some((_, link)) = self.grant_queue.pop_first()
         {
             if let Some(state) = self.links.get_mut(&link).filter(|state| state.needs_grant()) {
                 let byte_count = state.credit.grant_bytes(now_ms, state.get_repair_bytes());
-                self.grant_limit.charge_units(now_ms, byte_count as u64);
+                match self.released_bytes.checked_sub(byte_count) {
+                    Some(remaining_bytes) => self.released_bytes = remaining_bytes,
+                    None => self.grant_limit.charge_units(now_ms, byte_count as u64),
+                }
                 self.grant_count += 1;
                 state.last_grant_number = self.grant_count;
                 self.wake_link(link);
             }
         }
+        self.released_bytes = self.released_bytes.min(GRANT_BYTES);
     }
 
     fn wake_link(&mut self, link: Link) {

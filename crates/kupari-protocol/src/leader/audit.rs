@@ -8,6 +8,7 @@
 use std::io;
 use std::sync::Arc;
 
+use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, SignedHeader};
 
 use super::Committed;
@@ -18,8 +19,9 @@ use crate::state::Record;
 
 /// Evidence is not urgent, and every member that was away has overtaken locks.
 const PEER_SPACING_MS: u64 = 100;
-/// The locks of 200 payers are 47 KB, which at the usual spacing would fill a thin link.
-const OVERLOADED_PEER_SPACING_MS: u64 = 2_000;
+/// The locks of 200 payers are 47 KB, and must not crowd out the repair that payments wait for.
+const BYTES_PER_MS: u64 = 64;
+const OVERLOADED_BYTES_PER_MS: u64 = 2;
 /// Checking a header takes a lookup in the history, and counts like an answer of this size.
 pub(super) const AUDIT_BYTES_PER_HEADER: usize = 4 << 10;
 
@@ -53,10 +55,11 @@ impl Auditor {
         self.sent_count += 1;
         let peer = MemberId(((context.member.index() + self.sent_count) % member_count) as u16);
         context.send(peer, PeerMessage::Audit(self.headers.clone()));
+        let bytes_per_ms =
+            if context.cadence.is_overloaded() { OVERLOADED_BYTES_PER_MS } else { BYTES_PER_MS };
         self.next_send_ms = context.schedule(match self.sent_count == member_count {
             true => 2 * context.tuning.details_timeout_ms,
-            false if context.cadence.is_overloaded() => OVERLOADED_PEER_SPACING_MS,
-            false => PEER_SPACING_MS,
+            false => PEER_SPACING_MS.max(get_encoded_size(&self.headers) as u64 / bytes_per_ms),
         });
         if self.sent_count == 2 * member_count {
             let payers = self.headers.iter().map(|signed| signed.header.payer).collect();

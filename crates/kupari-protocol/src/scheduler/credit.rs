@@ -7,7 +7,8 @@
 //! A link without credit and with nothing in flight needs a grant. All links of a node share one rate
 //! of grants. That rate is what repair gets on a congested path, so it never starves, and it does
 //! not grow with the number of peers that ask. A peer that withholds acknowledgements gets no further
-//! grant, and stalls only its own link.
+//! grant, and stalls only its own link. A link that has finished passes its credit to the waiting ones,
+//! so many short transfers fill an idle path as one long transfer does.
 
 use kupari_types::RateLimit;
 
@@ -78,6 +79,14 @@ impl RepairCredit {
         let growth = byte_count * (target_ms - delay_ms as i64) / target_ms;
         self.available_bytes += growth.clamp(-byte_count / 2, max_growth);
         self.last_used_ms = now_ms;
+    }
+
+    /// Gives up the credit of a finished transfer. On a path with little `delay_ms` it grows by half,
+    /// since it could not grow without queued bytes.
+    pub fn release_bytes(&mut self, delay_ms: u64) -> usize {
+        let byte_count = self.available_bytes.max(0);
+        self.available_bytes -= byte_count;
+        byte_count as usize * if delay_ms <= TARGET_DELAY_MS / 2 { 3 } else { 2 } / 2
     }
 
     pub fn expire_if_idle(&mut self, now_ms: u64) {

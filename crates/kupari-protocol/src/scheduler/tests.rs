@@ -154,6 +154,17 @@ fn repair_fills_the_spare_uplink_without_delaying_bundles() {
 }
 
 #[test]
+fn many_short_transfers_are_not_limited_to_the_grant_rate() {
+    let mut sender = Sender::new(vec![Some(0); 300]);
+    sender.run_for(1_000);
+    // 3 MB take 2 s of the spare uplink, and 12 s at the grant rate.
+    (0..100).for_each(|link| sender.send_message(link, REPAIR, 30_000));
+    let delay_ms = sender.send_bundles(3_000, 20 * UPLINK_BYTES_PER_MS);
+    assert_eq!(sender.take_repair_bytes(), 100 * 30_000);
+    assert!(delay_ms <= 20 + 4 * TARGET_DELAY_MS, "{delay_ms} ms");
+}
+
+#[test]
 fn repair_keeps_the_grant_rate_on_a_path_that_is_always_late() {
     let mut sender = Sender::new(vec![Some(0); 100]);
     sender.run_for(1_000);
