@@ -10,7 +10,7 @@ use kupari_devnet::{
 };
 use kupari_files::write_json;
 use kupari_node::clock::read_unix_time_ms;
-use kupari_protocol::{Tuning, rank_aggregators};
+use kupari_protocol::{Tuning, rank_aggregators, rank_relays};
 use kupari_sim::Behavior;
 use tempfile::TempDir;
 
@@ -125,7 +125,9 @@ fn create_plan(devnet: &Devnet, args: &Args) -> Result<(Plan, u64)> {
         (read_unix_time_ms() + STARTUP_MS_PER_MEMBER * args.members as u64).div_ceil(rotation_ms);
     let mut ranking = rank_aggregators(devnet.committee());
     ranking.rotate_left(turn as usize % args.members);
-    let behaviors = assign_behaviors(ranking, count, first_aggregators, attacks, *seed);
+    let first_relay = rank_relays(devnet.committee(), turn * rotation_ms)[0];
+    let behaviors =
+        assign_behaviors(ranking, first_relay, count, first_aggregators, attacks, *seed);
     let plan =
         Plan { behaviors, bundle_rate: *bundle_rate, request_rate: *request_rate, seed: *seed };
     Ok((plan, turn * rotation_ms))

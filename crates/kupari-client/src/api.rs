@@ -35,8 +35,8 @@ pub use statement::{
     StatementEntry, StatementFormat, StatementPage, StatementQuery, StatementSummary,
 };
 pub use status::{
-    CheckName, Health, MemberStatus, NodeStatus, ReadinessCheck, SiblingStatus, Status,
-    UnreadyProblem,
+    CheckName, Health, LinkQuality, MemberStatus, NodeStatus, ReadinessCheck, SiblingStatus,
+    Status, UnreadyProblem,
 };
 
 /// Percent-encodes all but the unreserved characters of RFC 3986. The `url` crate would drop tabs

@@ -83,6 +83,7 @@ use ranking::Ranking;
 pub use ranking::rank_aggregators;
 use recovery::LockRecovery;
 use relay::Relay;
+pub use relay::rank_relays;
 use seals::Seals;
 use statements::StatementKeeper;
 use topology::LinkReporter;

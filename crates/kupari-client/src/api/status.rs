@@ -141,6 +141,20 @@ pub struct SiblingStatus {
     pub connected: bool,
 }
 
+/// `good`: the member takes turns as aggregator. `distant`: its round trips are much longer than most
+/// members'. `low_bandwidth`: a broadcast takes it much longer than most members. `overloaded`: it
+/// cannot receive the network's payments as fast as they are made, so its own take seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the type's comment documents the variants for OpenAPI")]
+pub enum LinkQuality {
+    #[default]
+    Good,
+    Distant,
+    LowBandwidth,
+    Overloaded,
+}
+
 /// The leader's view of the member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MemberStatus {
@@ -150,6 +164,9 @@ pub struct MemberStatus {
     pub endorsing: bool,
     /// The number of connected members, including this one.
     pub connected_member_count: u16,
+    /// What the member has measured about its links to the other members.
+    #[serde(default)]
+    pub link_quality: LinkQuality,
     /// The name of the member to which the next batch goes.
     pub aggregator: String,
     /// The sequence number after the member's last saved one.

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use kupari_client::api::{Health, MemberStatus, NodeStatus, SiblingStatus, Status};
+use kupari_client::api::{Health, LinkQuality, MemberStatus, NodeStatus, SiblingStatus, Status};
 use kupari_protocol::api::{self as core, Request, RequestError, Response};
+use kupari_protocol::message;
 use kupari_types::Parameters;
 
 use super::authorization::Caller;
@@ -134,6 +135,11 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
         warnings
             .push(format!("the leading node's clock differs by {seconds:+} s from the network's"));
     }
+    match member.map(|member| member.link_quality) {
+        Some(LinkQuality::Overloaded) => warnings.push("the link to the other members cannot carry the network's load, so payments and events are late; add bandwidth".to_owned()),
+        Some(LinkQuality::LowBandwidth) => warnings.push("the link to the other members has much less bandwidth than theirs, so payments may be late under load".to_owned()),
+        _ => {}
+    }
     if member.is_some_and(|member| member.holding_payments) {
         warnings.push("every payment needs a confirmation until the ids that a rollback lost are recovered or reconciled; see unrecovered".to_owned());
     } else if member.is_some_and(|member| !member.unrecovered.is_empty()) {
@@ -194,6 +200,12 @@ fn convert_member_status(node: &NodeHandle, status: &core::MemberStatus) -> Memb
         accepting: status.is_accepting,
         endorsing: status.is_endorsing,
         connected_member_count: status.connected_member_count,
+        link_quality: match status.link_quality {
+            message::LinkQuality::Good => LinkQuality::Good,
+            message::LinkQuality::Distant => LinkQuality::Distant,
+            message::LinkQuality::LowBandwidth => LinkQuality::LowBandwidth,
+            message::LinkQuality::Overloaded => LinkQuality::Overloaded,
+        },
         aggregator: get_name(node, status.aggregator),
         next_sequence: status.next_sequence,
         queued_count: status.queued_count,

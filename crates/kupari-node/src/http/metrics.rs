@@ -105,7 +105,7 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
     gauges.into_iter().chain(next_settlement).chain(challenge_deadline).chain(optional_gauges)
 }
 
-fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 10] {
+fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 11] {
     let quorum_margin = i64::from(member.connected_member_count) - quorum_size as i64;
     let pending_seconds = member
         .oldest_pending_at
@@ -113,6 +113,11 @@ fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 10] 
     [
         ("endorsing", "1 if the member endorses payments", member.endorsing.into()),
         ("quorum_margin", "Connected members minus the quorum size", quorum_margin),
+        (
+            "link_quality",
+            "0 good, 1 distant, 2 low bandwidth, 3 overloaded",
+            member.link_quality as i64,
+        ),
         ("queued_payments", "Accepted and not signed yet", member.queued_count.into()),
         ("pending_payments", "Signed and not saved yet", member.pending_count.into()),
         ("oldest_pending_seconds", "Age of the oldest pending payment", pending_seconds),

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::MemberId;
 
 use super::MissingRange;
+use crate::message::LinkQuality;
 
 /// The leader's view of the member.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,6 +21,8 @@ pub struct MemberStatus {
     pub abstained_payer_count: u16,
     /// The number of connected members, including this one.
     pub connected_member_count: u16,
+    /// What the member has measured about its links.
+    pub link_quality: LinkQuality,
     /// The member to which the next batch goes.
     pub aggregator: MemberId,
     /// The sequence number after the member's last saved one.

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use kupari_types::encoding::get_encoded_size;
 use kupari_types::{Certificate, MemberId};
 
 use super::Leader;
@@ -94,10 +95,12 @@ impl Leader {
                 check_member_list(context, &request.indexes)?;
                 self.jobs.push(from, Job::AnswerCutRequest(request));
             }
-            PeerMessage::CutReply(update)
-                if self.catch_up.requests.handle_answer(context.now_ms(), from) =>
-            {
-                self.jobs.push(from, Job::ApplyUpdate(update));
+            PeerMessage::CutReply(update) => {
+                let (now_ms, byte_count) = (context.now_ms(), get_encoded_size(&update));
+                let equivalent_ms = self.relay.shard_rate.estimate_duration_ms(now_ms, byte_count);
+                if self.catch_up.requests.handle_answer(now_ms, from, equivalent_ms) {
+                    self.jobs.push(from, Job::ApplyUpdate(update));
+                }
             }
             PeerMessage::NameBlock { height } => handle_block_request(context, height),
             PeerMessage::LockQuery { nonce, indexes } => {
@@ -134,8 +137,7 @@ impl Leader {
                 context.clock.handle_peer_time(context.now, from, unix_ms)
             }
             // Answers that nobody waits for.
-            PeerMessage::CutReply(_) | PeerMessage::LockReport(_) | PeerMessage::ReceiptPage(_) => {
-            }
+            PeerMessage::LockReport(_) | PeerMessage::ReceiptPage(_) => {}
         }
         Ok(())
     }

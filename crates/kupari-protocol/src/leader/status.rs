@@ -8,6 +8,7 @@ use super::ranking::Ranking;
 use super::seals::is_chain_sealed;
 use crate::api::{MemberStatus, MissingRange};
 use crate::message::Direction::{Incoming, Outgoing};
+use crate::message::LinkQuality;
 use crate::watcher::SettlementStall;
 
 pub(super) fn get_member_status(
@@ -35,6 +36,10 @@ pub(super) fn get_member_status(
         is_endorsing: context.get_endorsement_blocker().is_none(),
         abstained_payer_count: state.iter_abstained_payers().count() as u16,
         connected_member_count: context.peers.connected_count() as u16,
+        link_quality: match context.cadence.is_overloaded() {
+            true => LinkQuality::Overloaded,
+            false => context.topology.get_quality(context.member),
+        },
         aggregator: ranking.select_aggregator(context),
         next_sequence,
         queued_count: state.outbox().queue().len() as u32,
@@ -71,7 +76,7 @@ fn find_payment_blocker(context: &Context, payer: &Payer) -> Option<String> {
         let abstains = state.iter_abstained_payers().any(|payer| payer == context.member);
         let suffix = if abstains { "; this member abstains after a rollback" } else { "" };
         format!("a quorum to certify the skip that follows a change of leader{suffix}")
-    } else if payer.is_stalled() {
+    } else if payer.is_stalled() && !context.cadence.is_overloaded() {
         "a quorum to certify the pending batch".to_owned()
     } else {
         return None;

@@ -11,7 +11,8 @@
 //! - A peer that claims to be ahead is asked afterwards, and only for a small update. False claims
 //!   therefore delay no unlimited request.
 //! - A member whose answers keep arriving slowly is *overloaded*. It gives up the shards, and asks
-//!   for one compact update after another, which needs no more bandwidth than it has.
+//!   for one compact update after another, which needs no more bandwidth than it has. It stays so
+//!   until an update arrives faster than the shards would.
 
 mod backoff;
 
@@ -34,7 +35,12 @@ const SPACING_MS: u64 = 250;
 const CLAIMANT_DELAY_MS: u64 = 50;
 /// If all members repeat a request at once, this many send an unlimited one to the claimant.
 const CLAIMANT_REQUEST_COUNT: usize = 6;
+/// The time without a quick answer after which a member is overloaded.
 const OVERLOAD_DELAY_MS: u64 = 1_500;
+/// A busy peer may take this long for any answer.
+const PROCESSING_MS: u64 = 60;
+/// After an overload, the shards are back within this time. Full updates would be large until then.
+const SHARD_RETURN_MS: u64 = 3_000;
 
 /// What a request waits for, and so what a slow answer says.
 #[derive(Clone, Copy, PartialEq)]
@@ -65,6 +71,7 @@ pub(in crate::leader) struct RequestScheduler {
     /// The urgent requests since the member was last known to be up to date.
     urgent_attempt_count: usize,
     is_overloaded: bool,
+    compact_until_ms: u64,
     /// Set while an unlimited request has preceded the first claim.
     claimant_request_ms: Option<u64>,
 }
@@ -93,14 +100,22 @@ impl RequestScheduler {
         }
     }
 
-    /// Returns whether an update from `peer` was asked for.
-    pub fn handle_answer(&mut self, now_ms: u64, peer: MemberId) -> bool {
+    /// Returns whether an update from `peer` was asked for. `equivalent_ms` is the time in which the
+    /// present load sends a member as many bytes of shards.
+    pub fn handle_answer(&mut self, now_ms: u64, peer: MemberId, equivalent_ms: u64) -> bool {
         let Some(request) = self.take_outstanding(peer) else { return false };
         if let Some(backoff) = self.get_backoff(request.kind) {
             backoff.handle_answer(now_ms, request.sent_ms, request.propagation_ms);
             self.claimant_request_ms = self.claimant_request_ms.map(|due_ms| due_ms.min(now_ms));
         }
-        self.is_overloaded &= self.regular.slow_request_count() > 0;
+        let transfer_ms = (now_ms - request.sent_ms).saturating_sub(request.propagation_ms);
+        if self.is_overloaded
+            && request.kind == RequestKind::Regular
+            && transfer_ms <= (equivalent_ms / 3 * 2).clamp(PROCESSING_MS, OVERLOAD_DELAY_MS)
+        {
+            (self.is_overloaded, self.regular) = (false, Backoff::default());
+            self.compact_until_ms = now_ms + SHARD_RETURN_MS;
+        }
         true
     }
 
@@ -149,6 +164,7 @@ impl RequestScheduler {
             _ if self.regular.has_waited(now_ms, QUICK_ANSWER_MS + propagation_ms) => {
                 CutScope::Compact
             }
+            _ if self.is_overloaded || now_ms < self.compact_until_ms => CutScope::Compact,
             _ if sources.near.contains(&peer) => CutScope::Full,
             _ => CutScope::Compact,
         };
@@ -187,10 +203,12 @@ impl RequestScheduler {
     ) -> Option<(MemberId, RequestKind)> {
         let is_first = self.regular.is_idle(now_ms);
         if is_first || sources.all.is_empty() {
-            *self = Self { outstanding: std::mem::take(&mut self.outstanding), ..Self::default() };
+            (self.regular, self.far, self.urgent_attempt_count) = Default::default();
+            self.is_overloaded &= !sources.all.is_empty();
         }
         let slow_count = self.regular.slow_request_count();
-        let may_go_further = !is_first && slow_count == 0 && self.far.ready_ms() <= now_ms;
+        let may_go_further =
+            !is_first && !self.is_overloaded && slow_count == 0 && self.far.ready_ms() <= now_ms;
         let mut draw_share = |count: usize, population: usize| {
             may_go_further && rng.random_bool((count as f64 / population.max(1) as f64).min(0.5))
         };
@@ -201,7 +219,7 @@ impl RequestScheduler {
         }
         let (mut candidates, kind) = if draw_share(self.urgent_attempt_count, sources.near.len()) {
             (sources.list_far_peers(), RequestKind::Far)
-        } else if slow_count % 3 == 2 {
+        } else if slow_count % 3 == 2 || self.is_overloaded && rng.random_ratio(1, 4) {
             // The near peers may be slow, and not the member's link.
             (sources.list_far_peers(), RequestKind::Regular)
         } else {

@@ -33,6 +33,15 @@ pub(super) struct Routes {
     complaints_until_ms: u64,
 }
 
+/// Returns the members in their order of preference as relays at `unix_ms`.
+pub fn rank_relays(committee: &Committee, unix_ms: u64) -> Vec<MemberId> {
+    let (mut order, period) = (Vec::from_iter(committee.members()), unix_ms / RELAY_PERIOD_MS);
+    order.sort_by_cached_key(|member| {
+        Digest::compute(Domain::RelayRanking, &(committee.network_id(), period, member))
+    });
+    order
+}
+
 impl Routes {
     /// Returns the groups for a bundle of `plan`. There are none if `reachable_peers` are too few.
     pub fn get_groups(
@@ -43,13 +52,9 @@ impl Routes {
         plan: Plan,
         reachable_peers: Vec<MemberId>,
     ) -> Arc<[Group]> {
+        let omitted = list_omitted_peers(committee, topology, &reachable_peers);
         let mut recipients = reachable_peers;
-        let accepts_shards =
-            |peer: &MemberId| topology.get_quality(*peer) < LinkQuality::Overloaded;
-        if recipients.iter().copied().filter(accepts_shards).count() + 1 >= committee.quorum_size()
-        {
-            recipients.retain(accepts_shards);
-        }
+        recipients.retain(|&peer| !omitted.contains(peer));
         if let Some(cached) = &self.cached
             && now.monotonic_ms < cached.until_ms
             && (&cached.plan, &cached.recipients) == (&plan, &recipients)
@@ -59,12 +64,9 @@ impl Routes {
         if now.monotonic_ms >= self.complaints_until_ms {
             self.failed_relays.clear();
         }
-        let (mut ranked, period) = (recipients.clone(), now.unix_ms / RELAY_PERIOD_MS);
-        ranked.sort_by_cached_key(|&member| {
-            let rank =
-                Digest::compute(Domain::RelayRanking, &(committee.network_id(), period, member));
-            (!topology.has_spare_bandwidth(member), rank)
-        });
+        let mut ranked = rank_relays(committee, now.unix_ms);
+        ranked.retain(|member| recipients.contains(member));
+        ranked.sort_by_key(|&member| !topology.has_spare_bandwidth(member));
         let get_distance_ms = |member: MemberId, relay: MemberId| {
             let has_failed =
                 self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));
@@ -119,4 +121,16 @@ pub(super) fn count_remote_recipients(
         group.recipients.iter().filter(is_remote).count()
     };
     groups.iter().map(count_in_group).sum()
+}
+
+/// Returns the overloaded ones of `reachable_peers`, or none if a quorum needs any of them.
+pub(super) fn list_omitted_peers(
+    committee: &Committee,
+    topology: &Topology,
+    reachable_peers: &[MemberId],
+) -> MemberSet {
+    let is_overloaded = |peer: &MemberId| topology.get_quality(*peer) == LinkQuality::Overloaded;
+    let overloaded: MemberSet = reachable_peers.iter().copied().filter(is_overloaded).collect();
+    let has_quorum = 1 + reachable_peers.len() - overloaded.len() >= committee.quorum_size();
+    if has_quorum { overloaded } else { MemberSet::default() }
 }

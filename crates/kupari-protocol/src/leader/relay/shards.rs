@@ -71,6 +71,17 @@ pub(super) fn create_shards(
     (layout, shards.into_iter().enumerate().map(create_shard).collect())
 }
 
+/// Returns a valid layout, with the least parity, for a payload of which no shard exists.
+pub(super) fn create_empty_layout(payload_bytes: usize) -> ShardLayout {
+    let (root, payload_bytes) = (Digest::default(), payload_bytes as u32);
+    ShardLayout {
+        root,
+        payload_bytes,
+        data_count: MAX_SHARD_COUNT - 1,
+        total_count: MAX_SHARD_COUNT,
+    }
+}
+
 impl ShardCollector {
     /// Returns `None` if `layout` has invalid counts or an invalid size.
     pub fn new(layout: &ShardLayout) -> Option<Self> {

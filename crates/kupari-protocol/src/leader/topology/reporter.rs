@@ -18,6 +18,8 @@ const REPORT_INTERVAL_MS: u64 = 30_000;
 /// the interval of a member whose turn as aggregator is near.
 const MIN_MEAN_INTERVAL_S: u64 = 10;
 const MAX_REPORT_BURST: u64 = 5;
+/// Its unit is a second.
+const REPORT_LIMIT: RateLimit = RateLimit::new(1, (MAX_REPORT_BURST - 1) * MIN_MEAN_INTERVAL_S);
 /// The time for which a member must seem distant, so that the others' reports have followed a change
 /// that affects them all.
 const DISTANT_CONFIRMATION_MS: u64 = 2_000;
@@ -50,8 +52,9 @@ pub(in crate::leader) struct LinkReporter {
     published_ms: u64,
     /// Varies by report, so that members that started together do not keep testing together.
     interval_ms: u64,
-    /// In seconds.
-    limit: RateLimit,
+    /// Separate, so that changing distances cannot hold back a change of quality.
+    quality_limit: RateLimit,
+    update_limit: RateLimit,
 }
 
 /// Returns the upper median, or 0 for no `values`.
@@ -78,7 +81,8 @@ impl LinkReporter {
             distant_since_ms: None,
             published_ms: 0,
             interval_ms: 0,
-            limit: RateLimit::new(1, (MAX_REPORT_BURST - 1) * MIN_MEAN_INTERVAL_S),
+            quality_limit: REPORT_LIMIT,
+            update_limit: REPORT_LIMIT,
         }
     }
 
@@ -131,16 +135,20 @@ impl LinkReporter {
 
         let interval_ms =
             if conditions.is_turn_near { MIN_MEAN_INTERVAL_S * 1_000 } else { self.interval_ms };
-        let is_due = now_ms >= self.published_ms + interval_ms
-            || is_latest_slow && !is_previous_slow
-            || topology.get_report(self.member).is_none_or(|published| {
-                published.quality != quality
-                    || have_distances_changed(&published.distances, &topology.distances)
-            });
-        if !is_due || self.test.is_some() || self.limit.get_ready_ms() > now_ms {
+        let published = topology.get_report(self.member);
+        let is_new_quality = published.is_none_or(|report| report.quality != quality);
+        // The distances of a full link change with its queue, and each report adds to that queue.
+        let is_outdated = quality < LinkQuality::LowBandwidth
+            && (is_latest_slow
+                || published.is_some_and(|report| {
+                    have_distances_changed(&report.distances, &topology.distances)
+                }));
+        let is_due = is_new_quality || is_outdated || now_ms >= self.published_ms + interval_ms;
+        let limit = if is_new_quality { &mut self.quality_limit } else { &mut self.update_limit };
+        if !is_due || self.test.is_some() || limit.get_ready_ms() > now_ms {
             return None;
         }
-        self.limit.charge_units(now_ms, MIN_MEAN_INTERVAL_S);
+        limit.charge_units(now_ms, MIN_MEAN_INTERVAL_S);
         self.published_ms = now_ms;
         self.interval_ms = REPORT_INTERVAL_MS / 2 + nonce % REPORT_INTERVAL_MS;
         self.test = Some(BandwidthTest {
@@ -257,6 +265,6 @@ mod tests {
         for second in 0..300 {
             fixture.run_seconds(1, [20, 100, 400][second % 3], 5);
         }
-        assert_eq!(fixture.report_count as u64, 300 / MIN_MEAN_INTERVAL_S + MAX_REPORT_BURST - 1);
+        assert_eq!(fixture.report_count as u64, 300 / MIN_MEAN_INTERVAL_S + MAX_REPORT_BURST);
     }
 }

@@ -30,7 +30,7 @@ fn run_member(
     let (mut claims, mut requests, mut answers) = (FetchQueue::default(), Vec::new(), Vec::new());
     for now_ms in (0..duration_ms).step_by(10) {
         for (_, peer) in answers.extract_if(.., |(answer_ms, _)| *answer_ms <= now_ms) {
-            scheduler.handle_answer(now_ms, peer);
+            scheduler.handle_answer(now_ms, peer, 1_000);
         }
         claims.push_front(AGGREGATOR, FetchReason::Unknown);
         // These claims are false, and their peers never answer a small request.
