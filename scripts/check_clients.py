@@ -17,6 +17,7 @@ from typing import Any
 from ofxstatement.plugins.iso20022 import Iso20022Parser
 
 TIMEOUT_SECONDS = 60
+EXPECTED_TYPES = {"payment.saved", "account.deposited", "statement.created"}
 REFERENCE = "RF712348231"
 
 
@@ -25,8 +26,8 @@ def run_kupari(directory: Path, command: str) -> None:
     subprocess.run(arguments, check=True, stdout=subprocess.DEVNULL)
 
 
-def check_generated_client(directory: Path) -> None:
-    """Pays, settles and reads the feed. Generation fails if it has to skip any schema."""
+def check_generated_client(directory: Path) -> int:
+    """Pays, settles and reads the feed. Returns the number of the payment's statement."""
     member = json.loads((directory / "net/devnet.json").read_text())["members"][0]
     url = member["nodes"][0]["url"]
     # The generator does not know that the type of /metrics is text.
@@ -51,18 +52,19 @@ def check_generated_client(directory: Path) -> None:
 
     events: dict[str, Any] = {}
     cursor, deadline = "", time.monotonic() + TIMEOUT_SECONDS
-    while "payment.saved" not in events or call_api("payments.get_payment", id=payment.id).status != "settled":
+    while not (EXPECTED_TYPES <= events.keys() and (number := call_api("payments.get_payment", id=payment.id).statement)):
         assert time.monotonic() < deadline, f"nothing settled; the feed has {list(events)}"
         page = call_api("events.get_events", after=cursor, wait="1s")
         events |= {str(event.type_): event for event in page.data}
         cursor = page.next_cursor
     assert isinstance(events["payment.saved"], models.PaymentSavedEvent), events
     assert events["payment.saved"].data.reference == REFERENCE, events
+    return number
 
 
-def check_importer(directory: Path) -> None:
+def check_importer(directory: Path, number: int) -> None:
     path = directory / "statement.xml"
-    run_kupari(directory, f"statement --member 0 --format camt053 --output-file {path}")
+    run_kupari(directory, f"statement {number} --member 0 --format camt053 --output-file {path}")
     statement = Iso20022Parser(str(path), iban="member-0").parse()
     for line in statement.lines:
         line.assert_valid()
@@ -76,8 +78,7 @@ def main() -> None:
         directory = Path(name)
         try:
             run_kupari(directory, "devnet up --members 4 --replicas 1 --block-interval 250ms")
-            check_generated_client(directory)
-            check_importer(directory)
+            check_importer(directory, check_generated_client(directory))
         finally:
             run_kupari(directory, "devnet down")
 

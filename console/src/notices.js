@@ -7,6 +7,17 @@ import { formatTime } from "./time.js";
 
 /** @type {Record<string, (data: Notice["data"]) => string>} By event type. */
 const DESCRIPTIONS = {
+  "account.deposited": ({ amount_minor }) => `${formatAmount(amount_minor)} was deposited.`,
+  "account.released": ({ amount_minor }) =>
+    `${formatAmount(amount_minor)} was paid out of the closed account.`,
+  "account.slashed": ({ amount_minor }) =>
+    `A penalty of ${formatAmount(amount_minor)} was taken from the bond.`,
+  "account.rewarded": ({ amount_minor }) =>
+    `A fraud report earned a reward of ${formatAmount(amount_minor)}.`,
+  "payment.details_received": ({ payer }) =>
+    `The details of an earlier payment from ${payer} have arrived.`,
+  "payment.unrecovered_range": ({ amount_minor, payee }) =>
+    `${formatAmount(amount_minor)} was paid to ${payee} in payments whose records are lost.`,
   "balance.low": ({ level_minor }) => `The balance fell below ${formatAmount(level_minor)}.`,
   "balance.restored": ({ level_minor }) => `The balance is back at ${formatAmount(level_minor)}.`,
   "member.rolled_back": () => "Your servers lost their latest records. Check the waiting payments.",

@@ -11,7 +11,7 @@ import { createCounterparty, createPurpose, createSignedAmount } from "./payment
 const MAX_ENTRY_COUNT = 500;
 
 /** @type {Record<string, string>} */
-const TYPE_LABELS = { release: "payout", undetailed: "sum without details" };
+const TYPE_LABELS = { release: "payout", reward_lock: "locked", undetailed: "no details" };
 
 /** @type {Column<StatementEntry>[]} */
 const COLUMNS = [

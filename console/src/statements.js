@@ -33,7 +33,7 @@ function createBondCell({ opening_bond_minor, slashed_minor, bond_minor, rewarde
     notes.push(`${formatAmount(opening_bond_minor)} − ${formatAmount(slashed_minor)} slashed`);
   }
   if (rewarded_minor !== "0") {
-    notes.push(`${formatAmount(rewarded_minor)} reward paid out`);
+    notes.push(`${formatAmount(rewarded_minor)} reward, locked`);
   }
   const noteElements = notes.map((text) => createElement("div", "note", text));
   return createElement("div", "", formatAmount(bond_minor), ...noteElements);

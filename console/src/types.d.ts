@@ -70,7 +70,7 @@ export type FeedEvent = PaymentEvent | Notice;
 export interface Notice {
   type: string;
   timestamp: string;
-  data: { level_minor: string; number: number };
+  data: { amount_minor: string; payer: string; payee: string; level_minor: string; number: number };
 }
 
 export type PaymentEvent = { timestamp: string } & (

@@ -240,7 +240,15 @@ testSignedIn(
     const row = page.locator("#live-payments tr").filter({ hasText: "RECENT-1" });
     await row.waitFor();
     await devnet.runCommand("settle --member 0");
+    await row.getByText("settled").waitFor();
     await page.locator("#unsettled").getByText("0.00", { exact: true }).waitFor();
+    await page
+      .locator("#notices")
+      .getByText(/Statement \d+ is ready/)
+      .first()
+      .waitFor();
+    await devnet.runCommand("deposit --member 0 --amount 70");
+    await page.locator("#notices").getByText("70.00 was deposited").waitFor();
     await saveScreenshot(page, "waiting");
   },
 );
