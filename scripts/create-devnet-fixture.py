@@ -186,6 +186,47 @@ def populate_devnet(devnet: Devnet) -> Json:
     return {"members": members, "accounts": devnet.fetch_accounts()}
 
 
+def split_locks(devnet: Devnet) -> Json:
+    """Leaves member-1 unable to pay: member-2 has locked a payment that member-1 forgot, member-0
+    has locked a skip, and member-3 has learned of both in a recovery, and endorses neither."""
+
+    def partition_for(seconds: int, sides: str) -> None:
+        devnet.run_command("devnet partition " + " ".join(f"--side {side}" for side in sides.split()))
+        time.sleep(seconds)
+
+    partition_for(1, "1,2 0,3")
+    devnet.submit_payment(1, "pending", "forgotten", "member-2", 900_000)
+    time.sleep(3)
+    devnet.run_command("devnet wipe --node 1")
+    partition_for(0, "1,3 0 2")
+    devnet.run_command("devnet restart --node 1 --wait 5s")
+    devnet.run_command("devnet kill --node 3")
+    partition_for(8, "0,1 2 3")
+    partition_for(0, "0,2,3 1")
+    devnet.run_command("devnet restart --node 3")
+    devnet.run_command("devnet heal")
+    time.sleep(15)
+    if devnet.call_api(1, "/v1/status")["ready"]:
+        raise RuntimeError("the locks have not split; run the script again")
+    return {"accounts": devnet.fetch_accounts()}
+
+
+def freeze_funds(devnet: Devnet) -> Json:
+    """Closes an account whose locks have split, so that the ledger reserves most of its funds."""
+    split_locks(devnet)
+    devnet.run_command("close --member 1 --yes")
+    wait_until(lambda: devnet.fetch_accounts()[1]["status"] == "closed")
+    return {"accounts": devnet.fetch_accounts()}
+
+
+# The function that brings the devnet to its final state, and further options of `devnet up`.
+SCENARIOS: dict[str, tuple[Callable[[Devnet], Json], str]] = {
+    "devnet": (populate_devnet, ""),
+    "split-locks": (split_locks, "--replicas 1"),
+    "frozen-funds": (freeze_funds, "--replicas 1 --closing-window 40s --challenge-window 2s"),
+}
+
+
 def select_file(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
     entry.uid, entry.gid, entry.uname, entry.gname, entry.mtime = 0, 0, "", "", 0
     return None if entry.name.endswith("server.log") else entry
@@ -194,14 +235,15 @@ def select_file(entry: tarfile.TarInfo) -> tarfile.TarInfo | None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="the released kupari binary")
-    parser.add_argument("output_file", type=Path, help="the .tar.xz file to write")
+    parser.add_argument("output_file", type=Path, help=f"NAME.tar.xz, for one of {list(SCENARIOS)}")
     arguments = parser.parse_args()
+    populate, extra_options = SCENARIOS[arguments.output_file.name.removesuffix(".tar.xz")]
     with tempfile.TemporaryDirectory(prefix="kupari-fixture-") as directory:
         devnet = Devnet(arguments.binary.resolve(), Path(directory))
         options = "--deposit 1000000 --block-interval 250ms --settlement-interval 1000h"
         try:
-            devnet.run_command(f"devnet up --members {MEMBER_COUNT} {options}")
-            expected = populate_devnet(devnet)
+            devnet.run_command(f"devnet up --members {MEMBER_COUNT} {options} {extra_options}")
+            expected = populate(devnet)
         finally:
             devnet.run_command("devnet down")
         (devnet.directory / "expected.json").write_text(json.dumps(expected))

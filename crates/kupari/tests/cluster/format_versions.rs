@@ -1,6 +1,7 @@
 //! Files of an earlier or a later version. The transport's own tests cover the wire version.
 
 mod released_devnet;
+mod released_locks;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -6,6 +6,7 @@ mod evidence;
 mod link;
 mod process;
 mod rollback;
+mod seals;
 mod stall;
 mod survivor;
 

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, expect_success, run_kupari, wait_until};
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.1.0/devnet.tar.xz");
+const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.1.0");
 const CLOSING_MEMBER: u16 = 3;
 
 /// Makes the files of the devnet in `directory` refer to that directory and to free ports.
@@ -45,11 +45,12 @@ fn relocate_devnet(directory: &Path) -> anyhow::Result<()> {
 }
 
 /// Returns the stopped devnet and the contents of `expected.json`.
-async fn extract_devnet() -> (Cluster, Value) {
+pub(super) async fn extract_devnet(name: &str) -> (Cluster, Value) {
+    let archive = format!("{DIRECTORY}/{name}.tar.xz");
     let cluster = Cluster::create_with(|directory, launcher| {
         let directory = directory.canonicalize()?;
         expect_success(
-            Command::new("tar").args(["-xJmf", ARCHIVE, "-C"]).arg(&directory).output()?,
+            Command::new("tar").args(["-xJmf", &archive, "-C"]).arg(&directory).output()?,
         );
         relocate_devnet(&directory)?;
         Devnet::open(&directory, launcher)
@@ -169,7 +170,7 @@ async fn wait_for_settlement(cluster: &Cluster, expected: &Value, changes: [i64;
 
 #[tokio::test]
 async fn released_devnet_keeps_all_its_data_and_pays() {
-    let (cluster, expected) = extract_devnet().await;
+    let (cluster, expected) = extract_devnet("devnet").await;
     start_devnet(&cluster).await;
     for (answers, member) in iter_array(&expected["members"]).zip(0..) {
         check_released_answers(&cluster, NodeId::new(member, 1), answers).await;
@@ -204,7 +205,7 @@ async fn released_devnet_keeps_all_its_data_and_pays() {
 
 #[tokio::test]
 async fn released_backup_restores_a_member() {
-    let (cluster, expected) = extract_devnet().await;
+    let (cluster, expected) = extract_devnet("devnet").await;
     let backup_directory = cluster.directory().join("backup");
     let backup = backup_directory.to_str().unwrap();
     expect_success(run_kupari(["verify", "--directory", backup]).await);

@@ -1,0 +1,54 @@
+//! Upgrades devnets in which release 0.1.0 has left a member with split locks.
+
+use std::time::Duration;
+
+use kupari_types::MemberId;
+
+use super::released_devnet::extract_devnet;
+use crate::harness::{Cluster, TIMEOUT, wait_until};
+
+const PAYER: u16 = 1;
+/// The only member that endorsed the payment that the payer has forgotten.
+const PAYEE: u16 = 2;
+const DEPOSIT: u128 = 1_000_000;
+const FORGOTTEN_AMOUNT: u128 = 900_000;
+
+async fn wait_for_forgotten_payment(cluster: &Cluster) {
+    let is_paid = async || {
+        let view = cluster.ledger().get_view().await.ok()?;
+        (view.get_account(MemberId(PAYEE)).settled == DEPOSIT + FORGOTTEN_AMOUNT).then_some(())
+    };
+    wait_until("the forgotten payment has settled", is_paid).await;
+}
+
+/// The first starts are killed at different points, and the payee upgrades last.
+#[tokio::test]
+async fn released_payer_with_split_locks_pays_again() {
+    let (cluster, _) = extract_devnet("split-locks").await;
+    let nodes = [0, PAYER, 3].map(|member| cluster.list_member_nodes(member)).concat();
+    for delay_ms in [0, 20, 100, 400, 2_000] {
+        cluster.kill_all().unwrap();
+        cluster.restart_ledger().await.unwrap();
+        cluster.restart(&nodes).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+    }
+    cluster.restart(&cluster.list_member_nodes(PAYEE)).await.unwrap();
+    wait_for_forgotten_payment(&cluster).await;
+    cluster.wait_until_ready(&nodes, TIMEOUT).await.unwrap();
+    let (client, payee) = (cluster.create_client(PAYER), cluster.get_name(PAYEE));
+    client.call(|node| node.reconcile_payee(payee)).await.unwrap();
+    cluster.pay("rest", PAYER, 0, (DEPOSIT - FORGOTTEN_AMOUNT) as u64).await;
+}
+
+#[tokio::test]
+async fn released_reserve_of_a_closed_account_reaches_its_payee() {
+    let (cluster, expected) = extract_devnet("frozen-funds").await;
+    let payer_index = usize::from(PAYER);
+    assert_eq!(expected["accounts"][payer_index]["reserved_minor"], FORGOTTEN_AMOUNT.to_string());
+    cluster.restart_ledger().await.unwrap();
+    cluster.restart(&cluster.list_nodes()).await.unwrap();
+    wait_for_forgotten_payment(&cluster).await;
+    let account = &cluster.ledger().get_accounts().await.unwrap().data[payer_index];
+    assert_eq!((account.reserved_minor, account.settled_minor), (0, 0));
+    assert_eq!(account.withdrawn_minor, DEPOSIT - FORGOTTEN_AMOUNT);
+}

@@ -1,0 +1,96 @@
+//! Disk losses that would split a payer's locks for good, or certify two headers at one index.
+
+use kupari_client::api::MemberStatus;
+use kupari_devnet::Coalition;
+
+use super::*;
+use crate::harness::DEPOSIT;
+use crate::scenario::create_uniform_options;
+
+async fn wait_for_lock(cluster: &Cluster, holder: u16, payer: u16, is_skip: bool) {
+    let probe = async || {
+        let state = read_state(cluster, NodeId::new(holder, 0));
+        let header = state.get_lock(MemberId(payer))?.header();
+        (if is_skip { header.is_skip() } else { header.has_payments() }).then_some(())
+    };
+    wait_until(&format!("member {holder} holds the lock"), probe).await;
+}
+
+async fn wait_for_connections(cluster: &Cluster, member: u16, expected_count: u16) {
+    let is_expected = |status: &MemberStatus| status.connected_member_count == expected_count;
+    cluster.wait_for_member_status(member, "has the links of its side", is_expected).await;
+}
+
+#[tokio::test]
+async fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() {
+    let (payer, payee, amount) = (0, 1, DEPOSIT / 2);
+    let cluster = Cluster::start_uniform(1).await;
+    cluster.partition_members(&[&[payer, payee], &[2, 3]]);
+    wait_for_connections(&cluster, payer, 2).await;
+    let (client, payment) =
+        (cluster.create_client(payer), cluster.create_payment("forgotten", payee, amount));
+    client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
+    wait_for_lock(&cluster, payee, payer, false).await;
+    let nodes = cluster.list_member_nodes(payer);
+    cluster.wipe(&nodes).unwrap();
+    cluster.partition_members(&[&[payer, 2, 3], &[payee]]);
+    cluster.restart(&nodes).await.unwrap();
+    wait_for_lock(&cluster, 2, payer, true).await;
+    cluster.heal().unwrap();
+
+    // The seal executes the forgotten payment, and its payee returns the id.
+    wait_for_settled_balance(&cluster, payee, DEPOSIT + amount).await;
+    assert_eq!(cluster.pay("forgotten", payer, payee, amount).await.sequence, Some(1));
+    assert_eq!(cluster.list_received(payee).await.len(), 1);
+    cluster.pay("next", payer, 2, 7).await;
+    execute_transaction(&cluster, payer, &Transaction::CloseAccount).await.unwrap();
+    let account =
+        wait_for_account(&cluster, payer, "released", |account| account.released > 0).await;
+    assert_eq!(account.released, (DEPOSIT - amount - 7).into());
+    assert_eq!((account.generation, account.is_slashed), (2, false));
+}
+
+#[tokio::test]
+async fn consecutive_disk_losses_give_a_double_spender_one_certificate() {
+    let options = DevnetOptions { external_members: vec![6], ..create_uniform_options(7, 1) };
+    let cluster = Cluster::start_with(&options).await;
+    let mut byzantine = Coalition::start(&cluster).await.unwrap();
+    let first = byzantine.sign_payment(2, DEPOSIT).await.unwrap();
+    let second = byzantine.sign_payment(4, DEPOSIT).await.unwrap();
+    for (member, other) in [(0, 1), (1, 0)] {
+        // Otherwise the member would pass its lock on.
+        cluster.partition_members(&[&[member], &[other, 2, 3, 4, 5]]);
+        wait_for_connections(&cluster, member, 2).await;
+        let answers = byzantine.collect_answers(vec![first.clone()], &[member]).await.unwrap();
+        assert!(answers.certificate.signers.contains(MemberId(member)));
+        let nodes = cluster.list_member_nodes(member);
+        cluster.wipe(&nodes).unwrap();
+        cluster.heal().unwrap();
+        cluster.restart_and_wait(&nodes).await;
+        let votes = |status: &MemberStatus| status.abstained_payer_count == 1;
+        cluster.wait_for_member_status(member, "endorses every honest payer", votes).await;
+    }
+    // With the two forgotten shares, these three are a quorum.
+    let answers = byzantine.collect_answers(vec![first], &[2, 3]).await.unwrap();
+    assert_eq!(answers.certificate.signers.len(), 3);
+    let answers = byzantine.collect_answers(vec![second], &[0, 1, 4, 5]).await.unwrap();
+    assert_eq!(answers.objections.into_keys().collect::<Vec<_>>(), [0, 1]);
+    assert!(answers.certificate.verify(cluster.committee()).is_err());
+}
+
+#[tokio::test]
+async fn operator_ends_an_abstention_that_leaves_no_quorum() {
+    let cluster = Cluster::start_uniform(1).await;
+    let nodes = [0, 1].map(|member| cluster.list_member_nodes(member)).concat();
+    cluster.wipe(&nodes).unwrap();
+    cluster.restart(&nodes).await.unwrap();
+    let has_count = |count| move |status: &MemberStatus| status.abstained_payer_count == count;
+    for member in [0, 1] {
+        cluster.wait_for_member_status(member, "abstains", has_count(4)).await;
+    }
+    assert!(!cluster.run_as_member(0, "end-abstention").await.status.success());
+    assert!(cluster.run_as_member(0, "end-abstention --yes").await.status.success());
+    cluster.wait_for_member_status(1, "votes without its operator", has_count(0)).await;
+    kill_members(&cluster, [3]);
+    cluster.pay("with-both-votes", 1, 2, 5).await;
+}
