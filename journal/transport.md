@@ -51,7 +51,7 @@ one machine, about two cores at the cost below. With `TCP_USER_TIMEOUT` set, Lin
 connection as soon as that time has passed with one probe unanswered, so the timeout must leave room
 for several probes. But a long timeout lets retransmission back off, which delays traffic after a
 partition heals. 10 s idle, a probe every 2 s and a 16 s timeout is the compromise. It is not yet
-tested on a lossy network.
+tested on a lossy network. Pings later replaced it: see [send-scheduler.md](send-scheduler.md).
 
 **A fault replaces the core and all of its channels.** The log's completion channel, the transport
 and the ledger follower belong to one `Driver`. Nothing needs a generation number, because nothing
