@@ -127,6 +127,7 @@ impl Operator {
         self.complete_block("Reconcile lost payments").await;
         let has_no_range = |status: &MemberStatus| status.unrecovered.is_empty();
         self.cluster.wait_for_member_status(MEMBER, "lists no range", has_no_range).await;
+        self.complete_block("End an abstention").await;
     }
 
     async fn cancel_unfunded_payment(&mut self) {
