@@ -2,15 +2,16 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
+use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
-use super::caller::Caller;
+use super::caller::{Caller, RETRY_DELAY};
 use super::repeater::repeat_in_flight;
 use super::{FaultTestOptions, RECOVERY_TIMEOUT, Random};
 use crate::transcript::Rollback;
@@ -112,6 +113,24 @@ async fn wait_for_recovery(caller: &Caller) -> anyhow::Result<()> {
     check_exits(caller)
 }
 
+/// Waits until no member but `exempt_member` abstains. One that does counts as faulty, although it is ready.
+async fn wait_for_end_of_abstention(caller: &Caller, exempt_member: u16) -> anyhow::Result<()> {
+    let start = Instant::now();
+    for member in (0..caller.devnet.member_count() as u16).filter(|&member| member != exempt_member)
+    {
+        loop {
+            let status: Value = caller.fetch_body(NodeId::new(member, 0), "/v1/status").await?;
+            let status = &status["member_status"];
+            if status.is_object() && status["abstained_payer_count"].as_u64().unwrap_or(0) == 0 {
+                break;
+            }
+            ensure!(start.elapsed() < RECOVERY_TIMEOUT, "member {member} still abstains: {status}");
+            sleep(RETRY_DELAY).await;
+        }
+    }
+    Ok(())
+}
+
 fn check_exits(caller: &Caller) -> anyhow::Result<()> {
     let nodes = caller.devnet.list_unexpected_exits()?;
     ensure!(nodes.is_empty(), "nodes exited by themselves: {nodes:?}");
@@ -205,6 +224,9 @@ async fn replace_disks(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
     let is_whole_member =
         matches!(kind, FaultKind::WipeMember | FaultKind::RestoreMember) || siblings.len() == 1;
     let nodes = if is_whole_member { siblings } else { vec![node] };
+    if is_whole_member {
+        wait_for_end_of_abstention(caller, node.member).await?;
+    }
     devnet.kill(&nodes)?;
     if is_whole_member {
         let rollback = Rollback { copied_ms, stopped_ms: caller.get_time_ms() };
