@@ -15,6 +15,7 @@ mod linearizability;
 mod links;
 mod payments;
 mod preload;
+mod promises;
 mod recovery;
 mod resource_limits;
 mod retrying_load;

@@ -1,0 +1,36 @@
+//! A short run of `kupari fault-test`, with one fault of each kind.
+
+use clap::ValueEnum;
+use kupari_devnet::FaultKind;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::{acquire_cluster_slot, expect_success, run_kupari};
+
+#[tokio::test]
+async fn promises_hold_under_every_kind_of_fault() {
+    let _slot = acquire_cluster_slot().await;
+    let mut directory = TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap();
+    directory.disable_cleanup(true);
+    let arguments = format!(
+        "fault-test --json --seed 1 --clients 3 --fault-count {} --directory",
+        FaultKind::value_variants().len()
+    );
+    let output = run_kupari(arguments.split(' ').chain(directory.path().to_str())).await;
+    println!("{}", String::from_utf8_lossy(&output.stdout));
+    let report: Value = serde_json::from_str(&expect_success(output)).unwrap();
+    // Without these, the checks would have had nothing to check.
+    for name in [
+        "answers replayed",
+        "answers id_conflict",
+        "answers unknown",
+        "events payment.received",
+        "events payment.cancelled",
+        "events member.rolled_back",
+        "balances",
+        "statements",
+    ] {
+        assert!(report["counts"][name].as_u64() > Some(0), "the run has no {name}");
+    }
+    directory.disable_cleanup(false);
+}
