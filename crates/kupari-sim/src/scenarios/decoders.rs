@@ -45,7 +45,9 @@ impl Corpus {
 }
 
 /// Returns samples of the peer messages and of the sibling messages of random runs.
-fn record_traffic() -> Result<(Corpus, Corpus), Violation> {
+fn record_traffic(
+    observe_sibling: impl Fn(&SiblingMessage) + Clone + 'static,
+) -> Result<(Corpus, Corpus), Violation> {
     let (peer_corpus, sibling_corpus) = (Corpus::default(), Corpus::default());
     let is_complete = || peer_corpus.count_variants() >= 20 && sibling_corpus.count_variants() >= 5;
     for seed in (0..).take_while(|&seed| seed < 12 || !is_complete()) {
@@ -58,8 +60,11 @@ fn record_traffic() -> Result<(Corpus, Corpus), Violation> {
             corpus.add_message(message);
             true
         });
-        let corpus = sibling_corpus.clone();
-        simulation.network.sibling_observer = Some(Box::new(move |it| corpus.add_message(it)));
+        let (corpus, observe_sibling) = (sibling_corpus.clone(), observe_sibling.clone());
+        simulation.network.sibling_observer = Some(Box::new(move |message| {
+            corpus.add_message(message);
+            observe_sibling(message);
+        }));
         simulation.run_for(duration_ms)?;
     }
     Ok((peer_corpus, sibling_corpus))
@@ -67,7 +72,7 @@ fn record_traffic() -> Result<(Corpus, Corpus), Violation> {
 
 #[test]
 fn fuzz_peer_and_sibling_messages() -> Outcome {
-    let (peer_corpus, sibling_corpus) = record_traffic()?;
+    let (peer_corpus, sibling_corpus) = record_traffic(|_| {})?;
     peer_corpus.fuzz_samples::<PeerMessage>();
     sibling_corpus.fuzz_samples::<SiblingMessage>();
     Ok(())

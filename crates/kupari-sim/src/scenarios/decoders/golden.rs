@@ -2,11 +2,13 @@
 //!
 //! Unlike stored formats, these may change, together with `WIRE_VERSION`.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_protocol::api::{Request, RequestError, Response};
@@ -70,16 +72,21 @@ fn check_files<T: Message>(type_name: &str, update_samples: Option<Vec<Vec<u8>>>
 #[test]
 fn wire_format_matches_the_golden_files() {
     let is_update = std::env::var_os("KUPARI_UPDATE_GOLDEN").is_some();
-    let (peer_corpus, sibling_corpus) = is_update.then(|| record_traffic().unwrap()).unzip();
-    let list_samples = |corpus: &Option<Corpus>, offset: usize| {
-        Some(corpus.as_ref()?.0.borrow().values().map(|bytes| bytes[offset..].to_vec()).collect())
+    // The corpus treats all replication messages as one variant.
+    let replication_samples = Rc::new(RefCell::new(Vec::new()));
+    let samples = replication_samples.clone();
+    let observe_sibling = move |message: &SiblingMessage| {
+        if let SiblingMessage::Replication(message) = message {
+            samples.borrow_mut().extend(Some(encode(message)).filter(|bytes| bytes.len() < 1_000));
+        }
     };
-    check_files::<PeerMessage>("PeerMessage", list_samples(&peer_corpus, 0));
-    check_files::<SiblingMessage>("SiblingMessage", list_samples(&sibling_corpus, 0));
-    check_files::<kupari_replication::Message>(
-        "ReplicationMessage",
-        list_samples(&sibling_corpus, 1),
-    );
+    let (peer_corpus, sibling_corpus) =
+        is_update.then(|| record_traffic(observe_sibling).unwrap()).unzip();
+    let list_samples = |corpus: Corpus| corpus.0.take().into_values().collect();
+    check_files::<PeerMessage>("PeerMessage", peer_corpus.map(list_samples));
+    check_files::<SiblingMessage>("SiblingMessage", sibling_corpus.map(list_samples));
+    let replication_samples = is_update.then(|| replication_samples.take());
+    check_files::<kupari_replication::Message>("ReplicationMessage", replication_samples);
     check_files::<Request>("Request", is_update.then(Vec::new));
     check_files::<Response>("Response", is_update.then(Vec::new));
     check_files::<RequestError>("RequestError", is_update.then(Vec::new));
