@@ -89,6 +89,7 @@ fn every_rule_is_necessary() {
         (byzantine.without_rule(ReserveFork), LostPayment),
         (byzantine.without_rule(KeepReserveAfterClaim), LostPayment),
         (Config::new(Honest, 2, 1, 2).without_rule(AssumeSurvivingLock), LostPayment),
+        (byzantine.without_rule(RequireSeenGeneration), Overdraft),
         (byzantine.without_rule(EndorseOnlyFunded), Overdraft),
         (byzantine.without_rule(ExecuteOnlyFunded), Overdraft),
         (byzantine.without_rule(ReserveLargestOutflow), Overdraft),

@@ -32,6 +32,10 @@ impl State {
             && self.is_on_chain(member.head, header.parent)
             && self.is_on_chain(header.parent, member.locked_tip)
             && member.abstains_until.is_none()
+            && satisfies_rule(
+                RequireSeenGeneration,
+                header.generation <= self.get_view_generation(member_index),
+            )
             && satisfies_rule(StopOnSeal, !self.has_seen_seal(member_index, header.generation))
             && satisfies_rule(
                 LimitWindow,
@@ -55,7 +59,6 @@ impl State {
 
     pub fn can_apply_head(&self, config: &Config, member_index: usize, id: HeaderId) -> bool {
         self.get_rank(config, id) > self.get_rank(config, self.members[member_index].head)
-            && self.get_header(id).generation <= self.get_view_generation(member_index)
     }
 
     /// Applies the certified or ledger-signed header `id` if it is later than the member's head.

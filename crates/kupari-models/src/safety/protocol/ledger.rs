@@ -104,6 +104,12 @@ impl State {
             // An incoming payment that the seal did not see is released when it appears.
             let retained = reserve.map_or(self.get_header(head).outflow, |reserve| reserve.outflow);
             self.ledger.released = Some(config.get_total_funds().saturating_sub(retained));
+            if reserve.is_none() {
+                // Closing signs a ledger head too. The block that shows it stops its generation.
+                self.start_generation(config);
+                let Ledger { generation, height, .. } = self.ledger;
+                self.ledger.generations[usize::from(generation)].seal_height = Some(height);
+            }
         } else {
             self.start_generation(config);
         }
