@@ -152,6 +152,9 @@ impl<'a> Voter<'a> {
             return Validation::Conflict(Box::new(other.clone()));
         }
         match header.generation().cmp(&account.generation) {
+            // A peer has supplied the ledger's header. The unseen block that ended the seal may also
+            // have closed the account and released its funds.
+            Ordering::Equal if account.seal.is_some() => return Validation::Behind,
             Ordering::Equal if account.status == AccountStatus::Active => {}
             Ordering::Greater => return Validation::Behind,
             _ => return Validation::Sealed,

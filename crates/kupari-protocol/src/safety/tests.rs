@@ -5,7 +5,8 @@ use std::sync::Arc;
 use kupari_types::ledger::{AccountStatus, AccountView, Reservation, SealView};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, ChainTip, Digest, Header, MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS, PaymentList,
+    Batch, ChainTip, CutEntry, Digest, Head, Header, MAX_BATCH_PAYMENTS, MAX_LOCKED_HEADERS,
+    PaymentList,
 };
 
 use super::*;
@@ -226,6 +227,20 @@ fn sealed_generation_and_closed_account_are_refused() {
 }
 
 #[test]
+fn next_generation_waits_for_the_block_that_ends_the_seal() {
+    let mut fixture = Fixture::new();
+    fixture.start_seal();
+    let (network, tip) = (&fixture.network, fixture.get_tip());
+    let header = tip.create_seal_header(1, HEIGHT + 1);
+    let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
+    fixture.cut.merge_entry(&CutEntry { head, totals: tip.totals().clone().into() });
+    let skip = fixture.create_skip(0);
+    assert_eq!(fixture.endorse(&skip), Err(Refusal::Behind));
+    fixture.account_mut().seal = None;
+    assert_eq!(fixture.endorse(&skip), Ok(()));
+}
+
+#[test]
 fn old_view_and_unchecked_disks_stop_endorsements() {
     let mut fixture = Fixture::new();
     let (voter, batch) = (fixture.get_voter(), fixture.create_payments(&[1]));
@@ -249,7 +264,7 @@ fn abstention_lasts_until_the_head_names_a_later_block() {
         fixture.certify(&fixture.create_empty(head_height));
         fixture.start_seal();
         assert_eq!(fixture.can_report(), is_voting);
-        fixture.account_mut().generation = 0;
+        (fixture.account_mut().generation, fixture.account_mut().seal) = (0, None);
         assert_eq!(fixture.endorse(&fixture.create_empty(HEIGHT)).is_ok(), is_voting);
     }
 }

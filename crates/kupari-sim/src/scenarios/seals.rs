@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::Bundle;
+use kupari_protocol::message::{Bundle, CutUpdate};
 use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{Batch, Digest, MemberId, PaymentList};
 
@@ -230,7 +230,7 @@ fn hidden_certificate_of_the_third_header_in_a_window_is_paid() -> Outcome {
 #[test]
 fn payees_of_a_forked_window_claim_one_after_the_other() -> Outcome {
     let mut simulation = start_members(4)?;
-    simulation.lock_window(&[(BYZANTINE, 1)], &[MemberId(3)])?;
+    simulation.lock_window(&[(MemberId(3), 1)], &[MemberId(3)])?;
     let window =
         simulation.lock_window(&[(PAYER, 10), (PAYER, 5), (PAYEE, 700)], &[PAYER, PAYEE])?;
     simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
@@ -296,5 +296,35 @@ fn payer_that_never_ends_an_abstention_delays_nobody_else() -> Outcome {
             assert_eq!(simulation.checker.chains.get_payments(payer).len(), round + 1);
         }
     }
+    Ok(())
+}
+
+/// The payer closes during a seal that it requested. It passes the ledger's header to members whose
+/// latest block still shows an active account with all its funds.
+#[test]
+fn seal_from_a_peer_lets_nobody_spend_released_funds() -> Outcome {
+    let mut simulation = start_members(4)?;
+    let (endorsers, last_reporter) = (list_members([1, 2]), MemberId(3));
+    simulation.crash_member(last_reporter);
+    simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
+    simulation.run_for(5_000)?;
+    simulation.ledger.disconnected_hosts =
+        endorsers.iter().flat_map(|&member| simulation.get_hosts(member)).collect();
+    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
+    simulation.run_for(100)?;
+    simulation.submit_as_member(BYZANTINE, Transaction::ReportSeals(vec![(BYZANTINE, 1)]));
+    simulation.wait_for_seal(BYZANTINE)?;
+    assert_eq!(simulation.ledger.view().get_account(BYZANTINE).released, DEPOSIT.into());
+
+    let seal = simulation.ledger.server.contract().accepted_cut().get_entry(BYZANTINE);
+    let update = CutUpdate { entries: Vec::from_iter(seal), batches: Vec::new() };
+    let heads = vec![(BYZANTINE, simulation.get_certified_index(BYZANTINE))];
+    for _ in 0..10 {
+        simulation.send_as_member(BYZANTINE, &endorsers, PeerMessage::Announce(heads.clone()));
+        simulation.run_for(200)?;
+        simulation.send_as_member(BYZANTINE, &endorsers, PeerMessage::CutReply(update.clone()));
+    }
+    let skip = simulation.propose_next_batch(&[], &endorsers)?;
+    assert!(simulation.create_certificate(&skip).is_none());
     Ok(())
 }
