@@ -74,6 +74,7 @@ impl Limits {
     /// while `competitor_count` other members submit whatever they like.
     ///
     /// Members are served least recently served first, so each competitor goes ahead at most once.
+    /// The member's own locks and report, if they overflowed the seal lane before, take a turn each.
     pub fn get_inclusion_bound(&self, competitor_count: usize) -> usize {
         (competitor_count + 1).div_ceil(self.checkpoints_per_block)
     }

@@ -186,8 +186,12 @@ impl Watcher {
         let (members, member_count) = (|| self.committee.members(), self.committee.member_count());
         let payers = members().chain(members()).skip(self.member.index()).take(member_count);
         let delay_blocks = self.compute_tier().min(self.get_parameters().closing_window_blocks / 2);
-        let due = payers.filter_map(move |payer| {
-            let start_height = view.get_account(payer).seal.as_ref()?.start_height;
+        let get_start_height = |payer| Some(view.get_account(payer).seal.as_ref()?.start_height);
+        let mut seals =
+            Vec::from_iter(payers.filter_map(|payer| Some((get_start_height(payer)?, payer))));
+        // Oldest first, or a stream of later seals could displace a lock until its own times out.
+        seals.sort_by_key(|&(start_height, _)| start_height);
+        let due = seals.into_iter().filter_map(move |(start_height, payer)| {
             create_lock_submission(state, view, payer).filter(|submission| {
                 payer == self.member
                     || view.height >= start_height + delay_blocks

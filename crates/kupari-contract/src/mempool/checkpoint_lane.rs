@@ -4,6 +4,7 @@
 //! So members take turns, instead of getting a share of each block's bytes.
 
 use std::collections::VecDeque;
+use std::mem::discriminant;
 
 use kupari_types::ledger::{LedgerView, Transaction};
 use kupari_types::{Committee, CutEntry, Digest, MAX_LOCKED_HEADERS, MemberId};
@@ -26,6 +27,19 @@ struct SenderQueue {
     last_turn: u64,
 }
 
+impl SenderQueue {
+    /// Each kind has its own quota. Byzantine payers decide how many locks an honest member
+    /// submits, so locks must not keep its checkpoints or reports out.
+    fn has_room(&self, transaction: &Transaction) -> bool {
+        let quota = match transaction {
+            Transaction::SubmitCheckpoint { .. } => QUEUED_CHECKPOINTS_PER_MEMBER,
+            _ => 1,
+        };
+        let kinds = self.checkpoints.iter().map(|queued| discriminant(&queued.signed.transaction));
+        kinds.filter(|&kind| kind == discriminant(transaction)).count() < quota
+    }
+}
+
 impl CheckpointLane {
     pub(super) fn new(committee: &Committee) -> Self {
         Self {
@@ -42,7 +56,7 @@ impl CheckpointLane {
         sender: MemberId,
         checkpoint: AuthenticatedTransaction,
     ) -> Result<Option<Digest>, AdmissionError> {
-        if self.senders[sender.index()].checkpoints.len() == QUEUED_CHECKPOINTS_PER_MEMBER {
+        if !self.senders[sender.index()].has_room(&checkpoint.signed.transaction) {
             return Err(AdmissionError::QuotaExceeded);
         }
         let id = checkpoint.id;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_contract::{Limits, MAX_BLOCK_BYTES};
+use kupari_contract::{AdmissionError, Limits, MAX_BLOCK_BYTES};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::api::Outcome;
 use kupari_types::ledger::{AccountStatus, Transaction};
@@ -134,4 +134,17 @@ fn seal_finishes_within_three_blocks_while_99_members_spam() {
     }
     let account = fixture.get_account(payer);
     assert_eq!((&account.seal, account.generation, account.accepted_outflow), (&None, 1, 505));
+}
+
+#[test]
+fn locks_that_overflow_the_seal_lane_leave_room_for_a_checkpoint_and_a_report() {
+    let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 1)]);
+    let results = (1..20).map(|amount| {
+        let locks = create_locks(&[fixture.network.create_batch(&cut, PAYER, &[(PAYEE, amount)])]);
+        fixture.submit_transaction(ENDORSER, locks)
+    });
+    assert_eq!(Vec::from_iter(results).pop(), Some(Err(AdmissionError::QuotaExceeded)));
+    fixture.submit_transaction(ENDORSER, Transaction::ReportSeals(vec![(PAYER, 1)])).unwrap();
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
 }

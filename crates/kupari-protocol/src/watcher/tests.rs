@@ -253,3 +253,31 @@ fn evidence_is_repeated_until_the_slash_shows() {
     assert_eq!(fixture.submission_count, 3);
     assert!(fixture.ledger.view().get_account(PAYER).is_slashed);
 }
+
+/// Sixteen accomplices of the closing payer start two seals in every block, each with a new head.
+#[test]
+fn stream_of_later_seals_does_not_keep_a_lock_from_the_ledger() {
+    let mut fixture = Fixture::new(52, [(1, 0)]);
+    let committee = fixture.network.committee.clone();
+    fixture.send_payment(100);
+    let lock = fixture.network.create_batch(&fixture.state.cut, PAYER, &[(PAYEE, 50)]);
+    fixture.state.lock = Some(Arc::new(lock));
+    fixture.submit_transaction(PAYER, Transaction::CloseAccount);
+    for block_index in 0..45 {
+        let mut reports = Vec::new();
+        for payer in [2, 3].map(|first_id| MemberId(first_id + block_index % 8 * 2)) {
+            if let Some(seal) = fixture.ledger.contract().accepted_cut().get_entry(payer) {
+                fixture.state.cut.merge_entry(&seal);
+            }
+            fixture.network.pay(&mut fixture.state.cut, payer, &[]);
+            let generation = fixture.ledger.view().get_account(payer).generation;
+            fixture.submit_transaction(payer, Transaction::RequestSeal { generation });
+            reports.push((payer, generation + 1));
+        }
+        fixture.run_blocks(1);
+        for member in committee.members() {
+            fixture.submit_transaction(member, Transaction::ReportSeals(reports.clone()));
+        }
+    }
+    assert_eq!(fixture.ledger.view().get_account(PAYER).released, u128::from(DEPOSIT - 150));
+}
