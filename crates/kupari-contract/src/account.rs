@@ -69,7 +69,11 @@ pub(crate) struct Account {
 impl Account {
     /// Rebuilds the account of `view` for a ledger without an accepted cut. The heads and locks
     /// that protected the payees of a closing account are lost, so its window runs again, until
-    /// `closing_height`. So does the latest seal, unless a checkpoint brings its header back.
+    /// `closing_height`.
+    ///
+    /// A chain that was ever sealed is sealed again, because nobody may hold the header of its
+    /// latest seal. The generation is new, so that no report counts whose candidates are lost, and no
+    /// header of a discarded block has the index of the new one.
     pub(crate) fn from_view(view: &AccountView, height: u64, closing_height: u64) -> Self {
         Self {
             matured: Flows {
@@ -86,7 +90,7 @@ impl Account {
             released: view.released,
             bond: view.bond,
             closing_height: view.closing_height.and(Some(closing_height)),
-            generation: view.generation,
+            generation: view.generation + Generation::from(view.generation > 0),
             seal: (view.generation > 0).then(|| Seal::new(height)),
             next_request_height: 0,
             reservation: view.reservation,
@@ -181,19 +185,16 @@ impl Account {
         Some(std::mem::take(&mut self.bond))
     }
 
-    /// Updates a seal that is under way, because the `accepted` head of `member` has advanced.
-    pub(crate) fn handle_new_head(&mut self, accepted: &Cut, member: MemberId, height: u64) {
-        let Some(seal) = &mut self.seal else { return };
+    /// Updates the generation and a seal, because the `accepted` head of `member` has advanced.
+    pub(crate) fn handle_new_head(&mut self, accepted: &Cut, member: MemberId) {
         let index = accepted.get_index(member);
-        seal.handle_new_head(accepted, member);
-        // No branch of the fork can have a hidden certificate any more.
-        self.reservation.take_if(|reservation| reservation.index <= index);
-        if get_generation(index) >= self.generation {
-            // A rebuilt ledger has got back the outcome of the seal that it was repeating.
-            (self.generation, self.seal) = (get_generation(index), None);
-            if self.status == AccountStatus::Closing {
-                self.start_seal(height);
-            }
+        // This is higher only if a restore has discarded a whole seal, whose header a member kept.
+        let min_generation = get_generation(index) + Generation::from(self.seal.is_some());
+        self.generation = self.generation.max(min_generation);
+        if let Some(seal) = &mut self.seal {
+            seal.handle_new_head(accepted, member);
+            // No branch of the fork can have a hidden certificate any more.
+            self.reservation.take_if(|reservation| reservation.index <= index);
         }
     }
 

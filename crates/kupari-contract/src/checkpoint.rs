@@ -18,7 +18,6 @@ pub(crate) fn merge_entries(
     accepted: &mut Cut,
     accounts: &mut [Account],
     entries: &[CutEntry],
-    height: u64,
 ) -> Result<bool, ExecutionError> {
     let is_ahead =
         |entry: &&CutEntry| entry.head.header().index > accepted.get_index(entry.payer());
@@ -50,7 +49,7 @@ pub(crate) fn merge_entries(
         }
     }
     for payer in new_entries.iter().map(|entry| entry.payer()) {
-        accounts[payer.index()].handle_new_head(&merged, payer, height);
+        accounts[payer.index()].handle_new_head(&merged, payer);
     }
     *accepted = merged;
     Ok(true)

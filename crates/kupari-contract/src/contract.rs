@@ -272,7 +272,7 @@ impl Contract {
         let ContractState { accepted, accounts, height, checkpoint_height, .. } = &mut self.state;
         let (committee, verifier) = (&self.committee, &mut self.verifier);
         let has_advanced =
-            checkpoint::merge_entries(committee, verifier, accepted, accounts, entries, *height)?;
+            checkpoint::merge_entries(committee, verifier, accepted, accounts, entries)?;
         if has_advanced {
             *checkpoint_height = *height;
         }
