@@ -4,10 +4,11 @@
 //! delayed retry of a payment that was both accepted and cancelled after the restored copy looks new.
 //!
 //! A few custodians hold keyed fingerprints in memory, and return them whenever a link opens. They
-//! can neither read an id nor make one fail, because they lack the key. They can only omit entries,
-//! and one that keeps running is enough.
+//! cannot read an id, make one fail or change its failure, because they lack the key. They can only
+//! omit entries, and one that keeps running is enough.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::LazyLock;
 
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
@@ -23,6 +24,10 @@ use crate::message::{FailedId, PeerMessage};
 const CUSTODIAN_COUNT: usize = 8;
 /// The number of failed ids that each keeps.
 const CAPACITY: usize = 4_096;
+
+/// Every failure, in the order of their encodings.
+static FAILURES: LazyLock<Vec<Failure>> =
+    LazyLock::new(|| (0..).map_while(|code| decode(&[code]).ok()).collect());
 
 /// The latest [`CAPACITY`] distinct entries.
 #[derive(Default)]
@@ -52,8 +57,8 @@ pub(super) struct FailureBackup {
     held: BTreeMap<MemberId, RecentIds>,
     /// How many of the latter are not sent yet.
     unsent_count: usize,
-    /// By fingerprint, the masked failures that custodians returned.
-    returned: HashMap<u64, u8>,
+    /// What custodians returned.
+    returned: HashSet<FailedId>,
     /// By custodian, how many of those came from it.
     returned_counts: BTreeMap<MemberId, usize>,
 }
@@ -69,17 +74,20 @@ impl FailureBackup {
         (1..=CUSTODIAN_COUNT).contains(&distance)
     }
 
-    /// Returns the fingerprint of `id`, and the mask of its failure.
-    fn hash_id(&self, id: &str) -> (u64, u8) {
+    /// Returns the function from an encoded failure to the entry for `id`. It is linear with secret
+    /// coefficients, so it takes one hash, and one of its values reveals no other.
+    fn hash_id(&self, id: &str) -> impl Fn(u8) -> FailedId + use<> {
         let Digest(bytes) =
             Digest::compute(Domain::MemberSecret, &(self.key, &*normalize_text(id)));
-        (u64::from_le_bytes(std::array::from_fn(|index| bytes[index])), bytes[8])
+        let [offset, factor] = [0, 1].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        move |code| FailedId { fingerprint: factor.wrapping_mul(code.into()).wrapping_add(offset) }
     }
 
     /// Returns how `id` failed, if a custodian remembers that.
     pub fn find_failure(&self, id: &str) -> Option<Failure> {
-        let (fingerprint, mask) = (!self.returned.is_empty()).then(|| self.hash_id(id))?;
-        Some(decode(&[self.returned.get(&fingerprint)? ^ mask]).unwrap_or(Failure::Cancelled))
+        let create_entry = (!self.returned.is_empty()).then(|| self.hash_id(id))?;
+        let mut failures = (0..).zip(&*FAILURES);
+        Some(*failures.find(|&(code, _)| self.returned.contains(&create_entry(code)))?.1)
     }
 
     /// Takes an entry that is committed, so that its failure is final.
@@ -89,9 +97,8 @@ impl FailureBackup {
             HistoryBody::CancelledId(id) => (id.as_str(), Failure::Cancelled),
             _ => return,
         };
-        let (fingerprint, mask) = self.hash_id(id);
-        let masked_failure = encode(&failure)[0] ^ mask;
-        self.held.entry(self.member).or_default().insert(FailedId { fingerprint, masked_failure });
+        let failed_id = self.hash_id(id)(encode(&failure)[0]);
+        self.held.entry(self.member).or_default().insert(failed_id);
         self.unsent_count += 1;
     }
 
@@ -133,9 +140,8 @@ impl FailureBackup {
             ids.into_iter().for_each(|id| held.insert(id));
         } else if owner == self.member && self.is_custodian(peer, owner) {
             let count = self.returned_counts.entry(peer).or_default();
-            for FailedId { fingerprint, masked_failure } in ids {
-                if *count < CAPACITY && !self.returned.contains_key(&fingerprint) {
-                    self.returned.insert(fingerprint, masked_failure);
+            for id in ids {
+                if *count < CAPACITY && self.returned.insert(id) {
                     *count += 1;
                 }
             }
@@ -148,6 +154,8 @@ impl FailureBackup {
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::testing::iter_mutations;
+
     use super::*;
 
     const OWNER: MemberId = MemberId(0);
@@ -170,6 +178,20 @@ mod tests {
     }
 
     #[test]
+    fn custodian_cannot_change_a_failure() {
+        let (mut owner, mut custodian) = (create_backup(0), create_backup(1));
+        let body = HistoryBody::CancelledId("id".to_owned());
+        owner.note_history_entry(&HistoryEntry { time_ms: 0, body });
+        connect_link(&owner, &mut custodian);
+        for bytes in iter_mutations(&encode(&custodian.held[&OWNER].order[0])) {
+            let mut restored = create_backup(0);
+            restored.handle_ids(MemberId(2), OWNER, Vec::from_iter(decode(&bytes))).unwrap();
+            connect_link(&custodian, &mut restored);
+            assert_eq!(restored.find_failure("id"), Some(Failure::Cancelled));
+        }
+    }
+
+    #[test]
     fn latest_failures_return_although_another_custodian_floods() {
         let (mut owner, mut custodian) = (create_backup(0), create_backup(1));
         for index in 0..=CAPACITY {
@@ -179,7 +201,7 @@ mod tests {
         connect_link(&owner, &mut custodian);
         let mut restored = create_backup(0);
         for fingerprint in 0..2 * CAPACITY as u64 {
-            let ids = vec![FailedId { fingerprint, masked_failure: 0 }];
+            let ids = vec![FailedId { fingerprint }];
             restored.handle_ids(MemberId(2), OWNER, ids.clone()).unwrap();
             restored.handle_ids(MemberId(9), OWNER, ids).unwrap_err();
         }

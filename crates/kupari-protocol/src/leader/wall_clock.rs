@@ -99,7 +99,13 @@ impl WallClock {
     /// Returns the time for records and answers. In doubt it is the later one, because a payment's
     /// default expiry counts from it.
     pub fn get_timestamp_ms(&self, now: Time) -> u64 {
-        let latest_ms = self.get_bounds(now).latest_ms;
+        let latest_ms = match self.median_origins {
+            // Half the samples may be Byzantine, and only the ledger would bound their upper median.
+            Some([low_origin_ms, _]) if !self.ledger.is_set() => {
+                now.unix_ms.max(low_origin_ms.saturating_add(now.monotonic_ms))
+            }
+            _ => self.get_bounds(now).latest_ms,
+        };
         if now.unix_ms.abs_diff(latest_ms) <= TIMESTAMP_TOLERANCE_MS {
             now.unix_ms
         } else {
@@ -141,6 +147,17 @@ mod tests {
                 assert!((TRUE_MS..TRUE_MS + 2_000).contains(&bounds.latest_ms), "{bounds:?}");
                 assert!(bounds.earliest_ms.abs_diff(TRUE_MS) <= DELIVERY_MS, "{bounds:?}");
             }
+        }
+    }
+
+    #[test]
+    fn one_byzantine_peer_moves_no_timestamp_while_the_ledger_is_down() {
+        for wrong_ms in [1, u64::MAX] {
+            let mut clock = WallClock::new(&TestNetwork::new(4, 0).committee, 0);
+            let now = Time { monotonic_ms: 7, unix_ms: TRUE_MS };
+            clock.handle_peer_time(now, MemberId(1), wrong_ms);
+            clock.handle_peer_time(now, MemberId(2), TRUE_MS);
+            assert_eq!(clock.get_timestamp_ms(now), TRUE_MS);
         }
     }
 

@@ -48,8 +48,6 @@ pub struct ReceiptGap {
 /// A payment that will never be paid, in a form that only its payer can recognize.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct FailedId {
-    /// A keyed hash of the id.
+    /// A keyed hash of the id and its [`Failure`](crate::api::Failure).
     pub fingerprint: u64,
-    /// The encoded [`Failure`](crate::api::Failure), XORed with another byte of that hash.
-    pub masked_failure: u8,
 }
