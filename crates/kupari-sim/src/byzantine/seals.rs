@@ -38,7 +38,9 @@ impl Simulation {
         if header.session.is_none() || self.rng.random_bool(0.25) {
             header = tip.create_skip_header(self.rng.random_range(0..8), self.rng.random());
         } else if self.rng.random_bool(0.8) {
-            payments = PaymentList::new([(self.choose_member(), AMOUNT_UNIT)]);
+            let payee = Some(self.choose_member()).filter(|&payee| payee != payer);
+            payments =
+                PaymentList::new([(payee.unwrap_or(self.committee.ledger_payee()), AMOUNT_UNIT)]);
             header = tip.create_payment_header(&payments, Digest::default()).expect("valid totals");
         }
         let height = self.ledger.view().height;

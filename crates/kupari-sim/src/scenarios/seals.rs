@@ -162,6 +162,8 @@ fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() -> Outcome
     let [payment, skip] = simulation.forget_payment()?;
     simulation.collect_shares(&payment, &list_members([2, 3, 4]))?;
     simulation.collect_shares(&skip, &list_members([5, 6]))?;
+    // Real blocks make a seal outlast the lifetime of an unverified remittance.
+    simulation.run_for(30_000)?;
     simulation.network.filter = None;
     simulation.pay_and_wait(PAYER, MemberId(3))?;
     assert!(simulation.checker.chains.is_certified(payment.header()));
@@ -192,8 +194,10 @@ fn forgotten_payment_that_a_seal_executes_instead_of_a_certified_skip_is_paid_on
         PeerMessage::Certificate { certificate, time_ms: 0 },
     );
     simulation.run_for(10_000)?;
-    // The client retries its payment all the while, and the payer must not take it as new yet.
-    assert!(!simulation.capture_batch(false)?.header().has_payments());
+    // The forgotten payment is not void yet, so the payer cannot tell which ids are new.
+    let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
+    simulation.run_for(5_000)?;
+    assert_eq!(simulation.groups[PAYER.index()].client.payments[index].status, None);
     simulation.submit_as_member(PAYER, Transaction::RequestSeal { generation: 0 });
     for _ in 0..20 {
         simulation.submit_locks(BYZANTINE, vec![payment.clone()]);
@@ -224,6 +228,31 @@ fn hidden_certificate_of_the_third_header_in_a_window_is_paid() -> Outcome {
         simulation.wait_for_settled_balance(PAYEE, DEPOSIT + 700)?;
         simulation.finish()?;
     }
+    Ok(())
+}
+
+/// The inflow needs a checkpoint, for which the honest members' turns come a block later.
+#[test]
+fn no_member_reports_before_the_ledger_has_the_inflow_that_funds_its_lock() -> Outcome {
+    let mut config = create_config(4, 1);
+    (config.tuning.finish_delay_ms, config.parameters.settlement_interval_ms) =
+        (10_000_000, 1 << 50);
+    let mut simulation = start_network(config)?;
+    simulation.certify_publicly(&[])?;
+    let amount = DEPOSIT + simulation.pay_and_wait(PAYER, BYZANTINE)?;
+    simulation.lock_window(&[(PAYEE, amount)], &list_members([1, 3]))?;
+    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
+    simulation.wait_for_settled_balance(PAYEE, DEPOSIT + amount)
+}
+
+#[test]
+fn member_that_sees_a_seal_completes_no_certificate() -> Outcome {
+    let mut simulation = start_members(4)?;
+    let [batch, _] = simulation.create_double_spend();
+    simulation.crash_member(MemberId(3));
+    simulation.submit_as_member(BYZANTINE, Transaction::RequestSeal { generation: 0 });
+    simulation.run_for(5_000)?;
+    assert!(!simulation.try_certificate(&batch, &[1, 2])?);
     Ok(())
 }
 

@@ -97,6 +97,10 @@ impl EarlyRemittances {
     pub fn advance(&mut self, context: &mut Context) -> u64 {
         let mut deadline_ms = u64::MAX;
         self.entries.retain(|&(payer, index), entry| {
+            // A seal may execute a locked batch minutes later, and its payer may have lost the ids.
+            if context.state().get_lock(payer).is_some_and(|lock| lock.header().index == index) {
+                entry.received_ms = context.now_ms();
+            }
             let expires_at_ms = entry.received_ms + LIFETIME_MS;
             if expires_at_ms <= context.now_ms() {
                 self.memory_bytes -= entry.memory_bytes;
