@@ -153,12 +153,11 @@ pub(super) fn record_advance(
     batches: Vec<(Arc<Batch>, Arc<Head>)>,
 ) {
     context.merged_payers.extend(entries.iter().map(CutEntry::payer));
-    let executed: Vec<_> =
+    let mut applied: Vec<_> =
         entries.iter().filter_map(|entry| find_executed_lock(context, &entry.head)).collect();
     context.record(Record::Advance { entries, batches: batches.clone() });
-    queue_incoming(context, &executed);
-    let applied = batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head });
-    publish_applied(context, applied.collect());
+    applied.extend(batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head }));
+    publish_applied(context, applied);
 }
 
 /// Returns the lock that `head` has executed, if it is a seal.
@@ -171,7 +170,8 @@ fn find_executed_lock(context: &Context, head: &Head) -> Option<AppliedBatch> {
 /// Hands batches that were just applied, in this order, to the feed and to the recent batches.
 fn publish_applied(context: &mut Context, batches: Vec<AppliedBatch>) {
     queue_incoming(context, &batches);
-    for applied in batches {
+    // Peers take a batch that the ledger has executed only through its seal.
+    for applied in batches.into_iter().filter(|applied| !applied.head.is_from_ledger()) {
         context.recent.push(applied);
     }
 }
@@ -192,4 +192,31 @@ fn queue_incoming(context: &mut Context, batches: &[AppliedBatch]) {
         }
     }
     context.incoming_batches[first_incoming..].reverse();
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn executed_lock_keeps_its_total_when_later_batches_arrive_with_its_seal() {
+        let (network, payer) = (TestNetwork::new(4, 100), MemberId(1));
+        let mut context = Context::from_test_network(&network);
+        let (mut cut, payee) = (context.state().cut().clone(), context.member);
+        network.pay(&mut cut, payer, &[]);
+        apply_certified(&mut context, Vec::from_iter(cut.get_entry(payer)), Vec::new()).unwrap();
+        context.record(Record::create_lock([network.pay(&mut cut, payer, &[(payee, 5)]).into()]));
+        let header = cut.get_tip(payer).create_seal_header(1, 0);
+        let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
+        let seal = CutEntry { head, totals: cut.get_totals(payer).clone().into() };
+        cut.merge_entry(&seal);
+        let batches = [&[][..], &[(payee, 7)]].map(|payments| {
+            (network.pay(&mut cut, payer, payments).into(), cut.get_head(payer).unwrap().clone())
+        });
+        apply_certified(&mut context, vec![seal], batches.into()).unwrap();
+        let totals = context.incoming_batches.iter().map(|incoming| incoming.total_before);
+        assert_eq!(Vec::from_iter(totals), [0, 5]);
+    }
 }
