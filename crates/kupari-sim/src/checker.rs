@@ -42,8 +42,8 @@ pub(crate) struct Checker {
     pub chains: Chains,
     /// By the message that endorsers sign.
     proposals: HashMap<Digest, Proposal>,
-    /// By payer and parent: the endorsers of each header.
-    endorsements: HashMap<(MemberId, Digest), Vec<(Digest, MemberSet)>>,
+    /// By payer and index: the endorsers of each header.
+    endorsements: HashMap<(MemberId, u64), Vec<(Digest, MemberSet)>>,
     /// By honest payer: the headers that it signed.
     signed_headers: Vec<Vec<Header>>,
     /// By member and offset: the checksum of the history there.
@@ -111,11 +111,12 @@ impl Checker {
             violation!(NodeContract, "member {endorser} endorsed a bundle that nobody sent")
         })?;
         for (Header { payer, index, previous, .. }, digest) in &proposal.headers {
-            let conflicts = self.endorsements.entry((*payer, *previous)).or_default();
-            if conflicts
-                .iter()
-                .any(|(other, endorsers)| other != digest && endorsers.contains(endorser))
-            {
+            let conflicts = self.endorsements.entry((*payer, *index)).or_default();
+            if conflicts.iter().any(|(other, endorsers)| {
+                other != digest
+                    && endorsers.contains(endorser)
+                    && !self.chains.has_void_parent_other_than(other, previous)
+            }) {
                 require!(
                     self.unrecovered.contains_key(&endorser),
                     ConflictingEndorsements,

@@ -139,6 +139,28 @@ fn fork_or_decoy_in_the_last_block_does_not_replace_the_lock() {
 }
 
 #[test]
+fn valid_fork_in_the_last_block_does_not_lower_the_reserve() {
+    for is_report_early in [false, true] {
+        let mut scenario = Scenario::new(1, 500);
+        let checkpoint = scenario.fixture.create_checkpoint(&scenario.public);
+        scenario.fixture.assert_applied(PAYER, checkpoint);
+        if is_report_early {
+            scenario.queue_honest_report();
+        }
+        scenario.wait_for_last_block();
+        for amount in [1, 2] {
+            let Scenario { fixture, public, .. } = &mut scenario;
+            let fork = fixture.network.create_batch(public, PAYER, &[(ACCOMPLICE, amount)]);
+            fixture.submit_transaction(PAYER, create_locks(&[fork])).unwrap();
+        }
+        scenario.queue_honest_report();
+        scenario.fixture.produce_block();
+        assert!(scenario.fixture.get_account(PAYER).is_slashed);
+        scenario.assert_payee_is_paid(600, 401);
+    }
+}
+
+#[test]
 fn huge_unfunded_header_holds_back_no_funds() {
     let mut scenario = Scenario::new(1, 500);
     scenario.queue_honest_report();

@@ -133,6 +133,14 @@ impl Chains {
         Ok(())
     }
 
+    /// Returns whether the parent of the header with `digest` is not `parent`, and conflicts with a
+    /// certificate. An honest member may then endorse the child of `parent` at the same index.
+    pub(super) fn has_void_parent_other_than(&self, digest: &Digest, parent: &Digest) -> bool {
+        let Header { payer, previous, .. } = *self.batches[digest][0].header();
+        let (root, uncertified) = self.list_uncertified(previous);
+        previous != *parent && !uncertified.is_empty() && root != *self.cut.get_head_digest(payer)
+    }
+
     /// Returns the latest certified ancestor of `tip`, and the chain from its child up to `tip`.
     fn list_uncertified(&self, mut tip: Digest) -> (Digest, Vec<Digest>) {
         let mut digests = Vec::new();

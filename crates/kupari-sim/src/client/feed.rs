@@ -200,10 +200,15 @@ impl Simulation {
                 let omitted = std::mem::take(&mut received.omitted);
                 received.undetailed.extend(&omitted);
                 let sequences = range.first_sequence..=range.last_sequence;
+                let is_complete = omitted.iter().all(|(sequence, _)| sequences.contains(sequence));
+                // A payer that omits a receipt and then stops early looks like an honest one that
+                // only stops, so the range can follow the omitted payment.
+                let has_valid_bounds = match is_payer_honest {
+                    true => is_complete && is_in_order,
+                    false => is_complete || is_in_order && !sequences.is_empty(),
+                };
                 require!(
-                    (!is_payer_honest
-                        || is_in_order
-                            && omitted.iter().all(|(sequence, _)| sequences.contains(sequence)))
+                    has_valid_bounds
                         && omitted.iter().map(|(_, amount)| amount).sum::<u64>() == range.amount,
                     Feed,
                     "member {member} reported {range:?} for {omitted:?}"
