@@ -22,12 +22,11 @@ pub(crate) enum Validation {
     Known,
     /// Decide later: the member lacks a certificate, a ledger block or the funds that it needs.
     Behind,
-    /// Refuse: the payer signed this other header at the same index.
+    /// Refuse: the payer signed this other header at the same index or sequence number. Without that
+    /// evidence the aggregator would keep the batch in its bundles, and they would all fail.
     Conflict(Box<SignedHeader>),
     /// Refuse: the head is at or past its index, and the member's record does not confirm it.
     Stale,
-    /// Refuse: the member has endorsed another payment at one of its sequence numbers.
-    ReusedSequence,
     /// Refuse: a seal of its generation has started, or the account is closed.
     Sealed,
     /// No honest member would forward it.
@@ -83,7 +82,7 @@ impl<'a> Voter<'a> {
                 Validation::Invalid => return Err(Refusal::InvalidBatch),
                 Validation::Conflict(other) => objections.push((index, Some(*other))),
                 _ if self.abstains_on(batch.header().payer) => objections.push((index, None)),
-                Validation::Stale | Validation::ReusedSequence | Validation::Sealed => {
+                Validation::Stale | Validation::Sealed => {
                     objections.push((index, None));
                 }
                 Validation::Behind => is_behind = true,
@@ -169,8 +168,8 @@ impl<'a> Voter<'a> {
             Validation::Behind
         } else if lock.is_some() {
             Validation::Known
-        } else if header.has_payments() && header.first_sequence < chain.next_sequence {
-            Validation::ReusedSequence
+        } else if let Some(other) = chain.voided.first().filter(|_| header.has_payments()) {
+            Validation::Conflict(Box::new(other.clone()))
         } else {
             Validation::Fresh
         }

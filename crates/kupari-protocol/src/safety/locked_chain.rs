@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::{Batch, Digest, SignedHeader};
+use kupari_types::{Batch, Digest, Header, SignedHeader};
 
 /// The one chain above a payer's head along which the member endorses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -18,8 +18,9 @@ pub(crate) struct LockedChain {
     /// one. Above it and up to the head, endorsing the certified header is consistent with
     /// everything that the member has signed.
     pub floor: u64,
-    /// The member may have endorsed a payment of a session at any lower sequence number.
-    pub next_sequence: u64,
+    /// The released locks with payments at sequence numbers that the head has not used up. No other
+    /// payment is locked until it has, so they are at most one window.
+    pub voided: Vec<SignedHeader>,
     /// A lock that a merge moved past before it could be compared with the certified header.
     pub overtaken: Option<Box<SignedHeader>>,
 }
@@ -29,9 +30,6 @@ impl LockedChain {
     pub fn push(&mut self, batch: Arc<Batch>) {
         if let Some(last) = self.batches.last() {
             assert_eq!(batch.header().previous, *last.digest(), "a lock is never replaced");
-        }
-        if batch.header().has_payments() && !batch.header().is_version_1() {
-            self.next_sequence = self.next_sequence.max(batch.header().next_sequence());
         }
         self.batches.push(batch);
     }
@@ -43,9 +41,15 @@ impl LockedChain {
     }
 
     /// Removes and returns the locks that a new head decides. Its descendants stay locked.
-    pub fn release(&mut self, head_index: u64, head_digest: &Digest) -> Vec<Arc<Batch>> {
+    pub fn release(&mut self, head: &Header, head_digest: &Digest) -> Vec<Arc<Batch>> {
+        let is_reusable = |header: &Header| {
+            header.has_payments()
+                && !header.is_version_1()
+                && header.next_sequence() > head.next_sequence()
+        };
+        self.voided.retain(|signed| is_reusable(&signed.header));
         if self.contested_by.take().is_some() {
-            self.floor = self.floor.max(head_index);
+            self.floor = self.floor.max(head.index);
         }
         if let Some(certified_count) = self.find_prefix(head_digest).map(<[_]>::len) {
             return self.batches.drain(..certified_count).collect();
@@ -53,7 +57,10 @@ impl LockedChain {
         let released = std::mem::take(&mut self.batches);
         for batch in &released {
             self.floor = self.floor.max(batch.header().index);
-            if batch.header().index < head_index && batch.header().has_payments() {
+            if is_reusable(batch.header()) {
+                self.voided.push(batch.signed().clone());
+            }
+            if batch.header().index < head.index && batch.header().has_payments() {
                 self.overtaken.get_or_insert_with(|| Box::new(batch.signed().clone()));
             }
         }

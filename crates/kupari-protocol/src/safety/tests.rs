@@ -85,7 +85,7 @@ impl Fixture {
 
     fn certify(&mut self, batch: &Batch) {
         self.cut.apply_batch(batch, self.network.certify(batch, &[PAYER]));
-        self.chain_mut().release(batch.header().index, batch.digest());
+        self.chain_mut().release(batch.header(), batch.digest());
     }
 
     fn start_seal(&mut self) {
@@ -178,11 +178,17 @@ fn header_that_names_an_unseen_block_waits() {
 
 #[test]
 fn sequence_number_of_a_released_lock_is_not_endorsed_again() {
-    for (skipped_count, expected) in [(1, create_objection(None)), (2, Ok(()))] {
+    for (skipped_count, conflict_index) in [(0, 0), (1, 0), (2, 1), (3, 2)] {
         let mut fixture = Fixture::new();
         let skip = fixture.create_skip(skipped_count);
-        fixture.endorse(&fixture.create_payments(&[1, 1])).unwrap();
+        let locks = [&[1, 1][..], &[1]].map(|amounts| {
+            let lock = fixture.create_payments(amounts);
+            fixture.endorse(&lock).unwrap();
+            lock
+        });
         fixture.certify(&skip);
+        let expected =
+            locks.get(conflict_index).map_or(Ok(()), |lock| create_objection(Some(lock)));
         assert_eq!(fixture.endorse(&fixture.create_payments(&[1])), expected);
     }
 }

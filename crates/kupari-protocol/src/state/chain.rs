@@ -63,7 +63,7 @@ impl MemberState {
     fn release_locks(&mut self, head: &Head, was_abstaining: bool) {
         let (header, digest) = (head.header(), *self.cut.get_head_digest(head.header().payer));
         let chain = &mut self.locks[header.payer.index()];
-        let released = chain.release(header.index, &digest);
+        let released = chain.release(header, &digest);
         if header.is_version_1() {
             // It ends no abstention, and its endorsers may have recovered their locks from peers.
         } else if was_abstaining {

@@ -308,24 +308,43 @@ fn payer_that_never_ends_an_abstention_delays_nobody_else() -> Outcome {
         simulation.wait_for_votes(member)?;
     }
     simulation.run_for(15_000)?;
-    let ([batch, _], payers) = (simulation.create_double_spend(), list_members(3..=6));
-    for round in 0..5 {
-        for step in 0..100 {
-            simulation.send_as_member(
-                BYZANTINE,
-                &list_members(1..=6),
-                PeerMessage::Submit(batch.clone()),
-            );
-            if step == 50 {
-                simulation.submit_payment_from_each(&payers);
+    let [batch, _] = simulation.create_double_spend();
+    simulation.assert_payments_pass_batch(&batch)
+}
+
+/// Two members have endorsed another payment at the sequence number of the Byzantine payer's batch.
+#[test]
+fn payer_that_reuses_a_sequence_number_delays_nobody_else() -> Outcome {
+    let mut simulation = start_members(7)?;
+    simulation.lock_window(&[(PAYEE, 1), (PAYEE, 2), (PAYEE, 3)], &list_members([1, 2]))?;
+    simulation.certify_publicly(&[])?;
+    simulation.run_for(15_000)?;
+    let [batch, _] = simulation.create_double_spend();
+    simulation.assert_payments_pass_batch(&batch)
+}
+
+impl Simulation {
+    /// Asserts that payments take under a second while every member keeps receiving `batch`.
+    fn assert_payments_pass_batch(&mut self, batch: &Arc<Batch>) -> Outcome {
+        let payers = list_members(3..=6);
+        for round in 0..5 {
+            for step in 0..100 {
+                self.send_as_member(
+                    BYZANTINE,
+                    &list_members(1..=6),
+                    PeerMessage::Submit(batch.clone()),
+                );
+                if step == 50 {
+                    self.submit_payment_from_each(&payers);
+                }
+                self.run_for(20)?;
             }
-            simulation.run_for(20)?;
+            for &payer in &payers {
+                assert_eq!(self.checker.chains.get_payments(payer).len(), round + 1);
+            }
         }
-        for &payer in &payers {
-            assert_eq!(simulation.checker.chains.get_payments(payer).len(), round + 1);
-        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// The payer closes during a seal that it requested. It passes the ledger's header to members whose
