@@ -72,6 +72,22 @@ impl fmt::Display for Action {
     }
 }
 
+/// Returns whether the killed `node` has two siblings, or one that soon goes on without it.
+async fn is_disk_redundant(devnet: &Devnet, node: NodeId) -> bool {
+    let [first, second] = devnet.list_member_nodes(node.member)[..] else { return true };
+    let sibling = devnet.create_node_client(if node == first { second } else { first });
+    let takeover = async {
+        while let Some(status) = sibling.get_status().await.ok().and_then(|status| status.node) {
+            if status.single_node || !status.vouched {
+                return status.single_node;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        false
+    };
+    tokio::time::timeout(Duration::from_secs(2), takeover).await.unwrap_or(false)
+}
+
 impl Action {
     /// Applies the action to `devnet`. It does not wait for restarted nodes to become ready.
     pub async fn apply(&self, devnet: &Devnet) -> anyhow::Result<()> {
@@ -82,18 +98,16 @@ impl Action {
             Self::Resume { nodes } => devnet.resume(&devnet.resolve_targets(nodes)?),
             Self::Wipe { nodes } => devnet.wipe(&devnet.resolve_targets(nodes)?),
             Self::WipeRedundant { nodes } => {
-                // A killed process writes nothing alone under a takeover that lands later.
-                let mut nodes = devnet.resolve_targets(nodes)?;
+                let nodes = devnet.resolve_targets(nodes)?;
                 devnet.kill(&nodes)?;
-                let view = devnet.ledger().get_view().await?;
-                let is_sole_writer = |node: &mut NodeId| {
-                    let sole_writer = view.accounts[usize::from(node.member)].node_set.sole_writer;
-                    sole_writer.is_some_and(|sole_writer| sole_writer.replica == node.replica)
-                };
-                for node in nodes.extract_if(.., is_sole_writer) {
-                    tracing::info!(%node, "keeping the disk of a node that writes alone");
+                for node in nodes {
+                    if is_disk_redundant(devnet, node).await {
+                        devnet.wipe(&[node])?;
+                    } else {
+                        tracing::info!(%node, "keeping the disk of a node that may have written alone");
+                    }
                 }
-                devnet.wipe(&nodes)
+                Ok(())
             }
             Self::Partition { sides } => devnet.partition(sides),
             Self::Heal => devnet.heal(),

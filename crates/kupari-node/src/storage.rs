@@ -16,6 +16,7 @@ mod restore_marker;
 #[cfg(test)]
 mod tests;
 mod verification;
+mod witness_file;
 
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
@@ -37,6 +38,7 @@ pub use lag_flag::LagFlag;
 use log::LogScan;
 pub use log::{LogQueue, LogWriter};
 pub use verification::{BackupSummary, check_directory_owner, verify_directory};
+pub use witness_file::{read_witness_table, write_witness_table};
 
 /// The node that a data directory belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

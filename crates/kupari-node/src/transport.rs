@@ -34,7 +34,7 @@ mod tests;
 mod tls;
 mod writer;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
@@ -220,6 +220,11 @@ impl Transport {
     /// Returns each sibling of which a second process has recently tried to connect, and from where.
     pub fn list_duplicate_siblings(&self) -> Vec<(ReplicaId, IpAddr)> {
         self.connector.handshaker.lock_policy().identities.list_duplicate_siblings()
+    }
+
+    /// Returns the siblings at whose addresses nothing has listened since the last call.
+    pub fn take_stopped_siblings(&mut self) -> BTreeSet<ReplicaId> {
+        std::mem::take(&mut self.connector.handshaker.lock_policy().stopped_siblings)
     }
 
     /// Queues a small message for each connected node of `member`, whether or not it leads.

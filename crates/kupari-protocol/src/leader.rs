@@ -326,6 +326,7 @@ impl Leader {
         replica: &Replica,
         committed: &mut Committed<'_>,
     ) -> io::Result<bool> {
+        self.clients.held_answers.is_sole_writer = replica.is_sole_writer();
         let context = &mut self.context;
         let actions = context.gate.release(&context.committee, replica, committed.applied_index);
         let has_actions = !actions.is_empty();

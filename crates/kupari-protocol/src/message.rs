@@ -5,6 +5,7 @@
 
 mod bundle;
 mod catch_up;
+mod failover;
 mod links;
 mod receipts;
 mod recovery;
@@ -26,6 +27,7 @@ pub use self::links::*;
 pub use self::receipts::*;
 pub use self::recovery::*;
 pub use self::relay::*;
+pub use failover::{FailoverMessage, Register, SignedRequest, WitnessMessage};
 
 /// The largest encoded [`PeerMessage`]: a full cut of 1,024 members plus the recent batches.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 16 << 20;
@@ -139,4 +141,6 @@ pub enum PeerMessage {
         /// Oldest first.
         ids: Vec<FailedId>,
     },
+    /// Goes to every connected node of the recipient, whether or not it leads.
+    Failover(Box<FailoverMessage>),
 }

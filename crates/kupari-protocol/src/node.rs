@@ -1,6 +1,7 @@
 //! One node of a member: replication, the committed state and, while it leads, the member's roles.
 
 mod committed;
+mod failover;
 mod forwarder;
 mod ledger;
 mod transfer;
@@ -21,9 +22,10 @@ use transfer::PageRequest;
 
 use crate::Tuning;
 use crate::api::{Request, RequestError};
+use crate::failover::{UplinkMonitor, Witness, WitnessCaller};
 use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::{Committed, IdRegistry, Leader, LeaderOptions, LedgerClock};
-use crate::message::Bundle;
+use crate::message::{Bundle, PeerMessage};
 use crate::node_io::{Effect, Input, Origin, SiblingMessage};
 use crate::state::{HistorySink, MemberState};
 use crate::watcher::{SettlementStall, SettlementStatus, Watcher};
@@ -93,6 +95,10 @@ pub struct Node<H> {
     /// The log size at which the next snapshot is taken.
     snapshot_threshold: usize,
     leader: Option<Leader>,
+    is_standby: bool,
+    witness: Witness,
+    witness_caller: WitnessCaller,
+    uplink: UplinkMonitor,
     forwarder: Forwarder,
     watcher: Watcher,
     /// While there is no leader, the last index of the log and the state after it, for the watcher.
@@ -132,9 +138,14 @@ impl<H: HistoryStore> Node<H> {
             seed: rng.random(),
             timeouts: options.tuning.replication.clone(),
         };
+        let siblings = options.replicas.iter().copied().filter(|&other| other != options.replica);
         let mut node = Self {
             applied_index: stored.get_snapshot_index(),
             replica: Replica::new(config, stored, now),
+            is_standby: false,
+            witness: Witness::new(rng.random(), siblings.collect()),
+            witness_caller: WitnessCaller::new(committee.clone(), options.member, signer.clone()),
+            uplink: UplinkMonitor::default(),
             forwarder: Forwarder::new(rng.random()),
             watcher: Watcher::new(committee.clone(), options.member, options.replica),
             leaderless_state: None,
@@ -174,16 +185,23 @@ impl<H: HistoryStore> Node<H> {
         let (own_id, member_count) = (self.options.member, self.committee.member_count());
         let is_peer = |member: MemberId| member != own_id && member.index() < member_count;
         match input {
+            Input::PeerMessage { from, message: PeerMessage::Failover(message) }
+                if is_peer(from) =>
+            {
+                self.handle_failover_message(from, *message);
+            }
             Input::PeerMessage { from, message } => {
                 if let Some(leader) = self.leader.as_mut().filter(|_| is_peer(from)) {
                     leader.handle_peer_message(from, message);
                 }
             }
             Input::PeerLink { member, is_connected } => {
-                if let Some(leader) = self.leader.as_mut().filter(|_| is_peer(member)) {
-                    leader.handle_peer_link(member, is_connected);
+                if is_peer(member) {
+                    self.handle_peer_link(member, is_connected);
                 }
             }
+            Input::SiblingStopped(replica) => self.replica.note_stopped_sibling(replica),
+            Input::WitnessTableStored => self.witness.handle_table_stored(),
             Input::RoundTrips(mut round_trips_ms) => {
                 round_trips_ms.retain(|&(member, _)| is_peer(member));
                 if let Some(leader) = &mut self.leader {
@@ -195,6 +213,7 @@ impl<H: HistoryStore> Node<H> {
             }
             Input::SiblingLink { replica, is_connected } => {
                 self.replica.handle_link(now, replica, is_connected);
+                self.witness.handle_sibling_link();
             }
             Input::Request { id, request } => self.handle_request(Origin::Local(id), request)?,
             Input::LedgerUpdate(update) => self.handle_ledger_update(update),
@@ -244,6 +263,8 @@ impl<H: HistoryStore> Node<H> {
             self.replica.advance(now);
             self.update_leadership()?;
         }
+        self.advance_failover();
+        self.update_leadership()?;
         self.watch_ledger()?;
         self.take_snapshot_if_due();
         self.advance_transfer(now.monotonic_ms);
@@ -264,6 +285,9 @@ impl<H: HistoryStore> Node<H> {
         let deadlines = [
             self.replica.get_deadline_ms(),
             self.forwarder.get_deadline_ms(),
+            self.witness.get_deadline_ms(),
+            self.witness_caller.get_deadline_ms(),
+            self.uplink.get_deadline_ms(),
             self.ledger_view.as_ref().map_or(u64::MAX, |_| self.watcher.get_deadline_ms()),
             self.leader.as_ref().map_or(u64::MAX, Leader::get_deadline_ms),
             self.page_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
@@ -283,7 +307,7 @@ impl<H: HistoryStore> Node<H> {
             is_leading: self.leader.is_some(),
             leader: self.replica.get_leader(),
             banned_members: self.leader.iter().flat_map(Leader::iter_banned_members).collect(),
-            replication: self.replica.get_status(),
+            replication: self.get_replication_status(),
             applied_index: self.applied_index,
             last_index: self.replica.get_last_index(),
             history_bytes: self.history_end.offset,
@@ -339,7 +363,7 @@ impl<H: HistoryStore> Node<H> {
     fn handle_sibling_message(&mut self, from: ReplicaId, message: SiblingMessage) -> Result {
         match message {
             SiblingMessage::Replication(message) => {
-                self.replica.handle_message(self.now, from, message)
+                self.replica.handle_message(self.now, from, *message)
             }
             SiblingMessage::Request { token, request } => {
                 self.handle_request(Origin::Sibling(from, token), request)?;
@@ -352,6 +376,9 @@ impl<H: HistoryStore> Node<H> {
             }
             SiblingMessage::HistoryPage { nonce, entries, install } => {
                 self.handle_history_page(nonce, entries, install)?;
+            }
+            SiblingMessage::Witness(message) => {
+                self.witness.handle_sibling_message(from, *message, &mut self.effects);
             }
             SiblingMessage::HistoryDiverged { nonce } => self.handle_history_diverged(nonce)?,
         }
@@ -367,7 +394,8 @@ impl<H: HistoryStore> Node<H> {
                 self.forwarder.forward(self.now.monotonic_ms, leader, id, request)
             }
             _ => {
-                let reason = self.replica.get_status().waiting_on;
+                self.replica.note_demand();
+                let reason = self.get_replication_status().waiting_on;
                 let error =
                     reason.map_or_else(RequestError::create_leader_change, RequestError::NotReady);
                 origin.create_response(Err(error))
@@ -380,17 +408,23 @@ impl<H: HistoryStore> Node<H> {
     /// Creates or drops the leader's roles to match the replica. Uncommitted changes exist only in
     /// the leader's working state, so dropping it is all that undoing them takes.
     fn update_leadership(&mut self) -> Result {
+        if self.forwarder.has_open_calls() {
+            self.replica.note_demand();
+        }
         self.forwarder.set_leader(self.replica.get_leader(), &mut self.effects);
+        // The links stay open while the node changes between leading and standing by.
+        self.set_standby(self.is_standby || self.replica.is_standby());
         let term = self.replica.get_leading_term();
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term()) != term) {
             tracing::info!("stopped leading");
             self.effects.extend(leader.resign());
             self.effects.push_back(Effect::SetLeading(false));
         }
-        match term {
-            Some(term) if self.leader.is_none() => self.begin_leading(term),
-            _ => Ok(()),
+        if let Some(term) = term.filter(|_| self.leader.is_none()) {
+            self.begin_leading(term)?;
         }
+        self.set_standby(self.replica.is_standby());
+        Ok(())
     }
 
     fn begin_leading(&mut self, term: Term) -> Result {
@@ -414,6 +448,7 @@ impl<H: HistoryStore> Node<H> {
             let update = LedgerUpdate { view: view.clone(), entries: Vec::new() };
             leader.handle_ledger_update(&update, &self.ledger_clock);
         }
+        self.uplink.connected.iter().for_each(|&member| leader.handle_peer_link(member, true));
         self.effects.push_back(Effect::SetLeading(true));
         Ok(())
     }
@@ -428,8 +463,12 @@ impl<H: HistoryStore> Node<H> {
                     self.write_count += 1;
                     Effect::Write(write)
                 }
-                Output::Reconfigure(node_set) => {
-                    Effect::SubmitTransaction(Transaction::Reconfigure { node_set })
+                Output::SwapWriterRecord { expected, record } => {
+                    Effect::SubmitTransaction(Transaction::SwapWriterRecord { expected, record })
+                }
+                Output::Handover { successor, impairment } => {
+                    tracing::warn!(successor, "handing over, because this node {impairment}");
+                    continue;
                 }
             });
         }

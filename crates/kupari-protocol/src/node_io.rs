@@ -8,10 +8,11 @@ use kupari_types::MemberId;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList, Transaction};
 
+use crate::WitnessTable;
 use crate::api::{Request, RequestError, RequestId, Response};
 use crate::history::{HistoryEntry, HistoryPosition};
 use crate::leader::{CheckedPage, PageCheck};
-use crate::message::PeerMessage;
+use crate::message::{PeerMessage, WitnessMessage};
 use crate::watcher::LedgerLinkEvent;
 
 /// Something that happened outside the node.
@@ -28,6 +29,8 @@ pub enum Input {
     SiblingMessage { from: ReplicaId, message: SiblingMessage },
     /// The link to another node of this member closed or opened.
     SiblingLink { replica: ReplicaId, is_connected: bool },
+    /// Another node of this member refused a connection, so its process has probably ended.
+    SiblingStopped(ReplicaId),
     /// A client's call.
     Request { id: RequestId, request: Request },
     /// A ledger block that this process fetched, and whose signature it verified.
@@ -40,6 +43,8 @@ pub enum Input {
     WritesCompleted { count: u64 },
     /// The result of an [`Effect::CheckPage`] of this run.
     PageChecked(CheckedPage),
+    /// The latest [`Effect::StoreWitnessTable`] of this run is durable.
+    WitnessTableStored,
     /// The verified answer to an [`Effect::FetchSettlements`].
     Settlements(SettlementList),
 }
@@ -66,6 +71,10 @@ pub enum Effect {
     QueryLedgerHeight { nonce: u64 },
     /// Whether this node should hold the member's links to other members.
     SetLeading(bool),
+    /// Whether this node should have links to other members even if it does not lead.
+    SetStandby(bool),
+    /// Atomically replaces the stored table. No other follows before [`Input::WitnessTableStored`].
+    StoreWitnessTable(WitnessTable),
     /// Runs the check on any thread. Each result must come back as [`Input::PageChecked`], in any order.
     CheckPage(PageCheck),
     /// Asks the ledger for settlements. The node repeats this until it gets [`Input::Settlements`].
@@ -77,7 +86,7 @@ pub enum Effect {
 #[allow(missing_docs, reason = "the fields are self-describing")]
 pub enum SiblingMessage {
     /// Log replication and elections.
-    Replication(kupari_replication::Message),
+    Replication(Box<kupari_replication::Message>),
     /// A client's call, for the leader.
     Request { token: ForwardToken, request: Request },
     /// The leader's answer to it.
@@ -88,6 +97,8 @@ pub enum SiblingMessage {
     HistoryPage { nonce: u64, entries: Vec<Arc<HistoryEntry>>, install: Option<Box<Install>> },
     /// The requested position is not in the leader's history.
     HistoryDiverged { nonce: u64 },
+    /// The other members' registers.
+    Witness(Box<WitnessMessage>),
 }
 
 /// Identifies a forwarded request, even across restarts of the node that forwarded it.

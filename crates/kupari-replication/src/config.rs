@@ -23,15 +23,36 @@ pub struct Timeouts {
     pub heartbeat_ms: u64,
     /// The silence after which a sibling counts as failed.
     pub election_ms: u64,
-    /// How long a node of a pair waits for the ledger or its sibling before it uses a costlier
-    /// alternative: a recovery election or a takeover.
+    /// How long a node of a pair waits for a complete quorum of witnesses, once it has a partial
+    /// one, before it turns to the ledger too.
     pub fallback_ms: u64,
-    /// How long a write may take before the node withdraws, so that its siblings replace it.
+    /// How long a node of a pair waits for a failed sibling while it has no work.
+    pub idle_claim_ms: u64,
+    /// How long a node of three may be silent before the other two stop counting on it.
+    pub exclusion_ms: u64,
+    /// A write that takes less is never slow, whatever the siblings' writes take.
+    pub slow_write_ms: u64,
+    /// How long a node must be worse than a sibling to count as impaired. It is also the least
+    /// time between two handovers.
+    pub impairment_ms: u64,
+    /// How long a new process waits for a quorum of members before it suspects its own uplink.
+    pub first_uplink_ms: u64,
+    /// How long a write may take before the node reports that it waits for its disk.
     pub disk_stall_ms: u64,
 }
 
 impl Default for Timeouts {
     fn default() -> Self {
-        Self { heartbeat_ms: 200, election_ms: 1_000, fallback_ms: 3_000, disk_stall_ms: 10_000 }
+        Self {
+            heartbeat_ms: 200,
+            election_ms: 1_000,
+            fallback_ms: 500,
+            idle_claim_ms: 5_000,
+            exclusion_ms: 60_000,
+            slow_write_ms: 250,
+            impairment_ms: 1_500,
+            first_uplink_ms: 20_000,
+            disk_stall_ms: 10_000,
+        }
     }
 }

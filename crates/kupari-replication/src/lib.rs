@@ -16,8 +16,10 @@
 //! 3. With too few voters, every node must vote and the best log wins. That log has each
 //!    committed entry that any disk still holds. No disk may hold it, so the term is flagged as a
 //!    recovery (`replica/election.rs`).
-//! 4. Both nodes of a pair acknowledge each write, unless the ledger names one process that may
-//!    write alone (`replica/takeover.rs`).
+//! 4. Both nodes of a pair acknowledge each write, unless a register at the other members names one
+//!    that may write alone. For a pair, the register replaces 2 and 3 (`replica/takeover.rs`).
+//! 5. Two nodes of three that have excluded the third need not hear from it for 2 or 3
+//!    (`replica/exclusion.rs`).
 
 mod config;
 mod entry;
@@ -25,9 +27,12 @@ mod log;
 mod message;
 mod replica;
 mod stored_log;
+mod witness;
 
 pub use config::{Config, Timeouts};
-pub use entry::{Entry, Payload, Position, Snapshot, Term};
+pub use entry::{Entry, Payload, Snapshot};
+pub use kupari_types::{Position, Term};
 pub use message::{Install, Message};
-pub use replica::{Output, Replica, Status};
+pub use replica::{Impairment, Output, Replica, Status};
 pub use stored_log::{StoredLog, Write};
+pub use witness::{WitnessQuorum, WitnessRequest};

@@ -43,6 +43,8 @@ pub(crate) struct Log {
     written_bytes: usize,
     pending_writes: VecDeque<PendingWrite>,
     completed_write_count: u64,
+    /// The duration of the latest completed write.
+    latest_write_ms: u64,
 }
 
 impl Log {
@@ -99,6 +101,10 @@ impl Log {
 
     pub fn get_committed_position(&self) -> Position {
         self.get_position(self.committed_index)
+    }
+
+    pub fn get_durable_position(&self) -> Position {
+        self.get_position(self.durable_index)
     }
 
     pub fn get_last_position(&self) -> Position {
@@ -195,15 +201,16 @@ impl Log {
         self.written_index < self.get_last_index()
     }
 
-    /// Returns one write with all entries that have not been handed to the disk.
-    pub fn flush(&mut self, now_ms: u64) -> Option<Write> {
-        if !self.has_unwritten_entries() {
-            return None;
-        }
+    pub fn has_pending_writes(&self) -> bool {
+        !self.pending_writes.is_empty()
+    }
+
+    /// Returns one write with all entries that have not been handed to the disk, which may be none.
+    pub fn create_append(&mut self, now_ms: u64) -> Write {
         let first_index = self.written_index + 1;
         let entries = self.copy_entries(self.written_index, u64::MAX);
         self.track_write(&entries, now_ms);
-        Some(Write::Append { first_index, entries, committed_index: self.committed_index })
+        Write::Append { first_index, entries, committed_index: self.committed_index }
     }
 
     /// Returns the write that replaces the applied entries on disk by `state`.
@@ -241,7 +248,10 @@ impl Log {
         self.pending_writes.push_back(PendingWrite { last_index: self.written_index, issued_ms });
     }
 
-    pub fn complete_writes(&mut self, count: u64) {
+    pub fn complete_writes(&mut self, count: u64, now_ms: u64) {
+        if self.completed_write_count < count {
+            self.latest_write_ms = self.get_pending_write_ms(now_ms);
+        }
         while self.completed_write_count < count
             && let Some(write) = self.pending_writes.pop_front()
         {
@@ -251,8 +261,13 @@ impl Log {
     }
 
     /// Returns how long the oldest incomplete write has taken so far, or 0 if there is none.
-    pub fn get_write_delay_ms(&self, now_ms: u64) -> u64 {
+    pub fn get_pending_write_ms(&self, now_ms: u64) -> u64 {
         self.pending_writes.front().map_or(0, |write| now_ms - write.issued_ms)
+    }
+
+    /// Returns the duration of the latest write, or of an incomplete one if that is longer.
+    pub fn get_write_delay_ms(&self, now_ms: u64) -> u64 {
+        self.latest_write_ms.max(self.get_pending_write_ms(now_ms))
     }
 }
 

@@ -1,9 +1,10 @@
 //! What the nodes of a member send each other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::{NodeSet, ReplicaId};
+use kupari_types::ledger::{ReplicaId, WriterRecord};
 
-use crate::{Entry, Position, Snapshot, Term};
+use crate::replica::{Exclusion, Fitness};
+use crate::{Entry, Position, Snapshot, Term, WitnessQuorum, WitnessRequest};
 
 /// A message between two nodes of one member. It may be lost, duplicated or reordered.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -13,8 +14,13 @@ pub struct Message {
     pub(crate) recipient_boot_id: Option<u64>,
     /// The sender's [`Config::replicas`](crate::Config::replicas).
     pub(crate) replicas: Vec<ReplicaId>,
-    /// The latest node set that the sender knows.
-    pub(crate) node_set: NodeSet,
+    /// The highest record of a pair's register that the sender knows.
+    pub(crate) record: WriterRecord,
+    pub(crate) fitness: Fitness,
+    /// The sender asks the recipient to connect to the other members.
+    pub(crate) needs_standby: bool,
+    /// The sender has no uplink, and asks the recipient to send this to the witnesses.
+    pub(crate) relayed_request: Option<WitnessRequest>,
     pub(crate) body: Body,
 }
 
@@ -26,10 +32,9 @@ pub(crate) struct NodeState {
     pub promised: Term,
     pub last: Position,
     pub is_voter: bool,
-    /// It has read the node set from the ledger since it started.
-    pub has_read_ledger: bool,
     /// Its log came from a backup or a repair, and has not grown since.
     pub is_restored: bool,
+    pub exclusion: Option<Exclusion>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -46,6 +51,17 @@ pub(crate) enum Body {
     Vote,
     Append(Append),
     Ack(Ack),
+    /// Asks the other node of a pair to take part in a recovery under `ballot`.
+    RecoveryVoteRequest {
+        ballot: u64,
+    },
+    RecoveryVote,
+    /// The replies to the recipient's [`Message::relayed_request`].
+    WitnessQuorum(WitnessQuorum),
+    /// The leader resigns in favor of `successor`.
+    Handover {
+        successor: ReplicaId,
+    },
 }
 
 /// New entries from the leader or, without entries, a heartbeat.
@@ -61,6 +77,8 @@ pub(crate) struct Append {
     pub promotion_index: Option<u64>,
     /// The follower needs a snapshot unless it matches the leader's log up to this index.
     pub required_index: u64,
+    /// The promise that the follower must keep from this round on.
+    pub exclusion: Option<Exclusion>,
 }
 
 /// A follower's progress in the current term.

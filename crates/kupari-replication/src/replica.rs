@@ -2,9 +2,15 @@
 
 mod clock;
 mod election;
+mod eligibility;
+mod exclusion;
+mod fitness;
 mod follower;
+mod handover;
+mod join;
 mod leader;
 mod progress;
+mod register;
 mod status;
 mod takeover;
 
@@ -12,22 +18,32 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use kupari_types::Time;
-use kupari_types::ledger::{NodeSet, ReplicaId};
+use kupari_types::ledger::{ReplicaId, WriterRecord};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::clock::Clock;
 use self::election::{Candidacy, PreVote};
+pub(crate) use self::exclusion::Exclusion;
+use self::fitness::Comparison;
+pub(crate) use self::fitness::Fitness;
+pub use self::fitness::Impairment;
 use self::follower::FollowerState;
+use self::handover::Health;
+use self::join::Sharing;
 use self::leader::Leadership;
+use self::register::Register;
 pub use self::status::Status;
 use self::takeover::Takeover;
 use crate::log::Log;
 use crate::message::{Body, NodeState};
-use crate::{Config, Entry, Message, Position, StoredLog, Term, Write};
+use crate::{Config, Entry, Message, Position, StoredLog, Term, WitnessRequest, Write};
 
 /// The deadline of a node without siblings, which has no timeouts.
 const IDLE_DEADLINE_MS: u64 = 60_000;
+/// The resolution with which writes are timed. A longer step of this thread counts as no more,
+/// so a busy node does not take its disk for slow.
+const DISK_CLOCK_STEP_MS: u64 = 50;
 
 /// An action that the caller performs for a [`Replica`].
 #[derive(Clone, Debug)]
@@ -37,12 +53,24 @@ pub enum Output {
         /// The recipient.
         to: ReplicaId,
         /// The message.
-        message: Message,
+        message: Box<Message>,
     },
     /// Make a write durable, in order, then call [`Replica::handle_writes_completed`].
     Write(Write),
     /// Submit this compare-and-swap to the ledger. It is repeated after each block while needed.
-    Reconfigure(NodeSet),
+    SwapWriterRecord {
+        /// The record that the ledger must hold.
+        expected: WriterRecord,
+        /// Its replacement.
+        record: WriterRecord,
+    },
+    /// Tell the operator that this node has resigned.
+    Handover {
+        /// The node that is to lead.
+        successor: ReplicaId,
+        /// Why this node is less fit.
+        impairment: Impairment,
+    },
 }
 
 #[derive(Debug)]
@@ -50,7 +78,7 @@ enum Role {
     Leaderless { since_ms: u64 },
     Candidate(Candidacy),
     Follower { leader: ReplicaId, heard_ms: u64 },
-    Leader(Leadership),
+    Leader(Box<Leadership>),
 }
 
 /// What this node knows about another node of the member.
@@ -61,8 +89,11 @@ struct Sibling {
     boot_id: Option<u64>,
     heard_ms: u64,
     is_link_closed: bool,
+    is_stopped: bool,
     has_different_replicas: bool,
     pre_vote: Option<PreVote>,
+    comparison: Comparison,
+    relayed_request: Option<WitnessRequest>,
 }
 
 /// One run of one node's replication.
@@ -77,6 +108,7 @@ pub struct Replica {
     config: Config,
     rng: StdRng,
     clock: Clock,
+    disk_clock: Clock,
     boot_id: u64,
     log: Log,
     role: Role,
@@ -85,10 +117,16 @@ pub struct Replica {
     restored_position: Option<Position>,
     /// This process accepts nothing from a lower term.
     promised: Term,
-    /// The highest term seen anywhere. A new term exceeds it.
-    highest_term: Term,
+    /// The highest [`Term::ballot`] and [`Term::number`] seen anywhere. New ones exceed them.
+    highest_ballot: u64,
+    highest_number: u64,
     follower: FollowerState,
+    register: Register,
     takeover: Takeover,
+    exclusion: Option<Exclusion>,
+    health: Health,
+    /// The leader of this term resigned in favor of this node, which wins a tie of logs that end in it.
+    inherited_term: Option<Term>,
     siblings: BTreeMap<ReplicaId, Sibling>,
     requested_round: u64,
     confirmed_round: u64,
@@ -110,14 +148,20 @@ impl Replica {
             boot_id: rng.next_u64(),
             rng,
             clock: Clock::new(now, 2 * config.timeouts.heartbeat_ms),
+            disk_clock: Clock::new(now, DISK_CLOCK_STEP_MS),
             log,
             role: Role::Leaderless { since_ms: 0 },
             is_voter: false,
             restored_position: None,
             promised: last.term,
-            highest_term: last.term,
+            highest_ballot: last.term.ballot,
+            highest_number: last.term.number,
             follower: FollowerState::default(),
-            takeover: Takeover::new(last.index > 0),
+            register: Register::default(),
+            takeover: Takeover::default(),
+            exclusion: None,
+            health: Health::default(),
+            inherited_term: None,
             siblings: siblings.map(|&replica| (replica, Sibling::default())).collect(),
             requested_round: 0,
             confirmed_round: 0,
@@ -135,23 +179,31 @@ impl Replica {
 
     /// Handles a message from any run of the node `from`.
     pub fn handle_message(&mut self, now: Time, from: ReplicaId, message: Message) {
-        self.clock.update(now);
-        let Message { sender, recipient_boot_id, replicas, node_set, body } = message;
-        let is_disk_stalled = self.is_disk_stalled();
+        self.update_clocks(now);
+        let Message { sender, recipient_boot_id, replicas, record, fitness, body, .. } = message;
+        let (own_fitness, now_ms) = (self.get_fitness(), self.clock.get_ms());
         let Some(sibling) = self.siblings.get_mut(&from) else { return };
         sibling.has_different_replicas = replicas != self.config.replicas;
-        if sibling.has_different_replicas || is_disk_stalled {
+        if sibling.has_different_replicas {
             return;
         }
-        sibling.heard_ms = self.clock.get_ms();
-        sibling.is_link_closed = false;
+        sibling.heard_ms = now_ms;
+        (sibling.is_link_closed, sibling.is_stopped) = (false, false);
         let is_new_boot = sibling.boot_id.replace(sender.boot_id) != Some(sender.boot_id);
         if is_new_boot || matches!(body, Body::Append(_) | Body::Ack(_)) {
             sibling.pre_vote = None;
         }
+        if is_new_boot {
+            sibling.comparison = Comparison::default();
+        }
+        sibling.comparison.update(own_fitness, fitness, &self.config.timeouts, now_ms);
+        sibling.relayed_request = message.relayed_request;
+        if message.needs_standby {
+            self.health.standby_until_ms = now_ms + self.config.timeouts.impairment_ms;
+        }
 
-        // The body is validated under the sender's node set or a later one.
-        self.adopt_node_set(node_set);
+        // The body is validated under the sender's record or a higher one.
+        self.learn_record(record);
         self.observe_term(sender.promised);
         if is_new_boot {
             self.restart_progress(from);
@@ -166,14 +218,21 @@ impl Replica {
             _ if !is_for_this_boot => self.send(from, Body::Refusal),
             Body::VoteRequest { term } => self.handle_vote_request(from, term),
             Body::Vote => self.handle_vote(from, sender),
-            Body::Append(append) => self.handle_append(from, sender.promised, node_set, append),
+            Body::Append(append) => self.handle_append(from, sender.promised, append),
             Body::Ack(ack) => self.handle_ack(from, sender, ack),
+            Body::RecoveryVoteRequest { ballot } => self.handle_recovery_vote_request(from, ballot),
+            Body::RecoveryVote => self.handle_recovery_vote(from, sender),
+            Body::WitnessQuorum(quorum) => self.record_witness_quorum(quorum),
+            Body::Handover { successor } if sender.promised == self.promised => {
+                self.await_successor(successor);
+            }
+            Body::Handover { .. } => {}
         }
     }
 
     /// Handles a hint about the connection to `replica`. It saves waiting for a timeout.
     pub fn handle_link(&mut self, now: Time, replica: ReplicaId, is_connected: bool) {
-        self.clock.update(now);
+        self.update_clocks(now);
         let Some(sibling) = self.siblings.get_mut(&replica) else { return };
         if is_connected {
             self.next_broadcast_ms = 0;
@@ -188,35 +247,34 @@ impl Replica {
 
     /// Records that the first `count` [`Output::Write`]s of this run are durable.
     pub fn handle_writes_completed(&mut self, count: u64) {
-        self.log.complete_writes(count);
+        self.log.complete_writes(count, self.disk_clock.get_ms());
         self.update_quorum_progress();
     }
 
     /// Acts on timeouts and on the inputs since the last call. New entries become one write.
     pub fn advance(&mut self, now: Time) {
-        self.clock.update(now);
+        self.update_clocks(now);
         let is_broadcast_due = self.clock.get_ms() >= self.next_broadcast_ms;
         if is_broadcast_due {
             self.next_broadcast_ms = self.clock.get_ms() + self.config.timeouts.heartbeat_ms;
         }
-        if self.is_disk_stalled() {
-            // Silence makes the siblings continue without this node.
-            if !matches!(self.role, Role::Leaderless { .. }) {
-                self.become_leaderless();
-            }
-        } else {
-            self.advance_follower();
-            self.advance_election(is_broadcast_due);
-            self.advance_leader(is_broadcast_due);
-            self.advance_takeover();
+        self.forget_silent_siblings();
+        self.advance_follower();
+        self.advance_takeover(is_broadcast_due);
+        self.advance_election(is_broadcast_due);
+        self.advance_leader(is_broadcast_due);
+        self.advance_handover();
+        if self.log.has_unwritten_entries() {
+            let write = self.log.create_append(self.disk_clock.get_ms());
+            self.outputs.push_back(Output::Write(write));
         }
-        self.outputs.extend(self.log.flush(self.clock.get_ms()).map(Output::Write));
+        self.probe_disk();
     }
 
     /// Returns the [`Time::monotonic_ms`] at which to call [`advance`](Self::advance) next.
     pub fn get_deadline_ms(&self) -> u64 {
         let timeouts = &self.config.timeouts;
-        self.clock.to_monotonic_ms(match self.role {
+        let deadline_ms = self.clock.to_monotonic_ms(match self.role {
             _ if self.log.has_unwritten_entries() || self.has_unsent_round() => 0,
             Role::Leader(_) if self.siblings.is_empty() => self.clock.get_ms() + IDLE_DEADLINE_MS,
             // Heartbeats arrive before this deadline, so an idle follower's timer never fires.
@@ -224,7 +282,12 @@ impl Replica {
                 (heard_ms + timeouts.election_ms).min(self.clock.get_step_limit_ms())
             }
             _ => self.next_broadcast_ms,
-        })
+        });
+        if self.log.has_pending_writes() && !self.siblings.is_empty() {
+            deadline_ms.min(self.disk_clock.to_monotonic_ms(self.disk_clock.get_step_limit_ms()))
+        } else {
+            deadline_ms
+        }
     }
 
     /// Returns the next action to perform.
@@ -275,19 +338,30 @@ impl Replica {
 
     /// Replaces the applied entries on disk by `state`, the state machine at the applied index.
     pub fn compact(&mut self, state: Bytes) {
-        let write = self.log.compact(state, self.clock.get_ms());
+        let write = self.log.compact(state, self.disk_clock.get_ms());
         self.outputs.push_back(Output::Write(write));
     }
 
     /// Returns the number of voters that must acknowledge a write or a round.
     fn get_quorum_size(&self) -> usize {
-        if self.takeover.is_sole_writer { 1 } else { self.config.replicas.len() / 2 + 1 }
+        match self.get_sharing() {
+            Some(Sharing::Unshared) => 1,
+            _ => self.config.replicas.len() / 2 + 1,
+        }
     }
 
-    /// Returns whether a write is overdue while a sibling could replace this node.
-    fn is_disk_stalled(&self) -> bool {
-        let delay_ms = self.log.get_write_delay_ms(self.clock.get_ms());
-        self.get_quorum_size() > 1 && delay_ms >= self.config.timeouts.disk_stall_ms
+    fn update_clocks(&mut self, now: Time) {
+        self.clock.update(now);
+        self.disk_clock.update(now);
+    }
+
+    /// Drops the comparisons that no recent measurement supports.
+    fn forget_silent_siblings(&mut self) {
+        for sibling in self.siblings.values_mut() {
+            if self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.election_ms) {
+                sibling.comparison = Comparison::default();
+            }
+        }
     }
 
     fn is_reachable(&self, sibling: &Sibling) -> bool {
@@ -301,14 +375,11 @@ impl Replica {
         self.next_broadcast_ms = 0;
     }
 
-    fn become_voter(&mut self) {
-        self.is_voter = true;
-        self.takeover.may_rebind = true;
-    }
-
     /// Gives up leading or campaigning if a sibling has promised a higher `term`.
     fn observe_term(&mut self, term: Term) {
-        self.highest_term = self.highest_term.max(term);
+        self.highest_ballot = self.highest_ballot.max(term.ballot);
+        self.highest_number = self.highest_number.max(term.number);
+        self.drop_refused_claim(term.ballot);
         match &self.role {
             Role::Leader(_) if term > self.promised => self.become_leaderless(),
             Role::Candidate(candidacy) if term > candidacy.term => self.become_leaderless(),
@@ -319,7 +390,8 @@ impl Replica {
     fn promise_term(&mut self, term: Term) {
         if term > self.promised {
             self.promised = term;
-            self.highest_term = self.highest_term.max(term);
+            self.highest_ballot = self.highest_ballot.max(term.ballot);
+            self.highest_number = self.highest_number.max(term.number);
             self.follower = FollowerState::default();
         }
     }
@@ -329,20 +401,24 @@ impl Replica {
             boot_id: self.boot_id,
             promised: self.promised,
             last: self.log.get_last_position(),
-            is_voter: self.is_voter,
-            has_read_ledger: self.takeover.has_read_ledger,
+            is_voter: self.is_current_voter(),
+            exclusion: self.exclusion,
             is_restored: self.restored_position == Some(self.log.get_last_position()),
         }
     }
 
     fn send(&mut self, to: ReplicaId, body: Body) {
+        let relayed_call = self.get_own_call().filter(|_| self.is_uplink_overdue());
         let message = Message {
             sender: self.get_node_state(),
             recipient_boot_id: self.siblings[&to].boot_id,
             replicas: self.config.replicas.clone(),
-            node_set: self.takeover.node_set,
+            record: self.register.highest,
+            fitness: self.get_fitness(),
+            needs_standby: self.needs_standby(),
+            relayed_request: relayed_call.map(|call| call.request),
             body,
         };
-        self.outputs.push_back(Output::Send { to, message });
+        self.outputs.push_back(Output::Send { to, message: Box::new(message) });
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use kupari_protocol::WitnessTable;
 use kupari_protocol::history::MemoryHistory;
 use kupari_replication::{Payload, StoredLog, Write};
 use kupari_types::encoding::encode;
@@ -13,6 +14,7 @@ use memchr::memmem;
 pub(crate) struct DiskImage {
     pub log: StoredLog,
     pub history: MemoryHistory,
+    pub witness_table: WitnessTable,
 }
 
 #[derive(Default)]

@@ -24,6 +24,10 @@ pub(crate) enum FaultKind {
     CrashAfterSignature,
     PauseNode,
     IsolateNode,
+    /// A node reaches its siblings, but no other member.
+    CutUplink,
+    /// A node reaches the other members, but no sibling.
+    CutSiblingLinks,
     PartitionMembers,
     PartitionNodes,
     SkewClock,
@@ -50,6 +54,8 @@ impl FaultKind {
         Self::CrashAfterSignature,
         Self::PauseNode,
         Self::IsolateNode,
+        Self::CutUplink,
+        Self::CutSiblingLinks,
         Self::PartitionMembers,
         Self::PartitionNodes,
         Self::SkewClock,
@@ -149,6 +155,12 @@ impl Simulation {
                 "fault: pause"
             }
             FaultKind::IsolateNode => self.add_random_partition(|_, other| other == host),
+            FaultKind::CutUplink | FaultKind::CutSiblingLinks => {
+                let is_exempt = |other| siblings.contains(&other) == (kind == FaultKind::CutUplink);
+                let exempt_hosts =
+                    (0..self.hosts.len()).filter(|&other| other != host && is_exempt(other));
+                self.add_partition_except(exempt_hosts.collect(), |_, other| other == host)
+            }
             FaultKind::PartitionMembers if is_global_fault_due => {
                 let sides: Vec<bool> = self.groups.iter().map(|_| self.rng.random()).collect();
                 self.add_random_partition(|simulation, host| sides[simulation.hosts[host].group])
@@ -226,11 +238,20 @@ impl Simulation {
 
     fn add_random_partition(
         &mut self,
+        is_inside: impl FnMut(&mut Self, HostId) -> bool,
+    ) -> &'static str {
+        self.add_partition_except(Vec::new(), is_inside)
+    }
+
+    fn add_partition_except(
+        &mut self,
+        exempt_hosts: Vec<HostId>,
         mut is_inside: impl FnMut(&mut Self, HostId) -> bool,
     ) -> &'static str {
         let direction = self.rng.random_range(0..4);
         let partition = Partition {
             is_inside: (0..self.hosts.len()).map(|host| is_inside(self, host)).collect(),
+            exempt_hosts,
             blocks_inbound: direction != 0,
             blocks_outbound: direction != 1,
             is_detected: direction == 2,
@@ -257,10 +278,9 @@ impl Simulation {
     fn is_disk_redundant(&self, host_id: HostId) -> bool {
         let host = &self.hosts[host_id];
         let mut siblings = self.groups[host.group].hosts.iter().filter(|&&it| it != host_id);
-        let sole_writer = self.ledger.view().get_account(host.member).node_set.sole_writer;
         siblings.clone().count() > 0
             && siblings.all(|&sibling| !self.hosts[sibling].has_lost_writes)
-            && sole_writer.is_none_or(|sole_writer| sole_writer.replica != host.replica)
+            && self.is_register_shared(host_id)
     }
 
     fn lose_random_disks(&mut self, hosts: &[HostId], name: &'static str) -> &'static str {

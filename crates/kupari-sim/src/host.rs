@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use kupari_protocol::api::RequestId;
 use kupari_protocol::history::MemoryHistory;
-use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
+use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, WitnessTable};
 use kupari_replication::Write;
-use kupari_types::ledger::ReplicaId;
+use kupari_types::ledger::{ReplicaId, WriterRecord};
 use kupari_types::{MemberId, Time};
 use rand::RngExt;
 
@@ -46,6 +46,10 @@ pub(crate) struct Host {
     pub has_lost_writes: bool,
     /// The node does not start, even when a fault that crashed it ends.
     pub is_stopped: bool,
+    /// The highest record that any run of the node has proposed for its pair.
+    pub proposed_record: WriterRecord,
+    /// The latest ballot in which any run of the node was a voter.
+    pub voter_ballot: u64,
     pub clock_offset_ms: i64,
     /// Syncs do not complete before this time.
     pub disk_stalled_until_ms: u64,
@@ -59,6 +63,9 @@ pub(crate) struct Process {
     pub is_paused: bool,
     /// When the node last began to hold its member's links, while it does.
     pub leading_since_ms: Option<u64>,
+    pub is_standby: bool,
+    /// The witness table that is being written.
+    pub unsynced_table: Option<WitnessTable>,
     pub links: Links,
     pub calls: BTreeMap<RequestId, Call>,
     pub next_request_id: RequestId,
@@ -85,6 +92,8 @@ impl Host {
             backups: Vec::new(),
             has_lost_writes: false,
             is_stopped: false,
+            voter_ballot: 0,
+            proposed_record: WriterRecord::default(),
             clock_offset_ms: 0,
             disk_stalled_until_ms: 0,
             process: None,
@@ -101,7 +110,7 @@ impl Host {
         Time { monotonic_ms: now_ms - started_ms, unix_ms }
     }
 
-    fn get_process(&mut self, id: ProcessId) -> Option<&mut Process> {
+    pub fn get_process(&mut self, id: ProcessId) -> Option<&mut Process> {
         self.process.as_mut().filter(|process| process.id == id)
     }
 }
@@ -134,18 +143,21 @@ impl Simulation {
             tuning: self.config.tuning.clone(),
         };
         let (signer, committee) = (RecordingSigner::new(host.member), self.committee.clone());
-        let DiskImage { log, history } = host.disk.durable.clone();
+        let DiskImage { log, history, witness_table } = host.disk.durable.clone();
         let now = host.read_clocks(now_ms, now_ms);
-        let node =
+        let mut node =
             Node::new(options, committee, signer.clone(), log, history, now).map_err(|error| {
                 violation!(NodeContract, "{} cannot start: {error}", host.get_name())
             })?;
+        node.load_witness_table(witness_table);
         let id = ProcessId { host: host_id, run: host.run_count };
         host.process = Some(Process {
             id,
             node,
             is_paused: false,
             leading_since_ms: None,
+            is_standby: false,
+            unsynced_table: None,
             links: Links::default(),
             calls: BTreeMap::new(),
             next_request_id: 0,
@@ -238,7 +250,8 @@ impl Simulation {
             process.stalled_until_ms = now_ms + stall_ms;
             self.report.increment("fault: stall between two steps");
         }
-        let key_uses = process.signer.take_key_uses();
+        let mut key_uses = process.signer.take_key_uses();
+        self.observe_claims(id.host, &effects, &mut key_uses);
         self.schedule_wake(id, delay_ms.min(u32::MAX.into()));
 
         // The checker must know a bundle before its endorsement, and that before any response.
@@ -303,10 +316,14 @@ impl Simulation {
                 let delay_ms = self.rng.random_range(0..=MAX_PAGE_CHECK_MS);
                 self.queue.schedule(delay_ms, Event::Deliver(id, input));
             }
+            Effect::SetStandby(is_standby) => {
+                process.is_standby = is_standby;
+                self.schedule_link_refresh();
+            }
+            Effect::StoreWitnessTable(table) => self.start_witness_sync(id, table),
             Effect::SetLeading(is_leading) => {
                 tracing::info!(is_leading);
                 process.leading_since_ms = is_leading.then_some(self.queue.now_ms());
-                process.links.forget_peers();
                 self.report.add_count("leader elected", is_leading.into());
                 self.schedule_link_refresh();
             }

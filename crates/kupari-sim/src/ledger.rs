@@ -141,10 +141,10 @@ impl Simulation {
             self.checker.chains.observe_batches(batches);
         }
         let is_honest = signed.sender().is_some_and(|sender| self.checker.is_honest(sender));
-        // A `Reconfigure` may lose its compare-and-swap, and a `RequestSeal` may be too early.
+        // A pair may lose its compare-and-swap, and a `RequestSeal` may be too early.
         let must_succeed = !matches!(
             signed.transaction,
-            Transaction::Reconfigure { .. } | Transaction::RequestSeal { .. }
+            Transaction::SwapWriterRecord { .. } | Transaction::RequestSeal { .. }
         );
         match self.ledger.server.submit_transaction(signed) {
             Ok(status) if is_honest && must_succeed => {

@@ -12,6 +12,7 @@ mod client;
 mod config;
 mod crypto;
 mod disk;
+mod failover;
 mod faults;
 mod host;
 mod ledger;

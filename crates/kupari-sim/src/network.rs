@@ -39,6 +39,8 @@ pub(crate) struct Network {
 pub(crate) struct Partition {
     /// By host.
     pub is_inside: Vec<bool>,
+    /// Sorted. They reach both sides.
+    pub exempt_hosts: Vec<HostId>,
     pub blocks_inbound: bool,
     pub blocks_outbound: bool,
     /// Whether the nodes see their connections close. Otherwise messages just vanish.
@@ -55,12 +57,6 @@ pub(crate) struct Links {
     siblings: BTreeMap<ReplicaId, Endpoint>,
 }
 
-impl Links {
-    pub fn forget_peers(&mut self) {
-        self.peers.clear();
-    }
-}
-
 /// Replaces `links` by `current`, and returns each changed key with whether it is connected.
 fn update_links<K: Ord + Copy>(
     links: &mut BTreeMap<K, Endpoint>,
@@ -74,12 +70,15 @@ fn update_links<K: Ord + Copy>(
 }
 
 impl Partition {
+    fn separates(&self, first: HostId, second: HostId) -> bool {
+        self.is_inside[first] != self.is_inside[second]
+            && [first, second].iter().all(|host| self.exempt_hosts.binary_search(host).is_err())
+    }
+
     fn blocks(&self, from: HostId, to: HostId) -> bool {
-        match (self.is_inside[from], self.is_inside[to]) {
-            (true, false) => self.blocks_outbound,
-            (false, true) => self.blocks_inbound,
-            _ => false,
-        }
+        let is_blocked =
+            if self.is_inside[from] { self.blocks_outbound } else { self.blocks_inbound };
+        is_blocked && self.separates(from, to)
     }
 }
 
@@ -95,9 +94,9 @@ impl Network {
         }
     }
 
-    fn can_connect(&self, first: HostId, second: HostId) -> bool {
+    pub fn can_connect(&self, first: HostId, second: HostId) -> bool {
         let mut detected = self.partitions.values().filter(|partition| partition.is_detected);
-        !detected.any(|partition| partition.is_inside[first] != partition.is_inside[second])
+        !detected.any(|partition| partition.separates(first, second))
     }
 }
 
@@ -124,8 +123,9 @@ impl Simulation {
                 (sibling != id.host && is_reachable(sibling))
                     .then_some((self.hosts[sibling].replica, (process.id, None)))
             });
+            let is_standby = host.process.as_ref().is_some_and(|process| process.is_standby);
             let mut peers = BTreeMap::new();
-            for &&endpoint in leaders.iter().filter(|_| leading_since_ms.is_some()) {
+            for &&endpoint in leaders.iter().filter(|_| leading_since_ms.is_some() || is_standby) {
                 let peer = &self.hosts[endpoint.0.host];
                 // Even members keep their connection to the first of two twins.
                 let prefers_other_twin = host.member.0.is_multiple_of(2)
@@ -141,12 +141,19 @@ impl Simulation {
                 }
             }
             let siblings = siblings.collect();
+            let stopped_inputs: Vec<_> = (self.groups[host.group].hosts.iter())
+                .filter(|&&sibling| self.hosts[sibling].process.is_none() && is_reachable(sibling))
+                .map(|&sibling| Input::SiblingStopped(self.hosts[sibling].replica))
+                .collect();
             let links = &mut self.hosts[id.host].process.as_mut().expect("it is running").links;
             let sibling_inputs = (update_links(&mut links.siblings, siblings).into_iter())
                 .map(|(replica, is_connected)| Input::SiblingLink { replica, is_connected });
             let peer_inputs = (update_links(&mut links.peers, peers).into_iter())
                 .map(|(member, is_connected)| Input::PeerLink { member, is_connected });
-            sibling_inputs.chain(peer_inputs).for_each(|input| self.deliver_input(id, input));
+            sibling_inputs
+                .chain(stopped_inputs)
+                .chain(peer_inputs)
+                .for_each(|input| self.deliver_input(id, input));
         }
     }
 
@@ -184,6 +191,9 @@ impl Simulation {
         message: PeerMessage,
         delay_ms: u64,
     ) {
+        if matches!(message, PeerMessage::Failover(_)) {
+            return self.send_to_all_nodes(sender, to, message, delay_ms);
+        }
         let (from, process) = (self.hosts[sender].member, self.hosts[sender].process.as_ref());
         let Some(&(receiver, _)) = process.and_then(|it| it.links.peers.get(&to)) else { return };
         tracing::debug!(%from, %to, ?message);
@@ -208,7 +218,7 @@ impl Simulation {
         });
     }
 
-    fn transmit(
+    pub fn transmit(
         &mut self,
         sender: HostId,
         receiver: ProcessId,

@@ -5,6 +5,7 @@ mod aggregators;
 mod byzantine_members;
 mod clients;
 mod decoders;
+mod failover;
 mod feeds;
 mod ledger_cut;
 mod pacing;

@@ -29,6 +29,7 @@ pub(crate) enum Event {
     Deliver(ProcessId, Box<Input>),
     Wake(ProcessId),
     /// The oldest writes of the process, this many, become durable.
+    SyncWitnessTable(ProcessId),
     SyncDisk(ProcessId, usize),
     RefreshLinks,
     LinkOutput(Box<LinkOutput<Envelope>>),
@@ -159,6 +160,7 @@ impl Simulation {
         match event {
             Event::Deliver(process, input) => self.deliver_input(process, *input),
             Event::Wake(process) => self.wake_process(process)?,
+            Event::SyncWitnessTable(id) => self.complete_witness_sync(id),
             Event::SyncDisk(process, count) => self.complete_sync(process, count),
             Event::RefreshLinks => self.refresh_links(),
             Event::LinkOutput(output) => self.handle_link_output(*output),

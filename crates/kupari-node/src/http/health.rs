@@ -88,6 +88,9 @@ async fn collect_status(api: &Api) -> Status {
     warnings
         .extend(settlement_stall.iter().map(|cause| format!("settlement has stopped: {cause}")));
     warnings.extend(local.repair.map(|damage| format!("repaired at start-up: {damage}")));
+    let impairments = local.node.iter().flat_map(|node| &node.replication.impairments);
+    warnings
+        .extend(impairments.map(|(replica, impairment)| format!("node {replica} {impairment}")));
     warnings.extend(local.duplicate_siblings.iter().map(|(replica, source)| {
         format!("refused a duplicate of node {replica} at {source}; stop that process")
     }));

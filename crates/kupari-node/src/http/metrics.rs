@@ -156,6 +156,8 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
     api.node.metrics.register(&mut registry);
     register_disk_gauges(&api.volumes, &mut registry).await;
     let local = api.node.get_local_status();
+    let mut impairments = local.node.iter().flat_map(|node| &node.replication.impairments);
+    let is_impaired = impairments.any(|&(replica, _)| replica == status.replica);
     let mut gauges = vec![
         ("ready", "1 if this node is in sync and the member can pay", status.ready.into()),
         (
@@ -167,6 +169,11 @@ pub(super) async fn get_metrics(api: ApiState) -> impl IntoResponse {
             "settlement_stalled",
             "1 if saved payments are not being settled",
             status.settlement_stall.is_some().into(),
+        ),
+        (
+            "impaired",
+            "1 if a sibling has a much better disk, uplink or ledger link",
+            is_impaired.into(),
         ),
         ("fault", "1 if an error has stopped this node", local.fault.is_some().into()),
         (

@@ -106,6 +106,8 @@ impl Connector {
             }
             if remote.member != self.handshaker.local.member && is_inactive_node(&error) {
                 backoff.skip_to_max();
+            } else if is_connection_refused(&error) {
+                self.handshaker.lock_policy().stopped_siblings.insert(remote.replica);
             }
             start += backoff.take_delay();
         }
@@ -120,13 +122,12 @@ impl Connector {
 /// Returns whether the remote node is down or wants no link. It dials this node when that changes,
 /// so frequent retries would only add load.
 fn is_inactive_node(error: &HandshakeError) -> bool {
-    match error {
-        HandshakeError::Refused(refusal) => {
-            matches!(refusal, Refusal::NotLeading | Refusal::Denied)
-        }
-        HandshakeError::Io(error) => error.kind() == io::ErrorKind::ConnectionRefused,
-        _ => false,
-    }
+    matches!(error, HandshakeError::Refused(Refusal::NotLeading | Refusal::Denied))
+        || is_connection_refused(error)
+}
+
+fn is_connection_refused(error: &HandshakeError) -> bool {
+    matches!(error, HandshakeError::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 /// Returns whether `error` lasts until an operator acts.

@@ -1,6 +1,6 @@
 //! Turns a TCP connection into an authenticated [`Connection`], from either end.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,6 +10,7 @@ use kupari_files::{Address, DenyList, MAX_REPLICA_COUNT};
 use kupari_types::Committee;
 use kupari_types::crypto::PublicKey;
 use kupari_types::encoding::encode;
+use kupari_types::ledger::ReplicaId;
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -53,6 +54,8 @@ pub(super) struct Policy {
     pub is_leading: bool,
     pub is_standby: bool,
     pub identities: Identities,
+    /// The siblings that have refused a TCP connection since the owner last asked.
+    pub stopped_siblings: BTreeSet<ReplicaId>,
     pub deny_list: DenyList,
     /// The nodes to which a handshake is in progress.
     dialed_nodes: HashSet<NodeId>,
@@ -62,10 +65,19 @@ pub(super) struct Policy {
 impl Policy {
     /// Returns the policy of a node that does not lead.
     pub fn new(committee: &Committee) -> Self {
-        let (identities, deny_list, dialed_nodes) = Default::default();
+        let (identities, stopped_siblings, deny_list, dialed_nodes) = Default::default();
         let admission = Admission::new(committee.member_count());
         let (process_id, is_leading, is_standby) = (rand::random(), false, false);
-        Self { process_id, is_leading, is_standby, identities, deny_list, dialed_nodes, admission }
+        Self {
+            process_id,
+            is_leading,
+            is_standby,
+            identities,
+            stopped_siblings,
+            deny_list,
+            dialed_nodes,
+            admission,
+        }
     }
 
     pub fn admits_peers(&self) -> bool {

@@ -7,6 +7,7 @@
 //! Two answers wait for less. Events that follow a known cursor are right on any node, unless there
 //! are none, which asserts the end of the feed. The status must be available while a write is stuck.
 
+mod anchoring;
 mod queue_changes;
 mod submit;
 mod views;
@@ -14,6 +15,7 @@ mod views;
 use std::collections::BTreeMap;
 use std::io;
 
+use anchoring::HeldAnswers;
 use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
 use submit::Submit;
 use views::{create_listing, get_balance, get_payment, get_receipt};
@@ -72,6 +74,7 @@ pub(super) struct Clients {
     /// The earliest `wait_until_ms` in `waiting`.
     next_deadline_ms: u64,
     payment_count: usize,
+    pub held_answers: HeldAnswers,
     pub is_settlement_requested: bool,
 }
 
@@ -101,8 +104,12 @@ fn create_recovery_error() -> RequestError {
 
 impl Clients {
     fn is_overloaded(&self, request: &Request) -> bool {
-        let call_count = self.gated.len() + self.waiting.len();
+        let call_count =
+            self.gated.len() + self.waiting.len() + self.held_answers.get_answer_count();
         match request {
+            _ if self.held_answers.get_row_count() >= MAX_CALL_PAYMENTS => {
+                *request != Request::GetMemberStatus
+            }
             Request::Submit { .. } => {
                 call_count >= MAX_CALLS || self.payment_count >= MAX_CALL_PAYMENTS
             }
@@ -235,7 +242,7 @@ impl Clients {
                 Ok(Response::Done)
             }
         };
-        context.respond(call.origin, result);
+        self.held_answers.send_answer(context, committed.state, call.origin, result);
         Ok(())
     }
 
@@ -270,7 +277,7 @@ impl Clients {
         };
         if let Some(response) = response {
             self.payment_count -= call.get_payment_count();
-            context.respond(call.origin, Ok(response));
+            self.held_answers.send_answer(context, committed.state, call.origin, Ok(response));
         } else {
             self.next_deadline_ms = self.next_deadline_ms.min(call.wait_until_ms);
             self.waiting.push(call);
@@ -283,6 +290,7 @@ impl Clients {
         context: &mut Context,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
+        self.held_answers.advance(context, committed.state);
         while let Some(oldest) = self.gated.first_entry()
             && context.poll_deadline(oldest.get().1)
         {
@@ -304,8 +312,9 @@ impl Clients {
 
     /// Fails every open call, because this node no longer leads.
     pub fn abort(self, context: &mut Context) {
-        for call in self.gated.into_values().map(|(call, _)| call).chain(self.waiting) {
-            context.respond(call.origin, Err(RequestError::create_leader_change()));
+        let calls = self.gated.into_values().map(|(call, _)| call).chain(self.waiting);
+        for origin in calls.map(|call| call.origin).chain(self.held_answers.into_origins()) {
+            context.respond(origin, Err(RequestError::create_leader_change()));
         }
     }
 }

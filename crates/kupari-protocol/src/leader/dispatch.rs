@@ -136,6 +136,8 @@ impl Leader {
             PeerMessage::Time { unix_ms } => {
                 context.clock.handle_peer_time(context.now, from, unix_ms)
             }
+            // The node handles these itself.
+            PeerMessage::Failover(_) => {}
             // Answers that nobody waits for.
             PeerMessage::LockReport(_) | PeerMessage::ReceiptPage(_) => {}
         }

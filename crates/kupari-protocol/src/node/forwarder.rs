@@ -23,6 +23,10 @@ impl Forwarder {
         Self { boot_id, leader: None, deadlines_ms: BTreeMap::new(), next_check_ms: 0 }
     }
 
+    pub fn has_open_calls(&self) -> bool {
+        !self.deadlines_ms.is_empty()
+    }
+
     pub fn get_deadline_ms(&self) -> u64 {
         if self.deadlines_ms.is_empty() { u64::MAX } else { self.next_check_ms }
     }

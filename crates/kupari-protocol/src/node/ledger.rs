@@ -50,7 +50,8 @@ impl<H: HistoryStore> Node<H> {
         if self.ledger_view.as_ref().is_none_or(|previous| previous.height < view.height) {
             self.ledger_health.block_arrival_ms = self.now.monotonic_ms;
         }
-        self.replica.handle_node_set(self.now, view.get_account(self.options.member).node_set);
+        let record = view.get_account(self.options.member).writer_record;
+        self.replica.handle_ledger_block(self.now, view.height, record);
         self.ledger_clock.handle_block(self.now.monotonic_ms, view.time_ms);
         if let Some(leader) = &mut self.leader {
             leader.handle_ledger_update(&update, &self.ledger_clock);

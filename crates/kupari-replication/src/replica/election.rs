@@ -10,12 +10,20 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use kupari_types::ledger::ReplicaId;
-use rand::Rng;
+use kupari_types::ledger::{ClaimKind, ReplicaId};
+use rand::{Rng, RngExt};
 
+use super::exclusion::has_excluded_vote;
+use super::join::Sharing;
 use super::{Replica, Role};
 use crate::Term;
 use crate::message::{Body, NodeState};
+
+/// A ballot ends in random bits and the node's number, so that no two processes share one.
+const BALLOT_SUFFIX_BITS: u32 = 20;
+const REPLICA_BITS: u32 = 2;
+/// The Unix time, in the year 2109, beyond which a wrong clock does not raise a ballot.
+const MAX_BALLOT_TIME_MS: u64 = 1 << 42;
 
 /// The states of this node and its voters.
 pub(super) type Votes = BTreeMap<ReplicaId, NodeState>;
@@ -34,8 +42,8 @@ pub(super) struct PreVote {
 pub(super) struct Candidacy {
     pub term: Term,
     started_ms: u64,
-    /// The boot ids of the siblings that were asked and have not voted.
-    awaited: BTreeMap<ReplicaId, u64>,
+    /// The pre-votes of the siblings that were asked and have not voted.
+    awaited: Votes,
     votes: Votes,
 }
 
@@ -46,25 +54,48 @@ struct Outcome {
     is_recovery: bool,
 }
 
+/// Returns whether both nodes of a pair are voters of one ballot, and neither has proposed another.
+/// Neither can then have written alone, so they elect a leader without the register.
+pub(super) fn are_paired(first: &NodeState, second: &NodeState) -> bool {
+    [first, second].iter().all(|state| {
+        state.is_voter
+            && [state.promised.ballot, state.last.term.ballot] == [first.promised.ballot; 2]
+    })
+}
+
 /// Applies the election rule to `votes` from a member with `node_count` nodes, two or three.
-fn decide_election(votes: &Votes, node_count: usize) -> Option<Outcome> {
-    let voter_count = votes.values().filter(|state| state.is_voter).count();
-    let has_all_votes = votes.len() == node_count;
-    // Two voters intersect every write quorum. So does one node of a pair, unless the other
-    // took over in an earlier run. The ledger would show that, and the first would be a learner.
-    let is_ordinary_election = voter_count >= 2
-        || (node_count == 2
-            && has_all_votes
-            && voter_count == 1
-            && votes.values().all(|state| state.is_voter || state.has_read_ledger));
-    if !is_ordinary_election && !has_all_votes {
-        return None;
-    }
-    let (&winner, _) = votes
-        .iter()
-        .filter(|(_, state)| state.is_voter || !is_ordinary_election)
-        .max_by_key(|&(&replica, state)| (state.last, Reverse(replica)))?;
-    Some(Outcome { winner, is_recovery: !is_ordinary_election })
+fn decide_election(
+    votes: &Votes,
+    node_count: usize,
+    successor: Option<ReplicaId>,
+) -> Option<Outcome> {
+    // Two voters intersect every write quorum, and so does one with an agreed exclusion.
+    let mut voters = votes.values().filter(|state| state.is_voter);
+    let is_recovery = voters.clone().count() < 2
+        && !voters.any(|state| state.exclusion.is_some_and(|exclusion| exclusion.is_agreed));
+    let is_decided = match Vec::from_iter(votes.values())[..] {
+        [first, second] if node_count == 2 => are_paired(first, second),
+        [_, _] => !is_recovery && !has_excluded_vote(votes),
+        _ => votes.len() == node_count,
+    };
+    let eligible = votes.iter().filter(|(_, state)| is_decided && (state.is_voter || is_recovery));
+    let (&winner, _) = eligible.max_by_key(|&(&replica, state)| {
+        (state.last, successor == Some(replica), Reverse(replica))
+    })?;
+    Some(Outcome { winner, is_recovery })
+}
+
+/// Returns whether the best log among a recovery's `votes` is a restored one that may lack committed
+/// writes. It lacks none if any `quorum_size` of the `node_count` nodes include one that kept its disk.
+pub(super) fn may_restore_lose_writes(
+    votes: &Votes,
+    node_count: usize,
+    quorum_size: usize,
+) -> bool {
+    let is_intact = |state: &&NodeState| !state.is_restored && state.last.index > 0;
+    let best = votes.values().map(|state| state.last).max();
+    votes.values().filter(is_intact).count() + quorum_size <= node_count
+        && votes.values().any(|state| state.is_restored && Some(state.last) == best)
 }
 
 impl Replica {
@@ -82,7 +113,7 @@ impl Replica {
     }
 
     /// Returns the state of `replica` if it has no leader and messages flow both ways.
-    fn get_pre_vote(&self, replica: ReplicaId) -> Option<NodeState> {
+    pub(super) fn get_pre_vote(&self, replica: ReplicaId) -> Option<NodeState> {
         let pre_vote = self.siblings[&replica].pre_vote.as_ref()?;
         let timeout_ms = self.config.timeouts.election_ms;
         let is_expired = self.clock.has_elapsed(pre_vote.received_ms, timeout_ms);
@@ -91,7 +122,7 @@ impl Replica {
 
     pub(super) fn handle_vote_request(&mut self, from: ReplicaId, term: Term) {
         let is_available = match &self.role {
-            Role::Leaderless { .. } => !self.takeover.is_sole_writer,
+            Role::Leaderless { .. } => true,
             Role::Candidate(candidacy) => term > candidacy.term,
             Role::Follower { .. } | Role::Leader(_) => false,
         };
@@ -103,35 +134,54 @@ impl Replica {
             self.role = Role::Leaderless { since_ms: self.clock.get_ms() };
             self.next_candidacy_ms = self.clock.get_ms() + self.config.timeouts.election_ms / 2;
         }
+        self.exclusion.iter_mut().for_each(|exclusion| exclusion.is_agreed = false);
         self.send(from, Body::Vote);
     }
 
     pub(super) fn handle_vote(&mut self, from: ReplicaId, state: NodeState) {
         let own_state = self.get_node_state();
         let Role::Candidate(candidacy) = &mut self.role else { return };
-        if state.promised != candidacy.term || candidacy.awaited.get(&from) != Some(&state.boot_id)
-        {
+        let Some(pre_vote) = candidacy.awaited.get(&from) else { return };
+        // With an exclusion, a leader promotes its partner without this node's confirmation. The
+        // partner may then have forgotten its vote in this candidacy.
+        let may_have_led = state.exclusion.is_some() && state.last.term != pre_vote.last.term;
+        if state.promised != candidacy.term || state.boot_id != pre_vote.boot_id || may_have_led {
             return;
         }
         candidacy.awaited.remove(&from);
         candidacy.votes.extend([(from, state), (self.config.replica, own_state)]);
-        match decide_election(&candidacy.votes, self.config.replicas.len()) {
+        let successor = (self.inherited_term == Some(self.log.get_last_position().term))
+            .then_some(self.config.replica);
+        match decide_election(&candidacy.votes, self.config.replicas.len(), successor) {
             Some(Outcome { winner, is_recovery }) if winner == self.config.replica => {
                 let (term, votes) = (candidacy.term, std::mem::take(&mut candidacy.votes));
-                self.become_leader(term, is_recovery, &votes);
+                self.win_election(term, is_recovery, &votes);
             }
             _ if candidacy.awaited.is_empty() => self.become_leaderless(),
             _ => {}
         }
     }
 
+    fn win_election(&mut self, term: Term, is_recovery: bool, votes: &Votes) {
+        let node_count = self.config.replicas.len();
+        let kind = match is_recovery {
+            true if may_restore_lose_writes(votes, node_count, node_count / 2 + 1) => {
+                ClaimKind::Rollback
+            }
+            true => ClaimKind::Recovery,
+            false => ClaimKind::Takeover,
+        };
+        self.become_leader(term, kind, votes, Sharing::Shared);
+    }
+
     pub(super) fn advance_election(&mut self, mut is_broadcast_due: bool) {
         if self.get_leader().is_some() {
             return;
         }
-        if self.get_quorum_size() == 1 {
-            let term = self.create_term();
-            return self.become_leader(term, !self.is_voter, &Votes::new());
+        if self.siblings.is_empty() {
+            let ballot = self.create_ballot();
+            let (term, vote) = (self.create_term(ballot), self.get_node_state());
+            return self.win_election(term, true, &[(self.config.replica, vote)].into());
         }
         if let Role::Candidate(candidacy) = &self.role
             && self.clock.has_elapsed(candidacy.started_ms, self.config.timeouts.election_ms)
@@ -149,56 +199,41 @@ impl Replica {
 
     /// Returns a new candidacy if the pre-votes say that this node would win.
     fn create_candidacy(&mut self) -> Option<Candidacy> {
-        let Role::Leaderless { since_ms } = self.role else { return None };
-        // The winner of a pair may move the node set away from a sibling that wrote alone, so those
-        // writes must be on its own disk first.
-        let has_volatile_entries = self.log.get_durable_index() < self.log.get_last_index();
-        if self.clock.get_ms() < self.next_candidacy_ms || self.is_pair() && has_volatile_entries {
+        let is_leaderless = matches!(self.role, Role::Leaderless { .. });
+        if !is_leaderless || self.clock.get_ms() < self.next_candidacy_ms {
             return None;
         }
         let mut pre_votes: Votes = (self.siblings.keys())
             .filter_map(|&replica| Some((replica, self.get_pre_vote(replica)?)))
             .collect();
-        let awaited = pre_votes.iter().map(|(&replica, state)| (replica, state.boot_id)).collect();
+        let awaited = pre_votes.clone();
         pre_votes.insert(self.config.replica, self.get_node_state());
-        let outcome = decide_election(&pre_votes, self.config.replicas.len())?;
-        // A pair with one voter avoids the recovery if the other reads the ledger in time.
-        let awaits_ledger = outcome.is_recovery
-            && self.is_pair()
-            && pre_votes.values().any(|state| state.is_voter)
-            && !self.clock.has_elapsed(since_ms, self.config.timeouts.fallback_ms);
-        (outcome.winner == self.config.replica && !awaits_ledger).then(|| Candidacy {
-            term: self.create_term(),
-            started_ms: self.clock.get_ms(),
-            awaited,
-            votes: Votes::new(),
-        })
-    }
-
-    /// Returns whether this node, which won with `votes`, continues from a restored log that may lack
-    /// committed writes. It lacks none if every write quorum contains a node that kept its disk.
-    pub(super) fn may_restore_lose_writes(&self, votes: &Votes) -> bool {
-        let mut states = votes.clone();
-        states.insert(self.config.replica, self.get_node_state());
-        let is_intact = |state: &&NodeState| !state.is_restored && state.last.index > 0;
-        let writes_need_both = self.is_pair()
-            && self.takeover.has_read_ledger
-            && self.takeover.node_set.sole_writer.is_none();
-        let last = self.log.get_last_position();
-        states.values().filter(is_intact).count() < if writes_need_both { 1 } else { 2 }
-            && states.values().any(|state| state.is_restored && state.last == last)
-    }
-
-    fn create_term(&mut self) -> Term {
-        self.highest_term = Term {
-            node_set_version: self
-                .highest_term
-                .node_set_version
-                .max(self.takeover.node_set.version),
-            number: (self.highest_term.number + 1).max(self.clock.get_unix_ms()),
-            nonce: self.rng.next_u64(),
+        let successor = (self.inherited_term == Some(self.log.get_last_position().term))
+            .then_some(self.config.replica);
+        let outcome = decide_election(&pre_votes, self.config.replicas.len(), successor)
+            .filter(|outcome| outcome.winner == self.config.replica)?;
+        let ballot = match outcome.is_recovery {
+            true => self.create_ballot(),
+            false if self.is_pair() => self.promised.ballot,
+            false => self.highest_ballot,
         };
-        self.highest_term
+        let (term, started_ms) = (self.create_term(ballot), self.clock.get_ms());
+        Some(Candidacy { term, started_ms, awaited, votes: Votes::new() })
+    }
+
+    /// Returns a ballot above all known ones and, if the clocks are right, above all earlier ones.
+    pub(super) fn create_ballot(&mut self) -> u64 {
+        let time_ms = self.clock.get_unix_ms().min(MAX_BALLOT_TIME_MS);
+        let prefix = time_ms.max((self.highest_ballot >> BALLOT_SUFFIX_BITS) + 1);
+        let nonce: u64 = self.rng.random_range(0..1 << (BALLOT_SUFFIX_BITS - REPLICA_BITS));
+        self.highest_ballot =
+            prefix << BALLOT_SUFFIX_BITS | nonce << REPLICA_BITS | u64::from(self.config.replica);
+        self.highest_ballot
+    }
+
+    pub(super) fn create_term(&mut self, ballot: u64) -> Term {
+        self.highest_number = (self.highest_number + 1).max(self.clock.get_unix_ms());
+        Term { ballot, number: self.highest_number, nonce: self.rng.next_u64() }
     }
 
     fn broadcast_election_messages(&mut self) {

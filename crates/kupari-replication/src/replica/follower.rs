@@ -1,10 +1,10 @@
 //! Copying the leader's log.
 
 use kupari_types::Time;
-use kupari_types::ledger::{NodeSet, ReplicaId};
+use kupari_types::ledger::ReplicaId;
 use rand::Rng;
 
-use super::{Output, Replica, Role};
+use super::{Exclusion, Output, Replica, Role};
 use crate::message::{Ack, Append, Body, Mismatch};
 use crate::{Install, Term};
 
@@ -17,8 +17,8 @@ pub(super) struct FollowerState {
     acknowledged_index: u64,
     round: u64,
     required_index: u64,
-    /// The leader's offer of promotion, valid under the current node set only.
-    pub promotion_index: Option<u64>,
+    /// The leader's offer of promotion.
+    promotion_index: Option<u64>,
     mismatch: Option<Mismatch>,
     is_ack_due: bool,
 }
@@ -47,11 +47,12 @@ impl Replica {
     /// If [`can_install`](Self::can_install) is false.
     pub fn install(&mut self, now: Time, install: Install) {
         assert!(self.can_install(&install), "install requires can_install to be true");
-        self.clock.update(now);
+        self.update_clocks(now);
         self.follower.matched_index = install.get_last_index();
         self.follower.mismatch = None;
         self.follower.is_ack_due = true;
-        let write = self.log.replace(Some(install.snapshot), install.entries, self.clock.get_ms());
+        let write =
+            self.log.replace(Some(install.snapshot), install.entries, self.disk_clock.get_ms());
         self.outputs.push_back(Output::Write(write));
     }
 
@@ -62,36 +63,35 @@ impl Replica {
     pub fn reset(&mut self) {
         self.boot_id = self.rng.next_u64();
         self.is_voter = false;
-        self.takeover.is_sole_writer = false;
-        self.takeover.may_rebind = false;
+        self.takeover.end_claim();
         self.follower = FollowerState::default();
         self.become_leaderless();
-        let write = self.log.replace(None, Vec::new(), self.clock.get_ms());
+        let write = self.log.replace(None, Vec::new(), self.disk_clock.get_ms());
         self.outputs.push_back(Output::Write(write));
     }
 
-    pub(super) fn handle_append(
-        &mut self,
-        leader: ReplicaId,
-        term: Term,
-        node_set: NodeSet,
-        append: Append,
-    ) {
-        if term < self.promised || self.takeover.is_sole_writer {
+    pub(super) fn handle_append(&mut self, leader: ReplicaId, term: Term, append: Append) {
+        if term < self.promised {
             return self.send(leader, Body::Refusal);
         }
         self.promise_term(term);
         self.role = Role::Follower { leader, heard_ms: self.clock.get_ms() };
         self.next_candidacy_ms = 0;
+        self.takeover.end_claim();
+        // A pair's new ballot began with writes that this node was not asked to acknowledge.
+        self.is_voter &= !self.is_pair() || term.ballot == self.log.get_last_position().term.ballot;
 
         let follower = &mut self.follower;
         // New entries are acknowledged once they are durable. Anything else is answered at once.
         follower.is_ack_due |= append.entries.is_empty() || append.round > follower.round;
-        follower.round = follower.round.max(append.round);
-        follower.required_index = append.required_index;
-        if node_set.version == self.takeover.node_set.version {
-            follower.promotion_index = follower.promotion_index.or(append.promotion_index);
+        if append.round > follower.round {
+            follower.round = append.round;
+            let exclusion =
+                append.exclusion.filter(|exclusion| exclusion.replica != self.config.replica);
+            self.exclusion = exclusion.map(|exclusion| Exclusion { is_agreed: false, ..exclusion });
         }
+        follower.required_index = append.required_index;
+        follower.promotion_index = follower.promotion_index.or(append.promotion_index);
 
         let last_index = append.previous.index + append.entries.len() as u64;
         if self.log.merge(append.previous, append.entries) {
@@ -102,6 +102,9 @@ impl Replica {
             follower.is_ack_due = true;
         }
         self.log.commit(append.committed_index.min(follower.matched_index));
+        if let Some(exclusion) = &mut self.exclusion {
+            exclusion.is_agreed = follower.matched_index >= exclusion.index;
+        }
     }
 
     pub(super) fn advance_follower(&mut self) {
@@ -113,7 +116,7 @@ impl Replica {
         if !self.is_voter
             && self.follower.promotion_index.is_some_and(|index| durable_index >= index)
         {
-            self.become_voter();
+            self.is_voter = true;
             self.follower.is_ack_due = true;
         }
         let follower = &mut self.follower;

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kupari_types::ledger::ReplicaId;
+use kupari_types::ledger::{ClaimKind, ReplicaId};
 
 use super::election::Votes;
+use super::exclusion::ExclusionChange;
+use super::join::Sharing;
 use super::progress::{Admission, Progress};
 use super::{Replica, Role};
 use crate::message::{Ack, Body, NodeState};
@@ -18,8 +20,13 @@ pub(super) struct Leadership {
     pub followers: BTreeMap<ReplicaId, Progress>,
     /// The last time at which enough admitted followers for a quorum were answering.
     quorum_heard_ms: u64,
-    /// The last time at which this node could commit alone or a voter answered.
+    /// The last time at which a follower that counts toward the quorum answered.
     pub voter_heard_ms: u64,
+    pub started_ms: u64,
+    pub sharing: Sharing,
+    pub exclusion_change: ExclusionChange,
+    /// In a pair, the one process of the sibling that belongs to this ballot's write quorum.
+    pub partner_boot_id: Option<u64>,
 }
 
 impl Replica {
@@ -60,16 +67,26 @@ impl Replica {
         Some(Install { snapshot, entries, term: self.promised, recipient_boot_id })
     }
 
-    pub(super) fn become_leader(&mut self, term: Term, is_recovery: bool, votes: &Votes) {
+    pub(super) fn become_leader(
+        &mut self,
+        term: Term,
+        kind: ClaimKind,
+        votes: &Votes,
+        sharing: Sharing,
+    ) {
         self.promise_term(term);
-        self.become_voter();
+        self.is_voter = true;
+        self.takeover.end_claim();
         let previous_index = self.log.get_last_index();
         let begin_index = previous_index + 1;
-        let is_restored = self.may_restore_lose_writes(votes);
+        let (is_recovery, is_restored) = (kind != ClaimKind::Takeover, kind == ClaimKind::Rollback);
         self.log.push(Entry { term, payload: Payload::BeginTerm { is_recovery, is_restored } });
 
-        // Voters are admitted at once. A learner is among them only if all nodes voted, which
-        // is the confirmation that its admission needs.
+        self.exclusion.take_if(|exclusion| votes.contains_key(&exclusion.replica));
+        self.exclusion.iter_mut().for_each(|exclusion| exclusion.index = begin_index);
+
+        // Voters are admitted at once. A learner is among them only if all nodes voted or the third
+        // is excluded, which is the confirmation that its admission needs.
         let round = self.request_round();
         let followers = self.siblings.iter().map(|(&replica, sibling)| {
             let is_admitted =
@@ -80,12 +97,18 @@ impl Replica {
             };
             (replica, Progress::new(admission, previous_index))
         });
-        self.role = Role::Leader(Leadership {
+        let mut sibling_votes = self.siblings.keys().filter_map(|replica| votes.get(replica));
+        let partner_vote = sibling_votes.next().filter(|_| self.is_pair());
+        self.role = Role::Leader(Box::new(Leadership {
             begin_index,
             followers: followers.collect(),
             quorum_heard_ms: self.clock.get_ms(),
             voter_heard_ms: self.clock.get_ms(),
-        });
+            started_ms: self.clock.get_ms(),
+            sharing,
+            exclusion_change: ExclusionChange { round, is_release: false },
+            partner_boot_id: partner_vote.map(|vote| vote.boot_id),
+        }));
     }
 
     /// Forgets what an earlier process of `follower` acknowledged, and starts a new admission.
@@ -97,15 +120,17 @@ impl Replica {
     }
 
     pub(super) fn handle_ack(&mut self, from: ReplicaId, state: NodeState, ack: Ack) {
+        let is_counted = state.is_voter && !self.is_excluded(from);
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.followers.get_mut(&from) else { return };
         if state.promised != self.promised {
             return;
         }
-        progress.record_ack(&self.log, state, ack, self.clock.get_ms());
-        if state.is_voter {
+        if is_counted || leadership.partner_boot_id == Some(state.boot_id) {
+            progress.count_ack(&ack);
             leadership.voter_heard_ms = self.clock.get_ms();
         }
+        progress.record_ack(&self.log, state, ack, self.clock.get_ms());
         self.update_quorum_progress();
     }
 
@@ -140,8 +165,9 @@ impl Replica {
             return self.become_leaderless();
         }
         for follower in self.siblings.keys().copied().collect::<Vec<_>>() {
+            self.advance_exclusion(follower);
             self.admit_follower(follower);
-            self.stop_writing_alone(follower);
+            self.advance_join(follower);
             self.send_appends(follower, is_broadcast_due);
         }
     }
@@ -150,11 +176,12 @@ impl Replica {
     ///
     /// An earlier run of a learner may have voted for a later term, or committed
     /// entries in one. In a three-node member, the third node led that term or is its candidate, and cannot
-    /// confirm a round that began after the follower's restart. In a pair, the earlier run took
-    /// over, and the follower's reading of the ledger has deposed this node.
+    /// confirm a round that began after the follower's restart. In a pair, the earlier run may
+    /// have taken over, unless this node still writes alone.
     fn admit_follower(&mut self, follower: ReplicaId) {
         let is_pair = self.is_pair();
-        let Role::Leader(Leadership { followers, .. }) = &mut self.role else { return };
+        let Role::Leader(leadership) = &mut self.role else { return };
+        let Leadership { followers, partner_boot_id, .. } = &mut **leadership;
         let progress = &followers[&follower];
         let (Admission::Pending { round }, Some((state, _))) =
             (progress.admission, progress.last_ack)
@@ -162,7 +189,9 @@ impl Replica {
             return;
         };
         let is_term_confirmed = if is_pair {
-            state.has_read_ledger || self.takeover.is_sole_writer
+            partner_boot_id.is_none_or(|boot_id| boot_id == state.boot_id)
+        } else if let Some(exclusion) = self.exclusion {
+            exclusion.is_agreed && exclusion.replica != follower
         } else {
             followers
                 .iter()
@@ -182,16 +211,23 @@ impl Replica {
             let Some(mut append) = progress.create_append(&self.log, self.requested_round) else {
                 break;
             };
-            append.promotion_index =
-                progress.get_promotion_index().filter(|_| !self.takeover.is_sole_writer);
+            // A node becomes ready only once it could help to replace this one.
+            let is_excluded = self.exclusion.is_some_and(|exclusion| exclusion.replica == follower);
+            let may_promote = matches!(leadership.sharing, Sharing::Shared) && !is_excluded;
+            append.promotion_index = progress.get_promotion_index().filter(|_| may_promote);
+            append.exclusion = self.exclusion.filter(|_| !leadership.exclusion_change.is_release);
             self.send(follower, Body::Append(append));
         }
     }
 
     /// Returns whether a quorum has been out of reach for long enough to step down.
     fn has_lost_quorum(&mut self) -> bool {
-        let answering_count =
-            self.iter_answering().filter(|progress| progress.is_admitted()).count();
+        let Role::Leader(leadership) = &self.role else { return false };
+        let answering_count = (leadership.followers.iter())
+            .filter(|&(&replica, progress)| {
+                self.is_answering(progress) && progress.is_admitted() && !self.is_excluded(replica)
+            })
+            .count();
         let has_quorum = 1 + answering_count >= self.get_quorum_size();
         let Role::Leader(leadership) = &mut self.role else { return false };
         if has_quorum {
@@ -208,13 +244,15 @@ impl Replica {
         followers.into_iter().flatten()
     }
 
-    /// Iterates over this leader's followers that answered within the election timeout.
-    pub(super) fn iter_answering(&self) -> impl Iterator<Item = &Progress> {
-        self.iter_followers().filter(|progress| {
-            progress.last_ack.is_some_and(|(_, received_ms)| {
-                !self.clock.has_elapsed(received_ms, self.config.timeouts.election_ms)
-            })
+    /// Returns whether the follower with `progress` answered within the election timeout.
+    pub(super) fn is_answering(&self, progress: &Progress) -> bool {
+        progress.last_ack.is_some_and(|(_, received_ms)| {
+            !self.clock.has_elapsed(received_ms, self.config.timeouts.election_ms)
         })
+    }
+
+    fn iter_answering(&self) -> impl Iterator<Item = &Progress> {
+        self.iter_followers().filter(|progress| self.is_answering(progress))
     }
 
     /// Returns the index after which an answering follower still needs this leader's entries.

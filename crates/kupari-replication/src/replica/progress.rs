@@ -76,16 +76,19 @@ impl Progress {
     /// Returns whether the follower is a voter and has caught up in this term.
     pub fn is_in_sync(&self) -> bool {
         !self.needs_snapshot
+            && self.last_ack.is_some_and(|(state, _)| state.is_voter)
             && self.get_promotion_index().is_some_and(|index| self.voter_index >= index)
+    }
+
+    /// Counts `ack` toward commits and rounds.
+    pub fn count_ack(&mut self, ack: &Ack) {
+        self.voter_index = self.voter_index.max(ack.durable_index);
+        self.voter_round = self.voter_round.max(ack.round);
     }
 
     pub fn record_ack(&mut self, log: &Log, state: NodeState, ack: Ack, now_ms: u64) {
         self.last_ack = Some((state, now_ms));
         self.durable_index = self.durable_index.max(ack.durable_index);
-        if state.is_voter {
-            self.voter_index = self.voter_index.max(ack.durable_index);
-            self.voter_round = self.voter_round.max(ack.round);
-        }
         if self.needs_snapshot && ack.matched_index >= get_required_index(log) {
             self.rewind(ack.matched_index);
         } else if let Some(mismatch) = ack.mismatch
@@ -127,7 +130,7 @@ impl Progress {
     }
 
     /// Returns the next message, if there are entries or a `round` to send or a heartbeat is due.
-    /// The caller fills in `promotion_index`.
+    /// The caller fills in `promotion_index` and `exclusion`.
     pub fn create_append(&mut self, log: &Log, round: u64) -> Option<Append> {
         // If the entries to send were freed, the follower reports a mismatch with the base.
         self.sent_index = self.sent_index.max(log.get_base_index());
@@ -151,6 +154,7 @@ impl Progress {
             round,
             rewind_count: self.rewind_count,
             promotion_index: None,
+            exclusion: None,
             required_index: if offers_snapshot { get_required_index(log) } else { 0 },
         })
     }

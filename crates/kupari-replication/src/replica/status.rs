@@ -1,53 +1,100 @@
 //! What a node tells its operator.
 
-use super::{Replica, Role, Sibling};
+use std::collections::BTreeSet;
+
+use kupari_types::ledger::ReplicaId;
+
+use super::{Impairment, Replica, Role, Sibling};
 
 /// A node's view of its member's replication.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     /// This node counts toward commits and ordinary elections.
     pub is_voter: bool,
-    /// This node commits alone, so new writes are on one disk only.
+    /// No sibling could replace this leader, so new writes depend on its disk.
     pub is_sole_writer: bool,
     /// Why there is no leader, why nothing commits, or why this node does not count yet.
     pub waiting_on: Option<String>,
+    /// It waits for replies from more witnesses.
+    pub lacks_witnesses: bool,
     /// The number of current voters that this node knows of. A follower knows only of
     /// itself and the leader.
     pub in_sync_count: usize,
+    /// The nodes that this one knows to be worse than a sibling, and in what respect.
+    pub impairments: BTreeSet<(ReplicaId, Impairment)>,
 }
 
 impl Replica {
     /// Returns this node's view of the replication.
     pub fn get_status(&self) -> Status {
+        let is_voter = self.is_current_voter();
         let in_sync_count = match self.role {
-            Role::Leader(_) => {
-                1 + self.iter_answering().filter(|progress| progress.is_in_sync()).count()
+            Role::Leader(ref leadership) => {
+                let in_sync = leadership.followers.iter().filter(|&(&replica, progress)| {
+                    self.is_answering(progress)
+                        && progress.is_in_sync()
+                        && !self.is_excluded(replica)
+                        && !self.siblings[&replica].is_link_closed
+                });
+                1 + in_sync.count()
             }
-            Role::Follower { .. } => 1 + usize::from(self.is_voter && !self.needs_snapshot()),
-            Role::Leaderless { .. } | Role::Candidate(_) => usize::from(self.is_voter),
+            Role::Follower { .. } => 1 + usize::from(is_voter && !self.needs_snapshot()),
+            Role::Leaderless { .. } | Role::Candidate(_) => usize::from(is_voter),
         };
         Status {
-            is_voter: self.is_voter,
-            is_sole_writer: self.get_quorum_size() == 1,
+            is_voter,
+            is_sole_writer: self.siblings.is_empty() || self.is_sole_writer(),
             waiting_on: self.describe_wait(in_sync_count),
+            lacks_witnesses: self.get_leader().is_none()
+                && self.awaits_register()
+                && !self.has_partial_quorum(),
             in_sync_count,
+            impairments: self.list_impairments(),
         }
     }
 
+    /// A follower has no links to other members, so only a former leader knows that it has no uplink.
+    fn list_impairments(&self) -> BTreeSet<(ReplicaId, Impairment)> {
+        let own_id = self.config.replica;
+        let compared = self.siblings.iter().flat_map(|(&replica, Sibling { comparison, .. })| {
+            let own = comparison.iter_own_impairments().map(move |kind| (own_id, kind));
+            own.chain(comparison.iter_sibling_impairments().map(move |kind| (replica, kind)))
+        });
+        compared
+            .filter(|&(_, kind)| kind != Impairment::NoUplink)
+            .chain(self.health.is_uplink_lost.then_some((own_id, Impairment::NoUplink)))
+            .collect()
+    }
+
     fn describe_wait(&self, in_sync_count: usize) -> Option<String> {
-        if self.is_disk_stalled() {
-            let timeout_ms = self.config.timeouts.disk_stall_ms;
+        let timeout_ms = self.config.timeouts.disk_stall_ms;
+        if self.log.get_pending_write_ms(self.disk_clock.get_ms()) >= timeout_ms {
             return Some(format!("a disk write that has taken more than {timeout_ms} ms"));
         }
         match self.role {
             Role::Leader(_) if in_sync_count >= self.get_quorum_size() => None,
+            Role::Leader(_) if self.is_sole_writer() && !self.needs_claim() => None,
             Role::Follower { leader, .. } if self.needs_snapshot() => {
                 Some(format!("a snapshot from node {leader}"))
             }
-            Role::Follower { .. } if self.is_voter => None,
+            Role::Follower { .. } if self.health.is_uplink_lost => {
+                Some("this node's links to a quorum of members".to_owned())
+            }
+            Role::Follower { .. } if self.is_current_voter() => None,
             Role::Follower { leader, .. } => Some(format!("node {leader} to vouch for this node")),
             _ => Some(self.describe_missing_quorum()),
         }
+    }
+
+    /// Returns whether a claim is under way with which this pair can continue.
+    fn awaits_register(&self) -> bool {
+        self.get_witness_request().is_some()
+            && (self.check_eligibility().is_some()
+                || self.siblings.values().all(|sibling| self.is_reachable(sibling)))
+    }
+
+    fn has_partial_quorum(&self) -> bool {
+        self.get_own_call().is_some_and(|call| call.has_partial_quorum())
     }
 
     fn describe_missing_quorum(&self) -> String {
@@ -57,13 +104,10 @@ impl Replica {
                 self.config.replicas
             );
         }
-        if let Some(node_set) =
-            self.choose_node_set().filter(|node_set| node_set.sole_writer.is_some())
-        {
-            return format!(
-                "the ledger to let this node write alone in epoch {}",
-                node_set.version
-            );
+        if self.awaits_register() {
+            let arbiter =
+                if self.has_partial_quorum() { "the ledger" } else { "a quorum of members" };
+            return format!("{arbiter} to let this node write alone");
         }
         match self.list_siblings(|sibling| !self.is_reachable(sibling)) {
             Some(nodes) => format!("{nodes} to become reachable or be declared lost"),

@@ -1,137 +1,208 @@
-//! Letting one node of a pair write alone, with the ledger as the arbiter.
+//! Claiming the right to write a pair's log alone: one round of Paxos on the pair's register.
 //!
-//! Writes that both nodes acknowledge are safe under any node set. A process writes alone from the
-//! moment that it sees itself named in the set until it offers to promote its sibling, and never
-//! again in that version. So a node that is a voter under the ledger's current set holds every
-//! committed entry, and the compare-and-swap succeeds only under the current set.
+//! 1. **Prepare.** A quorum promises a new ballot, and reports the highest record.
+//! 2. **Propose.** If that record shows that this node's log may be continued (`eligibility.rs`),
+//!    the node stops leading and following, and creates a record that names it.
+//! 3. **Store.** If a quorum keeps the record and has promised no higher ballot, the node leads.
+//!
+//! Of two claims, the higher one therefore finds the record of the lower, or the lower one fails.
+//! The sibling's old term commits nothing meanwhile, because its writes need this node.
+//!
+//! A partial quorum may have missed a record that only the ledger orders. A record that rests on
+//! one goes to the witnesses only after the ledger has swapped it for the record that was read, or
+//! after the quorum has become complete.
 
-use kupari_types::Time;
-use kupari_types::ledger::{NodeSet, ReplicaId, SoleWriter};
+use kupari_types::ledger::{ClaimKind, ReplicaId, WriterRecord};
+use rand::RngExt;
 
-use super::{Output, Replica, Role};
-
-/// Writes start to wait for a returning sibling only when it is at most this far behind.
-const MAX_REJOIN_LAG_BYTES: u64 = 1 << 20;
+use super::Replica;
+use super::election::Votes;
+use super::join::Sharing;
+use super::register::Call;
+use crate::message::{Body, NodeState};
+use crate::{Term, WitnessQuorum, WitnessRequest};
 
 /// A pair's state. It keeps its initial value on members with one or three nodes.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Takeover {
-    /// The latest set that this node has read from the ledger or heard of from its sibling.
-    pub node_set: NodeSet,
-    pub has_read_ledger: bool,
-    /// This process may commit without its sibling.
-    pub is_sole_writer: bool,
-    /// The log came from this node's disk or has been promoted. It is not a partial copy that this
-    /// process received after starting empty.
-    pub may_rebind: bool,
-    /// The change that was requested since the last block.
-    requested: Option<NodeSet>,
+    claim: Option<Claim>,
+    /// This process has read the register.
+    pub has_prepared: bool,
+    /// Work has waited since this node last had a working leader.
+    pub has_demand: bool,
+    /// Until then, this node lets a higher claim finish.
+    next_claim_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Claim {
+    call: Call,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    Preparing,
+    /// Waits for the sibling's vote for a joint recovery. `expected` is the ledger's record, if the
+    /// quorum was partial.
+    Querying {
+        expected: Option<WriterRecord>,
+    },
+    /// Has proposed `record` on a partial quorum.
+    Swapping {
+        expected: WriterRecord,
+        record: WriterRecord,
+    },
+    Storing,
 }
 
 impl Takeover {
-    pub fn new(may_rebind: bool) -> Self {
-        let node_set = NodeSet::default();
-        Self {
-            node_set,
-            has_read_ledger: false,
-            is_sole_writer: false,
-            may_rebind,
-            requested: None,
-        }
+    pub fn get_call(&self) -> Option<Call> {
+        self.claim.map(|claim| claim.call)
+    }
+
+    /// Ends the claim because the node has a leader, or another log.
+    pub fn end_claim(&mut self) {
+        (self.claim, self.has_demand) = (None, false);
+    }
+
+    /// Drops a claim whose eligibility was decided without the new `highest` record.
+    pub fn drop_obsolete_claim(&mut self, highest: WriterRecord) {
+        self.claim.take_if(|claim| match claim.phase {
+            Phase::Preparing => false,
+            Phase::Swapping { record, .. } => record != highest,
+            Phase::Querying { .. } | Phase::Storing => true,
+        });
     }
 }
 
 impl Replica {
-    /// Handles the member's node set, which this process has just read from the ledger's latest
-    /// block. Call it after every block.
-    pub fn handle_node_set(&mut self, now: Time, node_set: NodeSet) {
-        self.clock.update(now);
-        self.takeover.has_read_ledger = true;
-        self.takeover.requested = None;
-        self.adopt_node_set(node_set);
+    /// Notes that a client waits for this node to get a leader.
+    pub fn note_demand(&mut self) {
+        self.takeover.has_demand |= self.get_leader().is_none();
     }
 
-    pub(super) fn is_pair(&self) -> bool {
-        self.config.replicas.len() == 2
-    }
-
-    fn get_own_sole_writer(&self) -> SoleWriter {
-        SoleWriter { replica: self.config.replica, boot_id: self.boot_id }
-    }
-
-    pub(super) fn adopt_node_set(&mut self, node_set: NodeSet) {
-        if !self.is_pair() || node_set.version <= self.takeover.node_set.version {
-            return;
+    pub(super) fn record_claim_quorum(&mut self, quorum: &WitnessQuorum) {
+        let Some(claim) = &mut self.takeover.claim else { return };
+        if quorum.promised <= claim.call.request.get_ballot() {
+            return claim.call.record_quorum(quorum, self.clock.get_ms());
         }
-        self.takeover.node_set = node_set;
-        self.takeover.is_sole_writer = node_set.sole_writer == Some(self.get_own_sole_writer());
-        self.follower.promotion_index = None;
-        if node_set.sole_writer.is_some() {
-            self.is_voter &= self.takeover.is_sole_writer;
-            // The sole writer starts a term of the new version, which outranks all of its sibling's.
-            self.become_leaderless();
-        }
+        let backoff_ms = self.rng.random_range(0..=self.config.timeouts.heartbeat_ms);
+        self.takeover.next_claim_ms = self.clock.get_ms() + backoff_ms;
+        self.takeover.claim = None;
     }
 
-    /// Makes writes wait for `follower` again if it has nearly caught up.
-    pub(super) fn stop_writing_alone(&mut self, follower: ReplicaId) {
-        let Role::Leader(leadership) = &mut self.role else { return };
-        let Some(progress) = leadership.followers.get_mut(&follower) else { return };
-        if !self.takeover.is_sole_writer {
-            return;
+    pub(super) fn advance_takeover(&mut self, is_broadcast_due: bool) {
+        if let Some(claim) = self.takeover.claim {
+            self.advance_claim(claim, is_broadcast_due);
         }
-        leadership.voter_heard_ms = self.clock.get_ms();
-        let last_index = self.log.get_last_index();
-        let is_caught_up = progress
-            .get_promotion_index()
-            .is_some_and(|index| progress.durable_index >= index)
-            && !progress.needs_snapshot
-            && progress.durable_index >= self.log.get_base_index()
-            && self.log.measure_bytes(progress.durable_index, last_index) <= MAX_REJOIN_LAG_BYTES;
-        if is_caught_up {
-            self.takeover.is_sole_writer = false;
-            progress.grant_admission(last_index);
-        }
-    }
-
-    pub(super) fn advance_takeover(&mut self) {
-        if let Some(node_set) = self.choose_node_set()
-            && self.takeover.requested.replace(node_set) != Some(node_set)
+        if self.takeover.claim.is_none()
+            && self.clock.get_ms() >= self.takeover.next_claim_ms
+            && self.needs_claim()
         {
-            self.outputs.push_back(Output::Reconfigure(node_set));
+            let call = Call::new(WitnessRequest::Prepare(self.create_ballot()));
+            self.takeover.claim = Some(Claim { call, phase: Phase::Preparing });
+            self.takeover.has_demand = true;
         }
     }
 
-    /// Returns the change of the node set that this node needs now.
-    pub(super) fn choose_node_set(&self) -> Option<NodeSet> {
-        if !self.is_pair() || self.takeover.is_sole_writer {
-            return None;
+    fn advance_claim(&mut self, Claim { call, phase }: Claim, is_broadcast_due: bool) {
+        match phase {
+            Phase::Preparing if !self.needs_claim() => self.takeover.end_claim(),
+            Phase::Preparing if call.is_complete => self.finish_prepare(call, None),
+            Phase::Preparing => {
+                if self.register.ledger_record.is_some() && self.is_fallback_due(call) {
+                    self.finish_prepare(call, self.register.ledger_record);
+                }
+            }
+            Phase::Querying { .. } => match self.find_recovery_voter() {
+                Some(sibling) if is_broadcast_due => self.request_recovery_vote(sibling, call),
+                Some(_) => {}
+                None => self.takeover.claim = None,
+            },
+            Phase::Swapping { expected, record } => {
+                if call.is_complete || self.register.ledger_record == Some(record) {
+                    self.start_store(record);
+                } else if self.register.ledger_record == Some(expected) {
+                    self.submit_record(expected, record);
+                } else {
+                    self.takeover.claim = None;
+                }
+            }
+            Phase::Storing => {
+                if let Some(record) = self.advance_store(call) {
+                    let term = self.create_term(record.ballot);
+                    self.become_leader(term, record.kind, &Votes::new(), Sharing::Unshared);
+                }
+            }
         }
-        let sibling = self.siblings.values().next()?;
-        let NodeSet { version, sole_writer } = self.takeover.node_set;
-        let fallback_ms = self.config.timeouts.fallback_ms;
+    }
 
-        let is_takeover_needed = if self.is_voter {
-            let is_catch_up_slow = matches!(&self.role, Role::Leader(leadership)
-                if self.clock.has_elapsed(leadership.voter_heard_ms, fallback_ms));
-            !self.is_reachable(sibling) || is_catch_up_slow
-        } else {
-            // This node wrote alone in an earlier run, so only its disk can be complete. The disk
-            // may be old too, so the term that follows is a recovery. A log without an entry of this
-            // version may predate the takeover, and lack writes that the sibling still has.
-            sole_writer.is_some_and(|sole_writer| sole_writer.replica == self.config.replica)
-                && self.takeover.may_rebind
-                && self.log.get_last_position().term.node_set_version >= version
-                && self.clock.has_elapsed(sibling.heard_ms, fallback_ms)
-        };
-        if is_takeover_needed {
-            return Some(NodeSet {
-                version: version + 1,
-                sole_writer: Some(self.get_own_sole_writer()),
-            });
+    fn finish_prepare(&mut self, call: Call, expected: Option<WriterRecord>) {
+        (self.takeover.claim, self.takeover.has_prepared) = (None, true);
+        if self.register.highest.ballot.max(self.promised.ballot) >= call.request.get_ballot() {
+            return;
         }
-        let has_rejoined = self.iter_answering().any(|progress| progress.is_in_sync());
-        (sole_writer.is_some() && has_rejoined)
-            .then_some(NodeSet { version: version + 1, sole_writer: None })
+        if let Some(sibling) = self.find_recovery_voter() {
+            self.is_voter = false;
+            self.takeover.claim = Some(Claim { call, phase: Phase::Querying { expected } });
+            self.request_recovery_vote(sibling, call);
+        } else if let Some(kind) = self.check_eligibility() {
+            self.propose_record(call, kind, expected);
+        }
+    }
+
+    fn request_recovery_vote(&mut self, sibling: ReplicaId, call: Call) {
+        self.send(sibling, Body::RecoveryVoteRequest { ballot: call.request.get_ballot() });
+    }
+
+    /// Gives up whatever could let this process write in a lower ballot, then reports its log.
+    pub(super) fn handle_recovery_vote_request(&mut self, from: ReplicaId, ballot: u64) {
+        if self.get_leader().is_some() || self.is_current_voter() || ballot < self.promised.ballot {
+            return self.send(from, Body::Refusal);
+        }
+        self.is_voter = false;
+        self.takeover.claim = None;
+        self.promise_term(Term { ballot, ..Term::default() });
+        self.send(from, Body::RecoveryVote);
+    }
+
+    pub(super) fn handle_recovery_vote(&mut self, from: ReplicaId, state: NodeState) {
+        if let Some(Claim { call, phase: Phase::Querying { expected } }) = self.takeover.claim
+            && state.promised.ballot == call.request.get_ballot()
+            && state.last <= self.log.get_last_position()
+        {
+            self.propose_record(call, self.classify_recovery(Some((from, state))), expected);
+        }
+    }
+
+    /// Drops a claim that waits for a vote which the sibling, having promised `ballot`, will refuse.
+    pub(super) fn drop_refused_claim(&mut self, ballot: u64) {
+        self.takeover.claim.take_if(|claim| {
+            matches!(claim.phase, Phase::Querying { .. })
+                && claim.call.request.get_ballot() < ballot
+        });
+    }
+
+    fn propose_record(&mut self, call: Call, kind: ClaimKind, expected: Option<WriterRecord>) {
+        let ballot = call.request.get_ballot();
+        self.promise_term(Term { ballot, ..Term::default() });
+        self.become_leaderless();
+        let (owner, position) = (self.config.replica, self.log.get_durable_position());
+        let record = WriterRecord { ballot, is_shared: false, owner, position, kind };
+        match expected {
+            Some(expected) => {
+                self.takeover.claim =
+                    Some(Claim { call, phase: Phase::Swapping { expected, record } });
+                self.submit_record(expected, record);
+            }
+            None => self.start_store(record),
+        }
+    }
+
+    fn start_store(&mut self, record: WriterRecord) {
+        self.learn_record(record);
+        let call = Call::new(WitnessRequest::Store(record));
+        self.takeover.claim = Some(Claim { call, phase: Phase::Storing });
     }
 }

@@ -1,4 +1,4 @@
-//! Exhaustive checks of abstract models of promotion, takeover and the skip.
+//! Exhaustive checks of abstract models of promotion and the skip.
 //!
 //! Each model takes the guard to leave out. With every guard in place no state may violate its
 //! invariant, and without any one of them the checker must find a state that does.
@@ -6,7 +6,6 @@
 mod promotion;
 mod replication;
 mod skip;
-mod takeover;
 
 use std::fmt::Debug;
 use std::hash::Hash;

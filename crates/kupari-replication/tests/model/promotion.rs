@@ -4,12 +4,12 @@ use crate::replication::{Guard, ReplicationModel};
 use crate::{assert_safe, assert_unsafe};
 
 fn create_three_nodes(removed_guard: Option<Guard>) -> ReplicationModel {
-    ReplicationModel { node_count: 3, max_terms: 3, max_restarts: 2, max_version: 0, removed_guard }
+    ReplicationModel { max_terms: 3, max_restarts: 2, max_exclusions: 0, removed_guard }
 }
 
 #[test]
 fn three_node_member_is_safe() {
-    assert_safe(create_three_nodes(None));
+    assert_safe(ReplicationModel { max_exclusions: 1, ..create_three_nodes(None) });
 }
 
 #[test]
@@ -50,4 +50,22 @@ fn finds_bug_without_confirmer_is_voter() {
 #[test]
 fn finds_bug_without_catch_up_before_promotion() {
     assert_unsafe(create_three_nodes(Some(Guard::CatchUpBeforePromotion)));
+}
+
+#[test]
+fn finds_bug_without_any_guard_of_an_exclusion() {
+    for guard in [
+        Guard::ExcludedVoteNeedsAllNodes,
+        Guard::ExcludedNodeIsNotCounted,
+        Guard::ExclusionNeedsAgreement,
+        Guard::VoteEndsAgreement,
+        Guard::VoterHasNotLed,
+        Guard::ReleaseNeedsConfirmation,
+    ] {
+        assert_unsafe(ReplicationModel {
+            max_exclusions: 1,
+            max_restarts: 1,
+            ..create_three_nodes(Some(guard))
+        });
+    }
 }

@@ -1,4 +1,4 @@
-//! Elections, commits, promotion and restarts, for a pair or a three-node member.
+//! Elections, commits, promotion and restarts, for a three-node member.
 //!
 //! A term has one entry, so a log is a set of terms. An entry counts as committed from the first
 //! moment at which its leader could commit it.
@@ -10,7 +10,6 @@
 use stateright::{Model, Property};
 
 use crate::SAFETY;
-use crate::takeover::{Ledger, LedgerAction, View};
 
 /// A rule of the protocol that a test can leave out.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,22 +30,21 @@ pub enum Guard {
     ConfirmerIsVoter,
     /// A follower copies the leader's log before it is promoted.
     CatchUpBeforePromotion,
-    /// In a pair, a learner reads the ledger before its sibling promotes it.
-    LedgerReadBeforePromotion,
-    /// It does so too before its vote makes an election an ordinary one.
-    LedgerReadBeforeElection,
-    /// Only a voter, or the one that the ledger names, asks to write alone.
-    TakeoverNeedsPromotion,
-    /// The ledger accepts a change only from the current version.
-    CompareAndSwap,
-    /// A node that sees itself excluded is no longer a voter.
-    ExclusionDemotes,
-    /// The permission to write alone is for one process, not for later runs of its node.
-    SoleWriterBoundToBoot,
-    /// The sole writer stops writing alone before it promotes its sibling.
-    SoleWriterEndsBeforePromotion,
+    /// A node and one that it excludes elect nobody without the third.
+    ExcludedVoteNeedsAllNodes,
+    /// A leader commits nothing with the node that it excludes.
+    ExcludedNodeIsNotCounted,
+    /// A leader relies on an exclusion only once its partner has confirmed it.
+    ExclusionNeedsAgreement,
+    /// A node stops relying on an exclusion when it votes.
+    VoteEndsAgreement,
+    /// The vote of a node with an exclusion counts only if it has not led since the candidacy began.
+    VoterHasNotLed,
+    /// A leader keeps its own promise until its partner has confirmed the release.
+    ReleaseNeedsConfirmation,
 }
 
+const NODE_COUNT: usize = 3;
 const MAX_TERMS: usize = 4;
 
 /// A set of terms or nodes, by index.
@@ -56,15 +54,15 @@ fn contains(bits: Bits, index: usize) -> bool {
     bits & (1 << index) != 0
 }
 
-/// Orders terms: the version, then one more than the term's index. Clocks are taken to be right.
-type Rank = (u8, u8);
+/// Orders terms: one more than the term's index. Clocks are taken to be right.
+type Rank = u8;
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 pub enum Role {
     #[default]
     Follower,
-    /// `asked` excludes nodes that restarted since. A vote is (is a voter, read the ledger, last term).
-    Candidate { rank: Rank, asked: Bits, votes: [Option<(bool, bool, Rank)>; 3] },
+    /// `asked` excludes nodes that restarted since. A vote is (is a voter, last term, excluded node).
+    Candidate { rank: Rank, asked: Bits, votes: [Option<(bool, Rank, Option<usize>)>; 3] },
     /// `admitted` holds the followers whose current process the leader may promote.
     Leader { term: usize, admitted: Bits, has_ack: bool },
 }
@@ -75,13 +73,15 @@ pub struct Node {
     promised: Rank,
     pub is_voter: bool,
     pub role: Role,
-    pub view: View,
+    excluded: Option<usize>,
+    is_exclusion_agreed: bool,
+    /// It leads, and its messages release its partner from the exclusion.
+    is_releasing: bool,
 }
 
 /// The history of one term, which only the invariant reads.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq)]
 struct TermRecord {
-    version: u8,
     log: Bits,
     is_recovery: bool,
     is_committed: bool,
@@ -92,10 +92,10 @@ struct TermRecord {
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
 pub struct State {
     pub nodes: [Node; 3],
-    pub ledger: Ledger,
     terms: [TermRecord; MAX_TERMS],
     term_count: usize,
     restart_count: u8,
+    exclusion_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -114,20 +114,20 @@ pub enum Action {
     Replicate { follower: usize, leader: usize },
 
     Restart(usize, Disk),
-    Ledger(LedgerAction),
+    Exclude { follower: usize, leader: usize },
+    Release(usize),
 }
 
 pub struct ReplicationModel {
-    pub node_count: usize,
     pub max_terms: usize,
     pub max_restarts: u8,
-    pub max_version: u8,
+    pub max_exclusions: u8,
     pub removed_guard: Option<Guard>,
 }
 
 impl State {
     fn get_rank(&self, term: usize) -> Rank {
-        (self.terms[term].version, term as u8 + 1)
+        term as u8 + 1
     }
 
     fn get_last_rank(&self, log: Bits) -> Rank {
@@ -170,28 +170,24 @@ impl ReplicationModel {
         let term = state.term_count;
         (term < self.max_terms).then_some(())?;
         state.term_count += 1;
-        // Pre-votes tell the candidate the versions that its siblings have promised.
-        let node = state.nodes[candidate];
-        let reachable = state.nodes.iter().filter(|_| !node.view.is_sole_writer).chain([&node]);
-        state.terms[term].version =
-            reachable.map(|node| node.promised.0).max()?.max(node.view.node_set.version);
         state.nodes[candidate].role =
             Role::Candidate { rank: state.get_rank(term), asked: 0b111, votes: [None; 3] };
         Some(())
     }
 
     fn cast_vote(&self, state: &mut State, voter: usize, candidate: usize) -> Option<()> {
-        self.exchange_node_sets(state, voter, candidate);
         let node = state.nodes[voter];
-        let vote = (node.is_voter, node.view.has_read_ledger, state.get_last_rank(node.log));
+        let vote = (node.is_voter, state.get_last_rank(node.log), node.excluded);
         let Role::Candidate { rank, asked, votes } = &mut state.nodes[candidate].role else {
             return Some(());
         };
         let is_asked = contains(*asked, voter) || !self.has_guard(Guard::VotersFixedAtStart);
-        (is_asked && *rank > node.promised && votes[voter].is_none() && !node.view.is_sole_writer)
-            .then_some(())?;
+        (is_asked && *rank > node.promised && votes[voter].is_none()).then_some(())?;
         votes[voter] = Some(vote);
-        state.nodes[voter] = Node { promised: *rank, role: Role::Follower, ..node };
+        let is_exclusion_agreed =
+            node.is_exclusion_agreed && !self.has_guard(Guard::VoteEndsAgreement);
+        state.nodes[voter] =
+            Node { is_exclusion_agreed, promised: *rank, role: Role::Follower, ..node };
         Some(())
     }
 
@@ -199,46 +195,53 @@ impl ReplicationModel {
         let node = state.nodes[candidate];
         let Role::Candidate { rank, asked, mut votes } = node.role else { return None };
         let last = state.get_last_rank(node.log);
-        votes[candidate] = Some((node.is_voter, node.view.has_read_ledger, last));
+        votes[candidate] = Some((node.is_voter, last, node.excluded));
+        let has_excluded_vote = votes
+            .iter()
+            .flatten()
+            .filter_map(|vote| vote.2)
+            .any(|excluded| votes[excluded].is_some());
+        let excluded = node.excluded.filter(|&excluded| votes[excluded].is_none());
         let votes = || votes.iter().flatten();
-        let has_all_votes = votes().count() == self.node_count;
+        let has_all_votes = votes().count() == NODE_COUNT;
         let voter_count = votes().filter(|vote| vote.0).count();
-        let is_pair_checked = self.node_count == 2
-            && has_all_votes
-            && votes()
-                .all(|vote| vote.0 || vote.1 || !self.has_guard(Guard::LedgerReadBeforeElection));
-        let is_recovery =
-            voter_count < if is_pair_checked || node.view.is_sole_writer { 1 } else { 2 };
+        (has_all_votes || !has_excluded_vote || !self.has_guard(Guard::ExcludedVoteNeedsAllNodes))
+            .then_some(())?;
+        let is_recovery = voter_count < 2 && !(node.is_voter && node.is_exclusion_agreed);
         let is_elected = if is_recovery {
             let is_majority_enough =
                 !self.has_guard(Guard::RecoveryNeedsAllNodes) && votes().count() >= 2;
-            (has_all_votes || node.view.is_sole_writer || is_majority_enough)
-                && votes().all(|vote| vote.2 <= last)
+            (has_all_votes || is_majority_enough) && votes().all(|vote| vote.1 <= last)
         } else {
-            node.is_voter && votes().all(|vote| !vote.0 || vote.2 <= last)
+            node.is_voter && votes().all(|vote| !vote.0 || vote.1 <= last)
         };
         (is_elected && rank > node.promised).then_some(())?;
 
-        if is_recovery && node.view.is_sole_writer {
-            // The sibling is outside the node set, so its disk is no longer part of any quorum.
-            state.terms.iter_mut().for_each(|record| record.holders &= 1 << candidate);
-        }
-        let term = usize::from(rank.1) - 1;
+        let term = usize::from(rank) - 1;
         let log = node.log | 1 << term;
         state.terms[term] = TermRecord {
             log,
             is_recovery: is_recovery && self.has_guard(Guard::RecoveryIsFlagged),
-            is_committed: node.view.is_sole_writer,
             holders: 1 << candidate,
             ..state.terms[term]
         };
         let admitted = match has_all_votes {
             true if self.has_guard(Guard::VotersFixedAtStart) => asked,
             true => 0b111,
+            false if node.is_exclusion_agreed => asked & !(1 << excluded?),
             false => 0,
         };
         let role = Role::Leader { term, admitted, has_ack: false };
-        state.nodes[candidate] = Node { log, promised: rank, is_voter: true, role, ..node };
+        let is_exclusion_agreed = node.is_exclusion_agreed && excluded.is_some();
+        state.nodes[candidate] = Node {
+            excluded,
+            is_exclusion_agreed,
+            is_releasing: false,
+            log,
+            promised: rank,
+            is_voter: true,
+            role,
+        };
         Some(())
     }
 
@@ -246,9 +249,18 @@ impl ReplicationModel {
     fn follow_leader(&self, state: &mut State, follower: usize, leader: usize) -> Option<usize> {
         let Role::Leader { term, .. } = state.nodes[leader].role else { return None };
         let rank = state.get_rank(term);
+        let Node { excluded, is_releasing, .. } = state.nodes[leader];
         let node = &mut state.nodes[follower];
-        (rank >= node.promised && !node.view.is_sole_writer).then_some(())?;
-        (node.promised, node.role) = (rank, Role::Follower);
+        (rank >= node.promised).then_some(())?;
+        let announced = excluded.filter(|&excluded| excluded != follower && !is_releasing);
+        node.is_exclusion_agreed &= (node.promised, node.excluded) == (rank, announced);
+        (node.promised, node.role, node.excluded) = (rank, Role::Follower, announced);
+        node.is_releasing = false;
+        if node.is_voter && excluded.is_some_and(|excluded| excluded != follower) {
+            let node = &mut state.nodes[leader];
+            (node.excluded, node.is_exclusion_agreed, node.is_releasing) =
+                (announced, !is_releasing, false);
+        }
         Some(term)
     }
 
@@ -264,27 +276,27 @@ impl ReplicationModel {
     }
 
     fn replicate_log(&self, state: &mut State, follower: usize, leader: usize) -> Option<()> {
-        self.exchange_node_sets(state, follower, leader);
         let Role::Leader { admitted, .. } = state.nodes[leader].role else { return Some(()) };
         let term = self.follow_leader(state, follower, leader)?;
         let (node, leader_node) = (state.nodes[follower], state.nodes[leader]);
-        let is_term_confirmed = match self.node_count {
-            2 => {
-                node.view.has_read_ledger
-                    || leader_node.view.is_sole_writer
-                    || !self.has_guard(Guard::LedgerReadBeforePromotion)
-            }
-            _ => !self.has_guard(Guard::ThirdNodeConfirms),
-        };
+        let is_excluded = leader_node.excluded == Some(follower);
+        let is_term_confirmed = leader_node.is_exclusion_agreed && !is_excluded
+            || !self.has_guard(Guard::ThirdNodeConfirms);
         (node.is_voter || contains(admitted, follower) || is_term_confirmed).then_some(())?;
 
-        state.nodes[leader].view.is_sole_writer &=
-            !self.has_guard(Guard::SoleWriterEndsBeforePromotion);
+        let voids_vote = leader_node.excluded.is_some() && self.has_guard(Guard::VoterHasNotLed);
+        for node in state.nodes.iter_mut().filter(|_| voids_vote) {
+            if let Role::Candidate { asked, .. } = &mut node.role {
+                *asked &= !(1 << leader);
+            }
+        }
         state.nodes[follower].is_voter = true;
         if node.is_voter || self.has_guard(Guard::CatchUpBeforePromotion) {
             state.nodes[follower].log = leader_node.log;
             state.terms[term].holders |= 1 << follower;
-            state.terms[term].is_committed = true;
+            state.terms[term].is_committed |=
+                !is_excluded || !self.has_guard(Guard::ExcludedNodeIsNotCounted);
+            state.nodes[follower].is_exclusion_agreed = node.excluded.is_some();
             state.nodes[leader].role = Role::Leader { term, admitted, has_ack: true };
         }
         Some(())
@@ -297,7 +309,7 @@ impl ReplicationModel {
         let log = match disk {
             Disk::Intact => node.log,
             _ if node.log == 0 => return None,
-            Disk::WithoutLastEntry => node.log & !(1 << (state.get_last_rank(node.log).1 - 1)),
+            Disk::WithoutLastEntry => node.log & !(1 << (state.get_last_rank(node.log) - 1)),
             Disk::Empty => 0,
         };
         for (term, record) in state.terms.iter_mut().enumerate() {
@@ -309,8 +321,7 @@ impl ReplicationModel {
             log,
             promised: state.get_last_rank(log),
             is_voter: !self.has_guard(Guard::LearnerAfterRestart),
-            role: Role::Follower,
-            view: node.view.restart(),
+            ..Node::default()
         };
         for node in &mut state.nodes {
             match &mut node.role {
@@ -333,15 +344,14 @@ impl Model for ReplicationModel {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State::default();
-        state.nodes[..self.node_count].iter_mut().for_each(|node| node.is_voter = true);
+        state.nodes[..NODE_COUNT].iter_mut().for_each(|node| node.is_voter = true);
         vec![state]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         // All nodes are alike at first, so node 0 takes the first step.
-        let is_initial =
-            state.term_count == 0 && state.restart_count == 0 && state.ledger == Ledger::default();
-        for node in 0..if is_initial { 1 } else { self.node_count } {
+        let is_initial = state.term_count == 0 && state.restart_count == 0;
+        for node in 0..if is_initial { 1 } else { NODE_COUNT } {
             // Abandoning a candidacy that has no vote only wastes a term.
             if !matches!(state.nodes[node].role, Role::Candidate { votes: [None, None, None], .. })
             {
@@ -351,7 +361,7 @@ impl Model for ReplicationModel {
                 [Disk::Intact, Disk::WithoutLastEntry, Disk::Empty]
                     .map(|disk| Action::Restart(node, disk)),
             );
-            let others = (0..self.node_count).filter(|&other| other != node);
+            let others = (0..NODE_COUNT).filter(|&other| other != node);
             match state.nodes[node].role {
                 Role::Follower => {}
                 Role::Candidate { .. } => {
@@ -359,17 +369,13 @@ impl Model for ReplicationModel {
                     actions.extend(others.map(|voter| Action::Vote { voter, candidate: node }));
                 }
                 Role::Leader { .. } => {
+                    actions.extend(state.nodes[node].excluded.map(|_| Action::Release(node)));
                     for follower in others {
+                        actions.push(Action::Exclude { follower, leader: node });
                         actions.push(Action::Replicate { follower, leader: node });
-                        actions.extend(
-                            (self.node_count == 3)
-                                .then_some(Action::Confirm { follower, leader: node }),
-                        );
+                        actions.push(Action::Confirm { follower, leader: node });
                     }
                 }
-            }
-            if self.node_count == 2 {
-                actions.extend(LedgerAction::list_actions(node).map(Action::Ledger));
             }
         }
     }
@@ -387,8 +393,22 @@ impl Model for ReplicationModel {
                 self.replicate_log(&mut next, follower, leader)?
             }
 
+            Action::Exclude { follower, leader } => {
+                let node = &mut next.nodes[leader];
+                (state.exclusion_count < self.max_exclusions && node.excluded.is_none())
+                    .then_some(())?;
+                node.excluded = Some(follower);
+                node.is_exclusion_agreed = !self.has_guard(Guard::ExclusionNeedsAgreement);
+                next.exclusion_count += 1;
+            }
+            Action::Release(leader) => {
+                let node = &mut next.nodes[leader];
+                (node.is_exclusion_agreed, node.is_releasing) = (false, true);
+                if !self.has_guard(Guard::ReleaseNeedsConfirmation) {
+                    (node.excluded, node.is_releasing) = (None, false);
+                }
+            }
             Action::Restart(node, disk) => self.restart_node(&mut next, node, disk)?,
-            Action::Ledger(action) => self.apply_ledger_action(&mut next, action)?,
         }
         (next != *state).then_some(next)
     }

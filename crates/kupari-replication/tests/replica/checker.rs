@@ -122,7 +122,7 @@ impl Checker {
         }
     }
 
-    /// Records that `node`, the only member of the node set, recovers alone. Its disk is then the
+    /// Records that `node`, the sole writer, recovers alone. Its disk is then the
     /// only one that counts, and no copy on its excluded sibling can prevent a loss.
     pub fn record_sole_writer_recovery(&mut self, node: usize) {
         for commit in &mut self.commits {

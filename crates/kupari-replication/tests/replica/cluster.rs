@@ -7,12 +7,13 @@ use kupari_replication::{
     Config, Install, Message, Output, Payload, Position, Replica, StoredLog, Timeouts,
 };
 use kupari_types::Time;
-use kupari_types::ledger::NodeSet;
+use kupari_types::ledger::WriterRecord;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::checker::{Checker, get_last_position};
 use crate::node::{Node, Process, decode_state};
+use crate::witnesses::Witnesses;
 
 pub const STEP_MS: u64 = 5;
 pub const BLOCK_MS: u64 = 2_000;
@@ -22,7 +23,7 @@ static ENTRY_DATA: [u8; LARGE_ENTRY_BYTES] = [0; LARGE_ENTRY_BYTES];
 
 #[derive(Clone, Debug)]
 pub enum Packet {
-    Message(Message),
+    Message(Box<Message>),
     SnapshotRequest,
     /// With the last position of the leader's log.
     Install(Install, Position),
@@ -41,10 +42,12 @@ pub struct Conditions {
 
 #[derive(Default)]
 pub struct Ledger {
-    pub node_set: NodeSet,
+    pub record: WriterRecord,
+    pub swap_count: u64,
     pub is_down: bool,
     height: u64,
-    transactions: Vec<NodeSet>,
+    /// Each has the expected and the new record.
+    transactions: Vec<(WriterRecord, WriterRecord)>,
 }
 
 pub struct Cluster {
@@ -52,6 +55,7 @@ pub struct Cluster {
     /// The node list with which nodes start.
     pub replicas: Vec<u8>,
     pub ledger: Ledger,
+    pub witnesses: Witnesses,
     pub conditions: Conditions,
     /// The (sender, recipient) pairs that lose every message.
     pub cut_links: BTreeSet<(usize, usize)>,
@@ -64,6 +68,7 @@ pub struct Cluster {
     pub write_count: u64,
     pub install_count: u64,
     pub reset_count: u64,
+    pub handover_count: u64,
     /// Keyed by arrival time and packet number.
     packets: BTreeMap<(u64, u64), (usize, usize, Packet)>,
 }
@@ -75,6 +80,7 @@ impl Cluster {
             nodes: (0..node_count).map(|_| Node::default()).collect(),
             replicas: (0..node_count as u8).collect(),
             ledger: Ledger::default(),
+            witnesses: Witnesses::default(),
             conditions: Conditions::default(),
             cut_links: BTreeSet::new(),
             held_links: BTreeSet::new(),
@@ -85,6 +91,7 @@ impl Cluster {
             write_count: 0,
             install_count: 0,
             reset_count: 0,
+            handover_count: 0,
             packets: BTreeMap::new(),
         };
         (0..node_count).for_each(|node| cluster.restart(node));
@@ -133,6 +140,14 @@ impl Cluster {
             let now = self.get_time(other);
             self.get_process(other).replica.handle_link(now, node as u8, false);
             self.get_process(other).has_input = true;
+        }
+    }
+
+    /// Tells the other nodes that `node` refuses connections.
+    pub fn report_stopped(&mut self, node: usize) {
+        self.close_links(node);
+        for other in self.iter_running().collect::<Vec<_>>() {
+            self.get_process(other).replica.note_stopped_sibling(node as u8);
         }
     }
 
@@ -242,14 +257,14 @@ impl Cluster {
         self.now_ms += STEP_MS;
         if self.now_ms.is_multiple_of(BLOCK_MS) && !self.ledger.is_down {
             self.ledger.height += 1;
-            let next_version = self.ledger.node_set.version + 1;
-            let accepted = self
-                .ledger
-                .transactions
-                .drain(..)
-                .find(|node_set| node_set.version == next_version);
-            self.ledger.node_set = accepted.unwrap_or(self.ledger.node_set);
+            for (expected, record) in self.ledger.transactions.drain(..) {
+                if self.ledger.record == expected {
+                    self.ledger.record = record;
+                    self.ledger.swap_count += 1;
+                }
+            }
         }
+        self.deliver_witness_exchanges();
         let is_waiting =
             |from, to: usize| self.nodes[to].is_paused || self.held_links.contains(&(from, to));
         let arrivals: Vec<_> = (self.packets.range(..(self.now_ms + 1, 0)))
@@ -265,21 +280,29 @@ impl Cluster {
             self.read_ledger(node);
             self.complete_writes(node);
             self.advance_process(node);
+            self.call_witnesses(node);
         }
     }
 
-    fn send_packet(&mut self, from: usize, to: usize, packet: Packet) {
-        let conditions = &self.conditions;
-        if self.rng.random_bool(conditions.loss_probability) {
-            return;
+    /// Returns when the copies of a message that is sent now arrive. There may be none or two.
+    pub fn draw_arrival_times(&mut self) -> Vec<u64> {
+        let (conditions, rng) = (&self.conditions, &mut self.rng);
+        if rng.random_bool(conditions.loss_probability) {
+            return Vec::new();
         }
-        for _ in 0..1 + u8::from(self.rng.random_bool(conditions.duplicate_probability)) {
-            let is_long = self.rng.random_bool(conditions.long_delay_probability);
-            let delay_ms =
-                self.rng.random_range(0..=if is_long { 8_000 } else { conditions.max_delay_ms });
+        let copy_count = 1 + u8::from(rng.random_bool(conditions.duplicate_probability));
+        let draw_time = |_| {
+            let is_long = rng.random_bool(conditions.long_delay_probability);
+            self.now_ms
+                + rng.random_range(0..=if is_long { 8_000 } else { conditions.max_delay_ms })
+        };
+        (0..copy_count).map(draw_time).collect()
+    }
+
+    fn send_packet(&mut self, from: usize, to: usize, packet: Packet) {
+        for arrival_ms in self.draw_arrival_times() {
             self.packet_count += 1;
-            self.packets
-                .insert((self.now_ms + delay_ms, self.packet_count), (from, to, packet.clone()));
+            self.packets.insert((arrival_ms, self.packet_count), (from, to, packet.clone()));
         }
     }
 
@@ -288,7 +311,12 @@ impl Cluster {
         let process = self.nodes[to].process.as_mut().unwrap();
         process.has_input = true;
         match packet {
-            Packet::Message(message) => process.replica.handle_message(now, from as u8, message),
+            Packet::Message(message) => {
+                process.has_recovery_vote |= process.replica.get_witness_request().is_some()
+                    && process.replica.get_leader().is_none()
+                    && format!("{message:?}").contains("body: RecoveryVote }");
+                process.replica.handle_message(now, from as u8, *message);
+            }
             Packet::SnapshotRequest => {
                 if let Some(install) =
                     process.replica.create_install(from as u8, process.encode_state())
@@ -326,7 +354,7 @@ impl Cluster {
         };
         if !self.ledger.is_down && process.ledger_height != Some(self.ledger.height) {
             process.ledger_height = Some(self.ledger.height);
-            process.replica.handle_node_set(now, self.ledger.node_set);
+            process.replica.handle_ledger_block(now, self.ledger.height, self.ledger.record);
             process.has_input = true;
         }
     }
@@ -349,7 +377,9 @@ impl Cluster {
 
     fn advance_process(&mut self, node: usize) {
         let now = self.get_time(node);
+        let has_uplink = self.has_uplink(node);
         let process = self.nodes[node].process.as_mut().unwrap();
+        process.replica.set_uplink(has_uplink);
         if !std::mem::take(&mut process.has_input)
             && now.monotonic_ms < process.replica.get_deadline_ms()
         {
@@ -372,12 +402,16 @@ impl Cluster {
                 }
                 Output::Write(write) => {
                     self.write_count += 1;
-                    let due_ms =
-                        self.now_ms + self.rng.random_range(0..=self.conditions.max_write_ms);
+                    let due_ms = self.now_ms
+                        + self.nodes[node].extra_write_ms
+                        + self.rng.random_range(0..=self.conditions.max_write_ms);
                     self.get_process(node).unsynced_writes.push_back((due_ms, write));
                 }
-                Output::Reconfigure(_) if self.nodes[node].is_ledger_cut => {}
-                Output::Reconfigure(node_set) => self.ledger.transactions.push(node_set),
+                Output::SwapWriterRecord { .. } if self.nodes[node].is_ledger_cut => {}
+                Output::SwapWriterRecord { expected, record } => {
+                    self.ledger.transactions.push((expected, record))
+                }
+                Output::Handover { .. } => self.handover_count += 1,
             }
         }
     }
@@ -392,7 +426,10 @@ impl Cluster {
         }
         let is_sole_writer = process.replica.get_status().is_sole_writer;
         let last_entry = process.replica.get_entry(process.replica.get_last_index());
+        let is_joint = std::mem::take(&mut process.has_recovery_vote);
         if is_sole_writer
+            && is_new_term
+            && !is_joint
             && last_entry.is_some_and(|entry| {
                 matches!(entry.payload, Payload::BeginTerm { is_recovery: true, .. })
             })
@@ -400,11 +437,7 @@ impl Cluster {
             self.checker.record_sole_writer_recovery(node);
         }
         let Some(position) = committed else { return };
-        let is_named = self
-            .ledger
-            .node_set
-            .sole_writer
-            .is_some_and(|sole_writer| usize::from(sole_writer.replica) == node);
+        let is_named = self.witnesses.get_highest_record().get_sole_writer() == Some(node as u8);
         let quorum_size =
             if self.replicas.len() == 1 || (is_sole_writer && is_named) { 1 } else { 2 };
         let disks: Vec<_> = self.nodes.iter().map(|node| get_last_position(&node.disk)).collect();

@@ -1,11 +1,13 @@
-//! Runs the real [`kupari_replication::Replica`] against simulated disks, links and a ledger.
+//! Runs the real [`kupari_replication::Replica`] against simulated disks, links, witnesses and a ledger.
 //! Every test runs under [`checker::Checker`], which panics at the first broken promise.
 
 mod checker;
 mod cluster;
+mod fitness;
 mod node;
 mod pair;
 mod random_faults;
 mod single;
 mod snapshots;
 mod three_nodes;
+mod witnesses;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use kupari_replication::{Config, Position, Replica, StoredLog, Term, Write};
+use kupari_replication::{Config, Position, Replica, StoredLog, Term, WitnessRequest, Write};
 use kupari_types::Time;
 
 use crate::checker::Checker;
@@ -15,6 +15,8 @@ pub struct Node {
     pub is_paused: bool,
     pub is_disk_stalled: bool,
     pub is_ledger_cut: bool,
+    pub is_uplink_cut: bool,
+    pub extra_write_ms: u64,
     pub clock_offset_ms: u64,
 }
 
@@ -28,6 +30,10 @@ pub struct Process {
     /// The height of the last block that this process read.
     pub ledger_height: Option<u64>,
     pub next_snapshot_request_ms: u64,
+    /// The latest request to the witnesses, and when it is repeated.
+    pub sent_request: Option<(WitnessRequest, u64)>,
+    /// The sibling has voted for a joint recovery since this process last began a term.
+    pub has_recovery_vote: bool,
     pub has_input: bool,
     pub leadership: Option<Leadership>,
 }
@@ -52,6 +58,8 @@ impl Process {
             completed_write_count: 0,
             ledger_height: None,
             next_snapshot_request_ms: 0,
+            sent_request: None,
+            has_recovery_vote: false,
             has_input: true,
             leadership: None,
         }

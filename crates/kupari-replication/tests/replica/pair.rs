@@ -1,50 +1,99 @@
 //! A member with two nodes. Node 0 leads at first, and the first boot is one recovery.
 
-use kupari_replication::StoredLog;
-use kupari_types::ledger::NodeSet;
+use kupari_replication::{Payload, StoredLog, WitnessRequest};
 
 use crate::cluster::{BLOCK_MS, Cluster, LARGE_ENTRY_BYTES};
+use crate::witnesses::Availability;
 
-/// Returns a pair in which node 0 has crashed and node 1 writes alone.
+/// Returns a pair in which node 0 has crashed and node 1 writes alone. Its ledger is down.
 fn start_after_takeover() -> Cluster {
     let mut cluster = Cluster::start(2);
-    cluster.crash(0);
-    cluster.close_links(0);
-    cluster.wait_for_leader(1, BLOCK_MS + 100);
+    cluster.ledger.is_down = true;
+    fail_over(&mut cluster, 0, 100);
     cluster
 }
 
+/// Ends the process of `node`, and waits until its sibling, which has a client, writes alone.
+#[track_caller]
+fn fail_over(cluster: &mut Cluster, node: usize, timeout_ms: u64) {
+    cluster.crash(node);
+    cluster.close_links(node);
+    let survivor = &mut cluster.get_process(1 - node).replica;
+    survivor.note_demand();
+    survivor.request_round();
+    cluster.wait_until(timeout_ms, |cluster| cluster.get_replica(1 - node).is_sole_writer());
+    cluster.wait_for_leader(1 - node, 50);
+}
+
+fn has_reported_rollback(cluster: &Cluster, node: usize) -> bool {
+    let mut entries = cluster.nodes[node].disk.entries.iter();
+    entries.any(|entry| matches!(entry.payload, Payload::BeginTerm { is_restored: true, .. }))
+}
+
+#[track_caller]
+fn assert_stays_leaderless(cluster: &mut Cluster) {
+    cluster.ledger.is_down = false;
+    cluster.run_for(30_000);
+    assert_eq!(cluster.iter_leaders().count(), 0);
+}
+
 #[test]
-fn survivor_takes_over_in_one_block_and_readmits_its_sibling() {
+fn survivor_takes_over_and_readmits_its_sibling_without_the_ledger() {
     let mut cluster = start_after_takeover();
-    assert!(cluster.get_replica(1).get_status().is_sole_writer);
     let position = cluster.commit(1, 1);
 
     cluster.restart_with_disk(0, StoredLog::default());
     assert_eq!(cluster.wait_for_sync(1_000), 1);
     assert!(!cluster.get_replica(1).get_status().is_sole_writer);
-    cluster.run_for(BLOCK_MS);
-    assert_eq!(cluster.ledger.node_set, NodeSet { version: 2, sole_writer: None });
+    assert!(cluster.witnesses.get_highest_record().is_shared);
     assert!(cluster.checker.is_committed(position));
     assert_eq!(cluster.checker.recovery_count, 1);
 }
 
 #[test]
-fn partition_lets_exactly_one_node_continue() {
-    let mut cluster = Cluster::start(2);
-    cluster.isolate(0);
-    cluster.run_for(3 * BLOCK_MS);
-    assert_eq!(cluster.ledger.node_set.version, 1);
-    let sole_writer = usize::from(cluster.ledger.node_set.sole_writer.unwrap().replica);
-    assert_eq!(cluster.iter_leaders().collect::<Vec<_>>(), [sole_writer]);
-    assert!(!cluster.get_replica(1 - sole_writer).get_status().is_voter);
+fn node_can_take_over_as_soon_as_it_is_ready() {
+    let mut cluster = start_after_takeover();
+    for node in [0, 1, 0] {
+        let position = cluster.commit(1 - node, 1);
+        cluster.restart(node);
+        cluster.wait_until(1_000, |cluster| {
+            cluster.get_replica(node).get_status().waiting_on.is_none()
+        });
+        fail_over(&mut cluster, 1 - node, 100);
+        assert!(cluster.checker.is_committed(position));
+    }
+    assert_eq!(cluster.checker.recovery_count, 1);
 }
 
 #[test]
-fn nothing_commits_alone_without_the_ledger() {
+fn partition_in_either_or_both_directions_lets_exactly_one_node_continue() {
+    for links in [&[(0, 1)][..], &[(1, 0)], &[(0, 1), (1, 0)]] {
+        let mut cluster = Cluster::start(2);
+        cluster.cut_links.extend(links);
+        cluster.run_for(10_000);
+        let record = cluster.witnesses.get_highest_record();
+        let sole_writer = usize::from(record.get_sole_writer().unwrap());
+        cluster.run_for(20_000);
+        cluster.commit(sole_writer, 1);
+        assert_eq!((cluster.iter_leaders().count(), cluster.checker.term_count), (1, 2));
+        assert!(!cluster.get_replica(1 - sole_writer).get_status().is_voter);
+    }
+}
+
+#[test]
+fn brief_partition_of_an_idle_pair_leaves_either_node_able_to_continue() {
+    for node in [0, 1] {
+        let mut cluster = Cluster::start(2);
+        cluster.isolate(0);
+        cluster.run_for(3_000);
+        fail_over(&mut cluster, node, 100);
+    }
+}
+
+#[test]
+fn partial_quorum_needs_the_ledger() {
     let mut cluster = Cluster::start(2);
-    cluster.ledger.is_down = true;
-    cluster.commit(0, 1);
+    (cluster.witnesses.availability, cluster.ledger.is_down) = (Availability::Partial(0), true);
     cluster.crash(1);
     let position = cluster.append(0, 1);
     cluster.run_for(30_000);
@@ -57,82 +106,133 @@ fn nothing_commits_alone_without_the_ledger() {
 }
 
 #[test]
-fn quick_restart_of_either_node_needs_neither_a_block_nor_a_recovery() {
+fn claim_stops_waiting_for_the_ledger_once_its_quorum_is_complete() {
     let mut cluster = Cluster::start(2);
+    (cluster.witnesses.availability, cluster.ledger.is_down) = (Availability::Partial(0), true);
+    cluster.crash(0);
+    cluster.run_for(30_000);
+    cluster.witnesses.availability = Availability::Complete;
+    cluster.wait_for_leader(1, 400);
+}
+
+#[test]
+fn writes_continue_while_a_join_waits_for_the_ledger() {
+    let mut cluster = start_after_takeover();
+    cluster.witnesses.availability = Availability::Partial(0);
+    cluster.restart(0);
+    cluster.run_for(10_000);
+    cluster.commit(1, 1);
+    assert!(cluster.get_replica(0).get_status().waiting_on.is_some());
+
+    cluster.ledger.is_down = false;
+    cluster.wait_for_sync(BLOCK_MS + 100);
+}
+
+#[test]
+fn node_that_reaches_only_the_ledger_yields_to_one_that_reaches_only_the_members() {
+    for node in [0, 1] {
+        let mut cluster = Cluster::start(2);
+        cluster.isolate(0);
+        cluster.nodes[node].is_ledger_cut = true;
+        cluster.nodes[1 - node].is_uplink_cut = true;
+        cluster.run_for(30_000);
+        assert_eq!(cluster.iter_leaders().collect::<Vec<_>>(), [node]);
+        assert_eq!((cluster.checker.term_count, cluster.ledger.swap_count), (2, 0));
+    }
+}
+
+#[test]
+fn claims_on_disjoint_partial_quorums_have_one_winner() {
+    let mut cluster = Cluster::start(2);
+    cluster.witnesses.availability = Availability::Partial(0);
+    (cluster.nodes[0].is_paused, cluster.nodes[0].is_ledger_cut) = (true, true);
+    cluster.isolate(0);
+    cluster.wait_for_leader(1, 10_000);
+
+    cluster.witnesses.availability = Availability::Partial(1);
+    cluster.nodes[0].is_paused = false;
+    cluster.run_for(15_000);
+    cluster.nodes[0].is_ledger_cut = false;
+    cluster.run_for(15_000);
+    assert_eq!((cluster.iter_leaders().collect(), cluster.checker.term_count), (vec![1], 2));
+}
+
+#[test]
+fn quick_restart_of_either_node_needs_neither_the_ledger_nor_a_recovery() {
+    let mut cluster = Cluster::start(2);
+    cluster.ledger.is_down = true;
     for node in [1, 0] {
         cluster.restart(node);
         cluster.wait_for_sync(700);
     }
-    assert_eq!((cluster.checker.recovery_count, cluster.ledger.node_set.version), (1, 0));
+    assert_eq!(cluster.checker.recovery_count, 1);
 }
 
 #[test]
-fn restart_while_the_ledger_is_down_falls_back_to_a_recovery() {
-    let mut cluster = Cluster::start(2);
-    cluster.ledger.is_down = true;
-    cluster.restart(1);
-    let leader = cluster.wait_for_sync(6_000);
-    cluster.commit(leader, 1);
-    assert_eq!(cluster.checker.recovery_count, 2);
-}
-
-#[test]
-fn deposed_leader_does_not_promote_the_node_that_took_over() {
+fn deposed_leader_does_not_promote_the_node_that_took_over_and_was_restored() {
     let mut cluster = Cluster::start(2);
     let backup = cluster.nodes[1].disk.clone();
+    cluster.commit(0, 1);
     cluster.nodes[0].is_paused = true;
-    cluster.wait_for_leader(1, 3 * BLOCK_MS);
+    cluster.wait_for_leader(1, 10_000);
     cluster.isolate(0);
     cluster.commit(1, 1);
 
-    cluster.ledger.is_down = true;
+    cluster.witnesses.availability = Availability::Unavailable;
     cluster.restart_with_disk(1, backup);
     cluster.nodes[0].is_paused = false;
     cluster.run_step();
     cluster.cut_links.clear();
     let position = cluster.append(0, 1);
-    cluster.run_for(1_500);
+    cluster.run_for(10_000);
     assert!(!cluster.checker.is_committed(position));
 
-    cluster.wait_for_sync(6_000);
+    cluster.witnesses.availability = Availability::Complete;
+    let leader = cluster.wait_for_sync(1_000);
     assert_eq!((cluster.checker.lost_count, cluster.checker.recovery_count), (2, 2));
+    assert!(has_reported_rollback(&cluster, leader));
 }
 
 #[test]
-fn sibling_that_dies_while_rejoining_costs_a_new_version() {
+fn loss_of_the_sole_writers_disk_is_a_rollback_and_a_restart_is_not() {
+    for has_empty_disk in [false, true] {
+        let mut cluster = start_after_takeover();
+        cluster.commit(1, 1);
+        let disk =
+            if has_empty_disk { StoredLog::default() } else { cluster.nodes[1].disk.clone() };
+        cluster.restart_with_disk(1, disk);
+        cluster.restart(0);
+        let leader = cluster.wait_for_sync(1_000);
+        assert_eq!(has_reported_rollback(&cluster, leader), has_empty_disk);
+    }
+}
+
+#[test]
+fn sibling_that_dies_while_joining_costs_a_new_claim() {
     let mut cluster = start_after_takeover();
-    cluster.nodes[1].is_ledger_cut = true;
+    cluster.witnesses.availability = Availability::Unavailable;
     cluster.restart(0);
-    cluster.wait_for_sync(1_000);
+    cluster.wait_until(1_000, |cluster| {
+        matches!(cluster.get_replica(1).get_witness_request(), Some(WitnessRequest::Store(_)))
+    });
     cluster.crash(0);
     let position = cluster.append(1, 1);
     cluster.run_for(10_000);
     assert!(!cluster.checker.is_committed(position));
 
-    cluster.nodes[1].is_ledger_cut = false;
-    cluster.wait_for_leader(1, BLOCK_MS + 100);
-    assert_eq!(cluster.ledger.node_set.version, 2);
-}
-
-#[test]
-fn rejoined_sibling_takes_over_before_the_ledger_names_both() {
-    let mut cluster = start_after_takeover();
-    cluster.nodes[1].is_ledger_cut = true;
-    cluster.restart(0);
-    cluster.wait_for_sync(1_000);
-    let position = cluster.commit(1, 1);
-    cluster.crash(1);
-    cluster.wait_for_leader(0, 2 * BLOCK_MS);
-    assert!(cluster.checker.is_committed(position));
+    cluster.witnesses.availability = Availability::Complete;
+    cluster.wait_for_leader(1, 500);
     assert_eq!(cluster.checker.recovery_count, 1);
 }
 
 #[test]
-fn sole_writer_restarts_alone_with_a_recovery() {
+fn sole_writer_restarts_alone_with_a_recovery_even_during_its_claim() {
     let mut cluster = start_after_takeover();
-    let position = cluster.commit(1, 1);
+    let (position, record) = (cluster.commit(1, 1), cluster.witnesses.get_highest_record());
     cluster.restart(1);
-    cluster.wait_for_leader(1, 3_000 + 2 * BLOCK_MS);
+    cluster.wait_until(1_500, |cluster| cluster.witnesses.get_highest_record() > record);
+    cluster.restart(1);
+    cluster.wait_for_leader(1, 1_500);
     assert!(cluster.checker.is_committed(position));
     assert_eq!(cluster.checker.recovery_count, 2);
 }
@@ -144,49 +244,42 @@ fn neither_an_empty_sole_writer_nor_the_excluded_node_starts_alone() {
         cluster.crash(1);
         let disk = if node == 1 { StoredLog::default() } else { cluster.nodes[0].disk.clone() };
         cluster.restart_with_disk(node, disk);
-        cluster.run_for(30_000);
-        assert_eq!((cluster.iter_leaders().count(), cluster.ledger.node_set.version), (0, 1));
+        assert_stays_leaderless(&mut cluster);
     }
 }
 
 #[test]
-fn sole_writer_does_not_rebind_with_a_disk_from_before_the_takeover() {
+fn sole_writer_does_not_resume_with_a_disk_from_before_the_takeover() {
     let mut cluster = Cluster::start(2);
     let old_disk = cluster.nodes[1].disk.clone();
     cluster.commit(0, 1);
-    cluster.crash(0);
-    cluster.wait_for_leader(1, 3_000 + 2 * BLOCK_MS);
+    fail_over(&mut cluster, 0, 100);
     cluster.restart_with_disk(1, old_disk);
-    cluster.run_for(30_000);
-    assert_eq!((cluster.iter_leaders().count(), cluster.ledger.node_set.version), (0, 1));
+    assert_stays_leaderless(&mut cluster);
 }
 
 #[test]
-fn sole_writer_does_not_rebind_with_a_partial_copy_of_its_siblings_log() {
+fn former_sole_writer_does_not_resume_with_a_partial_copy_of_its_siblings_log() {
     let mut cluster = start_after_takeover();
-    cluster.nodes[1].is_ledger_cut = true;
     cluster.restart(0);
     cluster.wait_for_sync(1_000);
     (0..3).for_each(|_| _ = cluster.commit(1, LARGE_ENTRY_BYTES));
 
     cluster.restart_with_disk(1, StoredLog::default());
-    cluster.nodes[1].is_ledger_cut = false;
     cluster.nodes[1].is_disk_stalled = true;
     cluster.wait_until(2_000, |cluster| cluster.get_replica(1).get_last_index() > 0);
     cluster.crash(0);
     cluster.close_links(0);
     cluster.nodes[1].is_disk_stalled = false;
-    cluster.run_for(30_000);
-    assert_eq!(cluster.iter_leaders().count(), 0);
+    assert_stays_leaderless(&mut cluster);
 }
 
 #[test]
-fn leader_takes_over_while_its_sibling_catches_up_slowly() {
+fn leader_writes_alone_while_its_sibling_catches_up_slowly() {
     let mut cluster = Cluster::start(2);
     cluster.restart_with_disk(1, StoredLog::default());
     cluster.nodes[1].is_disk_stalled = true;
-    let position = cluster.append(0, 1);
-    cluster.wait_until(3_000 + 2 * BLOCK_MS, |cluster| cluster.checker.is_committed(position));
+    cluster.commit(0, 1);
 
     cluster.nodes[1].is_disk_stalled = false;
     cluster.wait_for_sync(1_000);
@@ -194,7 +287,7 @@ fn leader_takes_over_while_its_sibling_catches_up_slowly() {
 }
 
 #[test]
-fn node_with_unsynced_sole_writer_writes_does_not_take_the_node_set_from_their_only_disk() {
+fn node_with_unsynced_sole_writer_writes_does_not_take_the_register_from_their_only_disk() {
     let mut cluster = start_after_takeover();
     cluster.commit(1, 1);
     cluster.restart(0);
@@ -202,11 +295,11 @@ fn node_with_unsynced_sole_writer_writes_does_not_take_the_node_set_from_their_o
     cluster.run_for(500);
     assert_eq!(cluster.get_replica(0).get_last_index(), cluster.get_replica(1).get_last_index());
 
-    // The logs are equally long, so node 0 would win the recovery election.
+    // The logs are equally long, so node 0 would win the joint recovery.
     cluster.restart(1);
     cluster.run_for(1_000);
     cluster.crash(1);
     cluster.close_links(1);
     cluster.run_for(2 * BLOCK_MS);
-    assert_eq!(cluster.ledger.node_set.sole_writer.map(|sole_writer| sole_writer.replica), Some(1));
+    assert_eq!(cluster.witnesses.get_highest_record().get_sole_writer(), Some(1));
 }

@@ -9,6 +9,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::cluster::{Cluster, Conditions, LARGE_ENTRY_BYTES, STEP_MS};
+use crate::witnesses::Availability;
 
 const FAULT_PHASE_MS: u64 = 90_000;
 
@@ -42,11 +43,11 @@ fn run_seed(node_count: usize, disk_faults: DiskFaults, seed: u64) -> Cluster {
     }
     heal_faults(&mut cluster);
     cluster.conditions = Conditions::default();
-    // Delayed messages and node set changes from the fault phase are still arriving.
+    // Delayed messages and ledger transactions from the fault phase are still arriving.
     cluster.run_for(10_000);
     let leader = cluster.wait_for_sync(10_000);
     cluster.commit(leader, 1);
-    assert_eq!(cluster.ledger.node_set.sole_writer, None);
+    assert_eq!(cluster.witnesses.get_highest_record().get_sole_writer(), None);
     cluster
 }
 
@@ -69,7 +70,7 @@ fn inject_fault(cluster: &mut Cluster, disk_faults: DiskFaults, backups: &mut [V
     let (node, other) =
         (cluster.rng.random_range(0..node_count), cluster.rng.random_range(0..node_count));
     let is_running = cluster.iter_running().any(|running| running == node);
-    match cluster.rng.random_range(0..24) {
+    match cluster.rng.random_range(0..34) {
         0 => cluster.crash(node),
         1 => {
             cluster.crash(node);
@@ -97,7 +98,24 @@ fn inject_fault(cluster: &mut Cluster, disk_faults: DiskFaults, backups: &mut [V
         17 => cluster.nodes[node].clock_offset_ms = cluster.rng.random_range(0..100),
         18 => cluster.cut_links.clear(),
         19 => cluster.ledger.is_down = false,
-        20.. => heal_faults(cluster),
+        20 | 21 => cluster.witnesses.availability = Availability::Partial(other % 2),
+        22 => cluster.witnesses.availability = Availability::Unavailable,
+        23 => cluster.nodes[node].is_uplink_cut = true,
+        24 => cluster.nodes[node].extra_write_ms = cluster.rng.random_range(0..3_000),
+        25 | 26 => {
+            heal_faults(cluster);
+            cluster.witnesses.availability = Availability::Partial(other % 2);
+        }
+        27 => {
+            cluster.crash(node);
+            cluster.report_stopped(node);
+        }
+        // The hint is wrong, as behind a firewall that rejects connections.
+        28 | 29 => {
+            cluster.isolate(node);
+            cluster.report_stopped(node);
+        }
+        30.. => heal_faults(cluster),
         _ => {}
     }
 }
@@ -106,9 +124,11 @@ fn heal_faults(cluster: &mut Cluster) {
     cluster.cut_links.clear();
     cluster.held_links.clear();
     cluster.ledger.is_down = false;
+    cluster.witnesses.availability = Availability::Complete;
     for index in 0..cluster.nodes.len() {
         let node = &mut cluster.nodes[index];
         (node.is_paused, node.is_disk_stalled, node.is_ledger_cut) = (false, false, false);
+        (node.is_uplink_cut, node.extra_write_ms) = (false, 0);
         if node.process.is_none() {
             cluster.restart(index);
         }
@@ -130,7 +150,8 @@ struct Totals {
     recovery_count: usize,
     install_count: u64,
     reset_count: u64,
-    version_count: u64,
+    swap_count: u64,
+    handover_count: u64,
 }
 
 fn run_seeds(node_count: usize, disk_faults: DiskFaults, seeds: Range<u64>) -> Totals {
@@ -144,7 +165,8 @@ fn run_seeds(node_count: usize, disk_faults: DiskFaults, seeds: Range<u64>) -> T
         totals.recovery_count += cluster.checker.recovery_count;
         totals.install_count += cluster.install_count;
         totals.reset_count += cluster.reset_count;
-        totals.version_count += cluster.ledger.node_set.version;
+        totals.swap_count += cluster.ledger.swap_count;
+        totals.handover_count += cluster.handover_count;
     }
     println!("{totals:?}");
     totals
@@ -167,7 +189,10 @@ fn three_node_member_flags_every_loss_when_any_node_loses_disks() {
 fn pair_flags_every_loss_when_any_node_loses_disks() {
     let totals = run_seeds(2, DiskFaults::AnyNode, get_seeds());
     assert!(
-        totals.lost_count > 0 && totals.version_count > 0 && totals.install_count > 0,
+        totals.lost_count > 0
+            && totals.swap_count > 0
+            && totals.handover_count > 0
+            && totals.install_count > 0,
         "{totals:?}"
     );
 }

@@ -113,7 +113,8 @@ fn leader_with_a_stalled_disk_is_replaced() {
     let mut cluster = Cluster::start(3);
     cluster.nodes[0].is_disk_stalled = true;
     cluster.commit(0, 1);
-    cluster.wait_for_leader(1, 12_000);
+    cluster.wait_for_leader(1, 3_000);
+    cluster.run_for(9_000);
     assert!(cluster.get_replica(0).get_status().waiting_on.unwrap().contains("disk write"));
 }
 
@@ -245,4 +246,48 @@ fn node_declared_lost_is_not_awaited_once_both_others_know() {
     cluster.restart(0);
     cluster.wait_for_sync(1_000);
     assert!(cluster.checker.is_committed(position));
+}
+
+#[test]
+fn either_node_restarts_with_an_empty_disk_while_the_third_is_down() {
+    for is_silent in [false, true] {
+        let mut cluster = Cluster::start(3);
+        cluster.crash(2);
+        cluster.run_for(50);
+        if is_silent {
+            cluster.run_for(61_000)
+        } else {
+            cluster.report_stopped(2)
+        }
+        for node in [1, 0, 0, 1] {
+            let leader = cluster.wait_for_sync(1_000);
+            cluster.commit(leader, 1);
+            cluster.crash(node);
+            cluster.run_for(5_000);
+            cluster.restart_with_disk(node, StoredLog::default());
+        }
+        cluster.restart(2);
+        let leader = cluster.wait_for_sync(2_000);
+        cluster.crash(leader);
+        cluster.wait_for_sync(2_000);
+        assert_eq!((cluster.checker.lost_count, cluster.checker.recovery_count), (0, 1));
+    }
+}
+
+#[test]
+fn excluded_voter_does_not_replace_the_leader_that_relies_on_its_exclusion() {
+    let mut cluster = Cluster::start(3);
+    let backup = cluster.nodes[1].disk.clone();
+    cluster.isolate(2);
+    cluster.report_stopped(2);
+    cluster.run_for(100);
+    cluster.nodes[0].is_paused = true;
+    cluster.cut_links = [(2, 0)].into();
+    cluster.run_for(10_000);
+    assert_eq!(cluster.checker.term_count, 1);
+
+    cluster.crash(2);
+    cluster.restart_with_disk(1, backup);
+    cluster.nodes[0].is_paused = false;
+    assert_eq!(cluster.wait_for_sync(3_000), 0);
 }

@@ -62,8 +62,8 @@ impl Simulation {
     fn check_durability(&self, signer: HostId, header: &Header) -> Outcome {
         let Host { member, replica, .. } = self.hosts[signer];
         let hosts = self.iter_group_hosts(signer);
-        let sole_writer = self.ledger.view().get_account(member).node_set.sole_writer;
-        let is_sole_writer = sole_writer.is_some_and(|sole_writer| sole_writer.replica == replica);
+        let process = self.hosts[signer].process.as_ref().expect("it has just run");
+        let is_sole_writer = process.node.get_status().replication.is_sole_writer;
         let required_count = if is_sole_writer { 1 } else { hosts.clone().count() / 2 + 1 };
         // The log has a built header whole. A lock omits some fields, but has the payer's signature.
         let signed =
@@ -92,6 +92,11 @@ impl Simulation {
         let (member, process) = (host.member, host.process.as_mut().expect("it has just run"));
         let status = process.node.get_status();
         host.has_lost_writes &= !status.replication.is_voter;
+        if let Some(entry) =
+            host.disk.durable.log.entries.last().filter(|_| status.replication.is_voter)
+        {
+            host.voter_ballot = entry.term.ballot;
+        }
         if !self.checker.is_honest(member) {
             return Ok(());
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kupari_client::Sender;
-use kupari_client::api::MemberStatus;
+use kupari_client::api::{MemberStatus, Status};
 use kupari_devnet::{Answers, Coalition, DevnetOptions, NodeId};
 use kupari_types::ledger::{FraudProof, Transaction};
 use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId};
@@ -65,8 +65,10 @@ async fn capture_payment(
     let pause = load.drain(MEMBER).await;
     isolate_members(cluster, sides).await;
     let request = cluster.create_payment(CAPTURED_ID, 1, CAPTURED_AMOUNT);
-    let client = cluster.create_client(MEMBER);
-    client.call(|node| node.submit_payment(&request, Duration::ZERO)).await.unwrap();
+    let client = cluster.create_node_client(cluster.find_leader(MEMBER).await.unwrap());
+    // A sole writer signs the payment too, but acknowledges nothing without a quorum.
+    let is_acknowledged = client.submit_payment(&request, Duration::ZERO).await.is_ok();
+    assert_eq!(is_acknowledged, cluster.find_sole_writer(MEMBER).await.is_none());
     let is_payment = |it: &Arc<Batch>| it.payments().iter().any(|it| it.amount == CAPTURED_AMOUNT);
     let probe = async || byzantine.list_batches(MEMBER).into_iter().find(is_payment);
     let batch = wait_until("the cheater holds the signed batch", probe).await;
@@ -133,7 +135,7 @@ async fn lone_node_that_forgets_a_hidden_header_is_not_slashed() {
         cluster.pay("alone", MEMBER, 1, 5).await;
         // A batch that was built before the takeover is saved ahead of the new term's skip.
         cluster.wait_until_ready(&[node], TIMEOUT).await.unwrap();
-        assert_eq!(cluster.get_node_set(MEMBER).await.sole_writer.unwrap().replica, node.replica);
+        assert_eq!(cluster.find_sole_writer(MEMBER).await, Some(node));
         cluster.copy_disks(&[node]);
         cluster.wait_for_payments(MEMBER).await;
         forget_hidden_header(&cluster, load, &mut byzantine, &[node]).await;
@@ -149,7 +151,12 @@ async fn backup_with_a_pending_skip_gets_nobody_slashed(replica_count: u8) {
         let pause = load.drain(MEMBER).await;
         isolate_members(&cluster, &[&[0], &[1, 2]]).await;
         let last_index = byzantine.list_batches(MEMBER).pop().unwrap().header().index;
-        cluster.restart(&[cluster.wait_until_in_sync(MEMBER).await]).await.unwrap();
+        // Without a quorum, a pair gets a new leader only from an election between its two voters.
+        let leader = cluster.wait_until_in_sync(MEMBER).await;
+        cluster.pause(&cluster.list_siblings(leader)).unwrap();
+        let has_resigned = |status: &Status| status.node.as_ref().is_some_and(|node| !node.leading);
+        cluster.wait_for_status(leader, "steps down", has_resigned).await;
+        cluster.resume(&cluster.list_siblings(leader)).unwrap();
         let is_new_skip = |it: &Arc<Batch>| it.header().is_skip() && it.header().index > last_index;
         let probe = async || byzantine.list_batches(MEMBER).pop().filter(is_new_skip);
         let skip = wait_until("the new leader signs its skip", probe).await;
@@ -282,10 +289,7 @@ async fn excluded_node_of_a_pair_does_not_replace_the_node_that_wrote_alone() {
         cluster.wait_for_payments(MEMBER).await;
         let node = cluster.wait_until_in_sync(MEMBER).await;
         cluster.partition_from_siblings(node);
-        wait_until("one node writes alone", async || {
-            cluster.get_node_set(MEMBER).await.sole_writer
-        })
-        .await;
+        wait_until("one node writes alone", async || cluster.find_sole_writer(MEMBER).await).await;
         let sole_writer = cluster.wait_for_payments(MEMBER).await;
         cluster.kill(&[sole_writer]).unwrap();
         cluster.heal().unwrap();

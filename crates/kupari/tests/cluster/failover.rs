@@ -1,6 +1,8 @@
 //! One node of a member fails under load, and its siblings keep what it held.
 
 mod duplicates;
+mod pairs;
+mod partial_failures;
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -21,7 +23,7 @@ use crate::scenario::{
 test_two_and_three_nodes!(
     killed_leader_rejoins_with_an_intact_old_or_empty_disk,
     paused_leader_neither_signs_nor_acknowledges,
-    leader_without_siblings_is_replaced_or_named_by_the_ledger,
+    leader_without_siblings_is_replaced_or_writes_alone,
     id_sent_to_all_nodes_during_failover_pays_once,
 );
 #[cfg(target_os = "linux")]
@@ -70,49 +72,45 @@ async fn killed_leader_rejoins_with_an_intact_old_or_empty_disk(replica_count: u
     cluster.assert_feeds_agree().await;
 }
 
-/// Asserts that a pair's `leader` writes alone, as the ledger says, and that a three-node member's does not.
+/// Asserts that a pair's `leader` writes alone, and that a three-node member's does not.
 async fn assert_write_quorum(cluster: &Cluster, leader: NodeId) {
     let is_pair = cluster.list_siblings(leader).len() == 1;
-    let sole_writer =
-        cluster.get_node_set(MEMBER).await.sole_writer.map(|sole_writer| sole_writer.replica);
-    assert_eq!(sole_writer, is_pair.then_some(leader.replica));
     let status = cluster.create_node_client(leader).get_status().await.unwrap();
     assert_eq!(status.node.unwrap().single_node, is_pair);
     assert_eq!(status.warnings.iter().any(|it| it.contains("one node")), is_pair);
 }
 
-/// Asserts that, once all nodes are in sync, neither the ledger nor the status names a single node.
+/// Asserts that, once all nodes are in sync, the status no longer names a single node.
 async fn assert_sole_writer_clears(cluster: &Cluster) {
     let leader = cluster.wait_until_in_sync(MEMBER).await;
-    assert_eq!(cluster.get_node_set(MEMBER).await.sole_writer, None);
     let status = cluster.create_node_client(leader).get_status().await.unwrap();
     assert!(!status.node.unwrap().single_node);
     assert!(!status.warnings.iter().any(|it| it.contains("one node")), "{:?}", status.warnings);
 }
 
-/// Only for a pair: a three-node member's node rejoins in one step, without the ledger. Here the ledger is down,
-/// so writes wait for the returning node again while the node set still excludes it.
+/// The witnesses are out of reach, so writes wait for the returning node again while the register
+/// still excludes it. Once it is promoted, the leader may lose its disk too.
 #[tokio::test]
 async fn either_node_of_a_pair_is_wiped_during_a_rejoin() {
     let cluster = Cluster::start_uniform(2).await;
     let scenario = async || {
         for is_leader_wiped in [false, true] {
             cluster.partition_from_siblings(cluster.wait_until_in_sync(MEMBER).await);
-            let get_sole_writer = async || cluster.get_node_set(MEMBER).await.sole_writer;
-            wait_until("one node writes alone", get_sole_writer).await;
-            let leader = cluster.wait_for_payments(MEMBER).await;
-            assert_write_quorum(&cluster, leader).await;
-            cluster.kill_ledger().unwrap();
-            cluster.heal().unwrap();
-            let has_both_nodes = |status: &Status| {
-                status.node.as_ref().is_some_and(|it| !it.single_node && it.in_sync_count == 2)
-            };
-            cluster.wait_for_status(leader, "waits for its sibling", has_both_nodes).await;
-            cluster.wait_for_payments(MEMBER).await;
-
-            let wiped = if is_leader_wiped { leader } else { cluster.list_siblings(leader)[0] };
+            let leader = wait_until("one node writes alone", async || {
+                cluster.find_sole_writer(MEMBER).await
+            })
+            .await;
+            assert_eq!(cluster.wait_for_payments(MEMBER).await, leader);
+            cluster.partition_members(&[&[MEMBER], &[1, 2, 3]]);
+            let follower = cluster.list_siblings(leader)[0];
+            cluster.wait_for_reason(follower, "to vouch for this node").await;
+            if is_leader_wiped {
+                cluster.heal().unwrap();
+                cluster.wait_until_ready(&[follower], TIMEOUT).await.unwrap();
+            }
+            let wiped = if is_leader_wiped { leader } else { follower };
             cluster.wipe(&[wiped]).unwrap();
-            cluster.restart_ledger().await.unwrap();
+            cluster.heal().unwrap();
             let survivor = cluster.wait_for_payments(MEMBER).await;
             assert_write_quorum(&cluster, survivor).await;
             // The second wipe comes as soon as the node answers, usually before it is in sync.
@@ -127,6 +125,25 @@ async fn either_node_of_a_pair_is_wiped_during_a_rejoin() {
     cluster.run_under_load(scenario).await;
     assert_eq!(cluster.count_recoveries(MEMBER).await, 0);
     cluster.assert_feeds_agree().await;
+}
+
+#[tokio::test]
+async fn either_of_two_nodes_restarts_with_an_empty_disk_while_the_third_is_down() {
+    let cluster = Cluster::start_uniform(3).await;
+    let nodes = cluster.list_member_nodes(MEMBER);
+    let scenario = async || {
+        cluster.kill(&nodes[2..]).unwrap();
+        for &node in &nodes[..2] {
+            // The survivors exclude the third node once it has refused their next connection.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            cluster.wait_for_payments(MEMBER).await;
+            cluster.wipe(&[node]).unwrap();
+            cluster.restart_and_wait(&[node]).await;
+        }
+        cluster.restart_and_wait(&nodes[2..]).await;
+    };
+    cluster.run_under_load(scenario).await;
+    assert_eq!(cluster.count_recoveries(MEMBER).await, 0);
 }
 
 /// The new machine has an empty disk and another loopback address, which only Linux provides.
@@ -203,9 +220,6 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
         cluster.wait_for_payments(MEMBER).await;
         let node = cluster.wait_until_in_sync(MEMBER).await;
         cluster.pause(&[node]).unwrap();
-        // This block answers the node's open request to the ledger, and has no takeover yet.
-        let height = cluster.ledger().get_view().await.unwrap().height;
-        cluster.ledger().wait_for_view(Some(height)).await.unwrap();
         let siblings = cluster.list_siblings(node).into_iter().map(Target::Node).collect();
         cluster.partition(&[vec![Target::Node(node), Target::Member(3)], siblings]).unwrap();
         assert_ne!(cluster.wait_for_payments(MEMBER).await, node);
@@ -243,23 +257,27 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
 }
 
 /// Both sides of the split still reach their clients, all other members and, later, the ledger.
-async fn leader_without_siblings_is_replaced_or_named_by_the_ledger(replica_count: u8) {
+async fn leader_without_siblings_is_replaced_or_writes_alone(replica_count: u8) {
     let cluster = Cluster::start_uniform(replica_count).await;
     let scenario = async || {
         cluster.wait_for_payments(MEMBER).await;
         let node = cluster.wait_until_in_sync(MEMBER).await;
         cluster.kill_ledger().unwrap();
         cluster.partition_from_siblings(node);
-        if replica_count == 2 {
-            for node in cluster.list_member_nodes(MEMBER) {
-                cluster.wait_for_reason(node, "the ledger to let this node write alone").await;
+        let leader = match replica_count {
+            2 => {
+                wait_until("one node writes alone", async || cluster.find_sole_writer(MEMBER).await)
+                    .await
             }
-        } else {
-            cluster.wait_for_reason(node, "to become reachable").await;
-            assert_ne!(cluster.wait_for_payments(MEMBER).await, node);
-        }
+            _ => {
+                wait_until("a sibling leads", async || {
+                    cluster.find_leader(MEMBER).await.filter(|&leader| leader != node)
+                })
+                .await
+            }
+        };
+        cluster.wait_for_payments(MEMBER).await;
         cluster.restart_ledger().await.unwrap();
-        let leader = cluster.wait_for_payments(MEMBER).await;
         assert_write_quorum(&cluster, leader).await;
 
         let excluded = if leader == node { cluster.list_siblings(node)[0] } else { node };

@@ -34,8 +34,12 @@ async fn member_restarts_and_crashes_again_during_recovery(replica_count: u8) {
         for &node in &nodes {
             cluster.wait_for_reason(node, "a quorum: 1 members are connected").await;
         }
-        let status = cluster.wait_for_member_status(MEMBER, "answers", |_| true).await;
-        assert!(!status.accepting && !status.endorsing);
+        if replica_count == 2 {
+            assert_eq!(cluster.find_leader(MEMBER).await, None);
+        } else {
+            let status = cluster.wait_for_member_status(MEMBER, "answers", |_| true).await;
+            assert!(!status.accepting && !status.endorsing);
+        }
         cluster.restart(&nodes).await.unwrap();
         cluster.heal().unwrap();
         cluster.wait_for_payments(MEMBER).await;
@@ -55,7 +59,9 @@ async fn network_restarts_twice_and_the_second_time_during_recovery() {
         cluster.partition_members(&[&[0, 1], &[2, 3]]);
         cluster.start_missing_processes().await.unwrap();
         for node in cluster.list_nodes() {
-            cluster.wait_for_reason(node, "a quorum: 2 members are connected, and 3").await;
+            // A leader does not count the pair on its side, which has no leader without a quorum.
+            let reason = format!("a quorum: {} members are connected, and 3", 1 + node.member % 2);
+            cluster.wait_for_reason(node, &reason).await;
         }
         cluster.kill_all().unwrap();
         cluster.up().await.unwrap();

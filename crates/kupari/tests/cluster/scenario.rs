@@ -10,7 +10,6 @@ use kupari_client::api::{ErrorCode, Event, EventData, MemberStatus, NewPayment, 
 use kupari_client::{MemberClient, NodeError};
 use kupari_devnet::history::Origin;
 use kupari_devnet::{BenchOptions, Coalition, DevnetOptions, NodeId, Target, run_scenario};
-use kupari_types::ledger::NodeSet;
 use kupari_types::ledger::api::Account;
 use kupari_types::{Batch, MAX_BATCH_PAYMENTS};
 
@@ -124,8 +123,7 @@ impl Cluster {
             let leader = self.find_leader(member).await?;
             let status = self.create_node_client(leader).get_status().await.ok()?;
             let node = status.node.filter(|it| it.leading && !it.single_node)?;
-            let is_promoted = self.get_node_set(member).await.sole_writer.is_none();
-            (node.in_sync_count == node_count && is_promoted).then_some(leader)
+            (node.in_sync_count == node_count).then_some(leader)
         })
         .await
     }
@@ -149,9 +147,11 @@ impl Cluster {
         status.next_sequence / MAX_BATCH_PAYMENTS as u64
     }
 
-    /// Returns the node set of `member` in the latest block.
-    pub async fn get_node_set(&self, member: u16) -> NodeSet {
-        self.ledger().get_view().await.unwrap().accounts[usize::from(member)].node_set
+    /// Returns the node of the two-node `member` that says that it writes alone, if any.
+    pub async fn find_sole_writer(&self, member: u16) -> Option<NodeId> {
+        let leader = self.find_leader(member).await?;
+        let status = self.create_node_client(leader).get_status().await.ok()?;
+        status.node?.single_node.then_some(leader)
     }
 
     /// Returns the members that the test does not play itself.

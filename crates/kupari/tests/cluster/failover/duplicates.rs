@@ -49,6 +49,13 @@ async fn copy_of_a_node_is_refused_and_named() {
                 metrics.unwrap().text().await.unwrap().contains("\nkupari_duplicate_nodes 1\n")
             );
         }
+        // Without the sibling, the other members refuse the copy.
+        let sole_writer = cluster.wait_until_in_sync(MEMBER).await;
+        let follower = cluster.list_siblings(sole_writer);
+        cluster.kill(&follower).unwrap();
+        cluster.wait_for_payments(MEMBER).await;
+        assert_copy_is_refused(&cluster, sole_writer).await;
+        cluster.restart_and_wait(&follower).await;
     };
     cluster.run_under_load(scenario).await;
     assert_eq!(cluster.count_recoveries(MEMBER).await, 0);

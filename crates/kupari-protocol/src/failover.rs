@@ -1,0 +1,23 @@
+//! What a node exchanges with other members whether or not it leads: it calls the witnesses of its
+//! own register, is a witness of theirs, and measures its uplink.
+//!
+//! None of this uses the member's log, so it works while no member has a leader.
+
+mod caller;
+#[cfg(test)]
+mod tests;
+mod uplink;
+mod witness;
+
+pub(crate) use caller::WitnessCaller;
+use kupari_types::MemberId;
+pub(crate) use uplink::UplinkMonitor;
+pub(crate) use witness::Witness;
+pub use witness::WitnessTable;
+
+use crate::message::FailoverMessage;
+use crate::{Effect, PeerMessage};
+
+fn create_send(to: MemberId, message: FailoverMessage) -> Effect {
+    Effect::SendPeer { to, message: PeerMessage::Failover(Box::new(message)) }
+}

@@ -1,0 +1,149 @@
+//! Sends a request of this member to its witnesses, until a quorum has replied.
+//!
+//! The n - 1 other members are the witnesses. A complete quorum is q complete replies, and a partial
+//! one is q - 1 replies of either kind. They share at least 2q - n > f members, so an honest one.
+//! f silent members can prevent only the complete quorum.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use kupari_replication::{WitnessQuorum, WitnessRequest};
+use kupari_types::crypto::Signer;
+use kupari_types::ledger::WriterRecord;
+use kupari_types::{Committee, MemberId, MemberSet};
+
+use super::create_send;
+use crate::Effect;
+use crate::message::{FailoverMessage, Register, SignedRequest};
+
+/// The delay before a request is repeated is a quarter of its age, within these bounds.
+const MIN_RESEND_MS: u64 = 250;
+const MAX_RESEND_MS: u64 = 2_000;
+
+struct Round {
+    signed: SignedRequest,
+    repliers: MemberSet,
+    complete_repliers: MemberSet,
+    /// The members whose reply had an invalid signature. Their further ones are ignored.
+    forgers: MemberSet,
+    promised: u64,
+    record: WriterRecord,
+    started_ms: u64,
+    resend_ms: u64,
+}
+
+impl Round {
+    fn get_quorum(&self, committee: &Committee) -> Option<WitnessQuorum> {
+        (self.repliers.len() + 1 >= committee.quorum_size()).then(|| WitnessQuorum {
+            request: self.signed.request,
+            is_complete: self.complete_repliers.len() >= committee.quorum_size(),
+            promised: self.promised,
+            record: self.record,
+        })
+    }
+}
+
+pub(crate) struct WitnessCaller {
+    committee: Arc<Committee>,
+    member: MemberId,
+    signer: Arc<dyn Signer>,
+    round: Option<Round>,
+    latest_signed: Option<SignedRequest>,
+}
+
+impl WitnessCaller {
+    pub fn new(committee: Arc<Committee>, member: MemberId, signer: Arc<dyn Signer>) -> Self {
+        Self { committee, member, signer, round: None, latest_signed: None }
+    }
+
+    /// Sends the current request to a witness that has just connected. Without one, it sends the
+    /// `record` under which this node leads, because the witness may have lost its disks.
+    pub fn handle_connected(
+        &mut self,
+        witness: MemberId,
+        record: Option<WriterRecord>,
+    ) -> Option<Effect> {
+        let current = self.round.as_ref().map(|round| round.signed.request);
+        let signed = self.sign_request(current.or(record.map(WitnessRequest::Store))?);
+        Some(create_send(witness, FailoverMessage::Request(signed)))
+    }
+
+    /// Returns the quorum, if there is one with this reply.
+    pub fn handle_reply(
+        &mut self,
+        from: MemberId,
+        request: WitnessRequest,
+        is_complete: bool,
+        register: Register,
+    ) -> Option<WitnessQuorum> {
+        let round = self.round.as_mut().filter(|round| round.signed.request == request)?;
+        let counted = if is_complete { &round.complete_repliers } else { &round.repliers };
+        if counted.contains(from) || round.forgers.contains(from) {
+            return None;
+        }
+        for signed in register.iter_requests() {
+            let (ballot, record) =
+                (signed.request.get_ballot(), signed.get_record().unwrap_or_default());
+            if ballot <= round.promised && record <= round.record {
+                continue;
+            }
+            let message = SignedRequest::get_signed_message(&self.committee, &signed.request);
+            if !self.committee.verifier().verify_signatures(&[(
+                self.member,
+                message,
+                signed.signature,
+            )]) {
+                round.forgers.insert(from);
+                return None;
+            }
+            (round.promised, round.record) = (round.promised.max(ballot), round.record.max(record));
+        }
+        round.repliers.insert(from);
+        if is_complete {
+            round.complete_repliers.insert(from);
+        }
+        round.get_quorum(&self.committee)
+    }
+
+    /// Starts, repeats or ends the call for `request`. Each repeat returns the quorum again, because
+    /// its report to a sibling may have been lost.
+    pub fn advance(
+        &mut self,
+        now_ms: u64,
+        request: Option<WitnessRequest>,
+        effects: &mut VecDeque<Effect>,
+    ) -> Option<WitnessQuorum> {
+        if request != self.round.as_ref().map(|round| round.signed.request) {
+            self.round = request.map(|request| self.sign_request(request)).map(|signed| Round {
+                signed,
+                repliers: MemberSet::default(),
+                complete_repliers: MemberSet::default(),
+                forgers: MemberSet::default(),
+                promised: signed.request.get_ballot(),
+                record: signed.get_record().unwrap_or_default(),
+                started_ms: now_ms,
+                resend_ms: now_ms,
+            });
+        }
+        let round = self.round.as_mut().filter(|round| round.resend_ms <= now_ms)?;
+        round.resend_ms =
+            now_ms + ((now_ms - round.started_ms) / 4).clamp(MIN_RESEND_MS, MAX_RESEND_MS);
+        let awaited = (self.committee.members()).filter(|&witness| {
+            witness != self.member && !round.complete_repliers.contains(witness)
+        });
+        effects.extend(awaited.map(|to| create_send(to, FailoverMessage::Request(round.signed))));
+        round.get_quorum(&self.committee)
+    }
+
+    pub fn get_deadline_ms(&self) -> u64 {
+        self.round.as_ref().map_or(u64::MAX, |round| round.resend_ms)
+    }
+
+    fn sign_request(&mut self, request: WitnessRequest) -> SignedRequest {
+        self.latest_signed.take_if(|signed| signed.request != request);
+        *self.latest_signed.get_or_insert_with(|| {
+            let message = SignedRequest::get_signed_message(&self.committee, &request);
+            SignedRequest { request, signature: self.signer.sign(&message) }
+        })
+    }
+}

@@ -1,0 +1,152 @@
+use std::collections::VecDeque;
+
+use kupari_replication::WitnessRequest;
+use kupari_types::crypto::{Signature, Signer};
+use kupari_types::ledger::WriterRecord;
+use kupari_types::testing::TestNetwork;
+
+use super::*;
+use crate::SiblingMessage;
+use crate::message::{Register, SignedRequest};
+
+const PAIR: MemberId = MemberId(0);
+
+fn create_store(ballot: u64) -> WitnessRequest {
+    WitnessRequest::Store(WriterRecord { ballot, ..WriterRecord::default() })
+}
+
+fn create_unsigned(request: WitnessRequest) -> SignedRequest {
+    SignedRequest { request, signature: Signature([0; 64]) }
+}
+
+/// The nodes of one witness.
+#[derive(Default)]
+struct WitnessMember {
+    nodes: Vec<Option<Witness>>,
+    disks: Vec<WitnessTable>,
+    stalled_disk: Option<usize>,
+    boot_count: u64,
+}
+
+impl WitnessMember {
+    fn start(node_count: usize) -> Self {
+        let (nodes, disks) = (0..node_count).map(|_| (None, WitnessTable::default())).unzip();
+        let mut member = Self { nodes, disks, ..Self::default() };
+        (0..node_count).for_each(|index| member.restart_node(index));
+        member.run_until_idle(0, VecDeque::new());
+        member
+    }
+
+    fn restart_node(&mut self, index: usize) {
+        self.boot_count += 1;
+        let siblings = (0..self.nodes.len() as u8).filter(|&other| usize::from(other) != index);
+        let node = self.nodes[index].insert(Witness::new(self.boot_count, siblings.collect()));
+        node.load_table(self.disks[index].clone());
+    }
+
+    /// Performs the `effects` of node `index` and all that follow. Returns, for each reply, whether
+    /// it is complete and the ballot of its record.
+    fn run_until_idle(&mut self, index: usize, effects: VecDeque<Effect>) -> Vec<(bool, u64)> {
+        let (mut queues, mut replies) = (vec![VecDeque::new(); self.nodes.len()], Vec::new());
+        queues[index] = effects;
+        for index in (0..self.nodes.len()).cycle().take(30) {
+            let Some(node) = &mut self.nodes[index] else { continue };
+            node.advance(0, &mut queues[index]);
+            for effect in std::mem::take(&mut queues[index]) {
+                match effect {
+                    Effect::StoreWitnessTable(table) if self.stalled_disk != Some(index) => {
+                        self.disks[index] = table;
+                        self.nodes[index].as_mut().unwrap().handle_table_stored();
+                    }
+                    Effect::SendSibling { to, message: SiblingMessage::Witness(message) } => {
+                        let to = usize::from(to);
+                        if let Some(sibling) = &mut self.nodes[to] {
+                            sibling.handle_sibling_message(index as u8, *message, &mut queues[to]);
+                        }
+                    }
+                    Effect::SendPeer { message: PeerMessage::Failover(message), .. } => {
+                        let FailoverMessage::Reply { is_complete, register, .. } = *message else {
+                            panic!("a witness sent {message:?}")
+                        };
+                        let records = register.iter_requests().filter_map(|kept| kept.get_record());
+                        replies.push((is_complete, records.max().unwrap_or_default().ballot));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        replies
+    }
+
+    fn call_node(&mut self, index: usize, request: WitnessRequest) -> Vec<(bool, u64)> {
+        self.run_until_idle(index, VecDeque::new());
+        let (node, mut effects) = (self.nodes[index].as_mut().unwrap(), VecDeque::new());
+        node.handle_request(0, PAIR, create_unsigned(request), &mut effects);
+        self.run_until_idle(index, effects)
+    }
+}
+
+#[test]
+fn reply_is_complete_only_once_a_majority_of_disks_have_the_request() {
+    let cases: [(usize, Option<usize>, &[bool]); 7] = [
+        (1, None, &[true]),
+        (1, Some(0), &[]),
+        (2, None, &[false, true]),
+        (2, Some(1), &[false]),
+        (2, Some(0), &[]),
+        (3, Some(1), &[true]),
+        (3, Some(0), &[]),
+    ];
+    for (node_count, stalled_disk, expected) in cases {
+        let mut member = WitnessMember { stalled_disk, ..WitnessMember::start(node_count) };
+        let expected: Vec<_> = expected.iter().map(|&is_complete| (is_complete, 5)).collect();
+        assert_eq!(member.call_node(0, create_store(5)), expected, "{node_count} {stalled_disk:?}");
+    }
+}
+
+#[test]
+fn restarted_node_replies_only_after_merging_its_siblings_copy() {
+    let mut member = WitnessMember::start(2);
+    member.call_node(0, create_store(5));
+    (member.nodes[1], member.disks[0]) = (None, WitnessTable::default());
+    member.restart_node(0);
+    assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), []);
+
+    member.restart_node(1);
+    member.nodes[0].as_mut().unwrap().handle_sibling_link();
+    assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), [(false, 5), (true, 5)]);
+}
+
+#[test]
+fn restarted_sole_writer_gives_partial_replies_at_once() {
+    let mut member = WitnessMember::start(2);
+    member.nodes[1] = None;
+    member.nodes[0].as_mut().unwrap().set_sole_writer(true);
+    member.call_node(0, create_store(5));
+    member.restart_node(0);
+    assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), [(false, 5)]);
+}
+
+#[test]
+fn quorum_counts_each_member_once_and_takes_only_signed_records() {
+    let network = TestNetwork::new(7, 0);
+    let (signer, request) = (network.keys[0].clone(), WitnessRequest::Prepare(9));
+    let message = SignedRequest::get_signed_message(&network.committee, &create_store(5));
+    let genuine = SignedRequest { request: create_store(5), signature: signer.sign(&message) };
+    let mut caller = WitnessCaller::new(network.committee, PAIR, signer);
+    caller.advance(0, Some(request), &mut VecDeque::new());
+    let mut add_reply = |witness, request, is_complete, kept| {
+        let mut register = Register::default();
+        register.add_request(kept);
+        let quorum = caller.handle_reply(MemberId(witness), request, is_complete, register);
+        quorum.map(|quorum| (quorum.is_complete, quorum.record.ballot))
+    };
+    assert_eq!(add_reply(1, request, true, create_unsigned(create_store(8))), None);
+    assert_eq!(add_reply(6, WitnessRequest::Prepare(7), true, genuine), None);
+    for witness in [2, 2, 3, 4] {
+        assert_eq!(add_reply(witness, request, true, genuine), None);
+    }
+    assert_eq!(add_reply(5, request, true, genuine), Some((false, 5)));
+    assert_eq!(add_reply(6, request, false, genuine), Some((false, 5)));
+    assert_eq!(add_reply(6, request, true, genuine), Some((true, 5)));
+}

@@ -1,0 +1,104 @@
+//! Measures whether this node exchanges messages with a quorum of members.
+//!
+//! Links take seconds to notice that they are dead, so the node also pings one member per tick, and
+//! more while none answers. It counts ticks, not time, so that its own pauses are not held against
+//! its uplink.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use kupari_types::ledger::ReplicaId;
+use kupari_types::{Committee, MemberId, MemberSet};
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+
+use super::create_send;
+use crate::Effect;
+use crate::message::FailoverMessage;
+
+const TICK_MS: u64 = 250;
+/// The uplink is lost once no ping has been answered for this many ticks.
+const MAX_SILENT_TICKS: u32 = 5;
+/// While more than f members answer, a missing quorum is probably the others' failure. Their
+/// surviving nodes get this many ticks to connect.
+const MAX_MINORITY_TICKS: u32 = 10;
+/// The ticks between pings to the members without a connected leader, while the quorum needs them.
+const STANDBY_PING_TICKS: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct UplinkMonitor {
+    /// The other members to whose leaders this node has links.
+    pub connected: BTreeSet<MemberId>,
+    /// The members that have answered since the latest ping to standby nodes, and before it.
+    answered: [MemberSet; 2],
+    has_pong: bool,
+    silent_tick_count: u32,
+    /// The ticks since the connected leaders were last a quorum.
+    leaderless_tick_count: u32,
+    /// The ticks for which the latest quorum still counts.
+    grace_tick_count: u32,
+    next_tick_ms: Option<u64>,
+}
+
+impl UplinkMonitor {
+    pub fn handle_pong(&mut self, from: MemberId) {
+        (self.has_pong, self.silent_tick_count) = (true, 0);
+        if !self.connected.contains(&from) {
+            self.answered[0].insert(from);
+        }
+    }
+
+    /// Ends the measurement, because the node has no links to other members.
+    pub fn stop(&mut self) {
+        if self.next_tick_ms.is_some() {
+            *self = Self { connected: std::mem::take(&mut self.connected), ..Self::default() };
+        }
+    }
+
+    /// Sends the pings that are due, and returns whether the node has an uplink.
+    pub fn advance(
+        &mut self,
+        now_ms: u64,
+        committee: &Committee,
+        (member, replica): (MemberId, ReplicaId),
+        rng: &mut StdRng,
+        effects: &mut VecDeque<Effect>,
+    ) -> bool {
+        let leader_count = 1 + self.connected.len();
+        if self.next_tick_ms.is_none_or(|tick_ms| tick_ms <= now_ms) {
+            self.next_tick_ms = Some(now_ms + TICK_MS);
+            let mut pinged =
+                self.connected.iter().copied().sample(rng, 1 << self.silent_tick_count);
+            self.silent_tick_count = (self.silent_tick_count + 1).min(MAX_SILENT_TICKS);
+            self.grace_tick_count = self.grace_tick_count.saturating_sub(1);
+            if leader_count >= committee.quorum_size() {
+                (self.leaderless_tick_count, self.answered) = Default::default();
+            } else {
+                if self.leaderless_tick_count.is_multiple_of(STANDBY_PING_TICKS) {
+                    self.answered[1] = std::mem::take(&mut self.answered[0]);
+                    let others = committee.members().filter(|&other| other != member);
+                    pinged.extend(others.filter(|other| !self.connected.contains(other)));
+                }
+                self.leaderless_tick_count += 1;
+            }
+            effects.extend(
+                pinged.into_iter().map(|to| create_send(to, FailoverMessage::Ping(replica))),
+            );
+        }
+        let reached_count = self.count_reached_members();
+        if reached_count >= committee.quorum_size() {
+            self.grace_tick_count = MAX_MINORITY_TICKS;
+        } else if reached_count <= committee.fault_tolerance() {
+            self.grace_tick_count = 0;
+        }
+        self.has_pong && self.grace_tick_count > 0 && self.silent_tick_count < MAX_SILENT_TICKS
+    }
+
+    /// Returns the number of members, this one included, of which the node reaches any node.
+    pub fn count_reached_members(&self) -> usize {
+        1 + self.connected.len() + self.answered[0].len().max(self.answered[1].len())
+    }
+
+    pub fn get_deadline_ms(&self) -> u64 {
+        self.next_tick_ms.unwrap_or(u64::MAX)
+    }
+}

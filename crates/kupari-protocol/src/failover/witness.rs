@@ -1,0 +1,190 @@
+//! Keeps the registers of the other members.
+//!
+//! A *complete* reply says that a majority of this member's nodes have a request on disk, and a
+//! *partial* one that one node of two has. Any later reply of either kind must reflect what a complete
+//! one confirmed, and a later complete one what a partial one confirmed. The sets of nodes intersect,
+//! but a node may have come back with an old disk. So it first merges every sibling's copy.
+//!
+//! A pair's sole writer is the exception, because a network of such nodes could otherwise never
+//! restart. If its disk was old, or all of a member's disks were, that member counts toward f for a
+//! pair until the pair's leader has sent its record again, which it does as soon as it connects.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::ledger::ReplicaId;
+use kupari_types::{MemberId, RateLimit};
+
+use super::create_send;
+use crate::message::{FailoverMessage, Register, SignedRequest, WitnessMessage};
+use crate::{Effect, SiblingMessage};
+
+const FETCH_INTERVAL_MS: u64 = 500;
+/// The requests of one member. A failover takes three, and a few repeats.
+const REQUEST_LIMIT: RateLimit = RateLimit::new(10, 32);
+/// The messages that wait for a slow disk. Callers repeat their requests, so older ones are dropped.
+const MAX_WAITING_COUNT: usize = 4_096;
+
+/// What a node stores as a witness, apart from its log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WitnessTable {
+    registers: BTreeMap<MemberId, Register>,
+    /// This node wrote its own member's log alone, with a table that had its sibling's copy.
+    is_sole_writer: bool,
+}
+
+pub(crate) struct Witness {
+    table: WitnessTable,
+    boot_id: u64,
+    siblings: Vec<ReplicaId>,
+    unmerged_siblings: Vec<ReplicaId>,
+    next_fetch_ms: u64,
+    /// The number of changes to `table`, and how many of them are durable or being written.
+    version: u64,
+    durable_version: u64,
+    written_version: u64,
+    /// Each message leaves once the version beside it is durable.
+    waiting: VecDeque<(u64, Effect)>,
+    request_limits: BTreeMap<MemberId, RateLimit>,
+}
+
+fn create_sibling_send(to: ReplicaId, message: WitnessMessage) -> Effect {
+    Effect::SendSibling { to, message: SiblingMessage::Witness(Box::new(message)) }
+}
+
+impl Witness {
+    pub fn new(boot_id: u64, siblings: Vec<ReplicaId>) -> Self {
+        Self {
+            table: WitnessTable::default(),
+            boot_id,
+            unmerged_siblings: siblings.clone(),
+            siblings,
+            next_fetch_ms: 0,
+            version: 0,
+            durable_version: 0,
+            written_version: 0,
+            waiting: VecDeque::new(),
+            request_limits: BTreeMap::new(),
+        }
+    }
+
+    pub fn load_table(&mut self, table: WitnessTable) {
+        self.table = table;
+    }
+
+    /// Records whether this node, which has a leader, writes its member's log alone.
+    pub fn set_sole_writer(&mut self, is_sole_writer: bool) {
+        if self.table.is_sole_writer != is_sole_writer && self.unmerged_siblings.is_empty() {
+            self.table.is_sole_writer = is_sole_writer;
+            self.version += 1;
+        }
+    }
+
+    pub fn handle_sibling_link(&mut self) {
+        self.next_fetch_ms = 0;
+    }
+
+    /// The link authenticates `member`, and a wrong signature harms only that member.
+    pub fn handle_request(
+        &mut self,
+        now_ms: u64,
+        member: MemberId,
+        signed: SignedRequest,
+        effects: &mut VecDeque<Effect>,
+    ) {
+        if !self.request_limits.entry(member).or_insert(REQUEST_LIMIT).try_acquire(now_ms) {
+            return;
+        }
+        let (request, register) = (signed.request, self.merge_requests(member, [signed]));
+        let is_merged = self.unmerged_siblings.is_empty();
+        if self.siblings.len() <= 1 && (is_merged || self.table.is_sole_writer) {
+            let is_complete = self.siblings.is_empty();
+            let reply = FailoverMessage::Reply { request, is_complete, register };
+            self.send_when_durable(create_send(member, reply));
+        }
+        let store = WitnessMessage::Store { boot_id: self.boot_id, member, request, register };
+        let siblings = self.siblings.iter().filter(|_| is_merged);
+        effects.extend(siblings.map(|&sibling| create_sibling_send(sibling, store.clone())));
+    }
+
+    pub fn handle_sibling_message(
+        &mut self,
+        from: ReplicaId,
+        message: WitnessMessage,
+        effects: &mut VecDeque<Effect>,
+    ) {
+        match message {
+            WitnessMessage::Fetch { boot_id } => {
+                let registers = self.table.registers.clone().into_iter().collect();
+                let answer = WitnessMessage::Registers { boot_id, registers };
+                effects.push_back(create_sibling_send(from, answer));
+            }
+            WitnessMessage::Registers { boot_id, registers } if boot_id == self.boot_id => {
+                for (member, register) in registers {
+                    self.merge_requests(member, register.iter_requests());
+                }
+                self.unmerged_siblings.retain(|&sibling| sibling != from);
+            }
+            WitnessMessage::Store { boot_id, member, request, register }
+                if self.unmerged_siblings.is_empty() =>
+            {
+                let register = self.merge_requests(member, register.iter_requests());
+                let answer = WitnessMessage::Stored { boot_id, member, request, register };
+                self.send_when_durable(create_sibling_send(from, answer));
+            }
+            WitnessMessage::Stored { boot_id, member, request, register }
+                if boot_id == self.boot_id =>
+            {
+                let register = self.merge_requests(member, register.iter_requests());
+                let reply = FailoverMessage::Reply { request, is_complete: true, register };
+                self.send_when_durable(create_send(member, reply));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_table_stored(&mut self) {
+        self.durable_version = self.written_version;
+    }
+
+    pub fn advance(&mut self, now_ms: u64, effects: &mut VecDeque<Effect>) {
+        while let Some((_, effect)) =
+            self.waiting.pop_front_if(|(version, _)| *version <= self.durable_version)
+        {
+            effects.push_back(effect);
+        }
+        if self.durable_version == self.written_version && self.written_version < self.version {
+            self.written_version = self.version;
+            effects.push_back(Effect::StoreWitnessTable(self.table.clone()));
+        }
+        if now_ms >= self.get_deadline_ms() {
+            self.next_fetch_ms = now_ms + FETCH_INTERVAL_MS;
+            let fetch = WitnessMessage::Fetch { boot_id: self.boot_id };
+            let siblings = self.unmerged_siblings.iter();
+            effects.extend(siblings.map(|&sibling| create_sibling_send(sibling, fetch.clone())));
+        }
+    }
+
+    pub fn get_deadline_ms(&self) -> u64 {
+        if self.unmerged_siblings.is_empty() { u64::MAX } else { self.next_fetch_ms }
+    }
+
+    fn merge_requests(
+        &mut self,
+        member: MemberId,
+        requests: impl IntoIterator<Item = SignedRequest>,
+    ) -> Register {
+        let register = self.table.registers.entry(member).or_default();
+        for signed in requests {
+            self.version += u64::from(register.add_request(signed));
+        }
+        *register
+    }
+
+    fn send_when_durable(&mut self, effect: Effect) {
+        if self.waiting.len() == MAX_WAITING_COUNT {
+            self.waiting.pop_front();
+        }
+        self.waiting.push_back((self.version, effect));
+    }
+}

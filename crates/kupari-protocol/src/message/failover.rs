@@ -1,0 +1,87 @@
+//! The messages of two-node members' registers, and of the measurement of a node's uplink.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_replication::WitnessRequest;
+use kupari_types::crypto::Signature;
+use kupari_types::ledger::{ReplicaId, WriterRecord};
+use kupari_types::{Committee, Digest, Domain, MemberId};
+
+/// A message between any two connected nodes of different members, whether or not they lead.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FailoverMessage {
+    /// Asks the recipient, as a witness, to add this to the sender's register.
+    Request(SignedRequest),
+    /// The sender has durably added `request` to the recipient's register.
+    Reply {
+        /// The request.
+        request: WitnessRequest,
+        /// Whether a majority of the sender's nodes have it. If not, one node of two has.
+        is_complete: bool,
+        /// The register on those nodes.
+        register: Register,
+    },
+    /// Asks for a [`FailoverMessage::Pong`] with the number of the sending node.
+    Ping(ReplicaId),
+    /// Shows the named node that messages flow both ways.
+    Pong(ReplicaId),
+}
+
+/// What the nodes of a witness send each other. `boot_id` identifies the process that asks.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "the fields are self-describing")]
+pub enum WitnessMessage {
+    /// Asks for all of the recipient's registers.
+    Fetch { boot_id: u64 },
+    /// The answer to that.
+    Registers { boot_id: u64, registers: Vec<(MemberId, Register)> },
+    /// Asks the recipient to merge the `register` of `member`, which includes `request`.
+    Store { boot_id: u64, member: MemberId, request: WitnessRequest, register: Register },
+    /// The result of that, once it is durable.
+    Stored { boot_id: u64, member: MemberId, request: WitnessRequest, register: Register },
+}
+
+/// A request with its member's signature, so that no witness can invent one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRequest {
+    /// The request.
+    pub request: WitnessRequest,
+    /// The signature of [`SignedRequest::get_signed_message`].
+    pub signature: Signature,
+}
+
+impl SignedRequest {
+    /// Returns what a member signs to make `request`.
+    pub fn get_signed_message(committee: &Committee, request: &WitnessRequest) -> Digest {
+        Digest::compute(Domain::WitnessRequest, &(committee.network_id(), request))
+    }
+
+    pub(crate) fn get_record(&self) -> Option<WriterRecord> {
+        if let WitnessRequest::Store(record) = self.request { Some(record) } else { None }
+    }
+}
+
+/// What a witness keeps of one member's requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Register {
+    /// The request with the highest ballot.
+    promise: Option<SignedRequest>,
+    /// The request with the highest record.
+    record: Option<SignedRequest>,
+}
+
+impl Register {
+    /// Adds `signed` if it has a higher ballot or record. Returns whether it has.
+    pub fn add_request(&mut self, signed: SignedRequest) -> bool {
+        let ballot = signed.request.get_ballot();
+        let is_new_promise = self.promise.is_none_or(|kept| kept.request.get_ballot() < ballot);
+        let is_new_record = self.record.and_then(|kept| kept.get_record()) < signed.get_record();
+        self.promise = if is_new_promise { Some(signed) } else { self.promise };
+        self.record = if is_new_record { Some(signed) } else { self.record };
+        is_new_promise || is_new_record
+    }
+
+    /// Iterates over the requests that it keeps.
+    pub fn iter_requests(self) -> impl Iterator<Item = SignedRequest> {
+        self.promise.into_iter().chain(self.record)
+    }
+}

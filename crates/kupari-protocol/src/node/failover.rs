@@ -1,0 +1,90 @@
+//! Connects replication to the witnesses and to the measurement of the uplink.
+
+use kupari_replication::Status;
+use kupari_types::MemberId;
+
+use super::Node;
+use crate::history::HistoryStore;
+use crate::message::FailoverMessage;
+use crate::{Effect, PeerMessage, WitnessTable};
+
+impl<H: HistoryStore> Node<H> {
+    /// Takes, before the first input, the table of the last completed [`Effect::StoreWitnessTable`].
+    pub fn load_witness_table(&mut self, table: WitnessTable) {
+        self.witness.load_table(table);
+    }
+
+    pub(super) fn handle_peer_link(&mut self, member: MemberId, is_connected: bool) {
+        if is_connected {
+            self.uplink.connected.insert(member);
+            let record = self.replica.get_writer_record();
+            self.effects.extend(self.witness_caller.handle_connected(member, record));
+        } else {
+            self.uplink.connected.remove(&member);
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.handle_peer_link(member, is_connected);
+        }
+    }
+
+    pub(super) fn handle_failover_message(&mut self, from: MemberId, message: FailoverMessage) {
+        match message {
+            FailoverMessage::Request(signed) => {
+                self.witness.handle_request(self.now.monotonic_ms, from, signed, &mut self.effects);
+            }
+            FailoverMessage::Reply { request, is_complete, register } => {
+                let caller = &mut self.witness_caller;
+                if let Some(quorum) = caller.handle_reply(from, request, is_complete, register) {
+                    self.replica.handle_witness_quorum(self.now, quorum);
+                }
+            }
+            FailoverMessage::Ping(replica) => {
+                let message = PeerMessage::Failover(Box::new(FailoverMessage::Pong(replica)));
+                self.effects.push_back(Effect::SendPeer { to: from, message });
+            }
+            FailoverMessage::Pong(replica) if replica == self.options.replica => {
+                self.uplink.handle_pong(from);
+            }
+            FailoverMessage::Pong(_) => {}
+        }
+    }
+
+    pub(super) fn advance_failover(&mut self) {
+        let (now_ms, effects) = (self.now.monotonic_ms, &mut self.effects);
+        let request = self.replica.get_witness_request();
+        if let Some(quorum) = self.witness_caller.advance(now_ms, request, effects) {
+            self.replica.handle_witness_quorum(self.now, quorum);
+        }
+        if self.replica.get_leader().is_some() {
+            self.witness.set_sole_writer(self.replica.is_sole_writer());
+        }
+        self.witness.advance(now_ms, effects);
+
+        let (node, mut has_uplink) = ((self.options.member, self.options.replica), false);
+        if self.options.replicas.len() > 1 && (self.is_standby || self.leader.is_some()) {
+            has_uplink = self.uplink.advance(now_ms, &self.committee, node, &mut self.rng, effects);
+        } else {
+            self.uplink.stop();
+        }
+        self.replica.set_uplink(has_uplink);
+    }
+
+    /// Returns the replica's status, with the number of connected members if those are too few.
+    pub(super) fn get_replication_status(&self) -> Status {
+        let mut status = self.replica.get_status();
+        let (connected, needed) =
+            (self.uplink.count_reached_members(), self.committee.quorum_size());
+        if status.lacks_witnesses && connected < needed {
+            status.waiting_on = Some(format!(
+                "a quorum: {connected} members are connected, and {needed} are needed"
+            ));
+        }
+        status
+    }
+
+    pub(super) fn set_standby(&mut self, is_standby: bool) {
+        if std::mem::replace(&mut self.is_standby, is_standby) != is_standby {
+            self.effects.push_back(Effect::SetStandby(is_standby));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! Which node of a pair may continue the log, and when it should try to.
+//!
+//! Every ballot begins with a record that names its sole writer, and the other node becomes a voter
+//! of that ballot only once writes need both. So, given the highest record:
+//!
+//! - A voter of the record's ballot holds every committed entry. So does the voter whose own
+//!   takeover the record is, because nobody else can have written under it.
+//! - The record's sole writer has the only disk that can be complete. After a restart that disk may
+//!   be old too, so it resumes as a recovery.
+//! - Otherwise both nodes recover jointly, and the better log wins.
+
+use std::cmp::Reverse;
+
+use kupari_types::ledger::{ClaimKind, ReplicaId};
+
+use super::election::{are_paired, may_restore_lose_writes};
+use super::join::Sharing;
+use super::{Replica, Role};
+use crate::message::NodeState;
+
+/// Orders two nodes that hear each other. Only the higher one claims.
+fn rank_claimant(replica: ReplicaId, state: &NodeState) -> impl Ord + use<> {
+    (state.is_voter.then_some(state.promised), state.last, Reverse(replica))
+}
+
+impl Replica {
+    /// Returns whether this process is a voter that no known record has excluded.
+    pub(super) fn is_current_voter(&self) -> bool {
+        let highest = &self.register.highest;
+        let is_own_takeover = highest.get_sole_writer() == Some(self.config.replica)
+            && highest.kind == ClaimKind::Takeover;
+        self.is_voter
+            && (self.log.get_last_position().term.ballot >= highest.ballot || is_own_takeover)
+    }
+
+    /// Returns how this node may begin a ballot without its sibling, if it may.
+    pub(super) fn check_eligibility(&self) -> Option<ClaimKind> {
+        if self.is_voter {
+            return self.is_current_voter().then_some(ClaimKind::Takeover);
+        }
+        let (highest, last) = (&self.register.highest, self.log.get_last_position());
+        // A log that ends in any other term is from an abandoned history.
+        let has_position = last >= highest.position
+            && (last.term == highest.position.term || last.term.ballot == highest.ballot);
+        (highest.get_sole_writer() == Some(self.config.replica) && has_position)
+            .then(|| self.classify_recovery(None))
+    }
+
+    /// Decides whether a recovery from this node's log is known to lose committed entries.
+    /// `vote` is the sibling's, if the recovery is joint.
+    pub(super) fn classify_recovery(&self, vote: Option<(ReplicaId, NodeState)>) -> ClaimKind {
+        let (highest, own_state) = (&self.register.highest, self.get_node_state());
+        let votes = vote.into_iter().chain([(self.config.replica, own_state)]).collect();
+        let writer_vote = vote.filter(|&(sibling, _)| highest.get_sole_writer() == Some(sibling));
+        let is_behind = writer_vote.map_or(own_state, |(_, state)| state).last < highest.position;
+        let last_ballot = own_state.last.term.ballot;
+        let is_unlogged = highest.kind == ClaimKind::Rollback && last_ballot < highest.ballot;
+        // The member has run with another number of nodes since it wrote the record.
+        let is_obsolete = last_ballot > highest.ballot;
+        let quorum_size = if highest.get_sole_writer().is_some() || is_obsolete { 1 } else { 2 };
+        if is_behind && !is_obsolete
+            || is_unlogged
+            || may_restore_lose_writes(&votes, 2, quorum_size)
+        {
+            ClaimKind::Rollback
+        } else {
+            ClaimKind::Recovery
+        }
+    }
+
+    /// Returns the sibling if neither node can take over, and this one has the better log.
+    pub(super) fn find_recovery_voter(&self) -> Option<ReplicaId> {
+        let (&sibling, own_state) = (self.siblings.keys().next()?, self.get_node_state());
+        let is_higher = rank_claimant(self.config.replica, &own_state)
+            > rank_claimant(sibling, &self.get_pre_vote(sibling)?);
+        (!own_state.is_voter && is_higher).then_some(sibling)
+    }
+
+    /// Returns whether this node should claim the right to write alone. It affects progress only.
+    ///
+    /// If a sole writer dies, its sibling cannot replace it. So while no work waits, a node gives
+    /// a silent sibling time to return.
+    pub(super) fn needs_claim(&self) -> bool {
+        let sibling = self.siblings.first_key_value().filter(|_| self.is_pair());
+        let Some((&replica, sibling)) = sibling else { return false };
+        let timeouts = &self.config.timeouts;
+        let is_urgent = |since_ms| {
+            self.takeover.has_demand || self.clock.has_elapsed(since_ms, timeouts.idle_claim_ms)
+        };
+        let is_overdue = |since_ms| self.clock.has_elapsed(since_ms, timeouts.election_ms);
+        match &self.role {
+            Role::Leader(leadership) => {
+                let has_work = self.log.get_committed_index() < self.log.get_last_index()
+                    || self.confirmed_round < self.requested_round;
+                let has_failed = sibling.is_link_closed || is_overdue(leadership.voter_heard_ms);
+                !matches!(leadership.sharing, Sharing::Unshared)
+                    && (sibling.boot_id != leadership.partner_boot_id
+                        || sibling.comparison.is_sibling_slow()
+                        || has_failed && (has_work || is_urgent(leadership.voter_heard_ms)))
+            }
+            // A recovery takes the register from the sibling, whose writes must be on this disk first.
+            _ if !self.is_current_voter()
+                && self.log.get_durable_index() < self.log.get_last_index() =>
+            {
+                false
+            }
+            &Role::Leaderless { since_ms } => match self.get_pre_vote(replica) {
+                Some(state) => {
+                    let own_state = self.get_node_state();
+                    !are_paired(&own_state, &state)
+                        && rank_claimant(self.config.replica, &own_state)
+                            > rank_claimant(replica, &state)
+                }
+                None if self.is_current_voter() => {
+                    (!self.is_reachable(sibling) || is_overdue(since_ms)) && is_urgent(since_ms)
+                }
+                None => {
+                    is_overdue(since_ms)
+                        && (!self.takeover.has_prepared || self.check_eligibility().is_some())
+                }
+            },
+            Role::Candidate(_) | Role::Follower { .. } => false,
+        }
+    }
+}

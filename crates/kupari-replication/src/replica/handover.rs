@@ -1,0 +1,117 @@
+//! Measuring this node's fitness, and passing the leadership to a fitter sibling.
+//!
+//! A handover is an ordinary election in which the other nodes let the successor campaign first,
+//! so it affects progress only.
+
+use kupari_types::ledger::ReplicaId;
+
+use super::fitness::{Fitness, Impairment};
+use super::{Output, Replica, Role};
+use crate::message::Body;
+
+/// The inputs of this node's [`Fitness`], and the timers of its probes.
+#[derive(Debug, Default)]
+pub(super) struct Health {
+    pub ledger_height: u64,
+    has_uplink: bool,
+    has_had_uplink: bool,
+    /// This node handed over for lack of an uplink, and has had none since.
+    pub is_uplink_lost: bool,
+    /// Until then, this node holds links to the other members because a sibling asked for that.
+    pub standby_until_ms: u64,
+    next_disk_probe_ms: u64,
+}
+
+impl Replica {
+    /// Records whether this node exchanges messages with a quorum of members.
+    pub fn set_uplink(&mut self, has_uplink: bool) {
+        self.health.has_uplink = has_uplink;
+        self.health.has_had_uplink |= has_uplink;
+        self.health.is_uplink_lost &= !has_uplink;
+    }
+
+    /// Returns whether this node needs links to the other members even if it does not lead: to call
+    /// the witnesses, to be one, or to measure its uplink.
+    pub fn is_standby(&self) -> bool {
+        self.is_pair() && self.get_leader().is_none()
+            || self.health.is_uplink_lost
+            || self.clock.get_ms() < self.health.standby_until_ms
+    }
+
+    pub(super) fn get_fitness(&self) -> Fitness {
+        Fitness {
+            has_uplink: self.health.has_uplink,
+            ledger_height: self.health.ledger_height,
+            write_delay_ms: self.log.get_write_delay_ms(self.disk_clock.get_ms()),
+        }
+    }
+
+    /// Returns whether this node has had time to connect to a quorum, and has not done so. A process
+    /// that never did waits longer, because the whole network may be starting.
+    pub(super) fn is_uplink_overdue(&self) -> bool {
+        let since_ms = match &self.role {
+            Role::Leader(leadership) => leadership.started_ms,
+            &Role::Leaderless { since_ms } if self.get_own_call().is_some() => since_ms,
+            _ => return false,
+        };
+        let timeouts = &self.config.timeouts;
+        !self.health.has_uplink
+            && self.clock.has_elapsed(since_ms, timeouts.impairment_ms)
+            && (self.health.has_had_uplink || self.clock.has_elapsed(0, timeouts.first_uplink_ms))
+    }
+
+    /// Returns whether the siblings should connect to the other members, to relieve this node.
+    pub(super) fn needs_standby(&self) -> bool {
+        let mut comparisons = self.siblings.values().map(|sibling| &sibling.comparison);
+        self.is_uplink_overdue()
+            || self.get_leading_term().is_some()
+                && comparisons.any(|comparison| comparison.iter_own_impairments().next().is_some())
+    }
+
+    pub(super) fn advance_handover(&mut self) {
+        let Role::Leader(leadership) = &self.role else { return };
+        if !self.clock.has_elapsed(leadership.started_ms, self.config.timeouts.impairment_ms) {
+            return;
+        }
+        let candidates = leadership.followers.iter().filter_map(|(&replica, progress)| {
+            let comparison = &self.siblings[&replica].comparison;
+            let impairment = comparison
+                .find_disadvantage(&self.config.timeouts, self.clock.get_ms())
+                .filter(|_| progress.is_in_sync())?;
+            Some((comparison.iter_sibling_impairments().max(), replica, impairment))
+        });
+        let Some((_, successor, impairment)) = candidates.min() else { return };
+        self.outputs.push_back(Output::Handover { successor, impairment });
+        self.health.is_uplink_lost = impairment == Impairment::NoUplink;
+        for replica in self.siblings.keys().copied().collect::<Vec<_>>() {
+            self.send(replica, Body::Handover { successor });
+        }
+        self.await_successor(successor);
+    }
+
+    pub(super) fn await_successor(&mut self, successor: ReplicaId) {
+        self.become_leaderless();
+        if successor == self.config.replica {
+            self.inherited_term = Some(self.promised);
+        } else {
+            self.next_candidacy_ms = self.clock.get_ms() + self.config.timeouts.election_ms;
+        }
+    }
+
+    /// While any node's disk seems slow, keeps measuring this one's even if the log is idle.
+    pub(super) fn probe_disk(&mut self) {
+        let fitnesses = self.siblings.values().map(|sibling| sibling.comparison.sibling_fitness);
+        let (now_ms, timeouts) = (self.clock.get_ms(), &self.config.timeouts);
+        let is_any_slow = (fitnesses.chain([self.get_fitness()]))
+            .any(|fitness| fitness.write_delay_ms >= timeouts.slow_write_ms);
+        if is_any_slow
+            && !self.siblings.is_empty()
+            && now_ms >= self.health.next_disk_probe_ms
+            && !self.log.has_pending_writes()
+        {
+            self.health.next_disk_probe_ms = now_ms + timeouts.impairment_ms / 2;
+            let write = self.log.create_append(self.disk_clock.get_ms());
+            self.outputs.push_back(Output::Write(write));
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! A pair's access to its register, which holds the highest promised ballot and [`WriterRecord`].
+//!
+//! The other members are the register's witnesses. A *complete* quorum of their replies shares an
+//! honest, durable copy with every other quorum. A *partial* one does so only with complete quorums,
+//! so it counts only together with the ledger, which orders the partial ones by compare-and-swap.
+
+use kupari_types::Time;
+use kupari_types::ledger::WriterRecord;
+
+use super::{Output, Replica, Role};
+use crate::message::Body;
+use crate::{WitnessQuorum, WitnessRequest};
+
+/// What this process knows of the register.
+#[derive(Debug, Default)]
+pub(super) struct Register {
+    /// The highest record that was sent to a witness or that the ledger holds.
+    pub highest: WriterRecord,
+    /// The record in the latest block that this process has read.
+    pub ledger_record: Option<WriterRecord>,
+    /// The record that was submitted to the ledger since that block.
+    submitted: Option<WriterRecord>,
+}
+
+/// One request, and the quorum that has answered it so far.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Call {
+    pub request: WitnessRequest,
+    partial_since_ms: Option<u64>,
+    pub is_complete: bool,
+}
+
+impl Call {
+    pub fn new(request: WitnessRequest) -> Self {
+        Self { request, partial_since_ms: None, is_complete: false }
+    }
+
+    pub fn record_quorum(&mut self, quorum: &WitnessQuorum, now_ms: u64) {
+        if quorum.request == self.request {
+            self.partial_since_ms.get_or_insert(now_ms);
+            self.is_complete |= quorum.is_complete;
+        }
+    }
+
+    pub fn has_partial_quorum(&self) -> bool {
+        self.partial_since_ms.is_some()
+    }
+}
+
+impl Replica {
+    /// Returns the request that the caller must keep sending to the witnesses. It reports their
+    /// replies to [`handle_witness_quorum`](Self::handle_witness_quorum).
+    pub fn get_witness_request(&self) -> Option<WitnessRequest> {
+        let mut reachable = self.siblings.values().filter(|sibling| self.is_reachable(sibling));
+        let own_request = self.get_own_call().map(|call| call.request);
+        own_request.or_else(|| reachable.find_map(|sibling| sibling.relayed_request))
+    }
+
+    /// Returns the record under which this node leads a pair, for a witness that may have lost it.
+    pub fn get_writer_record(&self) -> Option<WriterRecord> {
+        self.get_leading_term().filter(|_| self.is_pair()).map(|_| self.register.highest)
+    }
+
+    /// Handles a quorum's replies to a request. Repeats and obsolete replies are harmless.
+    pub fn handle_witness_quorum(&mut self, now: Time, quorum: WitnessQuorum) {
+        self.update_clocks(now);
+        self.record_witness_quorum(quorum);
+        let mut siblings = self.siblings.iter();
+        if let Some((&replica, _)) =
+            siblings.find(|(_, sibling)| sibling.relayed_request == Some(quorum.request))
+        {
+            self.send(replica, Body::WitnessQuorum(quorum));
+        }
+    }
+
+    /// Handles the ledger's latest block, which this process has just read, and the member's
+    /// `record` in it.
+    pub fn handle_ledger_block(&mut self, now: Time, height: u64, record: WriterRecord) {
+        self.update_clocks(now);
+        self.health.ledger_height = height;
+        self.register.ledger_record = Some(record);
+        self.register.submitted = None;
+        self.learn_record(record);
+    }
+
+    pub(super) fn is_pair(&self) -> bool {
+        self.config.replicas.len() == 2
+    }
+
+    pub(super) fn get_own_call(&self) -> Option<Call> {
+        self.takeover.get_call().or_else(|| self.get_join_call())
+    }
+
+    pub(super) fn record_witness_quorum(&mut self, quorum: WitnessQuorum) {
+        self.highest_ballot = self.highest_ballot.max(quorum.promised);
+        self.learn_record(quorum.record);
+        self.record_claim_quorum(&quorum);
+        self.record_join_quorum(&quorum);
+    }
+
+    /// Takes note of a `record` that was sent to a witness or that the ledger holds.
+    pub(super) fn learn_record(&mut self, record: WriterRecord) {
+        if !self.is_pair() || record <= self.register.highest {
+            return;
+        }
+        self.register.highest = record;
+        self.highest_ballot = self.highest_ballot.max(record.ballot);
+        self.takeover.drop_obsolete_claim(record);
+        if matches!(self.role, Role::Leader(_)) && record.ballot > self.promised.ballot {
+            self.become_leaderless();
+        }
+    }
+
+    /// Returns whether `call` has waited long enough for a complete quorum to use the ledger too.
+    pub(super) fn is_fallback_due(&self, call: Call) -> bool {
+        let timeout_ms = self.config.timeouts.fallback_ms;
+        call.partial_since_ms.is_some_and(|since_ms| self.clock.has_elapsed(since_ms, timeout_ms))
+    }
+
+    /// Returns the record of `call` once every later claim is sure to find it.
+    pub(super) fn advance_store(&mut self, call: Call) -> Option<WriterRecord> {
+        let WitnessRequest::Store(record) = call.request else { return None };
+        let ledger_record = self.register.ledger_record;
+        if call.is_complete || call.has_partial_quorum() && ledger_record == Some(record) {
+            return Some(record);
+        }
+        if let Some(expected) = ledger_record.filter(|&expected| expected < record)
+            && self.is_fallback_due(call)
+        {
+            self.submit_record(expected, record);
+        }
+        None
+    }
+
+    pub(super) fn submit_record(&mut self, expected: WriterRecord, record: WriterRecord) {
+        if self.register.submitted.replace(record) != Some(record) {
+            self.outputs.push_back(Output::SwapWriterRecord { expected, record });
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Nodes that fail only partly, in members of two and of three nodes. Node 0 leads at first.
+
+use kupari_replication::Impairment;
+
+use crate::cluster::{BLOCK_MS, Cluster};
+use crate::node::Node;
+use crate::witnesses::Availability;
+
+const SLOW_WRITE_MS: u64 = 600;
+/// Each way to impair a node.
+const FAULTS: [fn(&mut Node); 4] = [
+    |node| node.is_uplink_cut = true,
+    |node| node.is_ledger_cut = true,
+    |node| node.extra_write_ms = SLOW_WRITE_MS,
+    |node| node.is_disk_stalled = true,
+];
+
+/// Appends an entry on each leader every 100 ms.
+fn run_load(cluster: &mut Cluster, duration_ms: u64) {
+    for _ in 0..duration_ms / 100 {
+        for leader in cluster.iter_leaders().collect::<Vec<_>>() {
+            cluster.append(leader, 1);
+        }
+        cluster.run_for(100);
+    }
+}
+
+#[track_caller]
+fn assert_commits_quickly(cluster: &mut Cluster, leader: usize) {
+    assert_eq!(cluster.iter_leaders().collect::<Vec<_>>(), [leader]);
+    let position = cluster.append(leader, 1);
+    cluster.wait_until(50, |cluster| cluster.checker.is_committed(position));
+}
+
+#[test]
+fn impaired_leader_hands_over_once_and_is_reported() {
+    for (node_count, inject_fault) in
+        [2, 3].into_iter().flat_map(|count| FAULTS.map(|fault| (count, fault)))
+    {
+        let mut cluster = Cluster::start(node_count);
+        run_load(&mut cluster, BLOCK_MS);
+        inject_fault(&mut cluster.nodes[0]);
+        run_load(&mut cluster, BLOCK_MS + 2_500);
+        assert_commits_quickly(&mut cluster, 1);
+
+        let term_count = cluster.checker.term_count;
+        run_load(&mut cluster, 20_000);
+        assert_eq!((cluster.checker.term_count, cluster.checker.recovery_count), (term_count, 1));
+        let impairments = cluster.get_replica(0).get_status().impairments;
+        assert!(matches!(Vec::from_iter(impairments)[..], [(0, _)]));
+    }
+}
+
+#[test]
+fn leadership_stays_put_when_all_nodes_are_equally_impaired() {
+    for (node_count, inject_fault) in
+        [2, 3].into_iter().flat_map(|count| FAULTS.map(|fault| (count, fault)))
+    {
+        let mut cluster = Cluster::start(node_count);
+        cluster.nodes.iter_mut().for_each(inject_fault);
+        run_load(&mut cluster, 30_000);
+        assert_eq!(cluster.checker.term_count, 1);
+    }
+}
+
+#[test]
+fn end_of_a_network_outage_moves_no_leadership() {
+    let mut cluster = Cluster::start(3);
+    cluster.witnesses.availability = Availability::Unavailable;
+    run_load(&mut cluster, 10_000);
+    // The followers happen to reconnect a little earlier.
+    cluster.witnesses.availability = Availability::Complete;
+    cluster.nodes[0].is_uplink_cut = true;
+    run_load(&mut cluster, 400);
+    cluster.nodes[0].is_uplink_cut = false;
+    run_load(&mut cluster, 10_000);
+    assert_eq!(cluster.checker.term_count, 1);
+    assert!(!cluster.get_replica(1).is_standby());
+}
+
+#[test]
+fn slow_follower_of_a_pair_leaves_the_write_quorum_until_its_disk_recovers() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[1].extra_write_ms = SLOW_WRITE_MS;
+    run_load(&mut cluster, 2_500);
+    assert_commits_quickly(&mut cluster, 0);
+    cluster.run_for(20_000);
+    let status = cluster.get_replica(0).get_status();
+    assert!(status.is_sole_writer && status.impairments.contains(&(1, Impairment::SlowDisk)));
+    assert!(cluster.get_replica(1).get_status().waiting_on.is_some());
+
+    cluster.nodes[1].extra_write_ms = 0;
+    assert_eq!(cluster.wait_for_sync(6_000), 0);
+    assert_eq!(cluster.checker.term_count, 2);
+}
+
+#[test]
+fn one_slow_write_changes_nothing() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[1].extra_write_ms = SLOW_WRITE_MS;
+    cluster.append(0, 1);
+    cluster.run_for(100);
+    cluster.nodes[1].extra_write_ms = 0;
+    cluster.run_for(20_000);
+    assert_eq!(cluster.checker.term_count, 1);
+}
+
+#[test]
+fn slow_leader_does_not_hand_over_to_a_node_without_an_uplink() {
+    let mut cluster = Cluster::start(3);
+    cluster.nodes[0].extra_write_ms = SLOW_WRITE_MS;
+    cluster.nodes[1].is_uplink_cut = true;
+    run_load(&mut cluster, 10_000);
+    assert_commits_quickly(&mut cluster, 2);
+    assert_eq!(cluster.checker.term_count, 2);
+}
+
+#[test]
+fn voter_without_an_uplink_claims_through_its_restarted_sibling() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[0].is_uplink_cut = true;
+    cluster.restart(1);
+    run_load(&mut cluster, 6_000);
+    assert_commits_quickly(&mut cluster, 1);
+    assert_eq!(cluster.checker.recovery_count, 1);
+}

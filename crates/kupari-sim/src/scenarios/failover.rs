@@ -1,0 +1,128 @@
+//! Nodes that fail, wholly or partly, while their members keep paying.
+
+use kupari_types::MemberId;
+
+use super::{create_config, start_network};
+use crate::disk::DiskImage;
+use crate::network::Partition;
+use crate::report::Outcome;
+use crate::simulation::Simulation;
+
+/// Starts a network in which even members have three nodes, and odd ones two.
+fn start_mixed_network(member_count: usize) -> Outcome<Simulation> {
+    let mut config = create_config(member_count, 0);
+    for (index, member) in config.members.iter_mut().enumerate() {
+        member.node_count = 3 - index as u8 % 2;
+    }
+    start_network(config)
+}
+
+impl Simulation {
+    /// Asserts that a payment of `payer` is saved within `timeout_ms`.
+    #[track_caller]
+    fn assert_pays_within(&mut self, payer: MemberId, timeout_ms: u64) -> Outcome {
+        let start_ms = self.queue.now_ms();
+        self.pay_and_wait(payer, MemberId(u16::from(payer.0 == 0)))?;
+        let duration_ms = self.queue.now_ms() - start_ms;
+        assert!(duration_ms <= timeout_ms, "member {payer} paid after {duration_ms} ms");
+        Ok(())
+    }
+}
+
+#[test]
+fn rolling_restart_with_empty_disks_needs_no_block() -> Outcome {
+    let mut simulation = start_mixed_network(4)?;
+    for host in 0..simulation.hosts.len() {
+        simulation.replace_disk(host, DiskImage::default());
+        simulation.assert_pays_within(simulation.hosts[host].member, 2_000)?;
+        simulation.start_process(host)?;
+        simulation.wait_for("the node to be ready", |simulation| {
+            let process = simulation.hosts[host].process.as_ref().unwrap();
+            process.node.get_status().replication.waiting_on.is_none()
+        })?;
+    }
+    assert_eq!(simulation.report.counts.get("record submitted to the ledger"), None);
+    simulation.finish()
+}
+
+#[test]
+fn payments_resume_after_every_pair_loses_a_node_and_again_after_all_others_restart() -> Outcome {
+    let mut simulation = start_mixed_network(12)?;
+    let members: Vec<_> = simulation.committee.members().collect();
+    for (index, &pair) in members.iter().skip(1).step_by(2).enumerate() {
+        let host = simulation.get_hosts(pair)[index % 2];
+        simulation.crash_process(host);
+        simulation.hosts[host].is_stopped = true;
+    }
+    let pay_from_each = |simulation: &mut Simulation| {
+        members.iter().try_for_each(|&payer| simulation.assert_pays_within(payer, 60_000))
+    };
+    pay_from_each(&mut simulation)?;
+    members.iter().for_each(|&member| simulation.crash_member(member));
+    members.iter().try_for_each(|&member| simulation.start_member(member))?;
+    pay_from_each(&mut simulation)?;
+    assert!(simulation.report.counts["record submitted to the ledger"] >= 12);
+    simulation.hosts.iter_mut().for_each(|host| host.is_stopped = false);
+    simulation.finish()
+}
+
+#[test]
+fn leader_whose_uplink_silently_drops_either_direction_is_replaced() -> Outcome {
+    let mut simulation = start_mixed_network(4)?;
+    for payer in [MemberId(0), MemberId(1)] {
+        for (blocks_inbound, blocks_outbound) in [(true, false), (false, true), (true, true)] {
+            let leader = simulation.find_leader(payer).unwrap();
+            let is_inside = (0..simulation.hosts.len()).map(|host| host == leader).collect();
+            let mut exempt_hosts = simulation.get_hosts(payer);
+            exempt_hosts.retain(|&host| host != leader);
+            let partition = Partition {
+                is_inside,
+                exempt_hosts,
+                blocks_inbound,
+                blocks_outbound,
+                is_detected: false,
+            };
+            simulation.network.partitions.insert(0, partition);
+            simulation.assert_pays_within(payer, 4_000)?;
+            simulation.network.partitions.clear();
+            simulation.run_for(3_000)?;
+        }
+    }
+    simulation.finish()
+}
+
+#[test]
+fn outage_of_the_network_changes_no_leader() -> Outcome {
+    let mut simulation = start_mixed_network(4)?;
+    let election_count = simulation.report.counts["leader elected"];
+    simulation.set_filter(|_, _, _| false);
+    simulation.run_for(30_000)?;
+    simulation.network.filter = None;
+    simulation.pay_and_wait(MemberId(1), MemberId(0))?;
+    simulation.run_for(5_000)?;
+    assert_eq!(simulation.report.counts["leader elected"], election_count);
+    simulation.finish()
+}
+
+/// The witnesses lose all their disks, one member after the other, while a deposed leader is paused.
+#[test]
+fn sole_writer_refills_the_registers_of_witnesses_that_lost_them() -> Outcome {
+    let (mut simulation, pair) = (start_mixed_network(4)?, MemberId(1));
+    let former_leader = simulation.find_leader(pair).unwrap();
+    simulation.set_paused(former_leader, true);
+    simulation.pay_and_wait(pair, MemberId(0))?;
+    let sole_writer = simulation.find_leader(pair).unwrap();
+    for witness in [0, 2, 3].map(MemberId) {
+        simulation.crash_member(witness);
+        for host in simulation.get_hosts(witness) {
+            simulation.hosts[host].disk.durable.witness_table = Default::default();
+        }
+        simulation.start_member(witness)?;
+        simulation.pay_and_wait(witness, pair)?;
+    }
+    simulation.crash_process(sole_writer);
+    simulation.set_paused(former_leader, false);
+    simulation.run_for(30_000)?;
+    assert_eq!(simulation.find_leader(pair), None);
+    simulation.finish()
+}
