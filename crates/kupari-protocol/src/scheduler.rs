@@ -18,6 +18,7 @@ mod credit;
 mod frame;
 mod ping;
 mod queue;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -33,6 +34,7 @@ use self::ping::PingTracker;
 pub use self::ping::{PingTiming, RoundTrip};
 use self::queue::MessageQueue;
 pub use self::queue::{SendCounters, SendCountersByType};
+use self::survey::Survey;
 
 /// The time between calls of [`SendScheduler::handle_tick`].
 pub const TICK_MS: u64 = 100;
@@ -51,6 +53,7 @@ pub struct SendScheduler<Link, Payload> {
     released_bytes: usize,
     uplink_delay_ms: u64,
     timing: PingTiming,
+    survey: Survey<Link>,
     rng: Xoshiro256PlusPlus,
     counters: SendCountersByType,
 }
@@ -94,6 +97,7 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
             released_bytes: 0,
             uplink_delay_ms: 0,
             timing,
+            survey: Survey::new(),
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             counters: SendCountersByType::new(),
         }
@@ -166,6 +170,8 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
         if let Frame::Chunk { class: Class::Repair, range, .. } = &frame {
             state.credit.spend_bytes(now_ms, range.len());
             state.pings.request_ping(range.len());
+        } else if class == Some(Class::Bundles) {
+            state.pings.note_sent_message();
         }
         Some(frame)
     }
@@ -188,7 +194,14 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
     /// Takes an acknowledgement that arrived on `link`. One with an unknown token is ignored.
     pub fn handle_ack(&mut self, now_ms: u64, link: Link, token: u32) {
         let Some(state) = self.links.get_mut(&link) else { return };
+        let earlier = state.pings.get_round_trip();
         if let Some((byte_count, round_trip)) = state.pings.handle_ack(now_ms, token) {
+            // Repair lengthens its own round trips.
+            if byte_count == 0
+                && earlier.is_some_and(|earlier| round_trip.has_changed_since(earlier))
+            {
+                self.survey.note_changed_path(now_ms);
+            }
             // A peer can hide a queue by faking a long path. The median cannot be faked, but is older.
             let delay_ms = round_trip.get_queueing_delay_ms().max(self.uplink_delay_ms / 2);
             state.credit.return_bytes(now_ms, byte_count, delay_ms, state.get_repair_bytes());
@@ -203,6 +216,10 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
     /// Expires messages, and starts the pings and grants that are due. Returns the links whose remote
     /// end has stopped answering, which the caller must close.
     pub fn handle_tick(&mut self, now_ms: u64) -> Vec<Link> {
+        let links = self.links.keys().copied();
+        for link in self.survey.select_links(links, self.timing.interval_ms, &mut self.rng) {
+            self.links.entry(link).and_modify(|state| state.pings.request_sample());
+        }
         let (mut dead_links, mut pinged_links) = (Vec::new(), Vec::new());
         for (&link, state) in &mut self.links {
             for queue in &mut state.queues {
@@ -212,6 +229,9 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
                 state.credit.expire_if_idle(now_ms);
             }
             state.pings.handle_tick(self.timing);
+            if state.pings.has_become_overdue() {
+                self.survey.note_overdue_ping(now_ms);
+            }
             if state.pings.has_timed_out(self.timing) {
                 dead_links.push(link);
             } else if state.pings.has_due_frame() {
@@ -229,7 +249,7 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
         self.links.get(&link)?.pings.get_round_trip()
     }
 
-    /// Returns the median queueing delay of all links at the last tick. A queue that most links
+    /// Returns the median queueing delay of the latest sampled links. A queue that most links
     /// share is near this node, and a minority of remote ends can neither hide nor fake it.
     pub fn get_uplink_delay_ms(&self) -> u64 {
         self.uplink_delay_ms
@@ -246,7 +266,8 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
     }
 
     fn compute_median_delay_ms(&self) -> u64 {
-        let round_trips = self.links.values().filter_map(|state| state.pings.get_round_trip());
+        let round_trips =
+            self.survey.iter_recent_links().filter_map(|link| self.get_round_trip(link));
         let mut delays_ms: Vec<u64> = round_trips.map(RoundTrip::get_queueing_delay_ms).collect();
         let last_index = delays_ms.len().checked_sub(1);
         last_index.map_or(0, |index| *delays_ms.select_nth_unstable(index / 2).1)

@@ -10,8 +10,10 @@ use std::collections::VecDeque;
 
 use super::TICK_MS;
 
-/// A link that keeps receiving is still pinged after this many intervals, to measure it.
-const MEASUREMENT_INTERVAL_COUNT: u64 = 2;
+/// The silence after which a ping is overdue.
+const OVERDUE_MS: u64 = 1_000;
+/// The silence after which a link that has carried a payment is pinged.
+const USED_LINK_SILENCE_MS: u64 = 8_000;
 const RECENT_SAMPLE_COUNT: usize = 3;
 /// The interval while the samples are few, or the latest one suggests that the path has become longer.
 const CONFIRMATION_INTERVAL_MS: u64 = 1_000;
@@ -23,7 +25,7 @@ const MIN_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 /// How soon a silent link is found to be dead.
 #[derive(Clone, Copy, Debug)]
 pub struct PingTiming {
-    /// The silence after which a link is pinged.
+    /// The mean time between the pings of a link, and the longest silence without one.
     pub interval_ms: u64,
     /// The further silence after which it is dead.
     pub timeout_ms: u64,
@@ -33,9 +35,13 @@ impl PingTiming {
     /// For links to the other nodes of the member.
     pub const SIBLINGS: Self = Self { interval_ms: 500, timeout_ms: 3_000 };
 
-    /// Returns the timing for links to other members. A node sends at most 100 pings per second.
+    /// Returns the timing for links to other members. Up to 300 members, all nodes together send about
+    /// 3,000 pings per second or fewer.
     pub fn for_peers(member_count: usize) -> Self {
-        Self { interval_ms: (10 * member_count as u64).max(1_000), timeout_ms: 4_000 }
+        Self {
+            interval_ms: ((member_count as u64).pow(2) / 3).clamp(1_000, 30_000),
+            timeout_ms: 4_000,
+        }
     }
 }
 
@@ -46,15 +52,25 @@ pub struct RoundTrip {
     pub latest_ms: u64,
     /// The shortest of the last three.
     pub recent_min_ms: u64,
-    /// The shortest of the last 30 to 60 seconds.
+    /// The shortest of those, and of the last 30 to 60 seconds.
     pub min_ms: u64,
 }
 
 impl RoundTrip {
+    /// Returns whether `recent_min_ms` differs from that of `earlier` by more than jitter.
+    pub(super) fn has_changed_since(self, earlier: Self) -> bool {
+        is_path_longer(self.recent_min_ms, earlier.recent_min_ms)
+            || is_path_longer(earlier.recent_min_ms, self.recent_min_ms)
+    }
+
     /// Returns how long the latest ping and its answer waited in queues.
     pub fn get_queueing_delay_ms(self) -> u64 {
         self.latest_ms - self.min_ms
     }
+}
+
+fn is_path_longer(round_trip_ms: u64, known_ms: u64) -> bool {
+    round_trip_ms > known_ms * 3 / 2 + MIN_PATH_CHANGE_MS
 }
 
 struct SentPing {
@@ -75,6 +91,8 @@ pub(super) struct PingTracker {
     /// The part of `silence_ms` in which an answer was expected.
     unanswered_ms: u64,
     since_ping_ms: u64,
+    /// The value of `silence_ms` when the first message was sent since the last frame arrived.
+    sent_at_silence_ms: Option<u64>,
     round_trip: Option<RoundTrip>,
     recent_samples_ms: VecDeque<u64>,
     /// The end of the current period, and its shortest round trip.
@@ -99,6 +117,22 @@ impl PingTracker {
         self.unanswered_ms >= timing.timeout_ms
     }
 
+    /// Returns whether a ping became overdue in the latest tick.
+    pub fn has_become_overdue(&self) -> bool {
+        self.unanswered_ms == OVERDUE_MS
+    }
+
+    pub fn note_sent_message(&mut self) {
+        self.sent_at_silence_ms.get_or_insert(self.silence_ms);
+    }
+
+    /// Asks for a ping unless one is outstanding.
+    pub fn request_sample(&mut self) {
+        if self.unanswered.is_empty() {
+            self.request_ping(0);
+        }
+    }
+
     pub fn request_ping(&mut self, repair_bytes: usize) {
         *self.due_ping.get_or_insert(0) += repair_bytes;
     }
@@ -115,7 +149,7 @@ impl PingTracker {
     }
 
     pub fn reset_silence(&mut self) {
-        (self.silence_ms, self.unanswered_ms) = (0, 0);
+        (self.silence_ms, self.unanswered_ms, self.sent_at_silence_ms) = (0, 0, None);
     }
 
     /// Only the latest ping is answered, so a flood of pings occupies no memory.
@@ -136,10 +170,10 @@ impl PingTracker {
             known_min_ms = self.period_min_ms.take();
         }
         self.period_min_ms = Some(latest_ms.min(self.period_min_ms.unwrap_or(u64::MAX)));
-        let min_ms = latest_ms.min(known_min_ms.unwrap_or(u64::MAX));
         self.recent_samples_ms.truncate(RECENT_SAMPLE_COUNT - 1);
         self.recent_samples_ms.push_front(latest_ms);
         let recent_min_ms = *self.recent_samples_ms.iter().min()?;
+        let min_ms = recent_min_ms.min(known_min_ms.unwrap_or(u64::MAX));
         Some((
             repair_bytes,
             *self.round_trip.insert(RoundTrip { latest_ms, recent_min_ms, min_ms }),
@@ -153,7 +187,9 @@ impl PingTracker {
         if self.due_ping.is_some() || !self.unanswered.is_empty() {
             self.unanswered_ms += TICK_MS;
         } else if self.silence_ms >= timing.interval_ms
-            || self.since_ping_ms >= MEASUREMENT_INTERVAL_COUNT * timing.interval_ms
+            || self
+                .sent_at_silence_ms
+                .is_some_and(|sent_ms| self.silence_ms >= sent_ms + USED_LINK_SILENCE_MS)
             || self.since_ping_ms >= CONFIRMATION_INTERVAL_MS && self.needs_confirmation()
         {
             self.request_ping(0);
@@ -163,7 +199,7 @@ impl PingTracker {
     fn needs_confirmation(&self) -> bool {
         self.recent_samples_ms.len() < RECENT_SAMPLE_COUNT
             || self.round_trip.is_some_and(|RoundTrip { latest_ms, recent_min_ms, .. }| {
-                latest_ms > recent_min_ms * 3 / 2 + MIN_PATH_CHANGE_MS
+                is_path_longer(latest_ms, recent_min_ms)
             })
     }
 }

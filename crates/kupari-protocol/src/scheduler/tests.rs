@@ -24,14 +24,24 @@ struct Sender {
     /// The link, class and time from queueing to leaving the uplink, of each complete message.
     deliveries: Vec<(usize, Class, u64)>,
     dead_links: BTreeSet<usize>,
+    ping_count: usize,
 }
 
 impl Sender {
     fn new(ack_delays_ms: Vec<Option<u64>>) -> Self {
-        let mut scheduler = SendScheduler::new(TIMING, 1);
+        let mut scheduler = SendScheduler::new(PingTiming::for_peers(ack_delays_ms.len()), 1);
         (0..ack_delays_ms.len()).for_each(|link| scheduler.open_link(0, link));
         let (acks, deliveries, dead_links) = Default::default();
-        Self { scheduler, now_ms: 0, uplink_end: 0, acks, ack_delays_ms, deliveries, dead_links }
+        Self {
+            scheduler,
+            now_ms: 0,
+            uplink_end: 0,
+            acks,
+            ack_delays_ms,
+            deliveries,
+            dead_links,
+            ping_count: 0,
+        }
     }
 
     fn send_message(&mut self, link: usize, traffic: Traffic, byte_count: usize) {
@@ -62,6 +72,7 @@ impl Sender {
         let start = self.uplink_end.max(self.now_ms as usize * UPLINK_BYTES_PER_MS);
         self.uplink_end = start + frame.get_wire_bytes();
         let departure_ms = (self.uplink_end / UPLINK_BYTES_PER_MS) as u64;
+        self.ping_count += usize::from(matches!(frame, Frame::Ping(_)));
         match (frame, self.ack_delays_ms[link]) {
             (Frame::Chunk { class, payload, range, message_bytes }, _)
                 if range.end == *message_bytes =>
@@ -230,4 +241,34 @@ fn round_trip_follows_a_longer_route_and_ignores_a_guessed_token() {
     assert_eq!(sender.scheduler.get_round_trip(0), Some(expected));
     sender.run_for(60_000);
     assert_eq!(sender.scheduler.get_round_trip(0).unwrap().min_ms, 180);
+}
+
+#[test]
+fn idle_links_of_300_members_cost_few_pings_and_a_change_of_many_shows_in_seconds() {
+    let mut sender = Sender::new(vec![Some(0); 300]);
+    sender.run_for(5_000);
+    sender.ping_count = 0;
+    sender.run_for(60_000);
+    assert!(sender.ping_count <= 60 * 15, "{}", sender.ping_count);
+
+    sender.ack_delays_ms[..100].fill(Some(100));
+    sender.run_for(10_000);
+    assert!(
+        (0..100).all(|link| sender.scheduler.get_round_trip(link).unwrap().recent_min_ms == 180)
+    );
+    sender.ack_delays_ms[100..201].fill(None);
+    sender.run_for(8_000);
+    assert_eq!(sender.dead_links, BTreeSet::from_iter(100..201));
+}
+
+#[test]
+fn single_dead_link_of_300_is_found_sooner_if_it_carries_a_payment() {
+    let mut sender = Sender::new(vec![Some(0); 300]);
+    sender.run_for(3_000);
+    sender.ack_delays_ms[..2].fill(None);
+    sender.send_message(0, BUNDLE, 100);
+    sender.run_for(12_100);
+    assert!(sender.dead_links.contains(&0));
+    sender.run_for(22_000);
+    assert_eq!(sender.dead_links, BTreeSet::from([0, 1]));
 }
