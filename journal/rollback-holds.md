@@ -53,3 +53,5 @@ clients that compare ids right in the common case, a restored member waits for a
 - Released records first updated the new state fields too, on the argument that only the leader reads them. The test that replays released
   logs showed siblings ending in different states. New behaviour now has its own records.
 - Doubling the receipt query's timeout up to 24 s, to spare thin links, made a slow catch-up miss its details. It was taken out again.
+- The simulator first resubmitted saved ids as withdrawals, and 300 seeds passed with the hold removed. With another member as the payee, and
+  also after the faults have stopped, seed 26 failed. `scripts/check-guards.sh` has this guard and six others of this page and of `clocks.md`.

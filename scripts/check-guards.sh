@@ -89,6 +89,20 @@ check_guard confirmed-feed-end $leader/clients.rs '!call.is_confirmed' 'false'
 check_guard forgotten-batch kupari-protocol/src/state/holds.rs \
     'payment == (request.payee, request.amount)' 'false'
 check_guard launch-deadline $leader/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
+check_guard forgotten-ids kupari-protocol/src/state/holds.rs \
+    'self.has_forgotten_ids && ' 'false && '
+check_guard unchanged-retry kupari-protocol/src/state/holds.rs \
+    'if self.state.is_held_for_recovery(request) {' 'if false {'
+check_guard unreported-outgoing $leader/clients/views.rs \
+    '- state.sum_uncovered(Direction::Outgoing)' ''
+check_guard receipt-gap $leader/backfill/pages.rs \
+    'gap: state.get_gap(direction, peer)' 'gap: None'
+check_guard repeated-details $leader/backfill/late_details.rs \
+    '&& !has_remittances(committed.history, header)?' ''
+check_guard repeated-sum $leader/feed.rs \
+    'context.state().may_repeat_events()' 'false'
+check_guard median-clock $leader/wall_clock.rs \
+    'TimeBounds { earliest_ms, latest_ms }' 'TimeBounds { earliest_ms: now.unix_ms, latest_ms: now.unix_ms }'
 check_guard missing-range kupari-protocol/src/state/coverage.rs \
     'self.complete_sequence.max(1)' 'self.next_sequence.max(1)'
 check_guard cursor-checksum kupari-protocol/src/history/query.rs \

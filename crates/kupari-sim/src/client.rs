@@ -114,9 +114,7 @@ impl Simulation {
         if !self.checker.is_intact(self.groups[group].member) {
             let index = (0..self.groups[group].client.payments.len()).choose(&mut self.rng);
             match index {
-                Some(index) if is_generating && self.rng.random() => {
-                    self.redirect_payment(group, index)
-                }
+                Some(index) if self.rng.random() => self.redirect_payment(group, index),
                 _ => self.submit_payments(group, index.as_slice()),
             }
         }
@@ -197,10 +195,11 @@ impl Simulation {
         self.send_request(group, 1, Request::Confirm { id }, CallKind::Confirm);
     }
 
-    /// Submits the id of a saved payment as a withdrawal. The chain checker fails if that is paid.
+    /// Submits the id of a saved payment with another payee. The chain checker fails if that is paid.
     fn redirect_payment(&mut self, group: GroupId, index: usize) {
-        let (payment, payee) =
-            (&self.groups[group].client.payments[index], self.committee.ledger_payee());
+        let others = self.iter_honest_members().filter(|&other| other != self.groups[group].member);
+        let Some(&payee) = Vec::from_iter(others).choose(&mut self.rng) else { return };
+        let payment = &self.groups[group].client.payments[index];
         if payment.get_saved_sequence().is_some() && payment.request.payee != payee {
             // Nobody confirms it, so it must not occupy the queue for ever.
             let expires_at_ms = Some(START_UNIX_MS + self.queue.now_ms() + 5_000);

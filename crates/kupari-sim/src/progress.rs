@@ -176,6 +176,11 @@ impl Simulation {
             Progress,
             "the feed of member {member} has {actual} of {expected} from {payer}"
         );
+        require!(
+            group.client.feed.count_undetailed(payer) == 0 || !self.checker.is_intact(payer),
+            Progress,
+            "the feed of member {member} lacks details that {payer} has"
+        );
         let settled_sequence = self.ledger.view().get_account(payer).settled_next_sequence;
         let mut unsettled = chains.get_payments(payer).range(settled_sequence..);
         require!(

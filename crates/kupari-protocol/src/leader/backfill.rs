@@ -6,22 +6,23 @@
 
 mod late_details;
 mod lost_payments;
+mod pages;
 
 use std::collections::BTreeMap;
 use std::io;
 
-use kupari_types::{MemberId, MemberSet, Receipt};
+use kupari_types::{MemberId, MemberSet};
 
 use self::late_details::deliver_late_details;
 pub(super) use self::late_details::import_late_details;
 pub(super) use self::lost_payments::refuse_possible_duplicates;
 use self::lost_payments::{finish_outgoing, recover_payments};
+pub(super) use self::pages::create_receipt_page;
+use self::pages::trim_page;
 use super::Committed;
 use super::context::Context;
-use super::fetch_queue::FetchReason;
 use super::invalid::InvalidData;
 use super::page_check::VerifiedPage;
-use crate::history::query::read_receipts;
 use crate::message::Direction::{self, Incoming, Outgoing};
 use crate::message::{PeerMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
 use crate::state::Record;
@@ -299,51 +300,6 @@ impl Fetch {
         }
         is_finished
     }
-}
-
-/// Checks that `page` is about the right pair, and trims it to the part that the cut covers.
-fn trim_page(
-    context: &mut Context,
-    peer: MemberId,
-    page: &mut ReceiptPage,
-) -> Result<(), InvalidData> {
-    let [payer, payee] = context.state().get_pair(page.query.direction, peer);
-    if page.receipts.iter().any(|receipt| [receipt.payer(), receipt.payee] != [payer, payee]) {
-        return Err(InvalidData("receipt of another pair of members"));
-    }
-    let cut = context.state().cut();
-    page.next_sequence = page.next_sequence.min(cut.get_next_sequence(payer));
-    let (head_index, get_index) = (cut.get_index(payer), |it: &Receipt| it.certified.header.index);
-    if let Some(later) = page.receipts.extract_if(.., |it| get_index(it) > head_index).last() {
-        context.fetch_queue.push(peer, FetchReason::Heads(vec![(payer, get_index(&later))]));
-    }
-    Ok(())
-}
-
-/// Answers `peer` from the committed history.
-pub(super) fn create_receipt_page(
-    committed: &mut Committed<'_>,
-    peer: MemberId,
-    query: ReceiptQuery,
-) -> io::Result<ReceiptPage> {
-    let direction = match query.direction {
-        Incoming => Outgoing,
-        Outgoing => Incoming,
-    };
-    let state = committed.state;
-    let pair = state.get_pair(direction, peer);
-    let (mut receipts, page_end) = read_receipts(committed.history, pair, query.from_sequence)?;
-    // The member may still be fetching these very payments itself. A payer does not know until the
-    // end whether its payee has left one out, and so where its own gap is.
-    let coverage = state.get_coverage(direction, peer);
-    let known_end = match (state.get_uncovered_amount(direction, peer), direction) {
-        (0, _) => state.cut().get_next_sequence(pair[0]),
-        (_, Incoming) => coverage.next_sequence,
-        (_, Outgoing) => coverage.get_first_unaccounted_sequence(),
-    };
-    receipts.retain(|receipt| receipt.certified.header.first_sequence < known_end);
-    let next_sequence = page_end.unwrap_or(u64::MAX).min(known_end);
-    Ok(ReceiptPage { query, receipts, next_sequence, gap: state.get_gap(direction, peer) })
 }
 
 #[cfg(test)]

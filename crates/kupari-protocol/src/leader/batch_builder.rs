@@ -210,7 +210,7 @@ impl BatchBuilder {
     }
 
     /// Fails the queued payments that can never be paid, even while no batch can be built.
-    pub fn expire_payments(&mut self, context: &mut Context) {
+    pub fn fail_payments(&mut self, context: &mut Context) {
         if context.state().outbox().queue().is_empty()
             || !context.poll_deadline(self.next_expiry_check_ms)
         {

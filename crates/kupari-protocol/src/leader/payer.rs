@@ -192,7 +192,7 @@ impl Payer {
             self.refuse_queue(context);
         }
         if context.state().recovery().is_none() {
-            self.batch_builder.expire_payments(context);
+            self.batch_builder.fail_payments(context);
         }
     }
 

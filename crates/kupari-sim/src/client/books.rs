@@ -13,6 +13,8 @@ pub(crate) struct Books {
     /// The change of the balance since genesis.
     event_sum: i128,
     statement_count: u64,
+    /// The sum of each [`AccountChangeKind`].
+    change_totals: [u128; 4],
     /// By the checksum of an end of the history, the `event_sum` that the feed or a balance gave.
     sums_by_checksum: HashMap<u64, i128>,
 }
@@ -35,7 +37,34 @@ impl Simulation {
             },
             _ => 0,
         };
+        if let EventBody::Account(change) = event {
+            let total = &mut books.change_totals[change.kind as usize];
+            *total += change.amount;
+            require!(
+                *total == change.total,
+                Feed,
+                "the events of member {member} add up to {total}, not to {change:?}"
+            );
+        }
         if let EventBody::Statement(statement) = event {
+            let (genesis, account) =
+                (&self.committee.genesis().members[member.index()], statement.closing.account);
+            let deposited = account.deposited - u128::from(genesis.deposit_minor);
+            let totals = [
+                deposited,
+                account.released,
+                (genesis.bond_minor - account.bond).into(),
+                account.rewarded,
+            ];
+            require!(
+                totals
+                    .iter()
+                    .zip(&books.change_totals)
+                    .all(|(stated, reported)| stated <= reported),
+                Feed,
+                "member {member} has {statement:?}, but events only for {:?}",
+                books.change_totals
+            );
             let get_settlement = |number| self.ledger.settlements.get_settlement(member, number);
             require!(
                 statement.opening.as_ref().map(|opening| opening.account)

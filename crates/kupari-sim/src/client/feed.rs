@@ -46,6 +46,11 @@ impl Feed {
         self.received.get(&payer).map_or(0, |received| received.total)
     }
 
+    /// Returns how many payments of `payer` the feed has reported without their details so far.
+    pub fn count_undetailed(&self, payer: MemberId) -> usize {
+        self.received.get(&payer).map_or(0, |received| received.undetailed.len())
+    }
+
     /// Returns whether the feed has reported the end of the client's payment at `index`.
     pub fn has_finished_event(&self, index: usize) -> bool {
         self.finished_indexes.contains(&index)

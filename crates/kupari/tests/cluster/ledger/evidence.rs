@@ -1,11 +1,12 @@
 //! Evidence and receipts that travel as files.
 
-use kupari_client::api::ReceiptDocument;
+use kupari_client::api::{EntryKind, EventData, ReceiptDocument};
 use kupari_devnet::Coalition;
 use kupari_types::Receipt;
 
 use super::*;
 use crate::harness::DEPOSIT;
+use crate::scenario::read_feed;
 
 const WITNESS: NodeId = NodeId { member: 0, replica: 0 };
 const BYZANTINE: u16 = 3;
@@ -64,6 +65,29 @@ async fn stopped_node_challenges_with_stored_evidence_and_is_rewarded_once() {
         assert_eq!(report["slashed"][0], "member-3");
         assert_eq!(get_verdict(&cluster).await, (true, u128::from(bond / 10)));
     }
+
+    cluster
+        .restart_and_wait(&[0, 1, 2].map(|member| cluster.list_member_nodes(member)).concat())
+        .await;
+    let (client, reward) = (cluster.create_client(WITNESS.member), u128::from(bond / 10));
+    let find_number = async || {
+        let events = read_feed(&client, None).await.into_iter().map(|event| event.data);
+        let mut later_events = events.skip_while(
+            |data| !matches!(data, EventData::Rewarded(change) if change.amount_minor == reward),
+        );
+        later_events.find_map(|data| match data {
+            EventData::StatementCreated(summary) if summary.rewarded_minor > 0 => {
+                Some(summary.number)
+            }
+            _ => None,
+        })
+    };
+    let number = wait_until("the reward has an event and a statement", find_number).await;
+    let entries = client.call(|node| node.get_statement(number)).await.unwrap().entries;
+    assert_eq!(
+        Vec::from_iter(entries.iter().map(|entry| (entry.kind, entry.amount_minor))),
+        [(EntryKind::Reward, reward), (EntryKind::RewardLock, reward)]
+    );
 }
 
 /// No quorum is up and no node has the certificate, so only the import can save the payment.
