@@ -40,10 +40,10 @@ A header has 21 more bytes.
   `payer_that_never_ends_an_abstention_delays_nobody_else` fails.
 - I left out the model's rule that a member applies only heads of generations that its view shows, because it seemed to matter only for changing
   committees. An independent review by another model found the attack: a payer closes in the block that ends its seal, and shows the seal's header to members
-  whose view is one block old. They endorsed the next generation with funds that were already released. Every rule of the model needs a counterpart in the code, also those without a mutation.
+  whose view is one block old. They endorsed the next generation with funds that were already released. Every rule of the model needs a counterpart in the code, also those without a mutation. The model now has that mutation.
 - A member's own chain does not reveal a rollback if it has not paid since the copy. Without lock recovery that member would have been less safe than in 0.1.0.
   It now also abstains if a certificate names it as a signer of a header that it has not locked.
-- Two scenario tests passed with their guard removed. One saw an empty header that was built for another reason, and in the other the locks
+- Two scenario tests passed with their guard removed, and a third guard had no scenario. One saw an empty header that was built for another reason, and in the other the locks
   reached the ledger in the same block as the premature reports.
 
 ## Not built

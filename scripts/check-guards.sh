@@ -67,7 +67,7 @@ check_guard cut-solvency $leader/apply.rs \
     'cut.get_outflow(payer) <= limit' 'true || cut.get_outflow(payer) <= limit'
 check_guard quorum kupari-types/src/committee.rs '.div_ceil(2)' '.div_ceil(2) - 1'
 check_guard vouching kupari-replication/src/replica.rs 'is_voter: false' 'is_voter: true'
-check_guard skip $safety/session.rs 'self.tip == Some(*head_digest)' 'self.tip == Some(*head_digest) || self.inherited == Some(*head_digest)'
+check_guard skip $safety/session.rs 'self.tip == Some(*head_digest)' 'self.tip == Some(*head_digest) || self.inherited.is_some()'
 check_guard skip-length $leader/payer.rs 'MAX_BATCH_PAYMENTS as u32' '0'
 check_guard lock-floor $safety/endorsement.rs 'header.index > self.locks[header.payer.index()].floor' 'true'
 check_guard locked-payments $safety/endorsement.rs 'lock.payments() == batch.payments()' 'true'
@@ -75,7 +75,7 @@ check_guard closing-reserve kupari-contract/src/account.rs \
     'self.reservation.map_or(0, |reservation| reservation.outflow)' '0'
 check_guard ledger-cut $leader/ledger_cut.rs '> cut.get_index(payer)' '== u64::MAX'
 check_guard checked-forwarding $leader/aggregator.rs \
-    '&& matches!(validate_batch(context, &queued.batch), Validation::Fresh | Validation::Known)' ''
+    'validate_batch(context, &queued.batch),' 'Validation::Fresh,'
 check_guard inherited-ids kupari-protocol/src/node.rs \
     'state.outbox(), &inherited_history' 'state.outbox(), &[]'
 check_guard certified-ids $leader/id_registry.rs \
@@ -86,8 +86,6 @@ check_guard reads-wait-for-commit $leader/clients.rs \
     '_ => context.after_commit(action),' \
     'Work::Other(Request::GetPayment { .. }) => context.gate.push_read(action), _ => context.after_commit(action),'
 check_guard confirmed-feed-end $leader/clients.rs '!call.is_confirmed' 'false'
-check_guard forgotten-batch kupari-protocol/src/state/holds.rs \
-    'payment == (request.payee, request.amount)' 'false'
 check_guard launch-deadline $leader/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
 check_guard forgotten-ids kupari-protocol/src/state/holds.rs \
     'self.has_forgotten_ids && ' 'false && '

@@ -65,7 +65,6 @@ impl MemberState {
         let unanswered = payees.filter(|&payee| self.get_uncovered_amount(Outgoing, payee) > 0);
         unanswered
             .chain(self.unrecovered.iter().map(|range| range.counterparty))
-            .chain(self.iter_forgotten_uncertified().map(|(payee, _)| payee))
             .any(|payee| !self.reconciled_payees.contains(&payee))
     }
 
@@ -79,19 +78,6 @@ impl MemberState {
     /// back. Such a payment must neither be batched nor fail.
     pub(crate) fn is_held_for_recovery(&self, request: &PaymentRequest) -> bool {
         self.get_uncovered_amount(Outgoing, request.payee) > 0
-            || self
-                .iter_forgotten_uncertified()
-                .any(|payment| payment == (request.payee, request.amount))
-    }
-
-    /// Iterates over the payee and amount of each payment that the member signed, forgot, and
-    /// adopted from its endorsers.
-    fn iter_forgotten_uncertified(&self) -> impl Iterator<Item = (MemberId, u64)> {
-        let pending_header = self.outbox.pending().map(|pending| &pending.header);
-        let forgotten =
-            self.get_lock(self.member).filter(|lock| Some(lock.header()) != pending_header);
-        let payments = forgotten.into_iter().flat_map(|batch| batch.payments().iter());
-        payments.map(|payment| (payment.payee, payment.amount))
     }
 
     pub(super) fn confirm_payment(&mut self, queue_index: QueueIndex) {

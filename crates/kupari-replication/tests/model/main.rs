@@ -1,11 +1,10 @@
-//! Exhaustive checks of abstract models of promotion and the skip.
+//! Exhaustive checks of an abstract model of promotion.
 //!
 //! Each model takes the guard to leave out. With every guard in place no state may violate its
 //! invariant, and without any one of them the checker must find a state that does.
 
 mod promotion;
 mod replication;
-mod skip;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -4,7 +4,8 @@ use kupari_protocol::api::{
     Failure, FundsPolicy, HoldReason, PaymentError, PaymentRequest, PaymentStatus, PaymentView,
     RequestError, Response, WaitingOn,
 };
-use kupari_types::ledger::AccountStatus;
+use kupari_types::MemberId;
+use kupari_types::ledger::{AccountStatus, LedgerView};
 
 use crate::config::MAX_CLOCK_SKEW_MS;
 use crate::faults::FaultKind;
@@ -85,6 +86,12 @@ impl TrackedPayment {
     }
 }
 
+/// Returns whether a seal may return a payment of `member` whose status has `rank` to the queue.
+fn may_be_omitted(view: &LedgerView, member: MemberId, rank: u8) -> bool {
+    rank == get_rank(Some(PaymentStatus::Pending { sequence: 0 }))
+        && view.get_account(member).generation > 0
+}
+
 impl Simulation {
     /// Checks the answer about the payments in `known`, which has their indexes and earlier ranks.
     pub(super) fn check_payment_answer(
@@ -121,7 +128,9 @@ impl Simulation {
                 Err(error) => return Err(violation!(Status, "member {member} answered {error}")),
             };
             require!(
-                !is_intact || get_rank(view.as_ref().map(|it| it.status)) >= earlier_rank,
+                !is_intact
+                    || get_rank(view.as_ref().map(|it| it.status)) >= earlier_rank
+                    || view.is_some() && may_be_omitted(self.ledger.view(), member, earlier_rank),
                 Status,
                 "member {member} went back from {payment:?} to {view:?}"
             );
@@ -178,11 +187,13 @@ impl Simulation {
             Status,
             "member {member} denied {view:?} after accepting it"
         );
-        // A seal returns a pending payment that it does not execute to the queue.
-        let is_sealed = self.ledger.view().get_account(member).generation > 0;
-        let earlier = earlier
-            .filter(|status| !(is_sealed && matches!(status, PaymentStatus::Pending { .. })));
-        let decisions = earlier.and_then(get_decision).zip(get_decision(view.status));
+        let statuses = [earlier, Some(view.status)];
+        let decisions =
+            (earlier.and_then(get_decision).zip(get_decision(view.status))).filter(|_| {
+                !statuses
+                    .into_iter()
+                    .any(|status| may_be_omitted(self.ledger.view(), member, get_rank(status)))
+            });
         require!(
             (view.payee, view.amount) == (request.payee, request.amount)
                 && (!is_intact || decisions.is_none_or(|(earlier, later)| earlier == later)),

@@ -167,6 +167,9 @@ fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() -> Outcome
     simulation.network.filter = None;
     simulation.pay_and_wait(PAYER, MemberId(3))?;
     assert!(simulation.checker.chains.is_certified(payment.header()));
+    simulation.wait_for("the forgotten id", |simulation| {
+        simulation.groups[PAYER.index()].client.payments[0].get_saved_sequence() == Some(1)
+    })?;
     simulation.submit_as_member(PAYER, Transaction::CloseAccount);
     simulation.wait_for_settled_balance(PAYER, 0)?;
     let account = simulation.ledger.view().get_account(PAYER);
