@@ -2,7 +2,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use kupari_protocol::message::{CutUpdate, Distance};
+use kupari_protocol::message::{CutUpdate, Distance, LinkQuality};
 
 use super::runs::{LOAD_KBIT_S_PER_MEMBER, RATE_PER_MEMBER};
 use super::*;
@@ -103,4 +103,31 @@ fn member_whose_near_peers_all_lie_and_withhold_keeps_paying_and_receiving() {
             simulation.measure_finality(25_000, |payment| payment.payer == 0 || payment.payee == 0);
         assert!(finality.p50_ms < 600 && finality.p99_ms < 2_500, "{finality}");
     }
+}
+
+#[test]
+fn member_on_too_thin_a_link_pays_slowly_delays_nobody_and_recovers() {
+    let mut simulation = start_load(create_shape(&[11, 10, 10]));
+    // It gets 1% of the payments. The receipts of a busy payee would not fit the link either.
+    let thin_member =
+        *simulation.workload.payees_by_rank.iter().rfind(|&&member| member >= 20).unwrap();
+    let involves_member =
+        |payment: &Payment| payment.payer == thin_member || payment.payee == thin_member;
+    let select_quality = move |from, _, message: &PeerMessage| match message {
+        PeerMessage::LinkReport { report, .. } if from == thin_member => Some(report.quality),
+        _ => None,
+    };
+    let (start_ms, normal_kbit_s) = (simulation.now_ms, simulation.links.shape.machines[0].kbit_s);
+    // With parity, packet headers and pings, following the bundles takes 3.7 times their rate.
+    simulation.links.shape.machines[thin_member].kbit_s = 2 * LOAD_KBIT_S;
+    assert!(simulation.collect_messages(20_000, select_quality).contains(&LinkQuality::Overloaded));
+    let own = simulation.measure_finality(30_000, involves_member);
+    let others = simulation
+        .compute_finality(|payment| payment.scheduled_ms >= start_ms && !involves_member(payment));
+    assert!(own.max_ms < 15_000 && others.p99_ms < 600, "own: {own}; others: {others}");
+
+    simulation.links.shape.machines[thin_member].kbit_s = normal_kbit_s;
+    simulation.run_for(5_000);
+    let recovered = simulation.measure_finality(5_000, involves_member);
+    assert!(recovered.max_ms < 700, "{recovered}");
 }

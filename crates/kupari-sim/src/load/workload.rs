@@ -35,7 +35,7 @@ pub(super) struct Workload {
     /// A payment's id is its index.
     payments: Vec<Payment>,
     ranks: WeightedIndex<f64>,
-    payees_by_rank: Vec<usize>,
+    pub payees_by_rank: Vec<usize>,
     /// In thousandths of a payment.
     due_count: u64,
     rng: SimulationRng,

@@ -93,15 +93,16 @@ impl Simulation {
         }
     }
 
-    /// Checks that the send queues of each honest host are empty at some time in the next 5 s.
+    /// Stops the Byzantine members, whose floods can exceed a thin link for as long as they last. Then
+    /// checks that the send queues of each honest host are empty at some time in the next 5 s.
     pub fn check_backlogs_drain(&mut self) -> Outcome {
         if self.network.shaped_links.is_none() {
             return Ok(());
         }
         self.report.increment("uneven network");
-        let mut hosts: Vec<HostId> = (0..self.hosts.len())
-            .filter(|&host| self.checker.is_honest(self.hosts[host].member))
-            .collect();
+        let (mut hosts, byzantine_hosts): (Vec<HostId>, Vec<HostId>) = (0..self.hosts.len())
+            .partition(|&host| self.checker.is_honest(self.hosts[host].member));
+        byzantine_hosts.into_iter().for_each(|host| self.crash_process(host));
         self.wait_until(DRAIN_TIMEOUT_MS, |simulation| {
             let links = simulation.network.shaped_links.as_ref().expect("checked above");
             hosts.retain(|&host| links.count_backlog_bytes(host) > 0);

@@ -37,8 +37,6 @@ const CLAIMANT_DELAY_MS: u64 = 50;
 const CLAIMANT_REQUEST_COUNT: usize = 6;
 /// The time without a quick answer after which a member is overloaded.
 const OVERLOAD_DELAY_MS: u64 = 1_500;
-/// A busy peer may take this long for any answer.
-const PROCESSING_MS: u64 = 60;
 /// After an overload, the shards are back within this time. Full updates would be large until then.
 const SHARD_RETURN_MS: u64 = 3_000;
 
@@ -108,10 +106,11 @@ impl RequestScheduler {
             backoff.handle_answer(now_ms, request.sent_ms, request.propagation_ms);
             self.claimant_request_ms = self.claimant_request_ms.map(|due_ms| due_ms.min(now_ms));
         }
-        let transfer_ms = (now_ms - request.sent_ms).saturating_sub(request.propagation_ms);
+        // A small update needs fewer round trips. An empty one proves nothing unless the load has ended.
+        let transfer_ms = (now_ms - request.sent_ms).saturating_sub(request.propagation_ms / 2);
         if self.is_overloaded
             && request.kind == RequestKind::Regular
-            && transfer_ms <= (equivalent_ms / 3 * 2).clamp(PROCESSING_MS, OVERLOAD_DELAY_MS)
+            && transfer_ms < (equivalent_ms / 3 * 2).min(OVERLOAD_DELAY_MS)
         {
             (self.is_overloaded, self.regular) = (false, Backoff::default());
             self.compact_until_ms = now_ms + SHARD_RETURN_MS;

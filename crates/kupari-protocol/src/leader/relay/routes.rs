@@ -80,6 +80,16 @@ impl Routes {
         groups
     }
 
+    /// Gives `member` its nearest relays again. After congestion, relays from further away would keep
+    /// the long link full.
+    pub fn withdraw_complaints(&mut self, member: MemberId) {
+        if let Some(relays) =
+            self.failed_relays.get_mut(member.index()).filter(|relays| !relays.is_empty())
+        {
+            (*relays, self.cached) = Default::default();
+        }
+    }
+
     /// Notes that `member` could not decode a bundle that went to `groups`, and lacks the shards
     /// whose bits are set in `missing_mask`.
     pub fn handle_complaint(

@@ -13,13 +13,16 @@ use crate::message::{Distance, LinkQuality, LinkReport};
 
 /// An acknowledgement that takes longer counts as this late. Also the least time between reports.
 const TEST_DURATION_MS: u64 = 1_500;
-const REPORT_INTERVAL_MS: u64 = 30_000;
-/// The mean time between reports after a burst of `MAX_REPORT_BURST`, however the links change. Also
-/// the interval of a member whose turn as aggregator is near.
-const MIN_MEAN_INTERVAL_S: u64 = 10;
+/// The mean time between reports while nothing changes. A report costs every member two messages.
+const REPORT_INTERVAL_MS: u64 = 120_000;
+/// The same while the member's turn as aggregator is near, and while it has reported low bandwidth.
+const TURN_INTERVAL_MS: u64 = 10_000;
+const RETEST_INTERVAL_MS: u64 = 20_000;
+/// The least mean times between reports of a new quality and between other reports, however the
+/// links change, after a burst of `MAX_REPORT_BURST`.
+const QUALITY_INTERVAL_S: u64 = 10;
+const UPDATE_INTERVAL_S: u64 = 30;
 const MAX_REPORT_BURST: u64 = 5;
-/// Its unit is a second.
-const REPORT_LIMIT: RateLimit = RateLimit::new(1, (MAX_REPORT_BURST - 1) * MIN_MEAN_INTERVAL_S);
 /// The time for which a member must seem distant, so that the others' reports have followed a change
 /// that affects them all.
 const DISTANT_CONFIRMATION_MS: u64 = 2_000;
@@ -52,7 +55,7 @@ pub(in crate::leader) struct LinkReporter {
     published_ms: u64,
     /// Varies by report, so that members that started together do not keep testing together.
     interval_ms: u64,
-    /// Separate, so that changing distances cannot hold back a change of quality.
+    /// In seconds. Separate, so that changing distances cannot hold back a change of quality.
     quality_limit: RateLimit,
     update_limit: RateLimit,
 }
@@ -81,8 +84,8 @@ impl LinkReporter {
             distant_since_ms: None,
             published_ms: 0,
             interval_ms: 0,
-            quality_limit: REPORT_LIMIT,
-            update_limit: REPORT_LIMIT,
+            quality_limit: RateLimit::new(1, (MAX_REPORT_BURST - 1) * QUALITY_INTERVAL_S),
+            update_limit: RateLimit::new(1, (MAX_REPORT_BURST - 1) * UPDATE_INTERVAL_S),
         }
     }
 
@@ -133,8 +136,11 @@ impl LinkReporter {
             LinkQuality::Good
         };
 
-        let interval_ms =
-            if conditions.is_turn_near { MIN_MEAN_INTERVAL_S * 1_000 } else { self.interval_ms };
+        let interval_ms = match quality {
+            _ if conditions.is_turn_near => TURN_INTERVAL_MS,
+            LinkQuality::LowBandwidth => RETEST_INTERVAL_MS,
+            _ => self.interval_ms,
+        };
         let published = topology.get_report(self.member);
         let is_new_quality = published.is_none_or(|report| report.quality != quality);
         // The distances of a full link change with its queue, and each report adds to that queue.
@@ -143,12 +149,18 @@ impl LinkReporter {
                 || published.is_some_and(|report| {
                     have_distances_changed(&report.distances, &topology.distances)
                 }));
-        let is_due = is_new_quality || is_outdated || now_ms >= self.published_ms + interval_ms;
-        let limit = if is_new_quality { &mut self.quality_limit } else { &mut self.update_limit };
+        let is_periodic = now_ms >= self.published_ms + interval_ms;
+        let is_due = is_new_quality || is_outdated || is_periodic;
+        let (limit, cost_s) = match is_new_quality {
+            true => (&mut self.quality_limit, QUALITY_INTERVAL_S),
+            false if !is_periodic => (&mut self.update_limit, UPDATE_INTERVAL_S),
+            // `interval_ms` limits these.
+            false => (&mut self.quality_limit, 0),
+        };
         if !is_due || self.test.is_some() || limit.get_ready_ms() > now_ms {
             return None;
         }
-        limit.charge_units(now_ms, MIN_MEAN_INTERVAL_S);
+        limit.charge_units(now_ms, cost_s);
         self.published_ms = now_ms;
         self.interval_ms = REPORT_INTERVAL_MS / 2 + nonce % REPORT_INTERVAL_MS;
         self.test = Some(BandwidthTest {
@@ -241,8 +253,8 @@ mod tests {
         assert_eq!(fixture.run_seconds(60, 100, 30), LinkQuality::Good);
         assert_eq!(fixture.run_seconds(3, 180, 5), LinkQuality::Distant);
         assert_eq!(fixture.run_seconds(2, 80, 5), LinkQuality::Good);
-        assert_eq!(fixture.run_seconds(50, 80, 250), LinkQuality::LowBandwidth);
-        assert_eq!(fixture.run_seconds(50, 80, 5), LinkQuality::Good);
+        assert_eq!(fixture.run_seconds(185, 80, 250), LinkQuality::LowBandwidth);
+        assert_eq!(fixture.run_seconds(25, 80, 5), LinkQuality::Good);
     }
 
     #[test]
@@ -265,6 +277,6 @@ mod tests {
         for second in 0..300 {
             fixture.run_seconds(1, [20, 100, 400][second % 3], 5);
         }
-        assert_eq!(fixture.report_count as u64, 300 / MIN_MEAN_INTERVAL_S + MAX_REPORT_BURST);
+        assert_eq!(fixture.report_count as u64, 300 / UPDATE_INTERVAL_S + MAX_REPORT_BURST);
     }
 }
