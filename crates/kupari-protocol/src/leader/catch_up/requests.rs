@@ -12,15 +12,19 @@
 //!   therefore delay no unlimited request.
 //! - A member whose answers keep arriving slowly is *overloaded*. It gives up the shards, and asks
 //!   for one compact update after another, which needs no more bandwidth than it has. It stays so
-//!   until an update arrives faster than the shards would.
+//!   until updates arrive faster than the shards would.
 
 mod backoff;
+mod overload;
+
+use std::collections::BTreeSet;
 
 use kupari_types::MemberId;
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use self::backoff::{Backoff, IDLE_RESET_MS, QUICK_ANSWER_MS};
+use self::overload::{OVERLOAD_DELAY_MS, OverloadDetector, Transfer};
 use crate::leader::fetch_queue::FetchQueue;
 use crate::leader::topology::RepairSources;
 use crate::message::CutScope;
@@ -33,12 +37,8 @@ pub(in crate::leader) const URGENT_SPACING_MS: u64 = 100;
 const SPACING_MS: u64 = 250;
 /// How long a claimant is not asked, because a near peer may answer first.
 const CLAIMANT_DELAY_MS: u64 = 50;
-/// If all members repeat a request at once, this many send an unlimited one to the claimant.
-const CLAIMANT_REQUEST_COUNT: usize = 6;
-/// The time without a quick answer after which a member is overloaded.
-const OVERLOAD_DELAY_MS: u64 = 1_500;
-/// After an overload, the shards are back within this time. Full updates would be large until then.
-const SHARD_RETURN_MS: u64 = 3_000;
+/// If all members repeat a request at once, one in this many sends an unlimited one to the claimant.
+const MEMBERS_PER_CLAIMANT_REQUEST: usize = 50;
 
 /// What a request waits for, and so what a slow answer says.
 #[derive(Clone, Copy, PartialEq)]
@@ -56,27 +56,33 @@ struct Outstanding {
     sent_ms: u64,
     /// The part of the answer's time that distance explains.
     propagation_ms: u64,
+    /// Whether the member was getting bundles, so that a quick answer shows bandwidth beyond them.
+    follows_applied_bundle: bool,
 }
 
 #[derive(Default)]
 pub(in crate::leader) struct RequestScheduler {
     /// At most one per peer. No other peer's update is examined.
     outstanding: Vec<Outstanding>,
+    /// The peers that have not answered their latest unlimited request quickly. They are asked less,
+    /// so Byzantine ones cannot keep making the member's link seem slow.
+    slow_peers: BTreeSet<MemberId>,
+    /// Since the latest request.
+    has_applied_bundle: bool,
     regular: Backoff,
     far: Backoff,
     /// When the latest unlimited request was sent.
     sent_ms: Option<u64>,
     /// The urgent requests since the member was last known to be up to date.
     urgent_attempt_count: usize,
-    is_overloaded: bool,
-    compact_until_ms: u64,
+    overload: OverloadDetector,
     /// Set while an unlimited request has preceded the first claim.
     claimant_request_ms: Option<u64>,
 }
 
 impl RequestScheduler {
     pub fn is_overloaded(&self) -> bool {
-        self.is_overloaded
+        self.overload.is_overloaded
     }
 
     /// Returns whether a recent request has not been answered quickly.
@@ -86,7 +92,7 @@ impl RequestScheduler {
 
     /// Notes that the member has applied a bundle of honest payers, and so is not far behind.
     pub fn handle_applied_bundle(&mut self) {
-        self.urgent_attempt_count = 0;
+        (self.urgent_attempt_count, self.has_applied_bundle) = (0, true);
     }
 
     /// Notes that the connection to `peer` has closed or been replaced, which loses its answer.
@@ -106,14 +112,18 @@ impl RequestScheduler {
             backoff.handle_answer(now_ms, request.sent_ms, request.propagation_ms);
             self.claimant_request_ms = self.claimant_request_ms.map(|due_ms| due_ms.min(now_ms));
         }
-        // A small update needs fewer round trips. An empty one proves nothing unless the load has ended.
-        let transfer_ms = (now_ms - request.sent_ms).saturating_sub(request.propagation_ms / 2);
-        if self.is_overloaded
-            && request.kind == RequestKind::Regular
-            && transfer_ms < (equivalent_ms / 3 * 2).min(OVERLOAD_DELAY_MS)
-        {
-            (self.is_overloaded, self.regular) = (false, Backoff::default());
-            self.compact_until_ms = now_ms + SHARD_RETURN_MS;
+        let Outstanding { kind, sent_ms, propagation_ms, follows_applied_bundle, .. } = request;
+        let is_quick = now_ms <= sent_ms + QUICK_ANSWER_MS + propagation_ms;
+        if is_quick && kind != RequestKind::Small {
+            self.slow_peers.remove(&peer);
+        }
+        if kind == RequestKind::Regular {
+            // A small update needs fewer round trips than `propagation_ms` allows.
+            let duration_ms = (now_ms - sent_ms).saturating_sub(propagation_ms / 2);
+            tracing::debug!(peer = peer.0, duration_ms, equivalent_ms, "received a cut");
+            let transfer =
+                Transfer { sent_ms, duration_ms, equivalent_ms, is_quick, follows_applied_bundle };
+            self.overload.handle_transfer(now_ms, &transfer);
         }
         true
     }
@@ -136,7 +146,7 @@ impl RequestScheduler {
     }
 
     fn get_unlimited_request_ms(&self, claims: &FetchQueue) -> u64 {
-        if claims.is_empty() && !self.is_overloaded {
+        if claims.is_empty() && !self.overload.is_overloaded {
             return u64::MAX;
         }
         let spacing_ms = if claims.is_urgent() { URGENT_SPACING_MS } else { SPACING_MS };
@@ -163,21 +173,29 @@ impl RequestScheduler {
             _ if self.regular.has_waited(now_ms, QUICK_ANSWER_MS + propagation_ms) => {
                 CutScope::Compact
             }
-            _ if self.is_overloaded || now_ms < self.compact_until_ms => CutScope::Compact,
+            _ if self.overload.needs_compact_updates(now_ms) => CutScope::Compact,
             _ if sources.near.contains(&peer) => CutScope::Full,
             _ => CutScope::Compact,
         };
-        self.is_overloaded |= kind == RequestKind::Regular
+        self.overload.is_overloaded |= kind == RequestKind::Regular
             && self.regular.suggests_slow_link()
             && self.regular.has_waited(now_ms, OVERLOAD_DELAY_MS + propagation_ms);
         if let Some(backoff) = self.get_backoff(kind) {
             backoff.handle_request(now_ms, propagation_ms);
+            self.slow_peers.insert(peer);
             self.urgent_attempt_count += usize::from(claims.is_urgent());
             (self.sent_ms, self.claimant_request_ms) =
                 (Some(now_ms), Some(now_ms + CLAIMANT_DELAY_MS));
         }
         self.take_outstanding(peer);
-        self.outstanding.push(Outstanding { peer, kind, sent_ms: now_ms, propagation_ms });
+        let follows_applied_bundle = std::mem::take(&mut self.has_applied_bundle);
+        self.outstanding.push(Outstanding {
+            peer,
+            kind,
+            sent_ms: now_ms,
+            propagation_ms,
+            follows_applied_bundle,
+        });
         Some((peer, scope))
     }
 
@@ -190,7 +208,7 @@ impl RequestScheduler {
                 && request.kind != RequestKind::Small
                 && now_ms < request.sent_ms + IDLE_RESET_MS
         });
-        (!self.is_overloaded && !is_asked).then_some(claimant)
+        (!self.overload.is_overloaded && !is_asked).then_some(claimant)
     }
 
     fn choose_source(
@@ -203,30 +221,33 @@ impl RequestScheduler {
         let is_first = self.regular.is_idle(now_ms);
         if is_first || sources.all.is_empty() {
             (self.regular, self.far, self.urgent_attempt_count) = Default::default();
-            self.is_overloaded &= !sources.all.is_empty();
+            self.overload.is_overloaded &= !sources.all.is_empty();
         }
         let slow_count = self.regular.slow_request_count();
-        let may_go_further =
-            !is_first && !self.is_overloaded && slow_count == 0 && self.far.ready_ms() <= now_ms;
+        let may_go_further = !is_first
+            && !self.overload.is_overloaded
+            && slow_count == 0
+            && self.far.ready_ms() <= now_ms;
         let mut draw_share = |count: usize, population: usize| {
             may_go_further && rng.random_bool((count as f64 / population.max(1) as f64).min(0.5))
         };
         if let Some(claimant) = claims.front()
-            && draw_share(CLAIMANT_REQUEST_COUNT, sources.all.len())
+            && draw_share(1, sources.all.len().min(MEMBERS_PER_CLAIMANT_REQUEST))
         {
             return Some((claimant, RequestKind::Far));
         }
         let (mut candidates, kind) = if draw_share(self.urgent_attempt_count, sources.near.len()) {
             (sources.list_far_peers(), RequestKind::Far)
-        } else if slow_count % 3 == 2 || self.is_overloaded && rng.random_ratio(1, 4) {
+        } else if slow_count % 3 == 2 || self.overload.is_overloaded && rng.random_ratio(1, 4) {
             // The near peers may be slow, and not the member's link.
             (sources.list_far_peers(), RequestKind::Regular)
         } else {
             (sources.near.clone(), RequestKind::Regular)
         };
-        let has_answered = |peer: &MemberId| self.outstanding.iter().all(|sent| sent.peer != *peer);
-        if candidates.iter().any(has_answered) {
-            candidates.retain(has_answered);
+        let is_responsive = |peer: &MemberId| !self.slow_peers.contains(peer);
+        // Otherwise the few peers that were not asked during an outage would get every request.
+        if candidates.iter().any(is_responsive) && !rng.random_ratio(1, 4) {
+            candidates.retain(is_responsive);
         }
         Some((*candidates.choose(rng)?, kind))
     }

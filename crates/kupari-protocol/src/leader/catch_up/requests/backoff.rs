@@ -32,7 +32,9 @@ impl Backoff {
     }
 
     pub fn is_idle(&self, now_ms: u64) -> bool {
-        self.latest_sent_ms.is_none() || now_ms >= self.ready_ms + IDLE_RESET_MS
+        // On a congested link, the messages that lead to the next request are late too.
+        let reset_ms = IDLE_RESET_MS + 2 * self.answer_duration_ms.min(MAX_TIMEOUT_MS);
+        self.latest_sent_ms.is_none() || now_ms >= self.ready_ms + reset_ms
     }
 
     /// Returns whether requests have had no quick answer for more than `duration_ms`.
