@@ -10,6 +10,8 @@ use crate::report::{Outcome, require};
 use crate::simulation::{Event, Simulation};
 
 const DRAIN_TIMEOUT_MS: u64 = 5_000;
+/// Not a divisor of a second, so that periodic messages are not in the queues at every sample.
+const DRAIN_SAMPLE_INTERVAL_MS: u64 = 70;
 
 #[derive(Clone, PartialEq)]
 pub(crate) struct Envelope {
@@ -103,11 +105,15 @@ impl Simulation {
         let (mut hosts, byzantine_hosts): (Vec<HostId>, Vec<HostId>) = (0..self.hosts.len())
             .partition(|&host| self.checker.is_honest(self.hosts[host].member));
         byzantine_hosts.into_iter().for_each(|host| self.crash_process(host));
-        self.wait_until(DRAIN_TIMEOUT_MS, |simulation| {
-            let links = simulation.network.shaped_links.as_ref().expect("checked above");
+        for _ in 0..DRAIN_TIMEOUT_MS / DRAIN_SAMPLE_INTERVAL_MS {
+            self.run_for(DRAIN_SAMPLE_INTERVAL_MS)?;
+            let links = self.network.shaped_links.as_ref().expect("checked above");
             hosts.retain(|&host| links.count_backlog_bytes(host) > 0);
-            require!(hosts.is_empty(), Backlog, "the send queues of hosts {hosts:?} do not drain");
-            Ok(())
-        })
+            if hosts.is_empty() {
+                break;
+            }
+        }
+        require!(hosts.is_empty(), Backlog, "the send queues of hosts {hosts:?} do not drain");
+        Ok(())
     }
 }
