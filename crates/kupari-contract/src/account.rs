@@ -8,9 +8,7 @@
 //! certificate is solvent whenever it appears.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::{
-    AccountStatus, AccountView, NodeSet, Reservation, SettledAccount, WriterRecord,
-};
+use kupari_types::ledger::{AccountStatus, AccountView, Reservation, SettledAccount, WriterRecord};
 use kupari_types::{Committee, Cut, Generation, MemberId, get_generation};
 
 use crate::ExecutionError;
@@ -62,7 +60,6 @@ pub(crate) struct Account {
     /// The first block in which the member may request another seal.
     pub(crate) next_request_height: u64,
     pub(crate) reservation: Option<Reservation>,
-    pub(crate) node_set: NodeSet,
     pub(crate) writer_record: WriterRecord,
 }
 
@@ -94,7 +91,6 @@ impl Account {
             seal: (view.generation > 0).then(|| Seal::new(height)),
             next_request_height: 0,
             reservation: view.reservation,
-            node_set: view.node_set,
             writer_record: view.writer_record,
         }
     }
@@ -130,19 +126,6 @@ impl Account {
             });
         }
         self.writer_record = record;
-        Ok(true)
-    }
-
-    /// Compares and swaps the node set. Returns whether it changed.
-    pub(crate) fn replace_node_set(&mut self, node_set: NodeSet) -> Result<bool, ExecutionError> {
-        if node_set == self.node_set {
-            return Ok(false);
-        }
-        let expected = self.node_set.version + 1;
-        if node_set.version != expected {
-            return Err(ExecutionError::WrongNodeSetVersion { found: node_set.version, expected });
-        }
-        self.node_set = node_set;
         Ok(true)
     }
 
@@ -255,7 +238,6 @@ impl Account {
                 seal.create_view(self.compute_outflow_limit(accepted.get_inflow(member)))
             }),
             reservation: self.reservation,
-            node_set: self.node_set,
             writer_record: self.writer_record,
         }
     }

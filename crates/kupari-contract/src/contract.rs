@@ -53,8 +53,6 @@ pub enum ExecutionError {
         "the writer record of ballot {current_ballot} cannot be swapped from {expected_ballot} to {new_ballot}"
     )]
     WrongWriterRecord { current_ballot: u64, expected_ballot: u64, new_ballot: u64 },
-    #[error("node set has version {found}, but the next version is {expected}")]
-    WrongNodeSetVersion { found: u64, expected: u64 },
 }
 
 /// Everything that the ledger must keep, except [`Contract::transfers`]. Its size does not depend
@@ -258,9 +256,7 @@ impl Contract {
             &Transaction::SwapWriterRecord { expected, record } => {
                 accounts[get_sender().index()].swap_writer_record(expected, record)
             }
-            Transaction::Reconfigure { node_set } => {
-                accounts[get_sender().index()].replace_node_set(*node_set)
-            }
+            Transaction::Reconfigure { .. } => Ok(false),
         }
     }
 

@@ -6,9 +6,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::{
-    AccountStatus, Lineage, NodeSet, Reservation, TransferKind, WalletTransfer,
-};
+use kupari_types::ledger::v1::NodeSet;
+use kupari_types::ledger::{AccountStatus, Lineage, Reservation, TransferKind, WalletTransfer};
 use kupari_types::{Committee, Cut, Digest};
 
 use crate::Contract;
@@ -77,7 +76,6 @@ impl ContractState {
             seal: account.closing_height.map(|_| Seal::new(self.height)),
             next_request_height: 0,
             reservation: None,
-            node_set: account.node_set,
             writer_record: account.node_set.into(),
         });
         let state = crate::ContractState {

@@ -33,24 +33,6 @@ use crate::{Batch, CutEntry, Digest, Generation, Header, MemberId, MemberSet, Si
 /// The index of a node among its member's nodes: 0, 1 or 2.
 pub type ReplicaId = u8;
 
-/// Which nodes of a two-node member must acknowledge a write. The ledger arbitrates changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct NodeSet {
-    /// The number of changes so far.
-    pub version: u64,
-    /// The process that may write alone, or `None` if writes need both nodes.
-    pub sole_writer: Option<SoleWriter>,
-}
-
-/// One run of one node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SoleWriter {
-    /// The node.
-    pub replica: ReplicaId,
-    /// Random, drawn when the process started.
-    pub boot_id: u64,
-}
-
 /// The state of an account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AccountStatus {
@@ -101,8 +83,6 @@ pub struct AccountView {
     pub seal: Option<SealView>,
     /// What the ledger holds back from release, because a seal has found a fork.
     pub reservation: Option<Reservation>,
-    /// The member's node set.
-    pub node_set: NodeSet,
     /// The latest record for which a two-node member needed the ledger. Its witnesses may hold a higher one.
     pub writer_record: WriterRecord,
 }
@@ -203,10 +183,10 @@ pub enum Transaction {
     },
     /// Starts closing the sender's account.
     CloseAccount,
-    /// Replaces the sender's node set if `node_set.version` is the current version plus one.
+    /// Has no effect. Only release 0.1.0 sent it.
     Reconfigure {
         /// The new value.
-        node_set: NodeSet,
+        node_set: v1::NodeSet,
     },
     /// Adds to a wallet. Its sender is [`MemberId::ISSUER`], which sends nothing else.
     Credit {

@@ -3,7 +3,7 @@
 use kupari_contract::AdmissionError;
 use kupari_types::MemberId;
 use kupari_types::ledger::api::Outcome;
-use kupari_types::ledger::{NodeSet, SignedTransaction, SoleWriter, Transaction, WriterRecord};
+use kupari_types::ledger::{SignedTransaction, Transaction, WriterRecord};
 
 use crate::fixture::*;
 
@@ -19,23 +19,6 @@ fn deposit_is_idempotent_per_member() {
     fixture.assert_rejected(PAYER, create_deposit(2, 0), "greater than 0");
     fixture.assert_applied(PAYEE, create_deposit(1, u64::MAX));
     assert_eq!(fixture.get_settled_balances()[..2], [1_050, 1_000 + u128::from(u64::MAX)]);
-}
-
-#[test]
-fn only_one_of_two_racing_node_sets_is_installed() {
-    let mut fixture = Fixture::new(4);
-    let create_node_set = |version, replica| NodeSet {
-        version,
-        sole_writer: Some(SoleWriter { replica, boot_id: 7 }),
-    };
-    let reconfigure =
-        |version, replica| Transaction::Reconfigure { node_set: create_node_set(version, replica) };
-    fixture.submit_transaction(PAYER, reconfigure(1, 0)).unwrap();
-    fixture.assert_rejected(PAYER, reconfigure(1, 1), "next version is 2");
-    fixture.assert_rejected(PAYER, reconfigure(3, 1), "next version is 2");
-    fixture.assert_redundant(PAYER, reconfigure(1, 0));
-    assert_eq!(fixture.get_account(PAYER).node_set, create_node_set(1, 0));
-    fixture.assert_applied(PAYER, reconfigure(2, 1));
 }
 
 #[test]

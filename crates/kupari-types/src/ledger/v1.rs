@@ -3,8 +3,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AccountStatus, LedgerStatement, Lineage, NodeSet, Reservation, SealView};
-use crate::{Digest, Domain};
+use super::{
+    AccountStatus, ClaimKind, LedgerStatement, Lineage, ReplicaId, Reservation, SealView,
+    WriterRecord,
+};
+use crate::{Digest, Domain, Position};
 
 /// The first encoding of [`LedgerView`](super::LedgerView).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -62,7 +65,6 @@ impl LedgerView {
             generation: (account.status != AccountStatus::Active).into(),
             seal: (account.status != AccountStatus::Active).then(SealView::default),
             reservation: None,
-            node_set: account.node_set,
             writer_record: account.node_set.into(),
         });
         super::LedgerView {
@@ -77,6 +79,38 @@ impl LedgerView {
             lineage: Lineage::default(),
             transfer_count: 0,
             recent_transfers: Vec::new(),
+        }
+    }
+}
+
+/// Which nodes of a two-node member must acknowledge a write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeSet {
+    /// The number of changes so far.
+    pub version: u64,
+    /// The process that may write alone, or `None` if writes need both nodes.
+    pub sole_writer: Option<SoleWriter>,
+}
+
+/// One run of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SoleWriter {
+    /// The node.
+    pub replica: ReplicaId,
+    /// Random, drawn when the process started.
+    pub boot_id: u64,
+}
+
+/// The node set of release 0.1.0 is a member's first record. It has no position, except that the
+/// log of its sole writer was not empty.
+impl From<NodeSet> for WriterRecord {
+    fn from(NodeSet { version, sole_writer }: NodeSet) -> Self {
+        Self {
+            ballot: version,
+            is_shared: version > 0 && sole_writer.is_none(),
+            owner: sole_writer.map_or(0, |sole_writer| sole_writer.replica),
+            position: Position { index: sole_writer.is_some().into(), ..Position::default() },
+            kind: ClaimKind::Takeover,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AccountStatus, AccountView, BlockId, Lineage, NodeSet, WalletTransfer, WriterRecord};
+use super::{AccountStatus, AccountView, BlockId, Lineage, WalletTransfer, WriterRecord};
 use crate::{Committee, Digest, MemberId};
 
 /// The public state of the ledger after one block. A ledger that has lost its disk is rebuilt from
@@ -62,7 +62,6 @@ impl LedgerView {
             generation: 0,
             seal: None,
             reservation: None,
-            node_set: NodeSet::default(),
             writer_record: WriterRecord::default(),
         });
         Self {
@@ -130,7 +129,7 @@ impl LedgerView {
             let indexes = [
                 account.generation.into(),
                 account.settled_next_sequence,
-                account.node_set.version,
+                account.writer_record.ballot,
             ];
             let amounts = [account.deposited, account.released, account.withdrawn];
             amounts.into_iter().chain(indexes.map(u128::from)).chain(flags)

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{NodeSet, ReplicaId};
+use super::ReplicaId;
 use crate::Position;
 
 /// Says which nodes of a two-node member must acknowledge a write. Records are ordered by their
@@ -41,19 +41,5 @@ impl WriterRecord {
     /// Returns the node that may write alone, if any.
     pub fn get_sole_writer(&self) -> Option<ReplicaId> {
         (self.ballot > 0 && !self.is_shared).then_some(self.owner)
-    }
-}
-
-/// The node set of release 0.1.0 is a member's first record. It has no position, except that the
-/// log of its sole writer was not empty.
-impl From<NodeSet> for WriterRecord {
-    fn from(NodeSet { version, sole_writer }: NodeSet) -> Self {
-        Self {
-            ballot: version,
-            is_shared: version > 0 && sole_writer.is_none(),
-            owner: sole_writer.map_or(0, |sole_writer| sole_writer.replica),
-            position: Position { index: sole_writer.is_some().into(), ..Position::default() },
-            kind: ClaimKind::Takeover,
-        }
     }
 }
