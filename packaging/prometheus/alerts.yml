@@ -33,6 +33,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: New writes are only on the disk of {{ $labels.instance }}.
+      - alert: KupariNodeImpaired
+        expr: kupari_impaired == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} has a much worse disk or link than its sibling.
+      - alert: KupariDuplicateNode
+        expr: kupari_duplicate_nodes > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Node {{ $labels.instance }} refused a second process of a sibling.
       - alert: KupariDiskSpaceLow
         expr: >-
           kupari_disk_free_bytes <= 0.1 * kupari_disk_size_bytes
