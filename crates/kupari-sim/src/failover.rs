@@ -98,6 +98,27 @@ impl Simulation {
         }
     }
 
+    /// Returns whether q - 1 other members may have stored a record of the ballot in which `host`
+    /// writes, or a later one. Only intact members can show that they have not.
+    pub fn has_witnessed_claim(&self, host: HostId) -> bool {
+        let (member, log) = (self.hosts[host].member, &self.hosts[host].disk.durable.log);
+        let snapshot_term = log.snapshot.as_ref().map(|snapshot| snapshot.position.term);
+        let term = log.entries.last().map(|entry| entry.term).or(snapshot_term);
+        let ballot = term.unwrap_or_default().ballot;
+        let has_record = |&witness_host: &HostId| {
+            let record = self.hosts[witness_host].disk.durable.witness_table.get_record(member);
+            self.hosts[witness_host].has_lost_writes
+                || record.is_some_and(|record| record.ballot >= ballot)
+        };
+        let witnesses = self.committee.members().filter(|&witness| {
+            witness != member
+                && (!self.checker.is_intact(witness)
+                    || self.groups[witness.index()].hosts.iter().any(has_record))
+        });
+        self.hosts[host].proposed_record.ballot >= ballot
+            && witnesses.count() + 1 >= self.committee.quorum_size()
+    }
+
     /// Returns whether the sibling of `host` has been a voter since the latest claim of `host`.
     pub fn is_register_shared(&self, host: HostId) -> bool {
         let group = &self.groups[self.hosts[host].group].hosts;

@@ -28,8 +28,8 @@ pub(crate) const BOND: u64 = 1_000;
 pub(crate) enum Event {
     Deliver(ProcessId, Box<Input>),
     Wake(ProcessId),
-    /// The oldest writes of the process, this many, become durable.
     SyncWitnessTable(ProcessId),
+    /// The oldest writes of the process, this many, become durable.
     SyncDisk(ProcessId, usize),
     RefreshLinks,
     LinkOutput(Box<LinkOutput<Envelope>>),

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::ReplicaId;
+use kupari_types::ledger::{ReplicaId, WriterRecord};
 use kupari_types::{MemberId, RateLimit};
 
 use super::create_send;
@@ -31,6 +31,13 @@ pub struct WitnessTable {
     registers: BTreeMap<MemberId, Register>,
     /// This node wrote its own member's log alone, with a table that had its sibling's copy.
     is_sole_writer: bool,
+}
+
+impl WitnessTable {
+    /// Returns the highest record of `member` in the table, if there is one.
+    pub fn get_record(&self, member: MemberId) -> Option<WriterRecord> {
+        self.registers.get(&member)?.iter_requests().filter_map(|signed| signed.get_record()).max()
+    }
 }
 
 pub(crate) struct Witness {

@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use crate::cluster::{Cluster, Conditions, LARGE_ENTRY_BYTES, STEP_MS};
 use crate::witnesses::Availability;
 
-const FAULT_PHASE_MS: u64 = 90_000;
+const FAULT_PHASE_MS: u64 = 130_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum DiskFaults {

@@ -63,7 +63,8 @@ impl Simulation {
         let Host { member, replica, .. } = self.hosts[signer];
         let hosts = self.iter_group_hosts(signer);
         let process = self.hosts[signer].process.as_ref().expect("it has just run");
-        let is_sole_writer = process.node.get_status().replication.is_sole_writer;
+        let is_sole_writer = process.node.get_status().replication.is_sole_writer
+            && self.has_witnessed_claim(signer);
         let required_count = if is_sole_writer { 1 } else { hosts.clone().count() / 2 + 1 };
         // The log has a built header whole. A lock omits some fields, but has the payer's signature.
         let signed =

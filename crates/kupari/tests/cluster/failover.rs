@@ -270,6 +270,7 @@ async fn leader_without_siblings_is_replaced_or_writes_alone(replica_count: u8) 
                     .await
             }
             _ => {
+                cluster.wait_for_reason(node, "to become reachable").await;
                 wait_until("a sibling leads", async || {
                     cluster.find_leader(MEMBER).await.filter(|&leader| leader != node)
                 })
