@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{Batch, Digest, FairShare, MemberId, RateLimit, ShareLimits};
+use kupari_types::{Batch, Digest, FairShare, MemberId, ShareLimits};
 
 use self::round::Round;
 use super::context::Context;
@@ -28,8 +28,6 @@ const MAX_OPEN_ROUNDS: usize = 4;
 const SUBMISSION_LIFETIME_MS: u64 = 20_000;
 /// The most submissions whose signatures are verified together.
 const MAX_UNVERIFIED_COUNT: usize = 64;
-/// The submissions per second that are examined from all members together, in equal shares.
-const SUBMISSIONS_PER_SECOND: u64 = 30_000;
 /// The bytes of batches that are bundled. Every member receives and stores them, and accomplices can
 /// pay each other for free. The spare rate is that of about 400,000 payments per second.
 pub(super) const BUNDLE_BYTE_LIMITS: ShareLimits = ShareLimits {
@@ -54,8 +52,6 @@ pub(super) struct Aggregator {
     stalled_at_version: Option<u64>,
     rounds: Vec<Round>,
     isolated_until_ms: Vec<u64>,
-    /// By sender. The burst lets a member pass on one batch of every payer.
-    submission_limits: Vec<RateLimit>,
     /// By payer.
     bundle_bytes: FairShare,
     next_bundle_ms: u64,
@@ -69,11 +65,8 @@ pub(super) struct Aggregator {
 impl Aggregator {
     pub fn new(context: &Context) -> Self {
         let member_count = context.committee.member_count();
-        let burst_count = 2 * member_count as u64;
-        let limit = RateLimit::new(SUBMISSIONS_PER_SECOND / member_count as u64, burst_count);
         Self {
             unverified: Vec::new(),
-            submission_limits: vec![limit; member_count],
             queue: BTreeMap::new(),
             stalled_at_version: None,
             rounds: Vec::new(),
@@ -92,11 +85,6 @@ impl Aggregator {
         from: MemberId,
         batch: Arc<Batch>,
     ) -> Result<(), InvalidData> {
-        if from != context.member
-            && !self.submission_limits[from.index()].try_acquire(context.now_ms())
-        {
-            return Ok(());
-        }
         check_payees(&batch)?;
         let (payer, index) = (batch.header().payer, batch.header().index);
         match validate_batch(context, &batch) {

@@ -3,17 +3,27 @@
 //! A cheap or urgent message is handled at once, and the others become `jobs`. Here and in the
 //! roles, [`InvalidData`] means that no honest member sends the message, and bans its sender.
 
+mod bounds;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{Certificate, MemberId};
 
+use self::bounds::{Work, get_bound};
 use super::Leader;
 use super::abstention::handle_block_request;
 use super::catch_up::{EarlyBundle, handle_announcement, handle_certified};
 use super::invalid::{InvalidData, check_member_list, check_payer_order};
 use super::jobs::Job;
+use super::peers::PAIRING_COST_US;
 use crate::message::{Bundle, PeerMessage};
+
+/// An expected aggregator pays this many times less for a certificate that cannot be applied, because
+/// a member that is behind can apply none of an honest one's.
+const EXPECTED_AGGREGATOR_DISCOUNT: u64 = 16;
 
 impl Leader {
     pub fn handle_peer_link(&mut self, peer: MemberId, is_connected: bool) {
@@ -33,10 +43,40 @@ impl Leader {
 
     pub fn handle_peer_message(&mut self, from: MemberId, message: PeerMessage) {
         if !self.context.peers.is_banned(from, self.context.now_ms())
-            && let Err(InvalidData(reason)) = self.dispatch_message(from, message)
+            && let Err(InvalidData(reason)) = self.dispatch_within_bound(from, message)
         {
             self.context.ban(from, reason);
         }
+    }
+
+    fn dispatch_within_bound(
+        &mut self,
+        from: MemberId,
+        message: PeerMessage,
+    ) -> Result<(), InvalidData> {
+        let (context, now_ms) = (&self.context, self.context.now_ms());
+        let bound = get_bound(&message, context.committee.member_count());
+        if get_encoded_size(&message) > bound.max_bytes {
+            return Err(InvalidData("message is too large for its type"));
+        }
+        let base_cost_us = match bound.work {
+            Work::Verification { base_cost_us } if from != context.member => base_cost_us,
+            _ => return self.dispatch_message(from, message),
+        };
+        if context.peers.verification_us.get_ready_ms(from, 0) > now_ms {
+            return Ok(());
+        }
+        let (cut_version, first_count) = (context.cut_version(), context.verifier.pairing_count());
+        self.dispatch_message(from, message)?;
+        let context = &mut self.context;
+        if context.cut_version() == cut_version {
+            let mut pairing_us = (context.verifier.pairing_count() - first_count) * PAIRING_COST_US;
+            if pairing_us > 0 && self.ranking.is_expected(context, from) {
+                pairing_us /= EXPECTED_AGGREGATOR_DISCOUNT;
+            }
+            context.peers.verification_us.charge_units(now_ms, from, base_cost_us + pairing_us);
+        }
+        Ok(())
     }
 
     fn dispatch_message(
@@ -203,7 +243,9 @@ impl Leader {
         }
         if !bundle.batches.iter().all(|batch| context.is_applied(batch)) {
             let certificate = certificate.clone();
-            self.catch_up.early_bundles.push(EarlyBundle { aggregator, bundle, certificate });
+            self.catch_up
+                .early_bundles
+                .push(EarlyBundle { aggregator, bundle, certificate }, has_honest_payer);
         } else if has_honest_payer {
             self.catch_up.requests.handle_applied_bundle();
         }

@@ -4,6 +4,8 @@ use kupari_types::{Committee, FairShare, MemberId, ShareLimits};
 
 /// The time that verifying a certificate takes.
 pub(super) const PAIRING_COST_US: u64 = 1_800;
+/// The time that validating a small batch and its signature takes.
+pub(super) const BATCH_COST_US: u64 = 40;
 /// The microseconds of verification that add nothing to the cut. A third of the members can cause a
 /// quarter of a second per second.
 pub(super) const VERIFICATION_LIMITS: ShareLimits =
@@ -40,6 +42,10 @@ impl Peers {
     /// Includes this member.
     pub fn connected_count(&self) -> usize {
         self.connected_count
+    }
+
+    pub fn is_connected(&self, member: MemberId) -> bool {
+        self.peers[member.index()].is_connected
     }
 
     pub fn ban(&mut self, member: MemberId, until_ms: u64) {

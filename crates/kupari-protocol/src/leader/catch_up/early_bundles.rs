@@ -20,19 +20,30 @@ pub(in crate::leader) struct EarlyBundle {
     pub certificate: Arc<Certificate>,
 }
 
-/// Oldest first, with their sizes.
+struct KeptBundle {
+    early: EarlyBundle,
+    byte_count: usize,
+    has_honest_payer: bool,
+}
+
+/// Oldest first.
 #[derive(Default)]
-pub(in crate::leader) struct EarlyBundles(VecDeque<(EarlyBundle, usize)>);
+pub(in crate::leader) struct EarlyBundles(VecDeque<KeptBundle>);
 
 impl EarlyBundles {
-    /// Keeps `early`, if necessary in place of the oldest ones.
-    pub fn push(&mut self, early: EarlyBundle) {
+    /// Keeps `early`, if necessary in place of the oldest ones. Neither copies of a bundle nor bundles of
+    /// Byzantine payers alone can displace one with an honest payer.
+    pub fn push(&mut self, early: EarlyBundle, has_honest_payer: bool) {
+        if self.0.iter().any(|kept| kept.early.certificate.root == early.certificate.root) {
+            return;
+        }
         let byte_count = early.bundle.estimate_size();
-        self.0.push_back((early, byte_count));
+        self.0.push_back(KeptBundle { early, byte_count, has_honest_payer });
         while self.0.len() > MAX_COUNT
-            || self.0.iter().map(|(_, byte_count)| byte_count).sum::<usize>() > MAX_BYTES
+            || self.0.iter().map(|kept| kept.byte_count).sum::<usize>() > MAX_BYTES
         {
-            self.0.pop_front();
+            let index = self.0.iter().position(|kept| !kept.has_honest_payer);
+            self.0.remove(index.unwrap_or(0));
         }
     }
 
@@ -40,7 +51,7 @@ impl EarlyBundles {
     pub fn pop_reached(&mut self, is_ahead: impl Fn(&Batch) -> bool) -> Option<EarlyBundle> {
         let is_reached =
             |early: &EarlyBundle| !early.bundle.batches.iter().any(|batch| is_ahead(batch));
-        let index = self.0.iter().position(|(early, _)| is_reached(early))?;
-        self.0.remove(index).map(|(early, _)| early)
+        let index = self.0.iter().position(|kept| is_reached(&kept.early))?;
+        self.0.remove(index).map(|kept| kept.early)
     }
 }

@@ -12,7 +12,7 @@ use crate::leader::apply::{apply_certified, is_unknown};
 use crate::leader::catch_up::MAX_UPDATE_BATCHES;
 use crate::leader::context::Context;
 use crate::leader::invalid::{InvalidData, check_payer_order};
-use crate::leader::peers::PAIRING_COST_US;
+use crate::leader::peers::{BATCH_COST_US, PAIRING_COST_US};
 use crate::message::CutUpdate;
 
 const PAIRINGS_PER_STEP: u64 = 8;
@@ -69,7 +69,8 @@ impl PendingUpdate {
             entry_heads.chain(self.batches.iter().map(|(_, head)| head.clone())).collect();
         apply_certified(context, self.entries, self.batches)?;
         let unused_count = heads.iter().filter(|head| is_unknown(context, head)).count() as u64;
-        let cost_us = unused_count.min(self.pairing_count) * PAIRING_COST_US;
+        let cost_us =
+            unused_count.min(self.pairing_count) * PAIRING_COST_US + unused_count * BATCH_COST_US;
         context.peers.verification_us.charge_units(context.now.monotonic_ms, peer, cost_us);
         Ok(None)
     }

@@ -1,0 +1,229 @@
+//! 99 of 300 members flood one leader with each type of message. Work is counted, not timed.
+
+use std::collections::BTreeSet;
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
+use kupari_types::encoding::encode;
+use kupari_types::testing::TestNetwork;
+use kupari_types::{Batch, Cut, Digest, Head, MerkleTree, Remittance, RemittanceSet};
+
+use super::*;
+use crate::Effect;
+use crate::history::MemoryHistory;
+use crate::leader::apply::apply_certified;
+use crate::leader::context::Context;
+use crate::leader::id_registry::IdRegistry;
+use crate::leader::peers::VERIFICATION_LIMITS;
+use crate::leader::rules::VALIDATED_COUNT;
+use crate::leader::{Committed, LeaderOptions};
+use crate::message::*;
+use crate::state::MemberState;
+
+const MEMBER_COUNT: usize = 300;
+const FLOODER_COUNT: usize = 99;
+/// The messages that each flooder sends in the one second of a flood.
+const REPEAT_COUNT: u64 = 20;
+
+struct Fixture {
+    network: TestNetwork,
+    /// One certified skip of each flooder.
+    applied: Vec<(Arc<Batch>, Arc<Head>)>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let network = TestNetwork::new(MEMBER_COUNT, 0);
+        let create_skip = |payer| {
+            let batch = Arc::new(network.create_batch(&Cut::new(&network.committee), payer, &[]));
+            (batch.clone(), network.certify(&batch, &[payer]))
+        };
+        Self {
+            applied: (1..=FLOODER_COUNT as u16).map(MemberId).map(create_skip).collect(),
+            network,
+        }
+    }
+
+    /// Returns member 0, the flooders and an honest member. It expects none of them to aggregate.
+    fn start_leader(&self) -> (Leader, Vec<MemberId>, MemberId) {
+        let Context { committee, member, tuning, now, rng, .. } =
+            Context::from_test_network(&self.network);
+        let state = MemberState::new(&committee, member);
+        let ids = IdRegistry::new(state.outbox(), &[]);
+        let options = LeaderOptions { committee, member, tuning, state, ids, rng, now };
+        let mut leader = Leader::new(options, self.network.keys[0].clone(), Default::default(), 1);
+        let mut peers = Vec::from_iter(self.network.committee.members().skip(1));
+        peers.iter().for_each(|&peer| leader.context.peers.set_connected(peer, true));
+        apply_certified(&mut leader.context, Vec::new(), self.applied.clone()).unwrap();
+        peers.retain(|&peer| !leader.ranking.is_expected(&leader.context, peer));
+        (leader, peers[..FLOODER_COUNT].to_vec(), peers[peers.len() - 1])
+    }
+
+    /// Returns a bundle that is ahead of the cut, and more certificates of it than a flood may check.
+    fn create_unusable_certificates(&self) -> Vec<PeerMessage> {
+        let (committee, payer) = (&self.network.committee, MemberId(200));
+        let mut cut = Cut::new(committee);
+        self.network.pay(&mut cut, payer, &[]);
+        let batch = self.network.create_batch(&cut, payer, &[]);
+        let sum_shares = |signers: &[MemberId]| {
+            self.network.certify(&batch, signers).certified.certificate.clone()
+        };
+        let members = Vec::from_iter(committee.members());
+        let (base_signers, others) = members.split_at(committee.quorum_size());
+        let base = sum_shares(base_signers);
+        let shares =
+            Vec::from_iter(others.iter().map(|&signer| (signer, sum_shares(&[signer]).aggregate)));
+        let bundle = PeerMessage::Bundle(Arc::new(Bundle { batches: vec![batch.clone().into()] }));
+        let mut messages = Vec::new();
+        for (first, second) in shares[..40]
+            .iter()
+            .flat_map(|first| shares[50..].iter().map(move |second| (first, second)))
+        {
+            let signers = base.signers.iter().chain([first.0, second.0]).collect();
+            let aggregate =
+                committee.verifier().aggregate_endorsements(&[base.aggregate, first.1, second.1]);
+            let certificate = Arc::new(Certificate::new(base.root, signers, aggregate.unwrap()));
+            messages.extend([bundle.clone(), PeerMessage::Certificate { certificate, time_ms: 0 }]);
+        }
+        messages
+    }
+
+    /// Returns a message of every type: a costly one, or else one with zeros in every field.
+    fn create_messages(&self) -> Vec<PeerMessage> {
+        let (batches, heads): (Vec<_>, Vec<_>) = self.applied.iter().cloned().unzip();
+        let fresh_batches = (100..250).map(|payer| {
+            self.network.create_batch(&Cut::new(&self.network.committee), MemberId(payer), &[])
+        });
+        let bundle = Arc::new(Bundle { batches: fresh_batches.map(Arc::new).collect() });
+        let (indexes, remittance) = (vec![0; MEMBER_COUNT], Remittance::default());
+        let proofs =
+            RemittanceSet::new(&[0; 16], [(MemberId(0), &remittance); 1_000]).into_proofs();
+        let (root, proof) =
+            (Digest::default(), MerkleTree::new(vec![Digest::default()]).create_proof(0));
+        let shard = Shard { root, proof, bytes: vec![0; 1_000].into() };
+        let layout = ShardLayout { root, payload_bytes: 8_000, data_count: 8, total_count: 16 };
+        let task = RelayTask {
+            shards: vec![shard.clone()],
+            recipients: self.network.committee.members().collect(),
+        };
+        let report = LinkReport {
+            distances: vec![Distance::default(); MEMBER_COUNT],
+            broadcast_delay_ms: 0,
+            quality: LinkQuality::Good,
+        };
+        let mut messages = vec![
+            PeerMessage::Submit(bundle.batches[0].clone()),
+            PeerMessage::Remittances { index: 2, proof: proofs.last().unwrap().1 },
+            PeerMessage::Bundle(bundle.clone()),
+            PeerMessage::RelayedBundle(bundle),
+            PeerMessage::BundleNotice(
+                BundleNotice { root, digest: root, layout }.into(),
+                Some(task.into()),
+            ),
+            PeerMessage::Shard(shard),
+            PeerMessage::Certified(heads[0].certified.clone().into()),
+            PeerMessage::Announce(
+                self.network.committee.members().map(|payer| (payer, 9)).collect(),
+            ),
+            PeerMessage::CutRequest(CutRequest { indexes: indexes.clone(), scope: CutScope::Full }),
+            PeerMessage::LockQuery { nonce: 0, indexes },
+            PeerMessage::Audit(Arc::new(
+                batches.iter().map(|batch| batch.signed().clone()).collect(),
+            )),
+            PeerMessage::LinkReport { report: report.into(), nonce: Some(0) },
+        ];
+        let tags = BTreeSet::from_iter(messages.iter().map(|message| encode(message)[0]));
+        let create_zeroed =
+            |tag: u8| PeerMessage::deserialize_reader(&mut [tag].chain(io::repeat(0))).ok();
+        messages.extend((0..=u8::MAX).filter(|tag| !tags.contains(tag)).filter_map(create_zeroed));
+        messages
+    }
+
+    /// Has the flooders send `sequences` in turn for a second. Checks what that costs, and that an
+    /// honest member is served meanwhile.
+    fn assert_flood_is_bounded<'a>(
+        &self,
+        sequences: impl Iterator<Item = &'a [PeerMessage]> + Clone,
+    ) {
+        let (mut leader, flooders, honest_peer) = self.start_leader();
+        let name = sequences.clone().flatten().last().unwrap().get_traffic().name;
+        let mut cut = Cut::new(&self.network.committee);
+        let bundle = Bundle { batches: vec![self.network.pay(&mut cut, honest_peer, &[]).into()] };
+        let certificate = cut.get_head(honest_peer).unwrap().certified.certificate.clone();
+        let request = CutRequest { indexes: vec![0; MEMBER_COUNT], scope: CutScope::Full };
+        let mut sequences = sequences.cycle();
+        VALIDATED_COUNT.set(0);
+        for round in 0..REPEAT_COUNT {
+            for (&flooder, sequence) in flooders.iter().zip(&mut sequences) {
+                sequence
+                    .iter()
+                    .for_each(|message| leader.handle_peer_message(flooder, message.clone()));
+            }
+            if round == REPEAT_COUNT / 2 {
+                leader.handle_peer_message(honest_peer, PeerMessage::Bundle(bundle.clone().into()));
+                leader.handle_peer_message(honest_peer, PeerMessage::CutRequest(request.clone()));
+            }
+            run_steps(&mut leader, 1_000 / REPEAT_COUNT);
+        }
+        assert!(leader.context.state().get_lock(honest_peer).is_some(), "{name}");
+        leader
+            .handle_peer_message(honest_peer, PeerMessage::Certificate { certificate, time_ms: 0 });
+        assert_eq!(leader.context.state().cut().get_index(honest_peer), 1, "{name}");
+
+        let (mut sent_bytes, mut is_answered) = (0, false);
+        for effect in leader.drain_effects() {
+            if let Effect::SendPeer { to, message } = effect {
+                sent_bytes += get_encoded_size(&message);
+                is_answered |= to == honest_peer && matches!(message, PeerMessage::CutReply(_));
+            }
+        }
+        let (pairing_count, validated_count) =
+            (leader.context.verifier.pairing_count(), VALIDATED_COUNT.get());
+        println!(
+            "{name}: {pairing_count} pairings, {validated_count} validations, {sent_bytes} bytes sent"
+        );
+        let reserved_us = VERIFICATION_LIMITS.reserved_burst
+            + VERIFICATION_LIMITS.reserved_per_second / MEMBER_COUNT as u64
+            + PAIRING_COST_US;
+        let max_cost_us =
+            2 * VERIFICATION_LIMITS.spare_per_second + FLOODER_COUNT as u64 * reserved_us;
+        assert!(pairing_count * PAIRING_COST_US <= max_cost_us, "{name}");
+        assert!(is_answered && validated_count <= 2_500 && sent_bytes <= 64 << 20, "{name}");
+    }
+}
+
+/// Runs the roles that do work for peers, once per 5 ms.
+fn run_steps(leader: &mut Leader, duration_ms: u64) {
+    let (state, mut history) = (leader.context.state().clone(), MemoryHistory::default());
+    for _ in 0..duration_ms / 5 {
+        leader.context.now.monotonic_ms += 5;
+        leader
+            .run_jobs(&mut Committed { state: &state, applied_index: 0, history: &mut history })
+            .unwrap();
+        let context = &mut leader.context;
+        leader.aggregator.advance(context, &leader.ranking, &leader.relay);
+        leader.relay.advance(context, &leader.ranking);
+        leader.endorser.advance(context, &leader.ranking);
+        leader.feed.advance(context, &mut leader.backfill);
+        leader.catch_up.advance(context);
+    }
+}
+
+#[test]
+fn flood_of_any_type_costs_bounded_work_and_displaces_no_honest_member() {
+    let fixture = Fixture::new();
+    for message in fixture.create_messages() {
+        fixture.assert_flood_is_bounded([message].chunks(1));
+    }
+    fixture.assert_flood_is_bounded(fixture.create_unusable_certificates().chunks(2));
+}
+
+#[test]
+fn message_above_the_size_of_its_type_bans_its_sender() {
+    let fixture = Fixture::new();
+    let (mut leader, flooders, _) = fixture.start_leader();
+    let mut certified = fixture.applied[0].1.certified.clone();
+    certified.proof.siblings = vec![Digest::default(); 1_000];
+    leader.handle_peer_message(flooders[0], PeerMessage::Certified(certified.into()));
+    assert_eq!(Vec::from_iter(leader.iter_banned_members()), [flooders[0]]);
+}
