@@ -1,6 +1,6 @@
 //! Turns a TCP connection into an authenticated [`Connection`], from either end.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -14,7 +14,7 @@ use kupari_types::ledger::ReplicaId;
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::NodeId;
 use super::admission::Admission;
@@ -27,6 +27,8 @@ use super::tls::{Socket, Stream, Tls};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time limit for the answer to a hello, which a hung node or a proxy may never give.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a dial takes precedence over one in the other direction. An older one may never finish.
+const DIAL_PRECEDENCE: Duration = Duration::from_secs(1);
 /// The time limit from name resolution or `accept` to an authenticated connection.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -57,8 +59,8 @@ pub(super) struct Policy {
     /// The siblings that have refused a TCP connection since the owner last asked.
     pub stopped_siblings: BTreeSet<ReplicaId>,
     pub deny_list: DenyList,
-    /// The nodes to which a handshake is in progress.
-    dialed_nodes: HashSet<NodeId>,
+    /// The nodes to which a handshake is in progress, and since when.
+    dialed_nodes: HashMap<NodeId, Instant>,
     admission: Admission,
 }
 
@@ -127,7 +129,7 @@ impl Handshaker {
     ) -> Result<Connection, HandshakeError> {
         let handshake = async {
             let mut tcp_stream = connect_tcp(address).await?;
-            self.lock_policy().dialed_nodes.insert(remote);
+            self.lock_policy().dialed_nodes.insert(remote, Instant::now());
             let _guard = DialGuard(self, remote);
             let hello = Hello {
                 network_id: *self.committee.network_id(),
@@ -206,6 +208,8 @@ impl Handshaker {
         let is_sibling = remote.member == self.local.member;
         let has_conflict =
             self.lock_policy().identities.find_conflict(remote, hello.process.id).is_some();
+        let dialed_at = self.lock_policy().dialed_nodes.get(&remote).copied();
+        let is_dialing = dialed_at.is_some_and(|time| time.elapsed() < DIAL_PRECEDENCE);
         let replica_limit = if is_sibling { self.replica_count } else { MAX_REPLICA_COUNT as u8 };
         if hello.network_id != *self.committee.network_id() {
             Err(Refusal::Network)
@@ -217,9 +221,7 @@ impl Handshaker {
             Err(Refusal::WrongNode)
         } else if is_sibling && hello.replica_count != self.replica_count {
             Err(Refusal::ReplicaCount)
-        } else if self.local < remote
-            && (is_sibling && !has_conflict || self.lock_policy().dialed_nodes.contains(&remote))
-        {
+        } else if self.local < remote && (is_sibling && !has_conflict || is_dialing) {
             // When two nodes dial each other at once, one TLS handshake is enough.
             Err(Refusal::AlreadyDialing)
         } else {

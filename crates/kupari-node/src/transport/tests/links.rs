@@ -114,6 +114,19 @@ async fn connection_that_a_proxy_stops_serving_is_dialed_again() {
 }
 
 #[tokio::test]
+async fn dials_that_are_never_answered_do_not_keep_the_dialed_member_out() {
+    let fixture = Fixture::new(2);
+    let (firewall, mut routes) = (bind_loopback(), fixture.get_routes());
+    routes.addresses[1][0] = firewall.local_addr().unwrap().into();
+    let mut node = fixture.start_follower(0, 0);
+    node.set_routes(routes);
+    node.set_leading(true);
+    let _unanswered = firewall.accept().await.unwrap();
+    let _hidden = fixture.start_leader(1, 0);
+    node.expect_link(create_peer(1), true).await;
+}
+
+#[tokio::test]
 async fn newest_leader_takes_the_traffic_until_it_steps_down() {
     let fixture = Fixture::new(2);
     let (mut sender, mut old_leader) = connect_leaders(&fixture).await;
