@@ -8,7 +8,7 @@ use kupari_protocol::api::{Request, RequestError, Response};
 use kupari_types::ledger::ReplicaId;
 use kupari_types::{Committee, MemberId};
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::metrics::CoreMetrics;
 use crate::reports::Reports;
@@ -48,6 +48,7 @@ pub struct NodeHandle {
     member: MemberId,
     replica: ReplicaId,
     calls: mpsc::Sender<Call>,
+    abandonment: Arc<Notify>,
     status: watch::Receiver<LocalStatus>,
     reports: watch::Receiver<Option<Arc<Reports>>>,
     pub(crate) metrics: CoreMetrics,
@@ -57,11 +58,28 @@ pub struct NodeHandle {
 pub struct HandleBackend {
     /// The calls, in order of arrival.
     pub calls: mpsc::Receiver<Call>,
+    /// Notified when a caller has stopped waiting, which closes its [`Call::responder`].
+    pub abandonment: Arc<Notify>,
     /// Publishes the value of [`NodeHandle::get_local_status`].
     pub status: watch::Sender<LocalStatus>,
     /// Publishes the value of [`NodeHandle::get_reports`].
     pub reports: watch::Sender<Option<Arc<Reports>>>,
     pub(crate) metrics: CoreMetrics,
+}
+
+/// Reports an abandoned call if it is dropped unanswered.
+struct PendingResponse<'a> {
+    response: oneshot::Receiver<Result<Response, RequestError>>,
+    abandonment: &'a Notify,
+}
+
+impl Drop for PendingResponse<'_> {
+    fn drop(&mut self) {
+        if !self.response.is_terminated() {
+            self.response.close();
+            self.abandonment.notify_one();
+        }
+    }
 }
 
 impl NodeHandle {
@@ -75,13 +93,15 @@ impl NodeHandle {
         let (status_sender, status) = watch::channel(LocalStatus::default());
         let (report_sender, reports) = watch::channel(None);
         let metrics = CoreMetrics::new();
+        let abandonment = Arc::new(Notify::new());
         let backend = HandleBackend {
+            abandonment: abandonment.clone(),
             calls: call_receiver,
             status: status_sender,
             reports: report_sender,
             metrics: metrics.clone(),
         };
-        (Self { committee, member, replica, calls, status, reports, metrics }, backend)
+        (Self { committee, member, replica, calls, abandonment, status, reports, metrics }, backend)
     }
 
     /// Executes `request`, or fails with [`RequestError::Overloaded`] if the queue is full.
@@ -90,7 +110,8 @@ impl NodeHandle {
         if let Err(TrySendError::Full(_)) = self.calls.try_send(Call { request, responder }) {
             return Err(RequestError::Overloaded);
         }
-        response.await.unwrap_or_else(|_| {
+        let mut pending = PendingResponse { response, abandonment: &self.abandonment };
+        (&mut pending.response).await.unwrap_or_else(|_| {
             let fault = self.status.borrow().fault.clone();
             Err(fault.map_or_else(create_stopping_error, |fault| {
                 RequestError::NotReady(format!("this node to recover from a fault: {fault}"))

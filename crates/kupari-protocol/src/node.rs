@@ -216,6 +216,10 @@ impl<H: HistoryStore> Node<H> {
                 self.witness.handle_sibling_link();
             }
             Input::Request { id, request } => self.handle_request(Origin::Local(id), request)?,
+            Input::RequestsAbandoned(ids) => match &mut self.leader {
+                Some(leader) => leader.abandon_polls(ids.into_iter().map(Origin::Local)),
+                None => self.effects.extend(self.forwarder.abandon_requests(ids)),
+            },
             Input::LedgerUpdate(update) => self.handle_ledger_update(update),
             Input::LedgerHeight(answer) => {
                 self.leader.iter_mut().for_each(|leader| leader.handle_ledger_height(&answer));
@@ -367,6 +371,13 @@ impl<H: HistoryStore> Node<H> {
             }
             SiblingMessage::Request { token, request } => {
                 self.handle_request(Origin::Sibling(from, token), request)?;
+            }
+            SiblingMessage::RequestsAbandoned(tokens) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.abandon_polls(
+                        tokens.into_iter().map(|token| Origin::Sibling(from, token)),
+                    );
+                }
             }
             SiblingMessage::Response { token, result } => {
                 self.effects.extend(self.forwarder.handle_response(token, result));

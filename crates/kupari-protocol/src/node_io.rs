@@ -47,6 +47,8 @@ pub enum Input {
     WitnessTableStored,
     /// The verified answer to an [`Effect::FetchSettlements`].
     Settlements(SettlementList),
+    /// The clients of these calls have disconnected, so long polls among them can end at once.
+    RequestsAbandoned(Vec<RequestId>),
 }
 
 /// Something that the node asks its surroundings to do. Any message may be lost.
@@ -99,17 +101,19 @@ pub enum SiblingMessage {
     HistoryDiverged { nonce: u64 },
     /// The other members' registers.
     Witness(Box<WitnessMessage>),
+    /// Passes on an [`Input::RequestsAbandoned`].
+    RequestsAbandoned(Vec<ForwardToken>),
 }
 
 /// Identifies a forwarded request, even across restarts of the node that forwarded it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ForwardToken {
     pub(crate) boot_id: u64,
     pub(crate) id: RequestId,
 }
 
 /// Where the answer to a request goes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Origin {
     Local(RequestId),
     Sibling(ReplicaId, ForwardToken),

@@ -164,6 +164,9 @@ pub struct MemberStatus {
     pub endorsing: bool,
     /// The number of connected members, including this one.
     pub connected_member_count: u16,
+    /// The names of the other members: those that are down, hung or unreachable.
+    #[serde(default)]
+    pub absent_members: Vec<String>,
     /// What the member has measured about its links to the other members.
     #[serde(default)]
     pub link_quality: LinkQuality,

@@ -22,7 +22,6 @@ use super::error::ApiError;
 use super::extract::{Query, WaitMs, check_limit};
 use super::views::{convert_event, format_cursor, parse_cursor};
 use super::{Api, ApiState};
-use crate::handle::create_stopping_error;
 
 /// The event requests that one node may have open in the core. It is far below the core's own
 /// limit on calls, so readers leave room for payments.
@@ -81,22 +80,14 @@ fn parse_start(field: &str, text: &str) -> Result<EventStart, ApiError> {
 }
 
 async fn fetch_page(
-    api: &Arc<Api>,
-    reservation: &Reservation,
+    api: &Api,
     after: EventStart,
     limit: u32,
     wait_ms: u32,
 ) -> Result<Page, ApiError> {
-    let permit =
-        api.event_calls.clone().try_acquire_owned().map_err(|_| RequestError::Overloaded)?;
-    let (api, resources) = (api.clone(), (permit, reservation.clone()));
-    // A client that disconnects drops its handler, but the core keeps the call until `wait_ms`.
-    // The task keeps the call counted for as long.
-    let call = tokio::spawn(async move {
-        let _resources = resources;
-        api.call(Request::GetEvents { after, limit, wait_ms }).await
-    });
-    match call.await.map_err(|_| create_stopping_error())?? {
+    // A client that disconnects drops its handler, and the core then ends the call too.
+    let _permit = api.event_calls.try_acquire().map_err(|_| RequestError::Overloaded)?;
+    match api.call(Request::GetEvents { after, limit, wait_ms }).await? {
         Response::Events { events, next_cursor } => Ok(Page { events, next_cursor }),
         _ => Err(ApiError::unexpected_response()),
     }
@@ -117,7 +108,7 @@ pub(super) async fn get_events(
     let limit = check_limit(parameters.limit, MAX_EVENT_LIMIT)?;
     let after = parse_start("after", &parameters.after)?;
     let reservation = api.read_budget.reserve(limit as usize * EVENT_BYTES)?;
-    let page = fetch_page(&api, &reservation, after, limit, parameters.wait.0).await?;
+    let page = fetch_page(&api, after, limit, parameters.wait.0).await?;
     Ok(reservation.into_json_response(&EventPage {
         data: page.events.into_iter().map(|event| convert_event(&api.node, event)).collect(),
         next_cursor: format_cursor(page.next_cursor),
@@ -171,8 +162,8 @@ async fn open_stream(
     };
     let reservation = api.read_budget.reserve(STREAM_PAGE_LIMIT as usize * EVENT_BYTES)?;
     // The first page precedes the response's headers, so a bad cursor gets an error status.
-    let first_page = fetch_page(&api, &reservation, after, STREAM_PAGE_LIMIT, 0).await?;
-    let mut subscription = Subscription { api, caller, cursor: None, reservation };
+    let first_page = fetch_page(&api, after, STREAM_PAGE_LIMIT, 0).await?;
+    let mut subscription = Subscription { api, caller, cursor: None, _reservation: reservation };
     let first_frames = subscription.create_frames(first_page);
     // The stream is pulled, so a client that reads nothing holds one page and causes no work.
     let later_frames = stream::unfold(subscription, Subscription::fetch_frames);
@@ -184,15 +175,13 @@ struct Subscription {
     caller: Caller,
     /// Where the next page starts, or `None` if the stream has ended.
     cursor: Option<Cursor>,
-    reservation: Reservation,
+    _reservation: Reservation,
 }
 
 impl Subscription {
     async fn fetch_frames(mut self) -> Option<(Vec<sse::Event>, Self)> {
         let after = EventStart::Cursor(self.cursor.take()?);
-        let page =
-            fetch_page(&self.api, &self.reservation, after, STREAM_PAGE_LIMIT, STREAM_WAIT_MS)
-                .await;
+        let page = fetch_page(&self.api, after, STREAM_PAGE_LIMIT, STREAM_WAIT_MS).await;
         let frames = match self.caller.reauthenticate(&self.api.tokens).and(page) {
             Ok(page) => self.create_frames(page),
             Err(ApiError(problem)) => vec![create_frame("error", &problem)],

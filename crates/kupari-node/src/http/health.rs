@@ -203,6 +203,11 @@ fn convert_member_status(node: &NodeHandle, status: &core::MemberStatus) -> Memb
         accepting: status.is_accepting,
         endorsing: status.is_endorsing,
         connected_member_count: status.connected_member_count,
+        absent_members: status
+            .absent_members
+            .iter()
+            .map(|&member| get_name(node, member))
+            .collect(),
         link_quality: match status.link_quality {
             message::LinkQuality::Good => LinkQuality::Good,
             message::LinkQuality::Distant => LinkQuality::Distant,

@@ -91,6 +91,11 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
         .filter_map(|(name, description, value)| Some((name, description, value? as i64)));
     let gauges = [
         ("conflicts_seen", "Members known to have signed a conflict", node.conflict_count.into()),
+        (
+            "absent_siblings",
+            "The member's other nodes that are not connected",
+            node.siblings.iter().filter(|sibling| !sibling.connected).count() as i64,
+        ),
         ("leading", "1 if this node leads the member", node.leading.into()),
         ("single_node", "1 if new writes are on one disk only", node.single_node.into()),
         ("in_sync_nodes", "The member's nodes that are in sync", node.in_sync_count as i64),
@@ -105,7 +110,7 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
     gauges.into_iter().chain(next_settlement).chain(challenge_deadline).chain(optional_gauges)
 }
 
-fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 11] {
+fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 12] {
     let quorum_margin = i64::from(member.connected_member_count) - quorum_size as i64;
     let pending_seconds = member
         .oldest_pending_at
@@ -113,6 +118,7 @@ fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 11] 
     [
         ("endorsing", "1 if the member endorses payments", member.endorsing.into()),
         ("quorum_margin", "Connected members minus the quorum size", quorum_margin),
+        ("absent_members", "Members that are not connected", member.absent_members.len() as i64),
         (
             "link_quality",
             "0 good, 1 distant, 2 low bandwidth, 3 overloaded",

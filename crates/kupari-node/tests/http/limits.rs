@@ -185,19 +185,16 @@ async fn large_receipt_needs_room_in_the_read_budget() {
 }
 
 #[tokio::test]
-async fn long_poll_counts_toward_the_limit_after_its_client_disconnects() {
+async fn long_poll_of_a_closed_connection_frees_its_share_and_is_reported_to_the_core() {
+    const READ_REQUEST: &str = "GET /v1/events?limit=10000&wait=60s";
     let mut server = Server::start().await;
-    let mut abandoned_calls = Vec::new();
-    let problem = loop {
-        assert!(abandoned_calls.len() <= 2_048, "abandoned long polls are not limited");
-        match start_read(&mut server, "GET /v1/events?wait=60s").await {
-            Ok((_stream, call)) => abandoned_calls.push(call),
-            Err(problem) => break problem,
-        }
-    };
-    assert_eq!(problem.code, ErrorCode::Overloaded);
-    abandoned_calls.clear();
-    assert!(start_read(&mut server, "GET /v1/events").await.is_ok());
+    let mut reads = start_reads(&mut server, READ_REQUEST).await;
+    let (stream, call) = reads.pop().unwrap();
+    drop(stream);
+    let abandonment = server.backend.abandonment.notified();
+    tokio::time::timeout(Duration::from_secs(30), abandonment).await.unwrap();
+    assert!(call.responder.is_closed());
+    assert_eq!(start_reads(&mut server, READ_REQUEST).await.len(), 1);
 }
 
 #[tokio::test]

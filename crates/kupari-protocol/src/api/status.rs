@@ -21,6 +21,8 @@ pub struct MemberStatus {
     pub abstained_payer_count: u16,
     /// The number of connected members, including this one.
     pub connected_member_count: u16,
+    /// The members that are not connected.
+    pub absent_members: Vec<MemberId>,
     /// What the member has measured about its links.
     pub link_quality: LinkQuality,
     /// The member to which the next batch goes.

@@ -12,7 +12,7 @@ mod queue_changes;
 mod submit;
 mod views;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 
 use anchoring::HeldAnswers;
@@ -308,6 +308,19 @@ impl Clients {
             }
         }
         Ok(())
+    }
+
+    /// Fails the long polls of `origins`, whose clients have disconnected.
+    pub fn abandon_polls(&mut self, context: &mut Context, origins: &HashSet<Origin>) {
+        let is_abandoned = |call: &mut Call| {
+            matches!(call.work, Work::Events { .. }) && origins.contains(&call.origin)
+        };
+        for call in self.waiting.extract_if(.., is_abandoned) {
+            context.respond(
+                call.origin,
+                Err(RequestError::NotReady("the client to reconnect".to_owned())),
+            );
+        }
     }
 
     /// Fails every open call, because this node no longer leads.

@@ -36,6 +36,7 @@ pub(super) fn get_member_status(
         is_endorsing: context.get_endorsement_blocker().is_none(),
         abstained_payer_count: state.iter_abstained_payers().count() as u16,
         connected_member_count: context.peers.connected_count() as u16,
+        absent_members: members().filter(|&member| !context.peers.is_connected(member)).collect(),
         link_quality: match context.cadence.is_overloaded() {
             true => LinkQuality::Overloaded,
             false => context.topology.get_quality(context.member),

@@ -53,6 +53,15 @@ impl Forwarder {
         Effect::SendSibling { to: leader, message: SiblingMessage::Request { token, request } }
     }
 
+    /// Tells the leader that nobody waits for the answers to `ids`. It still answers each.
+    pub fn abandon_requests(&self, ids: Vec<RequestId>) -> Option<Effect> {
+        let tokens = ids.into_iter().map(|id| ForwardToken { boot_id: self.boot_id, id }).collect();
+        Some(Effect::SendSibling {
+            to: self.leader?,
+            message: SiblingMessage::RequestsAbandoned(tokens),
+        })
+    }
+
     pub fn handle_response(
         &mut self,
         token: ForwardToken,

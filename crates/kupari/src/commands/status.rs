@@ -84,6 +84,9 @@ fn print_status(status: &Status, nodes: &[NodeReport]) {
             "quorum    {} of {} members connected, {} required",
             member.connected_member_count, status.member_count, status.quorum_size
         );
+        if !member.absent_members.is_empty() {
+            println!("absent    {}", member.absent_members.join(", "));
+        }
         let describe_oldest = |time: Option<Timestamp>| {
             time.map(|time| format!(" (oldest from {time:.0})")).unwrap_or_default()
         };

@@ -156,3 +156,34 @@ async fn large_page_is_compressed_only_for_a_client_that_accepts_zstd() {
     }
     assert!(pages[0] == pages[1] && pages[0]["data"].as_array().unwrap().len() == 200);
 }
+
+/// A follower forwards at most 20,000 calls at once, so the leader must end the abandoned ones.
+#[tokio::test]
+async fn abandoned_long_polls_do_not_accumulate_in_the_leader() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let cluster = Cluster::start(4).await;
+    let follower = cluster.list_siblings(cluster.wait_until_in_sync(0).await)[0];
+    let address = cluster.get_url(follower).trim_start_matches("http://");
+    let request = format!(
+        "GET /v1/events?wait=60s HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {}\r\n\r\n",
+        cluster.get_token(0)
+    );
+    let client = cluster.create_node_client(follower);
+    for _ in 0..220 {
+        let mut streams = Vec::new();
+        for _ in 0..100 {
+            let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+            stream.set_zero_linger().unwrap();
+            stream.write_all(request.as_bytes()).await.unwrap();
+            streams.push(stream);
+        }
+        // A new connection is served after the earlier ones.
+        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        stream.write_all(request.replace("60s", "0s").as_bytes()).await.unwrap();
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 200");
+    }
+    client.check_ready().await.unwrap();
+}

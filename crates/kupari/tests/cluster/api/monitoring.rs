@@ -146,3 +146,25 @@ async fn metrics_count_the_messages_and_bytes_of_each_type() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn paused_nodes_are_not_connected_and_status_names_the_absent_members() {
+    let cluster = Cluster::start(4).await;
+    let leader = cluster.wait_until_in_sync(0).await;
+    let mut paused_nodes = [cluster.list_member_nodes(2), cluster.list_member_nodes(3)].concat();
+    paused_nodes.push(cluster.list_siblings(leader)[0]);
+    let wait_for_absent_counts = async |expected: [i64; 2]| {
+        wait_until(&format!("{expected:?} members and siblings are absent"), async || {
+            let member_count = read_metric(&cluster, leader, "absent_members").await?;
+            let sibling_count = read_metric(&cluster, leader, "absent_siblings").await?;
+            ([member_count, sibling_count] == expected).then_some(())
+        })
+        .await;
+    };
+    cluster.pause(&paused_nodes).unwrap();
+    wait_for_absent_counts([2, 1]).await;
+    let output = String::from_utf8(cluster.run_as_member(0, "status").await.stdout).unwrap();
+    assert!(output.contains("2 of 4 members") && output.contains("member-2, member-3"), "{output}");
+    cluster.resume(&paused_nodes).unwrap();
+    wait_for_absent_counts([0, 0]).await;
+}
