@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures_util::future::try_join;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rustix::process::Signal;
@@ -45,6 +46,12 @@ pub enum FaultKind {
     CutUplink,
     /// Cut some members off from the others, which may leave no quorum.
     SplitMembers,
+    /// Kill a node and later its sibling, and restart them in the same order.
+    KillNodesInTurn,
+    /// Kill and restart a node while its sibling is cut off.
+    KillNodeWithoutSibling,
+    /// Kill and restart a node while the ledger is down.
+    KillNodeWithoutLedger,
     /// Erase a node's data.
     WipeNode,
     /// Restore a node from an older backup.
@@ -161,6 +168,32 @@ async fn interrupt_nodes(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
             sleep(duration).await;
             check_exits(caller)?;
             caller.run_command(&[&"devnet", &"up", &"--directory", &devnet.directory()]).await
+        }
+        FaultKind::KillNodesInTurn
+        | FaultKind::KillNodeWithoutSibling
+        | FaultKind::KillNodeWithoutLedger => {
+            let replica = (node.replica + 1) % devnet.list_member_nodes(node.member).len() as u8;
+            let (first_kind, second_duration, second_node) = match kind {
+                FaultKind::KillNodesInTurn => {
+                    (FaultKind::KillNode, duration, NodeId { replica, ..node })
+                }
+                FaultKind::KillNodeWithoutSibling => {
+                    (FaultKind::IsolateNode, duration / 4, NodeId { replica, ..node })
+                }
+                _ => (FaultKind::KillLedger, duration / 4, node),
+            };
+            let first = Fault { kind: first_kind, duration: duration * 3 / 2, ..*fault };
+            let second = Fault {
+                kind: FaultKind::KillNode,
+                node: second_node,
+                duration: second_duration,
+                side_size,
+            };
+            let inject_second = async {
+                sleep(duration).await;
+                interrupt_nodes(caller, &second).await
+            };
+            Box::pin(try_join(inject_second, interrupt_nodes(caller, &first))).await.map(drop)
         }
         FaultKind::PauseNode => {
             devnet.pause(&nodes)?;
