@@ -10,14 +10,14 @@ mod settlements;
 mod storage;
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::Router;
+use kupari_pool::bind_listener;
 use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
 pub use self::config::Config;
@@ -26,8 +26,6 @@ pub use self::restore::{RestoreOptions, RestoreSummary, restore_directory};
 use self::rollback::RollbackDetector;
 use self::storage::Storage;
 
-/// Every node may connect at the same instant.
-const LISTEN_BACKLOG: u32 = 4_096;
 /// Several for each node of the largest network.
 const MAX_CONNECTIONS: u64 = 16_384;
 /// The descriptors that connections never get: for the producer, and for requests that read files.
@@ -91,11 +89,4 @@ impl Endpoint {
     async fn serve(self, router: Router) -> Infallible {
         http::accept_connections(self.listener, self.tls, router, self.max_connections).await
     }
-}
-
-fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
 }

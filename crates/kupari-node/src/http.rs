@@ -137,13 +137,12 @@ pub async fn serve(
     node: NodeHandle,
     environment: Environment,
 ) -> anyhow::Result<()> {
-    let listener = bind_listener("api.listen_address", config.listen_address).await?;
+    let listener = bind_configured_address("api.listen_address", config.listen_address)?;
     serve_listener(listener, config, node, environment).await
 }
 
-async fn bind_listener(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
-    TcpListener::bind(address)
-        .await
+fn bind_configured_address(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    kupari_pool::bind_listener(address)
         .with_context(|| format!("cannot listen on {setting} {address}"))
 }
 
@@ -194,7 +193,7 @@ pub async fn serve_listener(
         create_router(),
     )];
     if let Some(address) = config.monitoring_listen_address {
-        let listener = bind_listener("api.monitoring_listen_address", address).await?;
+        let listener = bind_configured_address("api.monitoring_listen_address", address)?;
         let router = create_monitoring_router();
         servers.push(serve_router(listener, None, 0, router));
     }

@@ -46,6 +46,7 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use kupari_files::{Address, Routes};
+pub use kupari_pool::bind_listener;
 use kupari_protocol::scheduler::{
     Class, PingTiming, RoundTrip, SendCountersByType, TICK_MS, Traffic,
 };
@@ -58,7 +59,6 @@ use tokio::time::{Interval, MissedTickBehavior, interval};
 use tracing::{error, warn};
 
 use self::budget::PeerBudget;
-pub use self::connector::bind_listener;
 use self::connector::{Connector, Task};
 use self::endpoint::EndpointState;
 use self::forwarding::{Forwarding, is_envelope};

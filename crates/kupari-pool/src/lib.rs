@@ -5,12 +5,16 @@
 //! that cannot be told apart are one owner: an honest one finishes quickly, and is evicted only if
 //! newer ones fill the pool meanwhile.
 
+mod listener;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+
+pub use self::listener::bind_listener;
 
 /// The time constant of an owner's moving average.
 const AVERAGING_TIME: Duration = Duration::from_secs(60);

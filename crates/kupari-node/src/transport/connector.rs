@@ -2,12 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kupari_files::Address;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -18,8 +17,6 @@ use super::handshake::{Connection, Handshaker};
 use super::hello::{HandshakeError, Refusal};
 use crate::backoff::Backoff;
 
-/// Room for a simultaneous dial by every member of the largest committee.
-const LISTEN_BACKLOG: u32 = 2_048;
 /// The number of inbound handshakes in progress, beyond one per member.
 const SPARE_HANDSHAKE_COUNT: usize = 64;
 /// The pause after a failed `accept`, such as at the open-file limit.
@@ -27,14 +24,6 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A task that is cancelled when its handle is dropped.
 pub(super) type Task = AbortOnDropHandle<()>;
-
-/// Listens at `address` for connections from other nodes.
-pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
 
 /// Starts tasks that deliver authenticated connections to the transport.
 #[derive(Clone)]
