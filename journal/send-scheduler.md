@@ -25,7 +25,7 @@ Three other faults had the same root, that the transport knew nothing about a li
 | **Delay-based credit per link, and one rate of first flights per node** | Chosen. Only the last was built; the others were rejected on paper. |
 
 A peer can fake a long path by delaying its first acknowledgements, and so hide the queue that its repair causes. The median
-queueing delay over all links is therefore a second signal. With 9 of 30 peers doing this, bundles waited at most 175 ms in the model below.
+queueing delay over randomly sampled links is therefore a second signal. With 9 of 30 peers doing this, bundles waited at most 175 ms in the model below.
 
 ## Measurements
 
@@ -46,9 +46,14 @@ bundle took 102, 114 and 137 ms, of which 20 ms is its own transmission, and rep
 
 ## Pings
 
-[transport.md](transport.md) rejected heartbeats, at two cores for 300 members on one machine. Three things make them affordable. A link is
-pinged only when it is silent, so usually by one end. The interval grows with the committee, to 3 s at 300 members. And the same
-frames acknowledge repair and measure distance. Silence is counted in ticks of the node's own thread, so a node that was paused does not close
+[transport.md](transport.md) rejected heartbeats, at two cores for 300 members on one machine. The first version pinged every silent link
+after 3 s, at an estimated 0.7 cores. That estimate was wrong. It left out that jitter on a busy machine asks for further samples, and that
+each ping wakes two processes. Together with that day's other changes, 300 members on one machine took a third more CPU time per bundle, and their
+p50 rose from 335 to 520 ms.
+
+A leader now samples ten links per second, and sweeps all of them when three pings are overdue or five round trips have changed. In the unit
+tests' model it sends 13 pings per second instead of 100 or more. A third of the links are still found dead within 8 s, or
+longer within 10 s. The price is that one idle link can be dead for 34 s unnoticed. Silence is counted in ticks of the node's own thread, so a node that was paused does not close
 all its links when it resumes.
 
 Behind a proxy that discards its old connections, a member of a four-member network paid again after 5.4 s (peer links) and 3.4 s (sibling
@@ -66,3 +71,5 @@ sent three times in vain. There is no forward secrecy, which would need a round 
   arrive anyway, so withholding their details only hurt the payee.
 - Delivering the details was not enough. A payee without a link to the payer may have none to the aggregator either, and learned of the
   certificate only by gossip. It now polls its peers after such details arrive.
+- When two nodes dial each other, the lower one refuses the other's dial while its own is in progress. Behind a firewall that accepts and never answers, its own
+  was always in progress, so the higher member never got in. The test of forwarding had hidden the two lowest members, and missed this.

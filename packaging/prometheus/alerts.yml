@@ -71,6 +71,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The connected members exceed the quorum by {{ $value }}.
+      - alert: KupariMembersAbsent
+        # More than half of the members that the quorum can do without are missing.
+        expr: max by (job) (kupari_absent_members) > max by (job) (kupari_quorum_margin)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} members are not connected."
+      - alert: KupariSiblingAbsent
+        expr: kupari_absent_siblings > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} has no link to another node of its member.
       - alert: KupariPaymentsStalled
         # The age alone includes time in the queue. changes() alone is 0 with one sample per minute.
         expr: >-
