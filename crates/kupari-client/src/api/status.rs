@@ -193,6 +193,8 @@ pub struct MemberStatus {
     pub unrecovered: Vec<MissingRange>,
     /// Whether every payment waits on `confirmation`, because `unrecovered` is not reconciled.
     pub holding_payments: bool,
+    /// Whether a payment is due, but not funded.
+    pub waiting_for_funds: bool,
     /// How far the leading node's clock is ahead of the network's, or 0 if they are within 10 s.
     pub clock_error_ms: i64,
 }

@@ -222,6 +222,7 @@ fn convert_member_status(node: &NodeHandle, status: &core::MemberStatus) -> Memb
         oldest_pending_at: status.oldest_pending_ms.map(to_timestamp),
         abstained_payer_count: status.abstained_payer_count,
         incomplete_feed_count: status.incomplete_feed_count,
+        waiting_for_funds: status.is_waiting_for_funds,
         holding_payments: status.has_forgotten_ids,
         clock_error_ms: status.clock_error_ms,
         unrecovered: unrecovered

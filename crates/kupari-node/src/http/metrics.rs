@@ -110,7 +110,7 @@ fn list_node_gauges(node: &NodeStatus) -> impl Iterator<Item = Gauge> {
     gauges.into_iter().chain(next_settlement).chain(challenge_deadline).chain(optional_gauges)
 }
 
-fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 12] {
+fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 13] {
     let quorum_margin = i64::from(member.connected_member_count) - quorum_size as i64;
     let pending_seconds = member
         .oldest_pending_at
@@ -125,6 +125,7 @@ fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 12] 
             member.link_quality as i64,
         ),
         ("queued_payments", "Accepted and not signed yet", member.queued_count.into()),
+        ("waiting_for_funds", "1 if a due payment lacks funds", member.waiting_for_funds.into()),
         ("pending_payments", "Signed and not saved yet", member.pending_count.into()),
         ("oldest_pending_seconds", "Age of the oldest pending payment", pending_seconds),
         ("next_sequence", "One past the last saved payment", member.next_sequence as i64),

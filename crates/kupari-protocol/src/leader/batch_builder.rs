@@ -84,6 +84,12 @@ impl BatchBuilder {
         *self = Self::default();
     }
 
+    /// Returns whether a payment is due, and was passed over for lack of funds.
+    pub fn has_unfunded_payment(&self, outbox: &Outbox) -> bool {
+        let mut candidates = self.unfunded.iter().rev();
+        candidates.any(|candidate| outbox.queue().contains_key(&candidate.queue_index))
+    }
+
     /// Records a batch of the payments that are due and funded, by priority and then oldest first.
     /// Returns whether there were any.
     ///

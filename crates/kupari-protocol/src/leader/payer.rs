@@ -68,7 +68,7 @@ enum Phase {
 pub(super) struct Payer {
     phase: Phase,
     session: Session,
-    batch_builder: BatchBuilder,
+    pub batch_builder: BatchBuilder,
     /// Whether a certificate arrived in this step, so that a new batch would share its sync.
     is_cycle_start: bool,
 }

@@ -49,6 +49,7 @@ pub(super) fn get_member_status(
         oldest_pending_ms: pending_payments.map(|(_, it)| it.accepted_at_ms).min(),
         incomplete_feed_count: incomplete_feeds.count() as u16,
         unrecovered: state.unrecovered().iter().copied().chain(unanswered).collect(),
+        is_waiting_for_funds: payer.batch_builder.has_unfunded_payment(state.outbox()),
         has_forgotten_ids: state.has_forgotten_ids(),
         clock_error_ms: context.now.unix_ms.wrapping_sub(context.get_timestamp_ms()).cast_signed(),
     }

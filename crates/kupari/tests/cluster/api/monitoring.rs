@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use kupari_client::NodeClient;
 use kupari_client::api::{
-    CheckName, Health, Problem, REQUEST_ID_HEADER, ReadinessCheck, UnreadyProblem,
+    CheckName, FundsPolicy, Health, NewPayment, Problem, REQUEST_ID_HEADER, ReadinessCheck,
+    Timestamp, UnreadyProblem,
 };
 use kupari_client::{TrustRoots, create_http_client};
 use kupari_devnet::{DevnetOptions, NodeId};
 
 use super::{FIRST_NODE, create_request, set_api_options};
-use crate::harness::{Cluster, create_options, expect_success, wait_until};
+use crate::harness::{Cluster, DEPOSIT, create_options, expect_success, wait_until};
 
 fn list_failed_checks(checks: &[ReadinessCheck]) -> Vec<CheckName> {
     assert_eq!(checks.len(), 5);
@@ -167,4 +168,33 @@ async fn paused_nodes_are_not_connected_and_status_names_the_absent_members() {
     assert!(output.contains("2 of 4 members") && output.contains("member-2, member-3"), "{output}");
     cluster.resume(&paused_nodes).unwrap();
     wait_for_absent_counts([0, 0]).await;
+}
+
+#[tokio::test]
+async fn metrics_count_failed_and_unfunded_payments_and_leaders() {
+    let cluster = Cluster::start(4).await;
+    let (client, leader) = (cluster.create_client(0), cluster.wait_until_in_sync(0).await);
+    let wait_for_samples = async |samples: &[&str]| {
+        wait_until(&format!("the metrics have {samples:?}"), async || {
+            let response = create_request(&cluster, leader, "GET /metrics").send().await.unwrap();
+            let text = response.text().await.unwrap();
+            samples
+                .iter()
+                .all(|sample| text.contains(&format!("\nkupari_{sample}\n")))
+                .then_some(text)
+        })
+        .await
+    };
+    let create_payment = |id| cluster.create_payment(id, 1, 2 * DEPOSIT);
+    let payments = [
+        create_payment("unfunded"),
+        NewPayment { process_after: Some(Timestamp::MAX), ..create_payment("scheduled") },
+        NewPayment { expires_at: Some(Timestamp::UNIX_EPOCH), ..create_payment("expired") },
+        NewPayment { on_insufficient_funds: FundsPolicy::Refuse, ..create_payment("refused") },
+    ];
+    client.call(|node| node.submit_payments(&payments, Duration::ZERO)).await.unwrap();
+    wait_for_samples(&["waiting_for_funds 1"]).await;
+    client.call(|node| node.cancel_payment("unfunded")).await.unwrap();
+    let samples = ["waiting_for_funds 0", "refused_payments_total 1", "expired_payments_total 1"];
+    assert!(!wait_for_samples(&samples).await.contains("leader_terms_total 0"));
 }
