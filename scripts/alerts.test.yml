@@ -61,3 +61,37 @@ tests:
         exp_alerts:
           - exp_labels: {job: kupari, instance: a, severity: critical}
             exp_annotations: {summary: Node a reports that saved payments are not being settled.}
+
+  - name: after a brief wait for funds and one failover, payments fail and leaders alternate
+    interval: 1m
+    input_series:
+      - {series: 'kupari_waiting_for_funds{job="kupari"}', values: 0 1 1 0x7 1x9}
+      - {series: 'kupari_refused_payments_total{job="kupari"}', values: 7x10 8x9}
+      - {series: 'kupari_expired_payments_total{job="kupari"}', values: 0x10 1x9}
+      - {series: 'kupari_leader_terms_total{job="kupari", instance="a"}', values: 1x10 2+1x9}
+      - {series: 'kupari_leader_terms_total{job="kupari", instance="b"}', values: 0x4 1x5 2+1x9}
+    alert_rule_test:
+      - {alertname: KupariPaymentsUnfunded, eval_time: 10m}
+      - alertname: KupariPaymentsUnfunded
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: "Payments are due, but the balance does not cover them."}
+      - {alertname: KupariPaymentsRefused, eval_time: 10m}
+      - alertname: KupariPaymentsRefused
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: "Payments were refused, and will not be paid."}
+      - {alertname: KupariPaymentsExpired, eval_time: 10m}
+      - alertname: KupariPaymentsExpired
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: "Payments expired in the queue, and will not be paid."}
+      - {alertname: KupariLeaderFlapping, eval_time: 10m}
+      - alertname: KupariLeaderFlapping
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: "The leader has changed more than 5 times in 15 minutes."}

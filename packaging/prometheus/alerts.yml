@@ -93,6 +93,27 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Signed payments are not being certified.
+      - alert: KupariPaymentsUnfunded
+        expr: max by (job) (kupari_waiting_for_funds) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Payments are due, but the balance does not cover them.
+      - alert: KupariPaymentsRefused
+        expr: max by (job) (increase(kupari_refused_payments_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Payments were refused, and will not be paid.
+      - alert: KupariPaymentsExpired
+        expr: max by (job) (increase(kupari_expired_payments_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Payments expired in the queue, and will not be paid.
+      - alert: KupariLeaderFlapping
+        expr: sum by (job) (increase(kupari_leader_terms_total[15m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: The leader has changed more than 5 times in 15 minutes.
       - alert: KupariLedgerLagging
         expr: kupari_ledger_lag_blocks > 10
         for: 1m
