@@ -191,6 +191,7 @@ impl<H: HistoryStore> Node<H> {
                 self.handle_failover_message(from, *message);
             }
             Input::PeerMessage { from, message } => {
+                self.uplink.has_traffic = true;
                 if let Some(leader) = self.leader.as_mut().filter(|_| is_peer(from)) {
                     leader.handle_peer_message(from, message);
                 }

@@ -18,6 +18,9 @@ use crate::message::FailoverMessage;
 const TICK_MS: u64 = 250;
 /// The uplink is lost once no ping has been answered for this many ticks.
 const MAX_SILENT_TICKS: u32 = 5;
+/// While other messages arrive, only the outbound direction is in doubt, and this many ticks in a row
+/// send no ping.
+const MAX_SKIPPED_TICKS: u32 = 3;
 /// While more than f members answer, a missing quorum is probably the others' failure. Their
 /// surviving nodes get this many ticks to connect.
 const MAX_MINORITY_TICKS: u32 = 10;
@@ -30,6 +33,9 @@ pub(crate) struct UplinkMonitor {
     pub connected: BTreeSet<MemberId>,
     /// The members that have answered since the latest ping to standby nodes, and before it.
     answered: [MemberSet; 2],
+    /// Whether any other message has arrived since the last tick.
+    pub has_traffic: bool,
+    skipped_tick_count: u32,
     has_pong: bool,
     silent_tick_count: u32,
     /// The ticks since the connected leaders were last a quorum.
@@ -66,9 +72,16 @@ impl UplinkMonitor {
         let leader_count = 1 + self.connected.len();
         if self.next_tick_ms.is_none_or(|tick_ms| tick_ms <= now_ms) {
             self.next_tick_ms = Some(now_ms + TICK_MS);
-            let mut pinged =
-                self.connected.iter().copied().sample(rng, 1 << self.silent_tick_count);
-            self.silent_tick_count = (self.silent_tick_count + 1).min(MAX_SILENT_TICKS);
+            let is_skipped = std::mem::take(&mut self.has_traffic)
+                && self.has_pong
+                && self.silent_tick_count == 0
+                && self.skipped_tick_count < MAX_SKIPPED_TICKS;
+            self.skipped_tick_count = if is_skipped { self.skipped_tick_count + 1 } else { 0 };
+            let mut pinged = Vec::new();
+            if !is_skipped {
+                pinged = self.connected.iter().copied().sample(rng, 1 << self.silent_tick_count);
+                self.silent_tick_count = (self.silent_tick_count + 1).min(MAX_SILENT_TICKS);
+            }
             self.grace_tick_count = self.grace_tick_count.saturating_sub(1);
             if leader_count >= committee.quorum_size() {
                 (self.leaderless_tick_count, self.answered) = Default::default();
