@@ -18,11 +18,20 @@ fn start_mixed_network(member_count: usize) -> Outcome<Simulation> {
 }
 
 impl Simulation {
-    /// Asserts that a payment of `payer` is saved within `timeout_ms`.
+    /// Asserts that a payment of `payer` is certified within `timeout_ms`. Its client tries a random
+    /// node every 50 ms.
     #[track_caller]
     fn assert_pays_within(&mut self, payer: MemberId, timeout_ms: u64) -> Outcome {
         let start_ms = self.queue.now_ms();
-        self.pay_and_wait(payer, MemberId(u16::from(payer.0 == 0)))?;
+        let outflow = self.checker.chains.cut().get_outflow(payer);
+        let index =
+            self.groups[payer.index()].client.add_payment(MemberId(u16::from(payer.0 == 0)), 1);
+        while self.checker.chains.cut().get_outflow(payer) == outflow
+            && self.queue.now_ms() - start_ms <= timeout_ms
+        {
+            self.submit_payments(payer.index(), &[index]);
+            self.run_for(50)?;
+        }
         let duration_ms = self.queue.now_ms() - start_ms;
         assert!(duration_ms <= timeout_ms, "member {payer} paid after {duration_ms} ms");
         Ok(())
@@ -34,7 +43,7 @@ fn rolling_restart_with_empty_disks_needs_no_block() -> Outcome {
     let mut simulation = start_mixed_network(4)?;
     for host in 0..simulation.hosts.len() {
         simulation.replace_disk(host, DiskImage::default());
-        simulation.assert_pays_within(simulation.hosts[host].member, 2_000)?;
+        simulation.assert_pays_within(simulation.hosts[host].member, 1_000)?;
         simulation.start_process(host)?;
         simulation.wait_for("the node to be ready", |simulation| {
             let process = simulation.hosts[host].process.as_ref().unwrap();
