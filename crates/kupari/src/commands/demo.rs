@@ -1,7 +1,5 @@
 //! `kupari demo`.
 
-use std::io::{self, Write};
-
 use anyhow::{Context, bail};
 use kupari_devnet::{Launcher, create_demo, run_demo};
 use tokio::signal::unix::{SignalKind, signal};
@@ -21,8 +19,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut directory = tempfile::TempDir::with_prefix("kupari-demo-")?;
     let launcher = Launcher { executable: std::env::current_exe()?, is_detached: false };
     let devnet = create_demo(directory.path(), launcher)?;
-    // `println!` panics on a closed pipe, which would leave the processes running.
-    let print = |line: String| drop(writeln!(io::stdout(), "{line}"));
+    let print = |line: String| println!("{line}");
     let result = tokio::select! {
         biased;
         _ = interrupt.recv() => None,
