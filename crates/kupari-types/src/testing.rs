@@ -1,102 +1,15 @@
 //! Networks with known keys and mutation fuzzing, for tests.
 
-use std::sync::Arc;
+#[cfg(feature = "test-keys")]
+mod network;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
-use crate::crypto::{SecretKeys, Signer};
+#[cfg(feature = "test-keys")]
+pub use self::network::TestNetwork;
 use crate::encoding::{decode, encode};
-use crate::{
-    Batch, Certificate, Committee, Currency, Cut, Digest, Domain, Genesis, Head, Header, MemberId,
-    MerkleTree, Parameters, PaymentList,
-};
-
-/// A committee together with every secret key. The keys are predictable.
-pub struct TestNetwork {
-    /// The committee.
-    pub committee: Arc<Committee>,
-    /// The members' keys, in member order.
-    pub keys: Vec<Arc<SecretKeys>>,
-    /// The ledger's keys.
-    pub ledger_keys: Arc<SecretKeys>,
-}
-
-impl TestNetwork {
-    /// The bond of every member.
-    pub const BOND: u64 = 1_000;
-
-    /// Creates `member_count` members named `member-0` and up, each with `deposit`.
-    pub fn new(member_count: usize, deposit: u64) -> Self {
-        let create_keys = |index: usize| {
-            Arc::new(SecretKeys::from_seed(&Digest::compute(Domain::KeyDerivation, &index).0))
-        };
-        let keys: Vec<_> = (0..member_count).map(create_keys).collect();
-        let ledger_keys = create_keys(member_count);
-        let members = keys.iter().enumerate().map(|(index, keys)| {
-            keys.create_member_record(format!("member-{index}"), deposit, Self::BOND)
-        });
-        let genesis = Genesis {
-            format_version: Genesis::FORMAT_VERSION,
-            name: "test".to_owned(),
-            currency: Currency::DEFAULT,
-            ledger_key: ledger_keys.get_public_key(),
-            issuer_key: None,
-            parameters: Parameters {
-                block_interval_ms: 1_000,
-                settlement_interval_ms: 10_000,
-                challenge_window_blocks: 4,
-                closing_window_blocks: 40,
-            },
-            members: members.collect(),
-        };
-        let committee = Committee::from_verified_keys(genesis).expect("the genesis is valid");
-        Self { committee: Arc::new(committee), keys, ledger_keys }
-    }
-
-    /// Signs the batch of `payer` that follows `cut`: a skip if `payments` is empty.
-    pub fn create_batch(&self, cut: &Cut, payer: MemberId, payments: &[(MemberId, u64)]) -> Batch {
-        let list = PaymentList::new(payments.iter().copied());
-        let header = match payments {
-            [] => cut.create_skip_header(payer, 0, [0; 16]),
-            _ => cut.create_payment_header(payer, &list, Digest::default()).expect("valid totals"),
-        };
-        Batch::new(header.sign(&self.committee, self.keys[payer.index()].as_ref()), list)
-    }
-
-    /// Signs a `header` without payments.
-    pub fn sign_batch(&self, header: Header) -> Batch {
-        let keys = self.keys[header.payer.index()].as_ref();
-        Batch::new(header.sign(&self.committee, keys), PaymentList::default())
-    }
-
-    /// Certifies `batch` in a bundle of one, with the endorsements of `signers`.
-    pub fn certify(&self, batch: &Batch, signers: &[MemberId]) -> Arc<Head> {
-        let tree = MerkleTree::new(vec![*batch.digest()]);
-        let message = Certificate::get_endorsed_message(&self.committee, &tree.root());
-        let shares: Vec<_> =
-            signers.iter().map(|signer| self.keys[signer.index()].endorse(&message)).collect();
-        let certificate = Certificate::new(
-            tree.root(),
-            signers.iter().copied().collect(),
-            self.committee.verifier().aggregate_endorsements(&shares).expect("valid"),
-        );
-        Arc::new(Head::new(batch, &Arc::new(certificate), &tree, 0))
-    }
-
-    /// Extends the chain of `payer` in `cut` by a certified batch, without checking funds.
-    /// Opens an empty chain with a skip first.
-    pub fn pay(&self, cut: &mut Cut, payer: MemberId, payments: &[(MemberId, u64)]) -> Batch {
-        if cut.get_index(payer) == 0 && !payments.is_empty() {
-            self.pay(cut, payer, &[]);
-        }
-        let batch = self.create_batch(cut, payer, payments);
-        let quorum: Vec<_> = self.committee.members().take(self.committee.quorum_size()).collect();
-        cut.apply_batch(&batch, self.certify(&batch, &quorum));
-        batch
-    }
-}
 
 /// Applies one to three random edits to `bytes`, for fuzzing a decoder and what follows it.
 pub fn mutate_bytes(bytes: &mut Vec<u8>, rng: &mut impl Rng) {
