@@ -11,6 +11,7 @@ mod join;
 mod leader;
 mod progress;
 mod register;
+mod siblings;
 mod status;
 mod takeover;
 
@@ -36,7 +37,6 @@ use self::register::Register;
 pub use self::status::Status;
 use self::takeover::Takeover;
 use crate::log::Log;
-use crate::message::{Body, NodeState};
 use crate::{Config, Entry, Message, Position, StoredLog, Term, WitnessRequest, Write};
 
 /// The deadline of a node without siblings, which has no timeouts.
@@ -177,74 +177,6 @@ impl Replica {
         self.restored_position = Some(self.log.get_last_position());
     }
 
-    /// Handles a message from any run of the node `from`.
-    pub fn handle_message(&mut self, now: Time, from: ReplicaId, message: Message) {
-        self.update_clocks(now);
-        let Message { sender, recipient_boot_id, replicas, record, fitness, body, .. } = message;
-        let (own_fitness, now_ms) = (self.get_fitness(), self.clock.get_ms());
-        let Some(sibling) = self.siblings.get_mut(&from) else { return };
-        sibling.has_different_replicas = replicas != self.config.replicas;
-        if sibling.has_different_replicas {
-            return;
-        }
-        sibling.heard_ms = now_ms;
-        (sibling.is_link_closed, sibling.is_stopped) = (false, false);
-        let is_new_boot = sibling.boot_id.replace(sender.boot_id) != Some(sender.boot_id);
-        if is_new_boot || matches!(body, Body::Append(_) | Body::Ack(_)) {
-            sibling.pre_vote = None;
-        }
-        if is_new_boot {
-            sibling.comparison = Comparison::default();
-        }
-        sibling.comparison.update(own_fitness, fitness, &self.config.timeouts, now_ms);
-        sibling.relayed_request = message.relayed_request;
-        if message.needs_standby {
-            self.health.standby_until_ms = now_ms + self.config.timeouts.impairment_ms;
-        }
-
-        // The body is validated under the sender's record or a higher one.
-        self.learn_record(record);
-        self.observe_term(sender.promised);
-        if is_new_boot {
-            self.restart_progress(from);
-        }
-
-        let is_for_this_boot = recipient_boot_id == Some(self.boot_id);
-        match body {
-            Body::Refusal => {}
-            Body::PreVote { hears_recipient } => {
-                self.handle_pre_vote(from, sender, hears_recipient && is_for_this_boot);
-            }
-            _ if !is_for_this_boot => self.send(from, Body::Refusal),
-            Body::VoteRequest { term } => self.handle_vote_request(from, term),
-            Body::Vote => self.handle_vote(from, sender),
-            Body::Append(append) => self.handle_append(from, sender.promised, append),
-            Body::Ack(ack) => self.handle_ack(from, sender, ack),
-            Body::RecoveryVoteRequest { ballot } => self.handle_recovery_vote_request(from, ballot),
-            Body::RecoveryVote => self.handle_recovery_vote(from, sender),
-            Body::WitnessQuorum(quorum) => self.record_witness_quorum(quorum),
-            Body::Handover { successor } if sender.promised == self.promised => {
-                self.await_successor(successor);
-            }
-            Body::Handover { .. } => {}
-        }
-    }
-
-    /// Handles a hint about the connection to `replica`. It saves waiting for a timeout.
-    pub fn handle_link(&mut self, now: Time, replica: ReplicaId, is_connected: bool) {
-        self.update_clocks(now);
-        let Some(sibling) = self.siblings.get_mut(&replica) else { return };
-        if is_connected {
-            self.next_broadcast_ms = 0;
-            return;
-        }
-        sibling.is_link_closed = true;
-        sibling.pre_vote = None;
-        if self.get_leader() == Some(replica) {
-            self.become_leaderless();
-        }
-    }
-
     /// Records that the first `count` [`Output::Write`]s of this run are durable.
     pub fn handle_writes_completed(&mut self, count: u64) {
         self.log.complete_writes(count, self.disk_clock.get_ms());
@@ -355,21 +287,6 @@ impl Replica {
         self.disk_clock.update(now);
     }
 
-    /// Drops the comparisons that no recent measurement supports.
-    fn forget_silent_siblings(&mut self) {
-        for sibling in self.siblings.values_mut() {
-            if self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.election_ms) {
-                sibling.comparison = Comparison::default();
-            }
-        }
-    }
-
-    fn is_reachable(&self, sibling: &Sibling) -> bool {
-        sibling.boot_id.is_some()
-            && !sibling.is_link_closed
-            && !self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.election_ms)
-    }
-
     fn become_leaderless(&mut self) {
         self.role = Role::Leaderless { since_ms: self.clock.get_ms() };
         self.next_broadcast_ms = 0;
@@ -394,31 +311,5 @@ impl Replica {
             self.highest_number = self.highest_number.max(term.number);
             self.follower = FollowerState::default();
         }
-    }
-
-    fn get_node_state(&self) -> NodeState {
-        NodeState {
-            boot_id: self.boot_id,
-            promised: self.promised,
-            last: self.log.get_last_position(),
-            is_voter: self.is_current_voter(),
-            exclusion: self.exclusion,
-            is_restored: self.restored_position == Some(self.log.get_last_position()),
-        }
-    }
-
-    fn send(&mut self, to: ReplicaId, body: Body) {
-        let relayed_call = self.get_own_call().filter(|_| self.is_uplink_overdue());
-        let message = Message {
-            sender: self.get_node_state(),
-            recipient_boot_id: self.siblings[&to].boot_id,
-            replicas: self.config.replicas.clone(),
-            record: self.register.highest,
-            fitness: self.get_fitness(),
-            needs_standby: self.needs_standby(),
-            relayed_request: relayed_call.map(|call| call.request),
-            body,
-        };
-        self.outputs.push_back(Output::Send { to, message: Box::new(message) });
     }
 }

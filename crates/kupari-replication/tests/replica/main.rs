@@ -4,6 +4,7 @@
 mod checker;
 mod cluster;
 mod fitness;
+mod migration;
 mod node;
 mod pair;
 mod random_faults;
