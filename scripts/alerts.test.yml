@@ -95,3 +95,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: kupari, severity: warning}
             exp_annotations: {summary: "The leader has changed more than 5 times in 15 minutes."}
+
+  - name: 20 and then 60 of 300 members are absent
+    interval: 1m
+    input_series:
+      - {series: 'kupari_absent_members{job="kupari", instance="a"}', values: 20x15 60x15}
+      - {series: 'kupari_quorum_margin{job="kupari", instance="a"}', values: 80x15 40x15}
+    alert_rule_test:
+      - {alertname: KupariMembersAbsent, eval_time: 15m}
+      - alertname: KupariMembersAbsent
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: 60 members are not connected.}
