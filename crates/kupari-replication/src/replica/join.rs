@@ -52,9 +52,11 @@ impl Replica {
         match self.get_sharing() {
             Some(Sharing::Unshared) => self.start_join(follower),
             Some(Sharing::Joining(call)) => {
-                if self.advance_store(call).is_some()
+                if let Some(record) = self.advance_store(call)
                     && let Role::Leader(leadership) = &mut self.role
                     && let Some(progress) = leadership.followers.get_mut(&follower)
+                    // Until then, entries that this node committed alone are on its disk only.
+                    && progress.durable_index >= record.position.index
                 {
                     leadership.sharing = Sharing::Shared;
                     progress.is_heartbeat_due = true;

@@ -66,6 +66,21 @@ fn node_can_take_over_as_soon_as_it_is_ready() {
 }
 
 #[test]
+fn leader_is_the_sole_writer_until_its_sibling_has_what_it_committed_alone() {
+    let mut cluster = start_after_takeover();
+    cluster.nodes[0].extra_write_ms = 200;
+    cluster.restart(0);
+    let deadline_ms = cluster.now_ms + 3_000;
+    while cluster.get_replica(1).is_sole_writer() && cluster.now_ms < deadline_ms {
+        cluster.append(1, 1);
+        cluster.run_step();
+    }
+    let (record, disk) = (cluster.witnesses.get_highest_record(), &cluster.nodes[0].disk);
+    assert!(record.is_shared);
+    assert!(disk.get_snapshot_index() + disk.entries.len() as u64 >= record.position.index);
+}
+
+#[test]
 fn partition_in_either_or_both_directions_lets_exactly_one_node_continue() {
     for links in [&[(0, 1)][..], &[(1, 0)], &[(0, 1), (1, 0)]] {
         let mut cluster = Cluster::start(2);
