@@ -87,6 +87,39 @@ fn late_details_have_one_event_each_and_details_in_between_have_none() -> Outcom
 }
 
 #[test]
+fn late_receipt_that_a_payer_repeats_in_every_page_is_stored_once() -> Outcome {
+    const WITHHELD_COUNT: usize = 10;
+    let mut simulation = start_without_retention()?;
+    let (page_sender, honest_pages) = std::sync::mpsc::channel();
+    simulation.set_filter(move |_, _, message| match message {
+        PeerMessage::Remittances { .. } => false,
+        PeerMessage::ReceiptPage(page) => page_sender.send(page.clone()).is_err(),
+        _ => true,
+    });
+    for _ in 0..WITHHELD_COUNT {
+        simulation.pay_and_wait(PAYER, PAYEE)?;
+    }
+    simulation.run_for(3 * simulation.config.tuning.details_timeout_ms)?;
+    let mut page = honest_pages.try_iter().last().expect("the payee has asked for the details");
+    page.receipts.drain(..WITHHELD_COUNT - 1);
+
+    let (query_sender, queries) = std::sync::mpsc::channel();
+    simulation.set_filter(move |_, _, message| match message {
+        PeerMessage::ReceiptQuery(query) => query_sender.send(*query).is_err(),
+        _ => true,
+    });
+    for _ in 0..4 * WITHHELD_COUNT {
+        page.query = queries.try_iter().last().unwrap_or(page.query);
+        page.next_sequence = page.query.from_sequence + 1;
+        simulation.send_as_member(PAYER, &[PAYEE], PeerMessage::ReceiptPage(page.clone()));
+        simulation.run_for(100)?;
+    }
+    simulation.run_for(5_000)?;
+    assert_eq!(simulation.count_reports("details received late"), 1);
+    Ok(())
+}
+
+#[test]
 fn queue_of_a_closing_account_fails_without_a_quorum() -> Outcome {
     let mut simulation = start_network(create_config(4, 0))?;
     simulation.set_filter(|from, _, _| from != PAYER);
