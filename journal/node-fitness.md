@@ -22,6 +22,9 @@ Each measure must be independent of the role, or the new leader inherits the sym
 A follower has no links, so it dials only when the leader reports trouble. A leader that has never had a quorum waits 20 s before it asks, because
 at the start of a network all 450 followers would dial at once. While any disk seems slow, idle nodes write empty entries, since one old sample would otherwise decide.
 
+With four members and an unoptimized build, in one run each, the first payment after the fault was final after 2.0 s when the leader lost its uplink, and after 2.1 s when a pair's
+follower took 2 s per sync. The next ones took 0.03 s. Twenty members under 3,000 payments/s, on 32 cores with a load average of 146, changed no leader in 45 s.
+
 ## Duplicates
 
 The newest link used to replace the older one, so a copy and its original took turns. Refusing the newcomer is not enough to name it: after a power loss

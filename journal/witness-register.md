@@ -26,6 +26,14 @@ connections on top of 45,000, each with pings, and 450 new handshakes whenever a
 its 299 handshakes in 0.5 s, so we dial on demand instead. A link now announces whether each end leads. A claimant therefore connects without taking its
 member's traffic, and keeps the same links when it wins. We did not build or measure standing links.
 
+## Result
+
+At 300 members and 6,000 payments/s on one machine, a pair whose leader is killed pays again after 2.2 to 2.4 s instead of 31 s. Its slowest payment takes 2.4 to 2.6 s.
+That misses the goal of 1 s. The node endorses after about 1 s, which is 0.4 s later than with three nodes. The rest is certificates in a row: the pending batch,
+the opening header, and the next batch.
+
+The largest search of the model, with partial quorums, gossip and an election, passed 48 million states.
+
 ## What differs from the first model
 
 - **Elections within a ballot.** Two voters that have proposed nothing elect a leader without the register. A healed link, or a handover by a node without an
