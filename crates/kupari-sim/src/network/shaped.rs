@@ -104,7 +104,12 @@ impl Simulation {
         self.report.increment("uneven network");
         let (mut hosts, byzantine_hosts): (Vec<HostId>, Vec<HostId>) = (0..self.hosts.len())
             .partition(|&host| self.checker.is_honest(self.hosts[host].member));
-        byzantine_hosts.into_iter().for_each(|host| self.crash_process(host));
+        for byzantine_host in byzantine_hosts {
+            self.crash_process(byzantine_host);
+            // This discards the replies that it has requested.
+            let links = self.network.shaped_links.as_mut().expect("checked above");
+            hosts.iter().for_each(|&host| links.disconnect_hosts(host, byzantine_host));
+        }
         for _ in 0..DRAIN_TIMEOUT_MS / DRAIN_SAMPLE_INTERVAL_MS {
             self.run_for(DRAIN_SAMPLE_INTERVAL_MS)?;
             let links = self.network.shaped_links.as_ref().expect("checked above");
