@@ -111,7 +111,10 @@ fn select_generation(
         fallback_end.map_or(Ok(()), |start| history.verify_from(start))?;
         Ok(history)
     };
-    for Generation { file_index, stored, corruption, .. } in generations {
+    for Generation { file_index, stored, corruption, incomplete_end, .. } in generations {
+        if let Some(error) = incomplete_end.filter(|_| corruption.is_none()) {
+            tracing::info!(%error, "ignoring an incomplete last log frame");
+        }
         causes.extend(corruption.map(|error| error.to_string()));
         let Some(stored) = stored else { continue };
         match open_history(&stored) {

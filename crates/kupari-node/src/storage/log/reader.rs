@@ -27,7 +27,7 @@ pub(in crate::storage) struct Generation {
     pub corruption: Option<io::Error>,
     /// Set if the last frame or the file is cut short or corrupt. A crash can do that to a write that
     /// was never reported durable, so a node ignores it.
-    incomplete_end: Option<io::Error>,
+    pub incomplete_end: Option<io::Error>,
 }
 
 /// The contents of both log files.
@@ -145,9 +145,6 @@ fn read_generation(path: &Path, file_index: usize) -> io::Result<Option<Generati
     let corruption = later_offsets
         .any(|later| find_header(later).is_some())
         .then(|| create_corruption_error(path, format_args!("invalid frame at offset {offset}")));
-    if corruption.is_none() && find_header(offset).is_some() {
-        tracing::info!(path = %path.display(), offset, "ignoring an incomplete last log frame");
-    }
     let is_truncated = !file.get_length()?.is_multiple_of(GROWTH_BYTES);
     let incomplete_end = (is_truncated || FrameHeader::was_written_at(contents, offset, id))
         .then(|| create_corruption_error(path, format_args!("incomplete from offset {offset}")));
