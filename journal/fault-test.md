@@ -8,7 +8,7 @@ statement that disagrees with the feed, and nothing checked the promises across 
 
 ## Design
 
-The promises were listed from the requirements and the manual, not from the code.
+The promises were listed from what members require and what the manual says, not from the code.
 
 | Option | Result |
 |---|---|

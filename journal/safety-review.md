@@ -54,7 +54,7 @@ ledger link could then not merge any cut that spends what a seal executed.
 | The replica tests drew from 34 faults instead of 24 in the same time | Weaker. The fault phase lasts 130 s instead of 90 s. |
 | The forks in the last block of a closing window had become invalid headers | Weaker. A test with a valid fork is added. |
 | An isolated leader of three no longer had to name its reason | Restored |
-| Two cluster tests end an abstention by hand. A pair without a quorum has no leader, and a sole writer then acknowledges nothing. | The design gives up this availability. |
+| Two cluster tests end an abstention with the operator's command. A pair without a quorum has no leader, and a sole writer then acknowledges nothing. | The design gives up this availability. |
 | Closing tests expect executed locks instead of reserves, and two tests of a skip that frees a reserve are gone | As strict, with `certified_head_voids_the_candidates_*` |
 | The property test allows a sealed payer larger totals than the certified ones | Needed. Unsealed payers and conservation stay exact. |
 | The models of the takeover and the skip are gone, and so is the test of racing node sets | Replaced by `kupari-models` and a test of racing writer records |

@@ -48,7 +48,7 @@ bundle took 102, 114 and 137 ms, of which 20 ms is its own transmission, and rep
 
 [transport.md](transport.md) rejected heartbeats, at two cores for 300 members on one machine. The first version pinged every silent link
 after 3 s, at an estimated 0.7 cores. That estimate was wrong. It left out that jitter on a busy machine asks for further samples, and that
-each ping wakes two processes. Together with that day's other changes, 300 members on one machine took a third more CPU time per bundle, and their
+each ping wakes two processes. Together with the other changes since 0.1.0, 300 members on one machine took a third more CPU time per bundle, and their
 p50 rose from 335 to 520 ms.
 
 A leader now samples ten links per second, and sweeps all of them when three pings are overdue or five round trips have changed. In the unit

@@ -35,7 +35,7 @@ so any corruption looked like a torn write. It now reports all damage that five 
 
 ## Golden files
 
-Constructing values in a test ties the test to today's structs, and rewriting it can silently change the expected bytes. So the tests only
+Constructing values in a test ties the test to the current structs, and rewriting it can silently change the expected bytes. So the tests only
 decode. The log's cases were recorded from the simulator of release 0.1.0, with the smallest example of each record and of each
 history entry that it produces. Three records that never occurred there were applied by that code to recorded states. The failure
 `TotalOverflow` has no example; the variants before and after it fix its tag.
