@@ -3,7 +3,7 @@
 //! The directory cannot show that it is stale, but every node stores a view that the ledger signed,
 //! and presents it if the ledger lacks its block. A view is signed only after its block is
 //! committed, so that proves a rollback, whoever presents it. The ledger then stops, because it
-//! would revert deposits, slashings and node sets, and pay withdrawals a second time.
+//! would revert deposits, slashings and writer records, and pay withdrawals a second time.
 
 use std::path::PathBuf;
 

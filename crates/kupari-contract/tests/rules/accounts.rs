@@ -1,4 +1,4 @@
-//! Deposits, node sets, authentication and replays.
+//! Deposits, writer records, authentication and replays.
 
 use kupari_contract::AdmissionError;
 use kupari_types::MemberId;
