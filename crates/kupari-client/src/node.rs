@@ -1,6 +1,7 @@
 //! The client of one node.
 
 mod download;
+mod events;
 mod reports;
 
 use std::time::Duration;
@@ -11,9 +12,9 @@ use serde::de::DeserializeOwned;
 
 pub use self::download::StatementDownload;
 use crate::api::{
-    Balance, BulkRequest, BulkResponse, BulkResult, ErrorCode, EventPage, Member, MemberList,
-    NewBalanceAlert, NewPayment, Payment, Problem, REPLAYED_HEADER, ReceiptDocument, Status,
-    Submission, encode_path_segment,
+    Balance, BulkRequest, BulkResponse, BulkResult, ErrorCode, Member, MemberList, NewBalanceAlert,
+    NewPayment, Payment, Problem, REPLAYED_HEADER, ReceiptDocument, Status, Submission,
+    encode_path_segment,
 };
 use crate::{TrustRoots, create_http_client};
 
@@ -165,18 +166,6 @@ impl NodeClient {
     /// States that the payment `id`, which waits on `confirmation`, was neither cancelled nor paid.
     pub async fn confirm_payment(&self, id: &str) -> Result<Payment, NodeError> {
         fetch_json(self.create_request(Method::POST, &["v1", "payments", id, "confirm"])).await
-    }
-
-    /// Returns up to `limit` events after the cursor `after`, or from the beginning. Waits up to
-    /// `wait` for the first. See also [`LATEST_CURSOR`](crate::api::LATEST_CURSOR).
-    pub async fn get_events(
-        &self,
-        after: Option<&str>,
-        limit: u32,
-        wait: Duration,
-    ) -> Result<EventPage, NodeError> {
-        let request = self.create_waiting_request(Method::GET, &["v1", "events"], wait);
-        fetch_json(request.query(&[("after", after)]).query(&[("limit", limit)])).await
     }
 
     /// Returns the receipt of a payment that the member sent or received.
