@@ -3,6 +3,7 @@
 use kupari_client::api::{EntryKind, EventData, ReceiptDocument};
 use kupari_devnet::Coalition;
 use kupari_types::Receipt;
+use kupari_types::ledger::FraudProof;
 
 use super::*;
 use crate::harness::DEPOSIT;
@@ -87,6 +88,49 @@ async fn stopped_node_challenges_with_stored_evidence_and_is_rewarded_once() {
     assert_eq!(
         Vec::from_iter(entries.iter().map(|entry| (entry.kind, entry.amount_minor))),
         [(EntryKind::Reward, reward), (EntryKind::RewardLock, reward)]
+    );
+}
+
+/// The test signs two conflicting headers with a copy of the key of a member whose nodes run.
+#[tokio::test]
+async fn slashed_member_gets_an_event_and_a_statement_line() {
+    let (cluster, member) = (Cluster::start(4).await, MemberId(BYZANTINE));
+    let (network, cut) = (load_network(&cluster), Cut::new(cluster.committee()));
+    let headers = [1, 2].map(|amount| {
+        network.create_batch(&cut, member, &[(MemberId(0), amount)]).signed().clone()
+    });
+    let transaction = Transaction::SubmitFraudProof(FraudProof::DoubleSpend(Box::new(headers)));
+    cluster.ledger().submit_transaction(Sender::Outsider, &transaction).await.unwrap();
+
+    let client = cluster.create_client(BYZANTINE);
+    let find_statement_number = async || {
+        read_feed(&client, None).await.into_iter().find_map(|event| match event.data {
+            EventData::StatementCreated(summary) if summary.slashed_minor > 0 => {
+                Some(summary.number)
+            }
+            _ => None,
+        })
+    };
+    let number = wait_until("the penalty has a statement", find_statement_number).await;
+    let bond = u128::from(cluster.committee().genesis().members[usize::from(BYZANTINE)].bond_minor);
+    let penalties =
+        read_feed(&client, None).await.into_iter().filter_map(|event| match event.data {
+            EventData::Slashed(change) => Some((change.amount_minor, change.total_minor)),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(penalties), [(bond, bond)]);
+
+    let statement = client.call(|node| node.get_statement(number)).await.unwrap();
+    let summary = statement.summary;
+    assert_eq!(
+        (summary.opening_bond_minor, summary.slashed_minor, summary.bond_minor),
+        (bond, bond, 0)
+    );
+    // The payout of the closed account may be in the same statement.
+    let entries = statement.entries.iter().filter(|entry| entry.kind != EntryKind::Release);
+    assert_eq!(
+        Vec::from_iter(entries.map(|entry| (entry.kind, entry.amount_minor))),
+        [(EntryKind::Bond, bond), (EntryKind::Penalty, bond)]
     );
 }
 
