@@ -4,6 +4,7 @@ use axum::response::Response as HttpResponse;
 use kupari_client::api::{
     Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, Timestamp,
 };
+use kupari_protocol::api::{Request, RequestError};
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::fold_text;
@@ -27,7 +28,8 @@ pub(super) const ROW_BYTES: usize = 4_096;
 /// List and search payments
 ///
 /// Lists incoming and outgoing payments in every status. Follow `next_cursor` until it is null. A
-/// payment that changes during that time may be listed twice, but is never left out.
+/// payment that changes during that time may be listed twice, but is never left out. Like a lookup,
+/// a search for an `id` that the member may have paid and forgotten in a rollback gets `not_ready`.
 #[utoipa::path(
     get, path = "/v1/payments", tag = "payments", params(PaymentQuery),
     responses((status = 200, description = "One page of payments.", body = PaymentPage)),
@@ -39,13 +41,26 @@ pub(super) async fn list_payments(
 ) -> Result<HttpResponse, ApiError> {
     let limit = check_limit(query.limit, MAX_LIMIT)? as usize;
     let cursor = parse_cursor(&query)?;
-    let search = Search::new(create_filter(&api.node, query)?, cursor, limit);
+    let filter = create_filter(&api.node, query)?;
     let _reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
-    let (rows, next_cursor) = fetch_page(&api, search).await?;
+    check_id_is_not_forgotten(&api, &filter).await?;
+    let (rows, next_cursor) = fetch_page(&api, Search::new(filter, cursor, limit)).await?;
     api.read_budget.create_json_response(&PaymentPage {
         data: rows.into_iter().map(|row| convert_row(&api.node, row)).collect(),
         next_cursor: next_cursor.map(|cursor| hex::encode(encode(&cursor))),
     })
+}
+
+/// Fails if `filter` selects an outgoing id that the member may have forgotten, for which an empty
+/// result would mean "never paid". It precedes the search, which then finds an id recovered meanwhile.
+async fn check_id_is_not_forgotten(api: &Api, filter: &Filter) -> Result<(), RequestError> {
+    let (Some(id), None | Some(Direction::Outgoing)) = (filter.id.clone(), filter.direction) else {
+        return Ok(());
+    };
+    match api.call(Request::GetPayment { id }).await {
+        Ok(_) | Err(RequestError::NotFound) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 /// Returns the payments of one page, and the cursor of the next unless it is the last.

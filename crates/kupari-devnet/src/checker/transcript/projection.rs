@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::history::{
     Arrival, History, MemberHistory, MissingRange, Observation, Origin, Status, hash_reference,
 };
-use crate::transcript::{Answer, Call, Event, Item, Operation, Transcript};
+use crate::transcript::{Answer, Call, Event, Item, Transcript};
 use crate::workload::References;
 use crate::{ScheduledPayment, Workload};
 
@@ -60,10 +60,7 @@ pub(super) fn get_binding_status(transcript: &Transcript, call: &Call) -> Option
     let has_rolled_back = member.has_rollback_between(0, call.exchange.answered_ms);
     let status = match &call.answer {
         Answer::Payment(payment) if !(has_rolled_back && payment.is_in_doubt()) => payment.status?,
-        // A search omits the payments of which the member knows only the sum.
-        Answer::NotFound if !(has_rolled_back && call.operation == Operation::Search) => {
-            Status::NotFound
-        }
+        Answer::NotFound => Status::NotFound,
         _ => return None,
     };
     match member.find_undoing_rollback(&call.exchange) {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kupari_client::NodeClient;
-use kupari_client::api::{ErrorCode, EventData, PaymentStatus, RefusalReason, WaitingOn};
+use kupari_client::api::{
+    Direction, ErrorCode, EventData, PaymentQuery, PaymentStatus, RefusalReason, WaitingOn,
+};
 
 use super::submit_payment;
 use crate::harness::{Cluster, DEPOSIT, expect_success, wait_until};
@@ -40,6 +42,13 @@ async fn forgotten_id_is_neither_denied_nor_paid_to_another_payee() {
         leader.get_receipt(cluster.get_name(MEMBER), 1).await.unwrap_err().code(),
         not_ready
     );
+    let count_matches = async |id: &str, direction| {
+        let query = PaymentQuery { id: Some(id.to_owned()), direction, ..Default::default() };
+        leader.list_payments(&query).await.map(|page| page.data.len()).map_err(|error| error.code())
+    };
+    assert_eq!(count_matches("redirected", None).await, Err(not_ready));
+    assert_eq!(count_matches("redirected", Some(Direction::Outgoing)).await, Err(not_ready));
+    assert_eq!(count_matches("redirected", Some(Direction::Incoming)).await, Ok(0));
 
     let submit = async |id| {
         submit_payment(&client, &cluster.create_payment(id, ONLINE_PAYEE, AMOUNT), Duration::ZERO)
@@ -52,6 +61,7 @@ async fn forgotten_id_is_neither_denied_nor_paid_to_another_payee() {
     expect_success(cluster.run_as_member(MEMBER, "confirm --id urgent").await);
     cluster.pay("urgent", MEMBER, ONLINE_PAYEE, AMOUNT).await;
     assert_eq!(submit("new").await.status, PaymentStatus::Queued);
+    assert_eq!(count_matches("new", None).await, Ok(1));
 
     cluster.restart_and_wait(&cluster.list_member_nodes(OFFLINE_PAYEE)).await;
     cluster.pay("new", MEMBER, ONLINE_PAYEE, AMOUNT).await;
@@ -66,6 +76,7 @@ async fn forgotten_id_is_neither_denied_nor_paid_to_another_payee() {
     assert_eq!(balance.saved_minor, u128::from(DEPOSIT - 4 * AMOUNT));
     let error = client.call(|node| node.get_payment("unused")).await.unwrap_err();
     assert_eq!(error.code(), Some(ErrorCode::NotFound));
+    assert_eq!(count_matches("unused", None).await, Ok(0));
 }
 
 #[tokio::test]
