@@ -1,6 +1,7 @@
 //! The columns of a CSV payment file.
 
 mod ambiguity;
+mod constraints;
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,8 @@ use kupari_files::table::{
     DELIMITERS, MAX_TITLE_ROW_COUNT, Record, Records, normalize_column_name,
 };
 
-use self::ambiguity::{check_amount_boundaries, check_id};
+use self::ambiguity::{check_amount_boundaries, check_id, check_text_before_amount};
+use self::constraints::Constraints;
 use super::validate::{Cells, Validator};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
@@ -34,6 +36,7 @@ const COLUMNS: [&[&str]; 12] = [
 /// A column named `metadata.KEY` holds the metadata value of `KEY` in lower case.
 const METADATA_PREFIX: &str = "metadata.";
 const REQUIRED_COLUMN_COUNT: usize = 3;
+const PAYEE_COLUMN: usize = 1;
 const AMOUNT_COLUMN: usize = 2;
 
 /// The field index of each of [`COLUMNS`].
@@ -60,6 +63,10 @@ pub fn read_rows(text: &str, validator: &mut Validator) -> Result<()> {
         }
     }
     let amount_index = indexes[AMOUNT_COLUMN].expect("find_columns requires the amount");
+    // A payee next to the amount would be shifted with it, and then be no member.
+    let is_next_to_payee =
+        indexes[PAYEE_COLUMN].is_some_and(|index| index.abs_diff(amount_index) == 1);
+    let constraints = Constraints::new(&header);
     let mut row_count = 0;
     for record in records {
         row_count += 1;
@@ -72,7 +79,12 @@ pub fn read_rows(text: &str, validator: &mut Validator) -> Result<()> {
         }
         let [id, payee, amount, currency, priority, process_after, expires_at, texts @ ..] =
             indexes.map(|index| index.map_or("", |index| record.get_field(index)));
-        if let Err(error) = check_id(id) {
+        let results = [
+            check_id(id),
+            if is_next_to_payee { Ok(()) } else { check_text_before_amount(&record, amount_index) },
+            constraints.check_row(&record, process_after, validator),
+        ];
+        for error in results.into_iter().filter_map(Result::err) {
             validator.add_error(record.line, error);
         }
         let metadata = metadata_indexes
@@ -174,7 +186,7 @@ mod tests {
 
     const HEADER: &str = "id,payee,amount,reference\n";
 
-    fn validate_text(text: &str) -> Result<Validator> {
+    pub(super) fn validate_text(text: &str) -> Result<Validator> {
         let members = ["payer", "Acme", "beta"].map(|name| Member { name: name.to_owned() });
         let mut validator =
             Validator::new("payer", Currency::DEFAULT, members.into(), NewPayment::default());

@@ -32,6 +32,36 @@ pub fn check_amount_boundaries(
     Ok(())
 }
 
+/// Rejects a row whose whole amount may be the end of an unquoted text, and whose real amount is then
+/// a later field, as in `Invoices 88, 89,1250.00`.
+pub fn check_text_before_amount(record: &Record, amount_index: usize) -> Result<()> {
+    let is_whole_number = |field: &str| field.parse::<u64>().is_ok();
+    let Some(text_index) = amount_index.checked_sub(1) else { return Ok(()) };
+    if !is_whole_number(record.get_field(amount_index))
+        || !record.get_field(text_index).contains(char::is_alphabetic)
+    {
+        return Ok(());
+    }
+    let follows_space = |index| record.get_raw_field(index).starts_with(' ');
+    // The end of a list of numbers has decimals, or lacks the space that its elements have.
+    let is_list_element = |&index: &usize| {
+        is_whole_number(record.get_field(index))
+            && (follows_space(index) || !follows_space(amount_index))
+    };
+    let end_index = amount_index + (amount_index..).take_while(is_list_element).count();
+    if parse_amount(record.get_field(end_index)).is_err() {
+        return Ok(());
+    }
+    let fields = Vec::from_iter((text_index..=end_index).map(|index| record.get_raw_field(index)));
+    let source = fields.join(",");
+    ensure!(
+        !record.source.contains(&source),
+        "the amount is ambiguous, because the first comma in {source:?} may be part of the text; put \
+         the text in quotes, or write each amount like 1250.00"
+    );
+    Ok(())
+}
+
 /// Returns whether a comma between `left` and `right` may be a decimal mark or a group separator.
 fn is_split_number(left: &str, right: &str, currency: Currency) -> bool {
     let is_digit = |character: char| character.is_ascii_digit();
@@ -75,4 +105,36 @@ fn is_formatted_number(text: &str) -> bool {
     let is_grouped = first.len() <= 3 && groups[1..].iter().all(|group| group.len() == 3);
     groups.iter().all(|group| !group.is_empty() && group.bytes().all(|byte| byte.is_ascii_digit()))
         && (has_zero_fraction || is_grouped)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::validate_text;
+
+    #[test]
+    fn amount_that_may_be_the_end_of_an_unquoted_text_is_rejected() {
+        let list_errors = |cells| {
+            let text = format!("id,payee,reference,amount,memo,leg\na,Acme,{cells}\n");
+            validate_text(&text).unwrap().errors
+        };
+        for cells in [
+            "Invoices 88, 89,1250.00",
+            "Invoices 88, 89,1250",
+            "Invoices 1088,1089,1090,25.00",
+            "Rent for May, 2027,900.00",
+        ] {
+            let errors = list_errors(cells);
+            assert!(errors.len() == 1 && errors[0].contains("ambiguous"), "{cells}: {errors:?}");
+        }
+        for cells in [
+            "\"Invoices 88, 89\",1250.00",
+            "\"Invoice 88\",89,1250.00",
+            "Invoice 88,89.00,1250.00",
+            "Invoice 88,89,1250",
+            " Invoice 88, 89, 1250",
+            "Invoice 88, 89,toll",
+        ] {
+            assert_eq!(list_errors(cells), [""; 0], "{cells}");
+        }
+    }
 }
