@@ -131,7 +131,7 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
     }
     if let Some(member) = member.filter(|member| member.abstained_payer_count > 0) {
         let count = member.abstained_payer_count;
-        warnings.push(format!("the member abstains on {count} payers after a rollback"));
+        warnings.push(format!("the member abstains on {count} payers after a rollback; if that leaves no quorum, start the absent members, or else run kupari end-abstention"));
     }
     if let Some(member) = member.filter(|member| member.clock_error_ms != 0) {
         let seconds = member.clock_error_ms / 1_000;
@@ -144,7 +144,7 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
         _ => {}
     }
     if member.is_some_and(|member| member.holding_payments) {
-        warnings.push("every payment needs a confirmation until the ids that a rollback lost are recovered or reconciled; see unrecovered".to_owned());
+        warnings.push("every payment needs kupari confirm until the ids that a rollback lost are back; have the payees in unrecovered start their nodes, or else run kupari reconcile".to_owned());
     } else if member.is_some_and(|member| !member.unrecovered.is_empty()) {
         warnings.push("the details of some outgoing payments are lost; see unrecovered".to_owned());
     }

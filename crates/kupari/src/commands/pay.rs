@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use kupari_client::EarlierAttempts;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{
-    Currency, FundsPolicy, NewPayment, Payment, Priority, Submission, Timestamp,
+    Currency, FundsPolicy, NewPayment, Payment, Priority, Submission, Timestamp, WaitingOn,
 };
 use kupari_client::time::parse_timestamp;
 
@@ -184,8 +184,14 @@ pub async fn submit_single_payment(
         && !submission.payment.is_scheduled()
         && !options.wait.is_zero()
     {
+        let hold_advice = match submission.payment.waiting_on {
+            Some(WaitingOn::Confirmation) => {
+                "a rollback holds it, so run kupari confirm if you know that its id was neither cancelled nor paid; "
+            }
+            _ => "",
+        };
         bail!(
-            "the payment is still {status}, and may yet be paid; to keep waiting, {retry_advice}"
+            "the payment is still {status}, and may yet be paid; {hold_advice}to keep waiting, {retry_advice}"
         );
     }
     Ok(())

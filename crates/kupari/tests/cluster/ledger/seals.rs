@@ -88,6 +88,8 @@ async fn operator_ends_an_abstention_that_leaves_no_quorum() {
     for member in [0, 1] {
         cluster.wait_for_member_status(member, "abstains", has_count(4)).await;
     }
+    let status = String::from_utf8(cluster.run_as_member(0, "status").await.stdout).unwrap();
+    assert!(status.contains("kupari end-abstention"), "{status}");
     assert!(!cluster.run_as_member(0, "end-abstention").await.status.success());
     assert!(cluster.run_as_member(0, "end-abstention --yes").await.status.success());
     cluster.wait_for_member_status(1, "votes without its operator", has_count(0)).await;

@@ -8,7 +8,7 @@ use kupari_client::api::{
 };
 
 use super::submit_payment;
-use crate::harness::{Cluster, DEPOSIT, expect_success, wait_until};
+use crate::harness::{Cluster, DEPOSIT, expect_failure, expect_success, wait_until};
 use crate::scenario::{MEMBER, read_feed};
 
 const OFFLINE_PAYEE: u16 = 1;
@@ -58,6 +58,9 @@ async fn forgotten_id_is_neither_denied_nor_paid_to_another_payee() {
     for id in ["redirected", "urgent", "new"] {
         assert_eq!(submit(id).await.waiting_on, Some(WaitingOn::Confirmation));
     }
+    let command = "pay --id urgent --payee member-2 --amount 5 --wait 1ms";
+    let error = expect_failure(cluster.run_as_member(MEMBER, command).await);
+    assert!(error.contains("kupari confirm"), "{error}");
     expect_success(cluster.run_as_member(MEMBER, "confirm --id urgent").await);
     cluster.pay("urgent", MEMBER, ONLINE_PAYEE, AMOUNT).await;
     assert_eq!(submit("new").await.status, PaymentStatus::Queued);
