@@ -108,3 +108,33 @@ tests:
         exp_alerts:
           - exp_labels: {job: kupari, severity: warning}
             exp_annotations: {summary: 60 members are not connected.}
+
+  - name: forgotten ids return at once, and later they do not
+    interval: 15s
+    input_series:
+      - {series: 'kupari_holding_payments{job="kupari", instance="a"}', values: 0 1 1 0 1 1 stale}
+      - {series: 'kupari_holding_payments{job="kupari", instance="b"}', values: _x6 1x3 0}
+    alert_rule_test:
+      - {alertname: KupariPaymentsHeld, eval_time: 30s}
+      - {alertname: KupariPaymentsHeld, eval_time: 1m45s}
+      - alertname: KupariPaymentsHeld
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: critical}
+            exp_annotations:
+              summary: The member has lost payment ids, and pays only what is confirmed.
+      - {alertname: KupariPaymentsHeld, eval_time: 2m30s}
+
+  - name: the leader's clock is briefly ahead, then behind, and then right
+    interval: 1m
+    input_series:
+      - {series: 'kupari_clock_error_seconds{job="kupari", instance="a"}', values: 0 90 0 -3600x2 0}
+    alert_rule_test:
+      - {alertname: KupariClockWrong, eval_time: 1m45s}
+      - {alertname: KupariClockWrong, eval_time: 4m}
+      - alertname: KupariClockWrong
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: kupari, severity: warning}
+            exp_annotations: {summary: The clock of the leading node differs from the network's.}
+      - {alertname: KupariClockWrong, eval_time: 6m}

@@ -81,7 +81,7 @@ check_guard inherited-ids kupari-protocol/src/node.rs \
 check_guard certified-ids $leader/id_registry.rs \
     'if self.unindexed.get(id) != Some(&state) {' \
     'if entry.iter_headers().count() > 0 { self.unindexed.remove(id); } else {'
-check_guard cancelled-ids $leader/clients.rs 'context.record(Record::CancelId(id.to_owned()));' ''
+check_guard cancelled-ids $leader/clients/queue_changes.rs 'context.record(Record::CancelId(id.to_owned()));' ''
 check_guard reads-wait-for-commit $leader/clients.rs \
     '_ => context.after_commit(action),' \
     'Work::Other(Request::GetPayment { .. }) => context.gate.push_read(action), _ => context.after_commit(action),'
