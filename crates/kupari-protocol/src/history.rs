@@ -14,7 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{Digest, Domain};
 
 pub(crate) use entry::split_payments;
-pub use entry::{AcceptedPayment, HistoryBody, HistoryEntry, IdState, SentBatch};
+pub use entry::{
+    AcceptedPayment, HistoryBody, HistoryEntry, ID_KEY_BOUNDS, IdState, SentBatch,
+    derive_spelling_key,
+};
 pub use memory::MemoryHistory;
 
 /// A boundary between entries. The default value is the beginning.

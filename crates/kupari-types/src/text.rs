@@ -24,11 +24,6 @@ pub fn find_other_normal_form(text: &str) -> Option<String> {
     }
 }
 
-/// Returns the NFD form.
-pub fn decompose_text(text: &str) -> Cow<'_, str> {
-    DecomposingNormalizerBorrowed::new_nfd().normalize(text)
-}
-
 /// Returns whether another text may be canonically equivalent to `text`. Only three ASCII characters
 /// have an equivalent, such as the Kelvin sign.
 pub fn may_have_equivalent(text: &str) -> bool {

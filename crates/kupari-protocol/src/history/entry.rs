@@ -152,6 +152,15 @@ pub(super) fn create_spelling_key(normalized_id: &str) -> Vec<u8> {
     [b"n", normalized_id.as_bytes()].concat()
 }
 
+/// The least and the greatest key that an id may have.
+pub const ID_KEY_BOUNDS: [&[u8]; 2] = [b"i", b"i\xff"];
+
+/// Returns the second key of the id whose first is `id_key`, if that id is not in NFC.
+pub fn derive_spelling_key(id_key: &[u8]) -> Option<Vec<u8>> {
+    let id = str::from_utf8(id_key.strip_prefix(b"i")?).ok()?;
+    Some(create_spelling_key(&find_other_normal_form(id)?))
+}
+
 /// Returns the key of a batch or, with a `payee`, of that payee's part of it. Keys sort by payer
 /// and then by sequence number, so the batch of a payment is the first key at or after its number.
 pub(super) fn create_batch_key(payer: MemberId, last_sequence: u64, payee: MemberId) -> Vec<u8> {

@@ -13,9 +13,7 @@ use std::io;
 
 use hashbrown::HashMap;
 use kupari_types::MAX_ID_BYTES;
-use kupari_types::text::{
-    decompose_text, find_other_normal_form, may_have_equivalent, normalize_text,
-};
+use kupari_types::text::{find_other_normal_form, may_have_equivalent, normalize_text};
 
 use crate::history::query::{find_id_spelling, find_id_state};
 use crate::history::{HistoryEntry, HistoryStore, IdState};
@@ -58,8 +56,6 @@ impl IdRegistry {
         let spellings = [
             self.spellings.get(&*normalized_id).cloned(),
             find_id_spelling(history, &normalized_id)?,
-            // An index that version 0.1.0 built has an id only under its own spelling.
-            Some(decompose_text(id).into_owned()),
             Some(normalized_id),
         ];
         for spelling in spellings.into_iter().flatten() {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use kupari_protocol::history::HistoryPosition;
+use kupari_protocol::history::{HistoryPosition, ID_KEY_BOUNDS, derive_spelling_key};
 use lsm_tree::Slice;
 
 use super::tables::Tables;
@@ -24,6 +24,8 @@ const INVALID_MARKER_FILE: &str = "invalid";
 const BOUNDARY_PREFIX: u8 = 0;
 /// Prefixes the keys of entries.
 const ENTRY_PREFIX: u8 = 1;
+/// Present in tables that have the spelling key of each of their ids. Those of version 0.1.0 have none.
+const HAS_SPELLINGS_KEY: [u8; 1] = [2];
 
 /// When the keys in memory are flushed to a table.
 #[derive(Clone, Copy, Debug)]
@@ -107,7 +109,30 @@ impl Index {
             let end = self.tables.find(&create_boundary_key(offset), u64::MAX)?;
             self.end = end.ok_or_else(|| create_error("the index lacks its last boundary"))?;
             self.memtable_offset = offset;
+            if self.tables.find(&HAS_SPELLINGS_KEY, u64::MAX)?.is_none() {
+                self.add_spelling_keys()?;
+            }
         }
+        Ok(())
+    }
+
+    /// Derives the spelling keys from the ids in the tables, without reading the history. One flush
+    /// writes them with [`HAS_SPELLINGS_KEY`], so after a crash either all exist or this runs again.
+    fn add_spelling_keys(&mut self) -> io::Result<()> {
+        let mut memtable = Memtable::from([(HAS_SPELLINGS_KEY.into(), Reverse::default())]);
+        let [first, last] = ID_KEY_BOUNDS.map(create_entry_key);
+        self.tables.scan_range(&first, &last, |key, position| {
+            let spelling_key = derive_spelling_key(&key[1..]);
+            memtable.extend(spelling_key.map(|key| (create_entry_key(&key), Reverse(position))));
+            true
+        })?;
+        self.start_flush(memtable)
+    }
+
+    fn start_flush(&mut self, memtable: Memtable) -> io::Result<()> {
+        let memtable = Arc::new(memtable);
+        self.tables.start_flush(memtable.clone(), self.options.max_deferred_run_count)?;
+        self.flushing = Some(memtable);
         Ok(())
     }
 
@@ -149,9 +174,11 @@ impl Index {
         if self.memtable.len() >= self.options.max_memtable_keys
             || next.offset - self.memtable_offset >= self.options.max_unflushed_history_bytes
         {
-            let memtable = Arc::new(std::mem::take(&mut self.memtable));
-            self.tables.start_flush(memtable.clone(), self.options.max_deferred_run_count)?;
-            self.flushing = Some(memtable);
+            let mut memtable = std::mem::take(&mut self.memtable);
+            if self.memtable_offset == 0 {
+                memtable.insert((HAS_SPELLINGS_KEY.into(), Reverse::default()));
+            }
+            self.start_flush(memtable)?;
             self.memtable_offset = next.offset;
         }
         Ok(())
@@ -224,4 +251,50 @@ fn iter_range<'a>(
     let latest = HistoryPosition { offset: u64::MAX, checksum: u64::MAX };
     let items = memtable.range((first.clone(), Reverse(latest))..);
     items.take_while(move |(key, _)| key <= last).map(|(key, Reverse(position))| (key, *position))
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_protocol::history::{HistoryBody, HistoryEntry};
+
+    use super::*;
+
+    #[test]
+    fn released_tables_get_the_keys_of_other_spellings() -> io::Result<()> {
+        // The first is in NFD, and the second in no normal form.
+        for id in ["la\u{308}hetys", "\u{212b}bo-\u{e4}"] {
+            let parent = tempfile::tempdir()?;
+            let directory = parent.path().join("index");
+            let body = HistoryBody::CancelledId(id.to_owned());
+            let keys = HistoryEntry { time_ms: 0, body }.get_index_keys();
+            let [start, end] = [10, 20].map(|offset| HistoryPosition { offset, checksum: offset });
+            let released_keys = keys.iter().filter(|key| key.ends_with(id.as_bytes()));
+            let mut memtable: Memtable =
+                released_keys.map(|key| (create_entry_key(key), Reverse(start))).collect();
+            assert_eq!(memtable.len(), keys.len() - 1);
+            memtable.insert((create_boundary_key(end.offset), Reverse(end)));
+            Tables::new(&directory).start_flush(Arc::new(memtable), 1)?;
+
+            for is_first_start in [true, false] {
+                let index = Index::open(&directory, IndexOptions::default())?;
+                assert_eq!((index.get_end(), index.flushing.is_some()), (end, is_first_start));
+                for key in &keys {
+                    assert_eq!(index.find(key, end)?, Some(start), "{key:?}");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn new_tables_are_not_scanned_for_spellings() -> io::Result<()> {
+        let parent = tempfile::tempdir()?;
+        let directory = parent.path().join("index");
+        let options = IndexOptions { max_memtable_keys: 1, ..IndexOptions::default() };
+        let end = HistoryPosition { offset: 10, checksum: 1 };
+        Index::open(&directory, options)?.append(Vec::new(), end)?;
+        let index = Index::open(&directory, options)?;
+        assert_eq!((index.get_end(), index.flushing.is_some()), (end, false));
+        Ok(())
+    }
 }
