@@ -12,8 +12,9 @@ The leader looks for the exact bytes first. If they are unused, it looks for an 
 still compares bytes. Only an id that is not in NFC gets a second index key. An ASCII id skips all this unless it has `K`, `;` or a backtick, the three
 ASCII characters that have an equivalent; a test checks that over all code points.
 
-An index that version 0.1.0 built lacks the second key, so the NFC and NFD spellings are also tried directly. An old id in neither form is found only
-by its own bytes until that index is rebuilt. Payment runs and the console still find it, through the search index.
+An index that version 0.1.0 built lacks the second key. We first tried the NFC and NFD spellings directly instead. That missed an old id in neither
+form, such as one with the Ångström sign, and an upgraded devnet paid it again. The first start now scans the index's id keys once, and adds the
+missing keys in one table. That reads no history and rewrites no table. It holds about 100 bytes of memory for each old id that is not in NFC.
 
 Compatibility forms, such as full-width letters, remain different ids: treating `m²` as `m2` would silently drop a real payment. They match in
 searches and in the check for a repeated invoice, where a person decides.
