@@ -126,11 +126,14 @@ impl<H: HistoryStore> Node<H> {
         now: Time,
     ) -> Result<Self> {
         let mut rng = StdRng::from_seed(options.seed);
-        let (history_end, committed) =
+        let (history_end, mut committed) =
             MemberState::from_snapshot(&committee, options.member, stored.snapshot.as_ref())?;
         if !history.contains(history_end)? {
             let message = "the history ends before the position in the snapshot";
             return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, message));
+        }
+        if let Some(snapshot) = &stored.snapshot {
+            committed.migrate_abstention(snapshot, &mut history)?;
         }
         let config = Config {
             replica: options.replica,

@@ -11,7 +11,8 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::{Committee, MemberId};
 
 use super::{MemberState, v2};
-use crate::history::HistoryPosition;
+use crate::history::{HistoryBody, HistoryPosition, HistoryStore};
+use crate::safety::Abstention;
 
 /// Precedes the version. A snapshot of version 2 has neither, and starts with a history offset.
 const VERSION_MARKER: [u8; 8] = [0xff; 8];
@@ -48,6 +49,32 @@ impl MemberState {
                 format!("the snapshot has format version {version}, expected 2 or {VERSION}"),
             )),
         }
+    }
+
+    /// Starts abstaining if `snapshot`, from which this state was decoded, has version 2 and follows
+    /// a rollback in `history`.
+    ///
+    /// Release 0.1.0 voted again after a rollback, and its snapshots show only one that the latest
+    /// recovery found. Replaying any rollback from the log starts an abstention, so a sibling with an
+    /// earlier snapshot reaches the same state. No index has these entries, so the history is scanned.
+    pub(crate) fn migrate_abstention(
+        &mut self,
+        snapshot: &Snapshot,
+        history: &mut dyn HistoryStore,
+    ) -> io::Result<()> {
+        if split_version(snapshot)?.0 != 2 {
+            return Ok(());
+        }
+        let (mut position, end) = (HistoryPosition::default(), Self::read_history_end(snapshot)?);
+        tracing::info!(byte_count = end.offset, "scanning the history of 0.1.0 for a rollback");
+        while position != end && self.abstention.is_none() {
+            let (entry, next_position) = history.read(position)?;
+            if matches!(entry.body, HistoryBody::RolledBack(_)) {
+                self.abstention = Some(Abstention::AwaitingHeight);
+            }
+            position = next_position;
+        }
+        Ok(())
     }
 
     pub(crate) fn encode_snapshot(&self, history_end: HistoryPosition) -> Vec<u8> {

@@ -7,13 +7,15 @@ use std::fs;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use kupari_replication::{Payload, Position, Snapshot};
+use kupari_replication::{Payload, Position, Snapshot, StoredLog};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Committee, MemberId};
+use kupari_types::{Committee, MemberId, Time};
 
-use crate::history::HistoryEntry;
+use crate::api::Rollback;
+use crate::history::{HistoryBody, HistoryEntry, HistoryStore, MemoryHistory};
 use crate::state::{HistorySink, MemberState};
+use crate::{Node, NodeOptions};
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.1.0/log");
 
@@ -49,5 +51,40 @@ fn released_log_entries_yield_the_released_history_and_state() {
     for path in paths {
         println!("replaying {}", path.display());
         check_transition(&committee, decode(&fs::read(path).unwrap()).unwrap());
+    }
+}
+
+/// The snapshot follows the start of a recovery, which has cleared its record of any rollback.
+#[test]
+fn upgraded_node_abstains_after_any_rollback_in_its_history() {
+    let (network, member, replica) = (TestNetwork::new(4, 0), MemberId(0), 0);
+    let golden_bytes = fs::read(format!("{DIRECTORY}/BeginTerm.recovery.bin")).unwrap();
+    let released_snapshot = decode::<Transition>(&golden_bytes).unwrap().snapshot_after;
+    // The snapshot covers three of four entries. One of version 3 has its abstention, or has ended it.
+    for (rollback_index, version, expected) in
+        [(0, 2, true), (2, 2, true), (3, 2, false), (1, 3, false)]
+    {
+        let (mut history, mut ends) = (MemoryHistory::default(), Vec::new());
+        for index in 0..4 {
+            let body = match index == rollback_index {
+                true => HistoryBody::RolledBack(Rollback { queued_count: 0 }),
+                false => HistoryBody::CancelledId(index.to_string()),
+            };
+            history.append(HistoryEntry { time_ms: 0, body }.into()).unwrap();
+            ends.push(history.get_end());
+        }
+        let encoded_end = encode(&ends[2]);
+        let state = match version {
+            2 => [&encoded_end, &released_snapshot[encoded_end.len()..]].concat(),
+            _ => MemberState::new(&network.committee, member).encode_snapshot(ends[2]),
+        };
+        let snapshot = Some(Snapshot { position: Position::default(), state: state.into() });
+        let stored = StoredLog { snapshot, ..StoredLog::default() };
+        let (replicas, tuning) = (vec![replica], Default::default());
+        let options = NodeOptions { member, replica, replicas, seed: [0; 32], tuning };
+        let (committee, keys) = (network.committee.clone(), network.keys[0].clone());
+        let node = Node::new(options, committee, keys, stored, history, Time::default()).unwrap();
+        let is_abstaining = node.get_committed_state().abstention().is_some();
+        assert_eq!(is_abstaining, expected, "rollback_index {rollback_index}, version {version}");
     }
 }
