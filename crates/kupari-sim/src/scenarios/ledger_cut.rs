@@ -132,6 +132,38 @@ fn member_with_an_old_ledger_view_keeps_a_cut_that_settles() -> Outcome {
     simulation.check_lone_settlement(host)
 }
 
+/// No honest member reaches the ledger for a whole closing window, so the reserve of a fork omits a
+/// certified payment. Only inflow that the ledger and the survivor lack still funds it.
+#[test]
+fn certificate_for_released_funds_does_not_invalidate_a_checkpoint() -> Outcome {
+    let (closed_payer, payee, survivor) = (MemberId(1), MemberId(2), MemberId(6));
+    let (mut simulation, endorsers) = (start_with_open_chains(7, 2)?, list_members(2..=4));
+    // The ledger must have the opening skip, to take the headers after it as candidates.
+    let amount = simulation.pay_and_wait(payee, survivor)?;
+    simulation.wait_for_settled_balance(survivor, DEPOSIT + amount)?;
+    simulation.ledger.disconnected_hosts.extend(0..simulation.hosts.len());
+    simulation.set_filter(|from, to, _| [from, to].contains(&BYZANTINE));
+    let [batch, forks @ ..] = [AMOUNT, 1, 2]
+        .map(|amount| create_next_batch(&mut simulation, closed_payer, &[(payee, amount)]));
+    simulation.propose_next_batch(&[(closed_payer, AMOUNT)], &endorsers)?;
+    simulation.propose_bundle(BYZANTINE, vec![batch.clone()], &endorsers);
+    simulation.submit_as_member(closed_payer, Transaction::CloseAccount);
+    for fork in forks {
+        simulation.run_for(2_000)?;
+        simulation.submit_locks(BYZANTINE, vec![fork]);
+    }
+    simulation.wait_for("the release", |simulation| {
+        simulation.ledger.view().get_account(closed_payer).released == u128::from(DEPOSIT - 2)
+    })?;
+    let bundle = simulation.propose_bundle(BYZANTINE, vec![batch], &[survivor]);
+    simulation.run_for(300)?;
+    let certificate = simulation.create_certificate(&bundle).expect("a quorum has endorsed");
+    let message = PeerMessage::Certificate { certificate, time_ms: 0 };
+    simulation.send_as_member(BYZANTINE, &[survivor], message);
+    simulation.run_for(2_000)?;
+    simulation.check_lone_settlement(simulation.get_hosts(survivor)[0])
+}
+
 #[test]
 fn settlement_that_stops_without_any_error_is_reported() -> Outcome {
     let (mut simulation, payee) = (start_with_open_chains(4, 0)?, MemberId(1));

@@ -110,6 +110,18 @@ impl Simulation {
         self.restore_member(PAYER, DiskImage::default())?;
         Ok([payment, self.capture_batch(true)?])
     }
+
+    /// Has every honest member endorse `batch`, and only [`PAYER`] apply it.
+    fn certify_for_payer(&mut self, batch: &Arc<Batch>) -> Outcome {
+        let bundle = self.collect_shares(batch, &Vec::from_iter(self.iter_honest_members()))?;
+        let certificate = self.create_certificate(&bundle).expect("a quorum has endorsed");
+        let message = PeerMessage::Certificate { certificate, time_ms: 0 };
+        self.send_as_member(BYZANTINE, &[PAYER], message);
+        self.run_for(10_000)?;
+        let process = self.hosts[self.get_hosts(PAYER)[0]].process.as_ref().unwrap();
+        assert_eq!(process.node.get_committed_state().cut().get_head_digest(PAYER), batch.digest());
+        Ok(())
+    }
 }
 
 #[test]
@@ -178,25 +190,26 @@ fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() -> Outcome
     simulation.finish()
 }
 
-/// The payer sees the certificate of its skip, and no other honest member does.
-#[test]
-fn forgotten_payment_that_a_seal_executes_instead_of_a_certified_skip_is_paid_once() -> Outcome {
+/// Certifies `skip_count` skips in a row over a forgotten payment, which a seal then executes. The
+/// payer sees their certificates, and no other honest member does.
+fn execute_payment_instead_of_skips(skip_count: usize) -> Outcome {
     let mut simulation = start_members(7)?;
-    let [payment, skip] = simulation.forget_payment()?;
+    let [payment, mut skip] = simulation.forget_payment()?;
     simulation.ledger.disconnected_hosts.insert(simulation.get_hosts(PAYER)[0]);
     simulation.set_filter(|from, to, message| {
         from != PAYER
             || to == BYZANTINE
             || matches!(message, PeerMessage::LockQuery { .. } | PeerMessage::Probe)
     });
-    let bundle = simulation.collect_shares(&skip, &list_members(1..=6))?;
-    let certificate = simulation.create_certificate(&bundle).expect("a quorum has endorsed");
-    simulation.send_as_member(
-        BYZANTINE,
-        &[PAYER],
-        PeerMessage::Certificate { certificate, time_ms: 0 },
-    );
-    simulation.run_for(10_000)?;
+    for _ in 1..skip_count {
+        // A new process finishes the pending skip, and opens its own session above it.
+        simulation.crash_member(PAYER);
+        simulation.start_member(PAYER)?;
+        simulation.run_for(5_000)?;
+        simulation.certify_for_payer(&skip)?;
+        skip = simulation.capture_batch(true)?;
+    }
+    simulation.certify_for_payer(&skip)?;
     // The forgotten payment is not void yet, so the payer cannot tell which ids are new.
     let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
     simulation.run_for(5_000)?;
@@ -207,10 +220,20 @@ fn forgotten_payment_that_a_seal_executes_instead_of_a_certified_skip_is_paid_on
         simulation.run_for(300)?;
     }
     simulation.finish()?;
-    assert!(
-        [payment, skip].iter().all(|batch| simulation.checker.chains.is_certified(batch.header()))
-    );
+    let (chains, client) = (&simulation.checker.chains, &simulation.groups[PAYER.index()].client);
+    assert!([payment, skip].iter().all(|batch| chains.is_certified(batch.header())));
+    assert_eq!(chains.get_sequences(PAYER, client.payments[0].request.amount), [1]);
     Ok(())
+}
+
+#[test]
+fn forgotten_payment_that_a_seal_executes_instead_of_a_certified_skip_is_paid_once() -> Outcome {
+    execute_payment_instead_of_skips(1)
+}
+
+#[test]
+fn forgotten_payment_that_a_seal_executes_instead_of_two_certified_skips_is_paid_once() -> Outcome {
+    execute_payment_instead_of_skips(2)
 }
 
 #[test]
