@@ -54,6 +54,9 @@ The largest search of the model, with partial quorums, gossip and an election, p
 - The rule that a voter may retry only a *takeover* record of its own has no counterexample at three claims and one restart, now that a joint
   recovery promises its ballot. It stays, because we could not search partial quorums that deep.
 - All nodes first let a handover's successor win ties. A random test found three nodes that each waited for another, because one had a stale successor.
+- We assumed that retries were cheap. With half of a machine's cores busy, 300 members never finished starting: each node of a pair sent 900 messages per second,
+  and late heartbeats caused new claims and handshakes. Requests, claims and pings now back off, late heartbeats lengthen the timeouts, and a node that is still
+  connecting does not ask its siblings to dial too.
 
 ## Answers from one disk
 

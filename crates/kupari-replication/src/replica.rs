@@ -9,6 +9,7 @@ mod follower;
 mod handover;
 mod join;
 mod leader;
+mod overload;
 mod progress;
 mod register;
 mod siblings;
@@ -33,6 +34,7 @@ use self::follower::FollowerState;
 use self::handover::Health;
 use self::join::Sharing;
 use self::leader::Leadership;
+use self::overload::Overload;
 use self::register::Register;
 pub use self::status::Status;
 use self::takeover::Takeover;
@@ -125,6 +127,7 @@ pub struct Replica {
     takeover: Takeover,
     exclusion: Option<Exclusion>,
     health: Health,
+    overload: Overload,
     /// The leader of this term resigned in favor of this node, which wins a tie of logs that end in it.
     inherited_term: Option<Term>,
     siblings: BTreeMap<ReplicaId, Sibling>,
@@ -161,6 +164,7 @@ impl Replica {
             takeover: Takeover::default(),
             exclusion: None,
             health: Health::default(),
+            overload: Overload::new(config.timeouts.clone()),
             inherited_term: None,
             siblings: siblings.map(|&replica| (replica, Sibling::default())).collect(),
             requested_round: 0,
@@ -283,7 +287,8 @@ impl Replica {
     }
 
     fn update_clocks(&mut self, now: Time) {
-        self.clock.update(now);
+        let gap_ms = self.clock.update(now);
+        self.overload.record_gap(gap_ms, self.clock.get_ms(), &mut self.config.timeouts);
         self.disk_clock.update(now);
     }
 

@@ -4,7 +4,7 @@
 //! one is q - 1 replies of either kind. They share at least 2q - n > f members, so an honest one.
 //! f silent members can prevent only the complete quorum.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kupari_replication::{WitnessQuorum, WitnessRequest};
@@ -16,9 +16,11 @@ use super::create_send;
 use crate::Effect;
 use crate::message::{FailoverMessage, Register, SignedRequest};
 
-/// The delay before a request is repeated is a quarter of its age, within these bounds.
+/// The delay before a request is repeated doubles, within these bounds.
 const MIN_RESEND_MS: u64 = 250;
-const MAX_RESEND_MS: u64 = 2_000;
+const MAX_RESEND_MS: u64 = 16_000;
+/// A witness that has a copy, or an open link with one, is slow rather than unaware until then.
+const REPLY_TIMEOUT_MS: u64 = 2_000;
 
 struct Round {
     signed: SignedRequest,
@@ -111,6 +113,7 @@ impl WitnessCaller {
         &mut self,
         now_ms: u64,
         request: Option<WitnessRequest>,
+        connected: &BTreeSet<MemberId>,
         effects: &mut VecDeque<Effect>,
     ) -> Option<WitnessQuorum> {
         if request != self.round.as_ref().map(|round| round.signed.request) {
@@ -126,11 +129,13 @@ impl WitnessCaller {
             });
         }
         let round = self.round.as_mut().filter(|round| round.resend_ms <= now_ms)?;
-        round.resend_ms =
-            now_ms + ((now_ms - round.started_ms) / 4).clamp(MIN_RESEND_MS, MAX_RESEND_MS);
+        round.resend_ms = now_ms + (now_ms - round.started_ms).clamp(MIN_RESEND_MS, MAX_RESEND_MS);
         let awaited = (self.committee.members()).filter(|&witness| {
             witness != self.member && !round.complete_repliers.contains(witness)
         });
+        let is_early_repeat = (1..REPLY_TIMEOUT_MS).contains(&(now_ms - round.started_ms));
+        let has_copy = |witness| connected.contains(&witness) || round.repliers.contains(witness);
+        let awaited = awaited.filter(|&witness| !is_early_repeat || !has_copy(witness));
         effects.extend(awaited.map(|to| create_send(to, FailoverMessage::Request(round.signed))));
         round.get_quorum(&self.committee)
     }

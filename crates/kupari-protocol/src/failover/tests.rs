@@ -134,7 +134,7 @@ fn quorum_counts_each_member_once_and_takes_only_signed_records() {
     let message = SignedRequest::get_signed_message(&network.committee, &create_store(5));
     let genuine = SignedRequest { request: create_store(5), signature: signer.sign(&message) };
     let mut caller = WitnessCaller::new(network.committee, PAIR, signer);
-    caller.advance(0, Some(request), &mut VecDeque::new());
+    caller.advance(0, Some(request), &Default::default(), &mut VecDeque::new());
     let mut add_reply = |witness, request, is_complete, kept| {
         let mut register = Register::default();
         register.add_request(kept);

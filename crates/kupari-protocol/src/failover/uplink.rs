@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use kupari_types::ledger::ReplicaId;
-use kupari_types::{Committee, MemberId, MemberSet};
+use kupari_types::{Committee, MemberId};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
@@ -24,15 +24,17 @@ const MAX_SKIPPED_TICKS: u32 = 3;
 /// While more than f members answer, a missing quorum is probably the others' failure. Their
 /// surviving nodes get this many ticks to connect.
 const MAX_MINORITY_TICKS: u32 = 10;
-/// The ticks between pings to the members without a connected leader, while the quorum needs them.
-const STANDBY_PING_TICKS: u32 = 8;
+/// While the quorum needs the members without a connected leader, those that have not answered are
+/// pinged at doubling intervals. After this many ticks, all are asked again.
+const STANDBY_PERIOD_TICKS: u32 = 128;
 
 #[derive(Default)]
 pub(crate) struct UplinkMonitor {
     /// The other members to whose leaders this node has links.
     pub connected: BTreeSet<MemberId>,
-    /// The members that have answered since the latest ping to standby nodes, and before it.
-    answered: [MemberSet; 2],
+    /// The other members of which a standby node has answered.
+    answered: BTreeSet<MemberId>,
+    has_had_quorum: bool,
     /// Whether any other message has arrived since the last tick.
     pub has_traffic: bool,
     skipped_tick_count: u32,
@@ -46,10 +48,20 @@ pub(crate) struct UplinkMonitor {
 }
 
 impl UplinkMonitor {
+    pub fn add_connected(&mut self, member: MemberId) {
+        self.connected.insert(member);
+        self.answered.remove(&member);
+    }
+
+    /// Returns whether some members are connected, but no quorum has been since the measurement began.
+    pub fn is_connecting(&self) -> bool {
+        !self.has_had_quorum && !self.connected.is_empty()
+    }
+
     pub fn handle_pong(&mut self, from: MemberId) {
         (self.has_pong, self.silent_tick_count) = (true, 0);
         if !self.connected.contains(&from) {
-            self.answered[0].insert(from);
+            self.answered.insert(from);
         }
     }
 
@@ -79,17 +91,23 @@ impl UplinkMonitor {
             self.skipped_tick_count = if is_skipped { self.skipped_tick_count + 1 } else { 0 };
             let mut pinged = Vec::new();
             if !is_skipped {
-                pinged = self.connected.iter().copied().sample(rng, 1 << self.silent_tick_count);
+                let ping_count = 1 << (self.silent_tick_count % MAX_SILENT_TICKS);
+                pinged = self.connected.iter().copied().sample(rng, ping_count);
                 self.silent_tick_count = (self.silent_tick_count + 1).min(MAX_SILENT_TICKS);
             }
             self.grace_tick_count = self.grace_tick_count.saturating_sub(1);
             if leader_count >= committee.quorum_size() {
                 (self.leaderless_tick_count, self.answered) = Default::default();
-            } else {
-                if self.leaderless_tick_count.is_multiple_of(STANDBY_PING_TICKS) {
-                    self.answered[1] = std::mem::take(&mut self.answered[0]);
-                    let others = committee.members().filter(|&other| other != member);
-                    pinged.extend(others.filter(|other| !self.connected.contains(other)));
+            } else if self.has_had_quorum {
+                let phase = self.leaderless_tick_count % STANDBY_PERIOD_TICKS;
+                self.answered.retain(|_| phase > 0);
+                if phase.is_power_of_two() && phase > 1 {
+                    let is_reached = |other| {
+                        other == member
+                            || self.connected.contains(&other)
+                            || self.answered.contains(&other)
+                    };
+                    pinged.extend(committee.members().filter(|&other| !is_reached(other)));
                 }
                 self.leaderless_tick_count += 1;
             }
@@ -99,7 +117,7 @@ impl UplinkMonitor {
         }
         let reached_count = self.count_reached_members();
         if reached_count >= committee.quorum_size() {
-            self.grace_tick_count = MAX_MINORITY_TICKS;
+            (self.grace_tick_count, self.has_had_quorum) = (MAX_MINORITY_TICKS, true);
         } else if reached_count <= committee.fault_tolerance() {
             self.grace_tick_count = 0;
         }
@@ -108,7 +126,7 @@ impl UplinkMonitor {
 
     /// Returns the number of members, this one included, of which the node reaches any node.
     pub fn count_reached_members(&self) -> usize {
-        1 + self.connected.len() + self.answered[0].len().max(self.answered[1].len())
+        1 + self.connected.len() + self.answered.len()
     }
 
     pub fn get_deadline_ms(&self) -> u64 {

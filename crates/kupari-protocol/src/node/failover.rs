@@ -16,7 +16,7 @@ impl<H: HistoryStore> Node<H> {
 
     pub(super) fn handle_peer_link(&mut self, member: MemberId, is_connected: bool) {
         if is_connected {
-            self.uplink.connected.insert(member);
+            self.uplink.add_connected(member);
             let record = self.replica.get_writer_record();
             self.effects.extend(self.witness_caller.handle_connected(member, record));
         } else {
@@ -52,7 +52,9 @@ impl<H: HistoryStore> Node<H> {
     pub(super) fn advance_failover(&mut self) {
         let (now_ms, effects) = (self.now.monotonic_ms, &mut self.effects);
         let request = self.replica.get_witness_request();
-        if let Some(quorum) = self.witness_caller.advance(now_ms, request, effects) {
+        if let Some(quorum) =
+            self.witness_caller.advance(now_ms, request, &self.uplink.connected, effects)
+        {
             self.replica.handle_witness_quorum(self.now, quorum);
         }
         if self.replica.get_leader().is_some() {
@@ -67,6 +69,7 @@ impl<H: HistoryStore> Node<H> {
             self.uplink.stop();
         }
         self.replica.set_uplink(has_uplink);
+        self.replica.set_connecting(self.uplink.is_connecting());
     }
 
     /// Returns the replica's status, with the number of connected members if those are too few.

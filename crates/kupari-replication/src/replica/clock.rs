@@ -18,10 +18,12 @@ impl Clock {
         Self { now, running_ms: 0, max_step_ms }
     }
 
-    pub fn update(&mut self, now: Time) {
+    /// Returns the real time since the previous update.
+    pub fn update(&mut self, now: Time) -> u64 {
         let step_ms = now.monotonic_ms.saturating_sub(self.now.monotonic_ms);
         self.running_ms += step_ms.min(self.max_step_ms);
         self.now = now;
+        step_ms
     }
 
     pub fn get_ms(&self) -> u64 {

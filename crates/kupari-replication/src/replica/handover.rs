@@ -15,6 +15,7 @@ pub(super) struct Health {
     pub ledger_height: u64,
     has_uplink: bool,
     has_had_uplink: bool,
+    is_connecting: bool,
     /// This node handed over for lack of an uplink, and has had none since.
     pub is_uplink_lost: bool,
     /// Until then, this node holds links to the other members because a sibling asked for that.
@@ -30,10 +31,18 @@ impl Replica {
         self.health.is_uplink_lost &= !has_uplink;
     }
 
+    /// Records whether this node reaches some members, but has not reached a quorum since it began
+    /// to dial. Its uplink works then, and siblings that dialed too would only slow the network down.
+    pub fn set_connecting(&mut self, is_connecting: bool) {
+        self.health.is_connecting = is_connecting;
+    }
+
     /// Returns whether this node needs links to the other members even if it does not lead: to call
     /// the witnesses, to be one, or to measure its uplink.
     pub fn is_standby(&self) -> bool {
-        self.is_pair() && self.get_leader().is_none()
+        self.is_pair()
+            && self.get_leader().is_none()
+            && (self.is_voter || self.takeover.claim_count > 0)
             || self.health.is_uplink_lost
             || self.clock.get_ms() < self.health.standby_until_ms
     }
@@ -56,6 +65,7 @@ impl Replica {
         };
         let timeouts = &self.config.timeouts;
         !self.health.has_uplink
+            && !self.health.is_connecting
             && self.clock.has_elapsed(since_ms, timeouts.impairment_ms)
             && (self.health.has_had_uplink || self.clock.has_elapsed(0, timeouts.first_uplink_ms))
     }

@@ -19,6 +19,12 @@ impl Replica {
         if sibling.has_different_replicas {
             return;
         }
+        // Two followers exchange nothing, so the gap before a first pre-vote means nothing.
+        let is_periodic =
+            sibling.pre_vote.is_some() || matches!(body, Body::Append(_) | Body::Ack(_));
+        if is_periodic && sibling.boot_id == Some(sender.boot_id) && !sibling.is_link_closed {
+            self.overload.record_gap(now_ms - sibling.heard_ms, now_ms, &mut self.config.timeouts);
+        }
         sibling.heard_ms = now_ms;
         (sibling.is_link_closed, sibling.is_stopped) = (false, false);
         let is_new_boot = sibling.boot_id.replace(sender.boot_id) != Some(sender.boot_id);

@@ -22,6 +22,9 @@ use super::register::Call;
 use crate::message::{Body, NodeState};
 use crate::{Term, WitnessQuorum, WitnessRequest};
 
+/// Repeated claims are at most 31 heartbeats apart.
+const MAX_BACKOFF_EXPONENT: u32 = 5;
+
 /// A pair's state. It keeps its initial value on members with one or three nodes.
 #[derive(Debug, Default)]
 pub(super) struct Takeover {
@@ -30,7 +33,9 @@ pub(super) struct Takeover {
     pub has_prepared: bool,
     /// Work has waited since this node last had a working leader.
     pub has_demand: bool,
-    /// Until then, this node lets a higher claim finish.
+    /// The claims since this node last had a working leader.
+    pub claim_count: u32,
+    /// Until then, this node lets a higher claim finish, or the witnesses catch up.
     next_claim_ms: u64,
 }
 
@@ -64,6 +69,7 @@ impl Takeover {
     /// Ends the claim because the node has a leader, or another log.
     pub fn end_claim(&mut self) {
         (self.claim, self.has_demand) = (None, false);
+        (self.claim_count, self.next_claim_ms) = (0, 0);
     }
 
     /// Drops a claim whose eligibility was decided without the new `highest` record.
@@ -88,7 +94,8 @@ impl Replica {
             return claim.call.record_quorum(quorum, self.clock.get_ms());
         }
         let backoff_ms = self.rng.random_range(0..=self.config.timeouts.heartbeat_ms);
-        self.takeover.next_claim_ms = self.clock.get_ms() + backoff_ms;
+        self.takeover.next_claim_ms =
+            self.takeover.next_claim_ms.max(self.clock.get_ms()) + backoff_ms;
         self.takeover.claim = None;
     }
 
@@ -103,12 +110,20 @@ impl Replica {
             let call = Call::new(WitnessRequest::Prepare(self.create_ballot()));
             self.takeover.claim = Some(Claim { call, phase: Phase::Preparing });
             self.takeover.has_demand = true;
+            // Each claim costs a write on every node of the network.
+            let backoff_factor = (1 << self.takeover.claim_count.min(MAX_BACKOFF_EXPONENT)) - 1;
+            self.takeover.next_claim_ms =
+                self.clock.get_ms() + backoff_factor * self.config.timeouts.heartbeat_ms;
+            self.takeover.claim_count += 1;
         }
     }
 
     fn advance_claim(&mut self, Claim { call, phase }: Claim, is_broadcast_due: bool) {
         match phase {
-            Phase::Preparing if !self.needs_claim() => self.takeover.end_claim(),
+            Phase::Preparing if !self.needs_claim() => match self.get_leader() {
+                Some(_) => self.takeover.end_claim(),
+                None => self.takeover.claim = None,
+            },
             Phase::Preparing if call.is_complete => self.finish_prepare(call, None),
             Phase::Preparing => {
                 if self.register.ledger_record.is_some() && self.is_fallback_due(call) {

@@ -124,3 +124,29 @@ fn voter_without_an_uplink_claims_through_its_restarted_sibling() {
     assert_commits_quickly(&mut cluster, 1);
     assert_eq!(cluster.checker.recovery_count, 1);
 }
+
+#[test]
+fn repeated_stalls_lengthen_the_timeouts_until_they_cease() {
+    for node_count in [2, 3] {
+        let mut cluster = Cluster::start(node_count);
+        let stall_leaders = |cluster: &mut Cluster| {
+            for _ in 0..10 {
+                let leader = cluster.wait_for_sync(10_000);
+                cluster.nodes[leader].is_paused = true;
+                run_load(cluster, 1_500);
+                cluster.nodes[leader].is_paused = false;
+                run_load(cluster, 500);
+            }
+            cluster.checker.term_count
+        };
+        assert_eq!(stall_leaders(&mut cluster), stall_leaders(&mut cluster));
+
+        cluster.run_for(60_000);
+        let leader = cluster.wait_for_sync(1_000);
+        cluster.crash(leader);
+        let follower = (leader + 1) % node_count;
+        cluster.wait_until(1_100, |cluster| {
+            cluster.get_replica(follower).get_leader() != Some(leader as u8)
+        });
+    }
+}
