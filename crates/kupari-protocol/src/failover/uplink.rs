@@ -1,8 +1,8 @@
 //! Measures whether this node exchanges messages with a quorum of members.
 //!
-//! Links take seconds to notice that they are dead, so the node also pings one member per tick, and
-//! more while none answers. It counts ticks, not time, so that its own pauses are not held against
-//! its uplink.
+//! Links take seconds to notice that they are dead. So when nothing arrives, or its own batch gets no
+//! certificate, the node pings one member per tick, and more while none answers. It counts ticks, not
+//! time, so that its own pauses are not held against its uplink.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -15,15 +15,17 @@ use super::create_send;
 use crate::Effect;
 use crate::message::FailoverMessage;
 
-const TICK_MS: u64 = 250;
+/// Just under the heartbeat interval, so that heartbeats cause the ticks and the deadline seldom passes.
+const TICK_MS: u64 = 180;
 /// The uplink is lost once no ping has been answered for this many ticks.
-const MAX_SILENT_TICKS: u32 = 5;
-/// While other messages arrive, only the outbound direction is in doubt, and this many ticks in a row
-/// send no ping.
-const MAX_SKIPPED_TICKS: u32 = 3;
+const MAX_SILENT_TICKS: u32 = 6;
+/// The ticks without any message before a ping. An idle leader gets one every second.
+const MAX_QUIET_TICKS: u32 = 6;
+/// The ticks for which one batch may be pending before a ping.
+const MAX_PENDING_TICKS: u32 = 4;
 /// While more than f members answer, a missing quorum is probably the others' failure. Their
 /// surviving nodes get this many ticks to connect.
-const MAX_MINORITY_TICKS: u32 = 10;
+const MAX_MINORITY_TICKS: u32 = 12;
 /// While the quorum needs the members without a connected leader, those that have not answered are
 /// pinged at doubling intervals. After this many ticks, all are asked again.
 const STANDBY_PERIOD_TICKS: u32 = 128;
@@ -37,7 +39,9 @@ pub(crate) struct UplinkMonitor {
     has_had_quorum: bool,
     /// Whether any other message has arrived since the last tick.
     pub has_traffic: bool,
-    skipped_tick_count: u32,
+    quiet_tick_count: u32,
+    pending_index: Option<u64>,
+    pending_tick_count: u32,
     has_pong: bool,
     silent_tick_count: u32,
     /// The ticks since the connected leaders were last a quorum.
@@ -56,6 +60,13 @@ impl UplinkMonitor {
     /// Returns whether some members are connected, but no quorum has been since the measurement began.
     pub fn is_connecting(&self) -> bool {
         !self.has_had_quorum && !self.connected.is_empty()
+    }
+
+    /// Takes the index of the member's own batch that awaits a certificate, if any.
+    pub fn set_pending_index(&mut self, index: Option<u64>) {
+        if std::mem::replace(&mut self.pending_index, index) != index {
+            self.pending_tick_count = 0;
+        }
     }
 
     pub fn handle_pong(&mut self, from: MemberId) {
@@ -84,13 +95,16 @@ impl UplinkMonitor {
         let leader_count = 1 + self.connected.len();
         if self.next_tick_ms.is_none_or(|tick_ms| tick_ms <= now_ms) {
             self.next_tick_ms = Some(now_ms + TICK_MS);
-            let is_skipped = std::mem::take(&mut self.has_traffic)
-                && self.has_pong
-                && self.silent_tick_count == 0
-                && self.skipped_tick_count < MAX_SKIPPED_TICKS;
-            self.skipped_tick_count = if is_skipped { self.skipped_tick_count + 1 } else { 0 };
+            let has_traffic = std::mem::take(&mut self.has_traffic);
+            self.quiet_tick_count = if has_traffic { 0 } else { self.quiet_tick_count + 1 };
+            self.pending_tick_count += u32::from(self.pending_index.is_some());
             let mut pinged = Vec::new();
-            if !is_skipped {
+            if !self.has_pong
+                || self.silent_tick_count > 0
+                || self.quiet_tick_count >= MAX_QUIET_TICKS
+                || self.pending_tick_count >= MAX_PENDING_TICKS
+            {
+                (self.quiet_tick_count, self.pending_tick_count) = (0, 0);
                 let ping_count = 1 << (self.silent_tick_count % MAX_SILENT_TICKS);
                 pinged = self.connected.iter().copied().sample(rng, ping_count);
                 self.silent_tick_count = (self.silent_tick_count + 1).min(MAX_SILENT_TICKS);
@@ -130,6 +144,6 @@ impl UplinkMonitor {
     }
 
     pub fn get_deadline_ms(&self) -> u64 {
-        self.next_tick_ms.unwrap_or(u64::MAX)
+        self.next_tick_ms.map_or(u64::MAX, |tick_ms| tick_ms + TICK_MS / 2)
     }
 }

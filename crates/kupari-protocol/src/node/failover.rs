@@ -64,6 +64,8 @@ impl<H: HistoryStore> Node<H> {
 
         let (node, mut has_uplink) = ((self.options.member, self.options.replica), false);
         if self.options.replicas.len() > 1 && (self.is_standby || self.leader.is_some()) {
+            let pending = self.committed.outbox().pending().filter(|_| self.leader.is_some());
+            self.uplink.set_pending_index(pending.map(|batch| batch.header.index));
             has_uplink = self.uplink.advance(now_ms, &self.committee, node, &mut self.rng, effects);
         } else {
             self.uplink.stop();

@@ -112,6 +112,9 @@ impl Replica {
         match self.list_siblings(|sibling| !self.is_reachable(sibling)) {
             Some(nodes) => format!("{nodes} to become reachable or be declared lost"),
             None if self.get_leader().is_some() => "a restarted node to catch up".to_owned(),
+            None if self.is_pair() && !self.is_current_voter() => {
+                "a quorum of members to let the other node lead".to_owned()
+            }
             None => "an election".to_owned(),
         }
     }

@@ -32,7 +32,10 @@ async fn member_restarts_and_crashes_again_during_recovery(replica_count: u8) {
         cluster.partition_members(&[&[MEMBER]]);
         cluster.restart(&nodes).await.unwrap();
         for &node in &nodes {
-            cluster.wait_for_reason(node, "a quorum: 1 members are connected").await;
+            // Only one node of a pair dials the other members.
+            let reason =
+                if replica_count == 2 { "a quorum" } else { "a quorum: 1 members are connected" };
+            cluster.wait_for_reason(node, reason).await;
         }
         if replica_count == 2 {
             assert_eq!(cluster.find_leader(MEMBER).await, None);
@@ -60,8 +63,9 @@ async fn network_restarts_twice_and_the_second_time_during_recovery() {
         cluster.start_missing_processes().await.unwrap();
         for node in cluster.list_nodes() {
             // A leader does not count the pair on its side, which has no leader without a quorum.
-            let reason = format!("a quorum: {} members are connected, and 3", 1 + node.member % 2);
-            cluster.wait_for_reason(node, &reason).await;
+            let reason = ["a quorum: 1 members are connected, and 3", "a quorum"]
+                [usize::from(node.member % 2)];
+            cluster.wait_for_reason(node, reason).await;
         }
         cluster.kill_all().unwrap();
         cluster.up().await.unwrap();
