@@ -23,7 +23,7 @@ const COLUMNS: [&[&str]; 12] = [
     &["id", "key", "paymentid"],
     &["payee"],
     &["amount"],
-    &["currency", "currencycode", "ccy"],
+    &["currency", "currencycode", "ccy", "cur", "curr"],
     &["priority"],
     &["processafter"],
     &["expiresat"],
@@ -33,6 +33,10 @@ const COLUMNS: [&[&str]; 12] = [
     &["shipment", "shipmentid"],
     &["leg"],
 ];
+/// Without one of these columns, a row would be paid at another time or in another currency. So a
+/// name that is at most [`MAX_TYPO_COUNT`] edits from an absent one is an error.
+const CRITICAL_COLUMNS: [&str; 3] = ["currency", "process_after", "expires_at"];
+const MAX_TYPO_COUNT: usize = 2;
 /// A column named `metadata.KEY` holds the metadata value of `KEY` in lower case.
 const METADATA_PREFIX: &str = "metadata.";
 const REQUIRED_COLUMN_COUNT: usize = 3;
@@ -152,6 +156,21 @@ fn find_columns(header: &Record) -> Result<ColumnIndexes> {
             "line {}: the header has no {name} column; id, payee and amount are required",
             header.line
         );
+    }
+    for expected in CRITICAL_COLUMNS {
+        let is_similar = |name: &&str| {
+            let [name, expected] = [name, expected].map(normalize_column_name);
+            name.len().abs_diff(expected.len()) <= MAX_TYPO_COUNT
+                && strsim::osa_distance(&name, &expected) <= MAX_TYPO_COUNT
+        };
+        if find_column(expected).is_some_and(|column| indexes[column].is_none())
+            && let Some(name) = header.iter_fields().find(is_similar)
+        {
+            bail!(
+                "line {}: the column {name:?} may be a misspelled {expected}; rename it",
+                header.line
+            );
+        }
     }
     Ok(indexes)
 }
@@ -307,6 +326,8 @@ mod tests {
             ("payee,amount\nAcme,1\n", "no id column"),
             ("id,payee,amount_minor\na,Acme,100\n", "no amount column"),
             ("id,payee,amount,Amount\na,Acme,1,2\n", "both the amount column"),
+            ("id,payee,amount,procss_after\na,Acme,1,\n", "a misspelled process_after"),
+            ("id,payee,amount,Curency\na,Acme,1,USD\n", "a misspelled currency"),
             (HEADER, "no payment"),
         ] {
             let error = validate_text(text).err().expect(text).to_string();
