@@ -26,7 +26,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::{Payload, StoredLog};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{FraudProof, LedgerView};
-use kupari_types::{Committee, Cut, MemberId};
+use kupari_types::{Committee, Cut, MemberId, RemittanceProof};
 
 pub(crate) use coverage::Coverage;
 pub(crate) use history_sink::HistorySink;
@@ -57,6 +57,8 @@ pub struct MemberState {
     cut: Cut,
     /// By payer.
     locks: Vec<LockedChain>,
+    /// By payer, the unverified remittances of the batch after its head, if its certificate is overdue.
+    stored_remittances: BTreeMap<MemberId, RemittanceProof>,
     /// Set by the latest rollback, unless an operator has ended it.
     abstention: Option<Abstention>,
     outbox: Outbox,
@@ -95,6 +97,7 @@ impl MemberState {
             time_ms: 0,
             cut: Cut::new(committee),
             locks: vec![LockedChain::default(); member_count],
+            stored_remittances: BTreeMap::new(),
             abstention: None,
             outbox: Outbox::default(),
             incoming: vec![Coverage::default(); member_count],

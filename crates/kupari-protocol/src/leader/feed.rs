@@ -58,7 +58,7 @@ impl Feed {
     pub fn new(context: &Context) -> Self {
         Self {
             inboxes: context.committee.members().map(|payer| (payer, Inbox::default())).collect(),
-            early: EarlyRemittances::new(context.committee.member_count()),
+            early: EarlyRemittances::new(context),
             idle: None,
         }
     }

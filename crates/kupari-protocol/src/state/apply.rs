@@ -29,6 +29,9 @@ impl MemberState {
                     self.locks[batch.header().payer.index()].push(batch);
                 }
             }
+            Record::StoreRemittances(payer, proof) => {
+                self.stored_remittances.insert(*payer, proof.clone());
+            }
             Record::Contest(signed) => {
                 self.locks[signed.header.payer.index()].contested_by = Some(signed.clone());
             }

@@ -53,6 +53,7 @@ impl MemberState {
             && matches!(header.body, HeaderBody::Seal { previous_index } if previous_index <= self.cut.get_index(payer));
         update_cut(&mut self.cut);
         self.release_locks(head, was_abstaining);
+        self.stored_remittances.remove(&payer);
         if payer == self.member {
             let pending = self.outbox.pending();
             let executed = pending.and_then(|pending| head.certify_previous(&pending.header));

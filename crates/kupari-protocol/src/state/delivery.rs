@@ -1,6 +1,8 @@
 //! Adds the details of saved payments to the history.
 
-use kupari_types::Receipt;
+use std::collections::BTreeMap;
+
+use kupari_types::{MemberId, Receipt, RemittanceProof};
 
 use super::{HistorySink, MemberState, Stage};
 use crate::api::MissingRange;
@@ -8,6 +10,10 @@ use crate::history::HistoryBody;
 use crate::message::{Direction, ReceiptGap};
 
 impl MemberState {
+    pub(crate) fn stored_remittances(&self) -> &BTreeMap<MemberId, RemittanceProof> {
+        &self.stored_remittances
+    }
+
     pub(super) fn deliver_incoming(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
         let header = &receipt.certified.header;
         let coverage = &mut self.incoming[header.payer.index()];

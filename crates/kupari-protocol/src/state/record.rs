@@ -99,6 +99,8 @@ pub(crate) enum Record {
     AddStatements { settlements: Vec<Settlement>, last_number: u64 },
     /// Adds late details from a receipt that a client imported.
     ImportDetails(Receipt),
+    /// Stores the unverified remittances of the batch after the head of this payer.
+    StoreRemittances(MemberId, RemittanceProof),
 }
 
 impl Record {

@@ -190,6 +190,25 @@ fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() -> Outcome
     simulation.finish()
 }
 
+/// The payee has the only copy of the forgotten id, without which the payer holds every payment.
+#[test]
+fn payer_whose_locks_split_pays_again_after_its_payee_restarts() -> Outcome {
+    let mut simulation = start_members(7)?;
+    let [payment, skip] = simulation.forget_payment()?;
+    simulation.ledger.is_down = true;
+    simulation.collect_shares(&payment, &list_members([2, 3, 4]))?;
+    simulation.collect_shares(&skip, &list_members([5, 6]))?;
+    simulation.run_for(30_000)?;
+    simulation.crash_member(PAYEE);
+    simulation.start_member(PAYEE)?;
+    (simulation.network.filter, simulation.ledger.is_down) = (None, false);
+    simulation.wait_for("the forgotten id", |simulation| {
+        simulation.groups[PAYER.index()].client.payments[0].get_saved_sequence() == Some(1)
+    })?;
+    simulation.pay_and_wait(PAYER, MemberId(3))?;
+    simulation.finish()
+}
+
 /// Certifies `skip_count` skips in a row over a forgotten payment, which a seal then executes. The
 /// payer sees their certificates, and no other honest member does.
 fn execute_payment_instead_of_skips(skip_count: usize) -> Outcome {

@@ -2,7 +2,11 @@
 //!
 //! They cannot be verified yet, so they expire, and a payer is charged for their memory until they
 //! prove genuine. When the memory is full, the payer with the highest charge loses its own. Whatever
-//! is dropped can be fetched again.
+//! is dropped can be fetched again, unless the payer has lost its disks.
+//!
+//! A seal may execute the locked batch of such a payer minutes later. Its payees then have the only
+//! copy of the ids, without which it holds every payment. So the remittances of a batch that stays
+//! locked do not expire, and go into the member's state, where they outlast its leader.
 
 use std::collections::BTreeMap;
 
@@ -12,11 +16,17 @@ use rand::seq::IndexedRandom;
 
 use crate::leader::context::Context;
 use crate::leader::fetch_queue::FetchReason;
+use crate::state::Record;
 
 /// How many batches beyond its head a payer's remittances are kept for.
 const INDEX_WINDOW: u64 = 32;
 const MAX_MEMORY_BYTES: usize = 32 << 20;
 const LIFETIME_MS: u64 = 20_000;
+/// Above the usual time to a certificate, so that the log seldom has remittances twice, and below the
+/// time after which a partitioned leader hands over.
+const STORE_DELAY_MS: u64 = 2_000;
+/// For each payer. It bounds what 99 Byzantine payers add to the state to 6 MiB.
+const MAX_STORED_BYTES: usize = 64 << 10;
 /// The least time before a member looks for the certificate of a payer that it has no link to.
 const MIN_POLL_DELAY_MS: u64 = 50;
 
@@ -26,6 +36,8 @@ struct Entry {
     /// When the payer is asked for the certificate, if it has not arrived.
     fetch_ms: u64,
     received_ms: u64,
+    /// When the proof is stored, if the member has locked its batch.
+    store_ms: u64,
 }
 
 pub(super) struct EarlyRemittances {
@@ -36,12 +48,17 @@ pub(super) struct EarlyRemittances {
 }
 
 impl EarlyRemittances {
-    pub fn new(member_count: usize) -> Self {
-        Self {
+    pub fn new(context: &Context) -> Self {
+        let mut early = Self {
             entries: BTreeMap::new(),
             memory_bytes: 0,
-            unverified_bytes: Usage::new(member_count),
+            unverified_bytes: Usage::new(context.committee.member_count()),
+        };
+        for (&payer, proof) in context.state().stored_remittances() {
+            let index = context.state().cut().get_index(payer) + 1;
+            early.insert_proof(context, (payer, index), proof.clone(), u64::MAX);
         }
+        early
     }
 
     pub fn insert_proof(
@@ -59,7 +76,9 @@ impl EarlyRemittances {
             return;
         }
         self.remove_entry(key);
-        self.entries.insert(key, Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms });
+        let store_ms = now_ms + STORE_DELAY_MS;
+        let entry = Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms, store_ms };
+        self.entries.insert(key, entry);
         self.memory_bytes += memory_bytes;
         self.unverified_bytes.add_units(now_ms, payer, memory_bytes as i64);
         while self.memory_bytes > MAX_MEMORY_BYTES
@@ -97,9 +116,14 @@ impl EarlyRemittances {
     pub fn advance(&mut self, context: &mut Context) -> u64 {
         let mut deadline_ms = u64::MAX;
         self.entries.retain(|&(payer, index), entry| {
-            // A seal may execute a locked batch minutes later, and its payer may have lost the ids.
             if context.state().get_lock(payer).is_some_and(|lock| lock.header().index == index) {
                 entry.received_ms = context.now_ms();
+                if entry.store_ms <= context.now_ms() {
+                    entry.store_proof(context, payer);
+                }
+            }
+            if entry.store_ms > context.now_ms() {
+                deadline_ms = deadline_ms.min(entry.store_ms);
             }
             let expires_at_ms = entry.received_ms + LIFETIME_MS;
             if expires_at_ms <= context.now_ms() {
@@ -130,6 +154,15 @@ pub(super) fn limit_fetch_delay_ms(context: &Context, payer: MemberId, timeout_m
 }
 
 impl Entry {
+    fn store_proof(&mut self, context: &mut Context, payer: MemberId) {
+        self.store_ms = u64::MAX;
+        if get_encoded_size(&self.proof) <= MAX_STORED_BYTES
+            && !context.state().stored_remittances().contains_key(&payer)
+        {
+            context.record_lazily(Record::StoreRemittances(payer, self.proof.clone()));
+        }
+    }
+
     /// A member without a link to the payer may lack one to the aggregator too. It polls other
     /// members, at doubling intervals.
     fn fetch_certificate(&mut self, context: &mut Context, payer: MemberId, index: u64) {
@@ -164,9 +197,35 @@ mod tests {
     }
 
     #[test]
+    fn only_small_proofs_of_overdue_locks_are_stored_until_the_head_advances() {
+        let network = TestNetwork::new(4, 0);
+        let mut context = Context::from_test_network(&network);
+        let (mut early, mut cut) = (EarlyRemittances::new(&context), context.state().cut().clone());
+        let [payer, large_payer, unlocked_payer] = [1, 2, 3].map(MemberId);
+        for (payer, remittance_count) in
+            [(payer, 1), (large_payer, MAX_BATCH_PAYMENTS), (unlocked_payer, 1)]
+        {
+            early.insert_proof(&context, (payer, 1), create_proof(remittance_count), u64::MAX);
+        }
+        // Remittances usually precede their lock, which triggers no scan.
+        let deadline_ms = early.advance(&mut context);
+        assert_eq!(deadline_ms, context.now_ms() + STORE_DELAY_MS);
+        let locks = [payer, large_payer].map(|payer| network.pay(&mut cut, payer, &[]).into());
+        context.record(Record::create_lock(locks));
+        for (now_ms, expected) in [(deadline_ms - 1, vec![]), (deadline_ms, vec![&payer])] {
+            context.now.monotonic_ms = now_ms;
+            early.advance(&mut context);
+            assert_eq!(Vec::from_iter(context.state().stored_remittances().keys()), expected);
+        }
+        let entries = Vec::from_iter(cut.get_entry(payer));
+        context.record(Record::Advance { entries, batches: Vec::new() });
+        assert!(context.state().stored_remittances().is_empty());
+    }
+
+    #[test]
     fn unverified_remittances_are_bounded_expire_and_do_not_displace_another_payers() {
         let mut context = Context::from_test_network(&TestNetwork::new(300, 0));
-        let (mut early, honest_key) = (EarlyRemittances::new(300), (MemberId(299), 1));
+        let (mut early, honest_key) = (EarlyRemittances::new(&context), (MemberId(299), 1));
         let filler = create_proof(75);
         let fill_memory = |early: &mut EarlyRemittances, context: &Context| {
             for key in (1..100)
