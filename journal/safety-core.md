@@ -46,6 +46,27 @@ A header has 21 more bytes.
 - Two scenario tests passed with their guard removed, and a third guard had no scenario. One saw an empty header that was built for another reason, and in the other the locks
   reached the ledger in the same block as the premature reports.
 
+## Gaps that were closed later
+
+**The chain recovered, but the payer did not pay.** With split locks and 30 s blocks, 6 of 8 networks of four members ended with
+the next payment held for confirmation. The test restarted every node 90 s after its last fault, and two causes met there:
+
+- The payer requested its seal only when a block arrived, so the request waited a whole block and the seal outlasted those 90 s.
+- The payee had the forgotten id only in its leader's memory. After the restart, the seal executed a payment whose id nobody knew. In
+  another run a payee's handover had the same effect without any seal.
+
+Fixing the first alone would have hidden the second. The request now goes out at once, and a payee stores the remittances of a
+lock after 2 s without a certificate. Our first choice was 5 s, but a partitioned leader hands over at about that time. Storing them
+with every lock would log each remittance twice. Ids that are lost within the 2 s still need a confirmation or `kupari reconcile`.
+
+**The migration missed earlier rollbacks.** A snapshot of 0.1.0 shows a rollback only until the next recovery, whereas replaying the
+rollback from the log starts an abstention. So siblings with different snapshots could even disagree. The node now scans its history,
+which has no index of these entries. The lock floors cannot replace the scan: every recovery raises them, so every member would abstain.
+
+**The check against a missed release is still needed.** A seal with a quorum executes or reserves every certified payment, so the check
+looked redundant. A seal that times out can miss one. Without the check, a member with an old view applies that certificate, and the
+ledger then rejects its whole checkpoint (`certificate_for_released_funds_does_not_invalidate_a_checkpoint`).
+
 ## Not built
 
 - Payers keep one batch in flight, and aggregators bundle only the successor of a head. Endorsers and the ledger handle 16.

@@ -40,7 +40,6 @@ ledger link could then not merge any cut that spends what a seal executed.
 
 - If a restore discards a block that ended a seal, and its holder stays away until the repeated seal ends, a payment that only the
   discarded seal executed never settles. Whoever holds a discarded block can also stop the ledger once.
-- The migration makes a member abstain only if its latest recovery found a rollback. After an earlier one it counts toward f.
 - A witness that has lost every disk counts toward f until the pair's leader reconnects.
 - A seal executes a payment to its own payer, which endorsers refuse. It moves no money.
 
