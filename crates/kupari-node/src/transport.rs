@@ -28,6 +28,7 @@ mod identity;
 mod lifecycle;
 mod limits;
 mod link;
+mod overload;
 mod reader;
 #[cfg(test)]
 mod tests;
@@ -48,14 +49,14 @@ use futures_util::stream::FuturesUnordered;
 use kupari_files::{Address, Routes};
 pub use kupari_pool::bind_listener;
 use kupari_protocol::scheduler::{
-    Class, PingTiming, RoundTrip, SendCountersByType, TICK_MS, Traffic,
+    Class, PingTiming, RoundTrip, SendCountersByType, SendScheduler, TICK_MS, Traffic,
 };
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::ReplicaId;
 use kupari_types::{Committee, MemberId};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 use tracing::{error, warn};
 
 use self::budget::PeerBudget;
@@ -67,11 +68,18 @@ pub use self::hello::WIRE_VERSION;
 pub use self::identity::DuplicateNodeError;
 use self::limits::{Limits, PEER_LIMITS, SIBLING_LIMITS};
 use self::link::{Link, LinkGroup, LinkId, LinkReport, decode_role};
+use self::overload::OverloadMeter;
 use self::tls::Tls;
 use self::writer::SharedScheduler;
 
 /// The number of authenticated connections that wait for the transport to take them.
 const CONNECTION_QUEUE_CAPACITY: usize = 64;
+/// The scheduler ticks that are passed on together, so that an idle node seldom wakes.
+const TICKS_PER_WAKEUP: u64 = 5;
+const TIMER_INTERVAL: Duration = Duration::from_millis(TICKS_PER_WAKEUP * TICK_MS);
+/// How long an overloaded node keeps its peer links after it stops leading. It will probably lead
+/// again soon, and new handshakes would add to the overload.
+const LINGER_TIME: Duration = Duration::from_secs(15);
 
 /// One process of one member.
 #[derive(
@@ -116,6 +124,11 @@ pub struct Transport {
     peers: LinkGroup,
     forwarding: Forwarding,
     ticks: Interval,
+    /// Polled only while repair waits for a grant.
+    grant_ticks: Interval,
+    overload: OverloadMeter,
+    /// When a node that neither leads nor stands by closes the peer links that it has kept.
+    linger_deadline: Option<Instant>,
     _listener: Task,
 }
 
@@ -152,8 +165,11 @@ impl Transport {
         let peer_scheduler = SharedScheduler::new(PingTiming::for_peers(committee.member_count()));
         let sibling_scheduler = SharedScheduler::new(PingTiming::SIBLINGS);
         let forwarding = Forwarding::new(keys, committee.member_count());
-        let mut ticks = interval(Duration::from_millis(TICK_MS));
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let [ticks, grant_ticks] = [TIMER_INTERVAL, Duration::from_millis(TICK_MS)].map(|period| {
+            let mut ticks = interval(period);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            ticks
+        });
         let handshaker = Arc::new(Handshaker {
             policy: Mutex::new(Policy::new(&committee)),
             committee,
@@ -176,6 +192,9 @@ impl Transport {
             peers: LinkGroup::new(&PEER_LIMITS, Some(peer_budget), peer_scheduler),
             forwarding,
             ticks,
+            grant_ticks,
+            overload: OverloadMeter::new(Instant::now()),
+            linger_deadline: None,
         };
         transport.set_routes(routes);
         Ok(transport)
@@ -205,8 +224,14 @@ impl Transport {
         let mut policy = self.connector.handshaker.lock_policy();
         let admitted_peers = policy.admits_peers();
         update(&mut policy);
-        if policy.admits_peers() != admitted_peers {
-            drop(policy);
+        if policy.admits_peers() == admitted_peers {
+            return;
+        }
+        drop(policy);
+        if admitted_peers && self.overload.get_slowdown() > 2 {
+            self.linger_deadline = Some(Instant::now() + LINGER_TIME);
+            self.restart_all_dialers();
+        } else {
             self.apply_policy();
         }
     }
@@ -294,11 +319,17 @@ impl Transport {
     /// Waits for the next event, siblings first. Cancelling the call loses nothing.
     pub async fn receive_event(&mut self) -> Event {
         loop {
+            let needs_grant =
+                self.peers.scheduler.update(|scheduler, _| scheduler.has_waiting_repair());
             let report = tokio::select! {
                 biased;
                 Some(()) = self.sibling_drivers.next() => continue,
                 _ = self.ticks.tick() => {
-                    self.close_dead_links();
+                    self.handle_tick();
+                    continue;
+                }
+                _ = self.grant_ticks.tick(), if needs_grant => {
+                    self.peers.scheduler.update(SendScheduler::grant_credit);
                     continue;
                 }
                 () = async {}, if !self.link_events.is_empty() => None,

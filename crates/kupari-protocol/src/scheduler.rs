@@ -282,9 +282,14 @@ impl<Link: Copy + Ord, Payload: Clone + PartialEq> SendScheduler<Link, Payload> 
         self.wake_link(link);
     }
 
+    /// Returns whether repair waits for [`Self::grant_credit`], which every tick calls too.
+    pub fn has_waiting_repair(&self) -> bool {
+        !self.grant_queue.is_empty()
+    }
+
     /// Serves the link with the oldest previous grant first, so a peer that asks for little does not
     /// wait behind those that ask all the time.
-    fn grant_credit(&mut self, now_ms: u64) {
+    pub fn grant_credit(&mut self, now_ms: u64) {
         while (self.released_bytes >= GRANT_BYTES || self.grant_limit.get_ready_ms() <= now_ms)
             && let Some((_, link)) = self.grant_queue.pop_first()
         {

@@ -98,7 +98,7 @@ impl Connector {
             } else if is_connection_refused(&error) {
                 self.handshaker.lock_policy().stopped_siblings.insert(remote.replica);
             }
-            start += backoff.take_delay();
+            start += backoff.take_delay() * self.handshaker.lock_policy().slowdown;
         }
     }
 

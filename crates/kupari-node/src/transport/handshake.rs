@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use kupari_types::ledger::ReplicaId;
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::NodeId;
 use super::admission::Admission;
@@ -55,6 +56,8 @@ pub(super) struct Policy {
     process_id: u64,
     pub is_leading: bool,
     pub is_standby: bool,
+    /// The factor by which timeouts and retry delays are longer than normal.
+    pub slowdown: u32,
     pub identities: Identities,
     /// The siblings that have refused a TCP connection since the owner last asked.
     pub stopped_siblings: BTreeSet<ReplicaId>,
@@ -74,6 +77,7 @@ impl Policy {
             process_id,
             is_leading,
             is_standby,
+            slowdown: 1,
             identities,
             stopped_siblings,
             deny_list,
@@ -121,6 +125,39 @@ impl Handshaker {
         }
     }
 
+    /// Runs `operation` for at most `duration`, times the slowdown that holds by then.
+    async fn limit_time<T>(
+        &self,
+        duration: Duration,
+        operation: impl Future<Output = T>,
+    ) -> io::Result<T> {
+        let (start, mut operation, mut factor) = (Instant::now(), pin!(operation), 1);
+        loop {
+            match timeout_at(start + duration * factor, &mut operation).await {
+                Err(_) if factor < self.lock_policy().slowdown => factor += 1,
+                result => return Ok(result?),
+            }
+        }
+    }
+
+    /// Tries each IP address of `address` in turn.
+    async fn connect_tcp(&self, address: &Address) -> Result<TcpStream, HandshakeError> {
+        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+        for socket_address in
+            tokio::net::lookup_host(address.as_str()).await.map_err(HandshakeError::Unresolved)?
+        {
+            match self
+                .limit_time(CONNECT_TIMEOUT, TcpStream::connect(socket_address))
+                .await
+                .flatten()
+            {
+                Ok(stream) => return Ok(stream),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(HandshakeError::Io(last_error))
+    }
+
     /// Connects to node `remote` at `address`.
     pub async fn dial(
         &self,
@@ -128,7 +165,7 @@ impl Handshaker {
         address: &Address,
     ) -> Result<Connection, HandshakeError> {
         let handshake = async {
-            let mut tcp_stream = connect_tcp(address).await?;
+            let mut tcp_stream = self.connect_tcp(address).await?;
             self.lock_policy().dialed_nodes.insert(remote, Instant::now());
             let _guard = DialGuard(self, remote);
             let hello = Hello {
@@ -138,9 +175,7 @@ impl Handshaker {
                 replica_count: self.replica_count,
                 process: self.lock_policy().get_process(),
             };
-            let welcome = timeout(HELLO_TIMEOUT, hello.send(&mut tcp_stream))
-                .await
-                .map_err(io::Error::from)??;
+            let welcome = self.limit_time(HELLO_TIMEOUT, hello.send(&mut tcp_stream)).await??;
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
             let mut stream = self.tls.connect(socket, self.get_key(remote)).await?;
             stream.write_all(&encode(&(hello, welcome))).await?;
@@ -155,7 +190,7 @@ impl Handshaker {
             let (local_process, remote_process) = (hello.process, welcome.process);
             Ok(Connection { remote, remote_process, local_process, stream })
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+        self.limit_time(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
     }
 
     /// Authenticates an accepted connection.
@@ -184,7 +219,7 @@ impl Handshaker {
             let (local_process, remote_process) = (welcome.process, hello.process);
             Ok(Connection { remote, remote_process, local_process, stream })
         };
-        timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+        self.limit_time(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await?
     }
 
     /// Returns the refusal for the authenticated `hello` of a node that has another process connected.
@@ -209,7 +244,8 @@ impl Handshaker {
         let has_conflict =
             self.lock_policy().identities.find_conflict(remote, hello.process.id).is_some();
         let dialed_at = self.lock_policy().dialed_nodes.get(&remote).copied();
-        let is_dialing = dialed_at.is_some_and(|time| time.elapsed() < DIAL_PRECEDENCE);
+        let precedence = DIAL_PRECEDENCE * self.lock_policy().slowdown;
+        let is_dialing = dialed_at.is_some_and(|time| time.elapsed() < precedence);
         let replica_limit = if is_sibling { self.replica_count } else { MAX_REPLICA_COUNT as u8 };
         if hello.network_id != *self.committee.network_id() {
             Err(Refusal::Network)
@@ -235,21 +271,6 @@ impl Handshaker {
     fn get_key(&self, remote: NodeId) -> &PublicKey {
         &self.committee.genesis().members[remote.member.index()].signing_key
     }
-}
-
-/// Tries each IP address of `address` in turn.
-async fn connect_tcp(address: &Address) -> Result<TcpStream, HandshakeError> {
-    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-    for socket_address in
-        tokio::net::lookup_host(address.as_str()).await.map_err(HandshakeError::Unresolved)?
-    {
-        match timeout(CONNECT_TIMEOUT, TcpStream::connect(socket_address)).await {
-            Ok(Ok(stream)) => return Ok(stream),
-            Ok(Err(error)) => last_error = error,
-            Err(elapsed) => last_error = elapsed.into(),
-        }
-    }
-    Err(HandshakeError::Io(last_error))
 }
 
 fn configure_socket(stream: TcpStream, limits: &Limits) -> io::Result<Socket> {

@@ -10,7 +10,7 @@ use tracing::{debug, info};
 use super::endpoint::EndpointState;
 use super::handshake::Connection;
 use super::link::LinkId;
-use super::{Endpoint, Event, NodeId, Transport};
+use super::{Endpoint, Event, NodeId, TICKS_PER_WAKEUP, Transport};
 
 impl Transport {
     pub(super) fn open_link(&mut self, connection: Connection) {
@@ -77,8 +77,19 @@ impl Transport {
         }
     }
 
+    pub(super) fn handle_tick(&mut self) {
+        let now = Instant::now();
+        if self.overload.handle_tick(now) {
+            (0..TICKS_PER_WAKEUP).for_each(|_| self.close_dead_links());
+        }
+        self.connector.handshaker.lock_policy().slowdown = self.overload.get_slowdown();
+        if self.linger_deadline.is_some_and(|deadline| deadline <= now) {
+            self.apply_policy();
+        }
+    }
+
     /// Passes a tick to the schedulers, and closes the links that they report.
-    pub(super) fn close_dead_links(&mut self) {
+    fn close_dead_links(&mut self) {
         let groups = [&self.siblings, &self.peers];
         let dead_ids =
             groups.map(|group| group.scheduler.update(SendScheduler::handle_tick)).concat();
@@ -93,6 +104,7 @@ impl Transport {
 
     /// Closes the links that are no longer admitted, and restarts all dialers.
     pub(super) fn apply_policy(&mut self) {
+        self.linger_deadline = None;
         let handshaker = self.connector.handshaker.clone();
         let links = self.endpoints.values().flat_map(|state| &state.links);
         let refused_links: Vec<_> = links
@@ -103,6 +115,11 @@ impl Transport {
         for (remote, id, refusal) in refused_links {
             self.close_link(self.get_endpoint(remote), id, &io::Error::other(refusal));
         }
+        self.restart_all_dialers();
+    }
+
+    pub(super) fn restart_all_dialers(&mut self) {
+        let handshaker = self.connector.handshaker.clone();
         let local = handshaker.local;
         let siblings = (0..handshaker.replica_count).filter(|&replica| replica != local.replica);
         let peers = handshaker.committee.members().filter(|&member| member != local.member);

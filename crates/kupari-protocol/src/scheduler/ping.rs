@@ -33,7 +33,7 @@ pub struct PingTiming {
 
 impl PingTiming {
     /// For links to the other nodes of the member.
-    pub const SIBLINGS: Self = Self { interval_ms: 500, timeout_ms: 3_000 };
+    pub const SIBLINGS: Self = Self { interval_ms: 1_500, timeout_ms: 2_500 };
 
     /// Returns the timing for links to other members. Up to 300 members, all nodes together send about
     /// 3,000 pings per second or fewer.
