@@ -73,3 +73,6 @@ sent three times in vain. There is no forward secrecy, which would need a round 
   certificate only by gossip. It now polls its peers after such details arrive.
 - When two nodes dial each other, the lower one refuses the other's dial while its own is in progress. Behind a firewall that accepts and never answers, its own
   was always in progress, so the higher member never got in. The test of forwarding had hidden the two lowest members, and missed this.
+- Fixed timeouts made an overload feed itself. With about 14 cores, 750 nodes never finished starting: handshakes and pings timed out, and each
+  timeout cost a handshake. The timers now stretch with the lateness of the node's own tick, which an outage does not affect. A limit on concurrent dials
+  was rejected on paper, because 64 at a time would add 2 s to every failover at 80 ms round trips.
