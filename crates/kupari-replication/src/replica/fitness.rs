@@ -68,7 +68,9 @@ impl Deficits {
         self.lacks_uplink_since_ms = (other.has_uplink && !own.has_uplink).then_some(since_ms);
 
         let threshold_ms = timeouts.slow_write_ms.max(SLOW_WRITE_FACTOR * other.write_delay_ms);
-        let is_slow = own.write_delay_ms >= threshold_ms;
+        // Between two slow disks, which one is slower changes from write to write.
+        let is_slow =
+            own.write_delay_ms >= threshold_ms && other.write_delay_ms < timeouts.slow_write_ms;
         let timeout_ms = timeouts.impairment_ms * if is_slow { 1 } else { RECOVERY_FACTOR };
         let since_ms = self.contradicted_since_ms.unwrap_or(now_ms);
         if now_ms - since_ms >= timeout_ms {

@@ -75,12 +75,15 @@ impl Replica {
         let mut comparisons = self.siblings.values().map(|sibling| &sibling.comparison);
         self.is_uplink_overdue()
             || self.get_leading_term().is_some()
+                && self.health.has_uplink
                 && comparisons.any(|comparison| comparison.iter_own_impairments().next().is_some())
     }
 
     pub(super) fn advance_handover(&mut self) {
         let Role::Leader(leadership) = &self.role else { return };
-        if !self.clock.has_elapsed(leadership.started_ms, self.config.timeouts.impairment_ms) {
+        if self.health.is_connecting
+            || !self.clock.has_elapsed(leadership.started_ms, self.config.timeouts.impairment_ms)
+        {
             return;
         }
         let candidates = leadership.followers.iter().filter_map(|(&replica, progress)| {

@@ -95,6 +95,15 @@ fn slow_follower_of_a_pair_leaves_the_write_quorum_until_its_disk_recovers() {
 }
 
 #[test]
+fn leadership_stays_put_when_both_disks_are_slow_by_different_amounts() {
+    let mut cluster = Cluster::start(2);
+    (cluster.nodes[0].extra_write_ms, cluster.nodes[1].extra_write_ms) =
+        (6 * SLOW_WRITE_MS, SLOW_WRITE_MS);
+    run_load(&mut cluster, 30_000);
+    assert_eq!(cluster.checker.term_count, 1);
+}
+
+#[test]
 fn one_slow_write_changes_nothing() {
     let mut cluster = Cluster::start(2);
     cluster.nodes[1].extra_write_ms = SLOW_WRITE_MS;
