@@ -76,3 +76,5 @@ sent three times in vain. There is no forward secrecy, which would need a round 
 - Fixed timeouts made an overload feed itself. With about 14 cores, 750 nodes never finished starting: handshakes and pings timed out, and each
   timeout cost a handshake. The timers now stretch with the lateness of the node's own tick, which an outage does not affect. A limit on concurrent dials
   was rejected on paper, because 64 at a time would add 2 s to every failover at 80 ms round trips.
+  With this and a backoff in elections and claims, 100 members on two shared cores were ready in 33 s. Before, they were not ready in 70 s, and
+  release 0.1.0 takes 18 s. These are single runs on a busy machine, and the two changes were not measured apart.
