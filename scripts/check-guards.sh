@@ -59,8 +59,8 @@ check_guard stop-on-seal $safety/endorsement.rs '_ => return Validation::Sealed,
 check_guard complete-report $safety/report.rs '&& self.is_chain_on_ledger(payer)' ''
 check_guard seal-request $leader/seals.rs '!is_chain_sealed(context)' 'false'
 check_guard sync-before-signing $leader/gate.rs \
-    'it.index <= index && it.round <= round' \
-    'matches!(it.action, Action::Endorse { .. } | Action::Sign(_)) || it.index <= index && it.round <= round'
+    'waiting.index <= index && waiting.round <= round' \
+    'matches!(waiting.action, Action::Endorse { .. } | Action::Sign(_)) || waiting.index <= index && waiting.round <= round'
 check_guard apply-before-answering $leader/gate.rs 'applied_index < index' 'false'
 check_guard endorser-solvency $safety/endorsement.rs '|| !is_funded' ''
 check_guard cut-solvency $leader/apply.rs \

@@ -50,7 +50,10 @@ impl Evidence {
     pub async fn collect(devnet: &Devnet, plan: &Plan) -> anyhow::Result<Self> {
         let mut evidence = Self::default();
         let accounts = devnet.ledger().get_accounts().await?;
-        evidence.log.attack_counts.extend(plan.list_assigned_behaviors().iter().map(|&it| (it, 0)));
+        evidence
+            .log
+            .attack_counts
+            .extend(plan.list_assigned_behaviors().iter().map(|&behavior| (behavior, 0)));
         for &member in plan.behaviors.keys() {
             let process = devnet.get_process(NodeId::new(member, 0));
             if process.get_pid().is_none() {
@@ -117,6 +120,8 @@ impl fmt::Display for Evidence {
              {unsafe_endorsement_count} of both branches or of an overdraft"
         )?;
         writeln!(formatter, "Slashed Byzantine members: {:?}", self.slashed_members)?;
-        self.violations.iter().try_for_each(|it| writeln!(formatter, "VIOLATION: {it}"))
+        self.violations
+            .iter()
+            .try_for_each(|violation| writeln!(formatter, "VIOLATION: {violation}"))
     }
 }

@@ -74,7 +74,7 @@ pub struct Args {
 pub async fn run_experiment(mut args: Args) -> Result<()> {
     let behaviors = list_behaviors();
     let mut requested = args.attacks.iter().chain(&args.first_aggregators);
-    if let Some(behavior) = requested.find(|it| !behaviors.contains(it)) {
+    if let Some(behavior) = requested.find(|behavior| !behaviors.contains(behavior)) {
         bail!("the attack {behavior:?} exists only in the simulator");
     }
     if args.attacks.is_empty() {

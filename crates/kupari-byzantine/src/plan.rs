@@ -61,7 +61,7 @@ pub fn assign_behaviors(
     ranking[first_aggregators.len()..].shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
     ranking[first_aggregators.len()..].sort_by_key(|&member| member != first_relay);
     let roles = BEHAVIORS_BY_ROLE
-        .map(|role| Vec::from_iter(role.iter().copied().filter(|it| attacks.contains(it))));
+        .map(|role| Vec::from_iter(role.iter().copied().filter(|attack| attacks.contains(attack))));
     let deal_behaviors = |index: usize| -> Vec<Behavior> {
         // Each round of the longest list meets other behaviors of the shorter ones.
         let offsets = [index + index / roles[2].len().max(1), index, index, index, index];
@@ -69,6 +69,7 @@ pub fn assign_behaviors(
         let dealt: Vec<_> = dealt.map(|(role, offset)| role[offset % role.len()]).collect();
         if dealt.contains(&Silence) { vec![Silence] } else { dealt }
     };
-    let behaviors = first_aggregators.iter().map(|&it| vec![it]).chain((0..).map(deal_behaviors));
+    let behaviors =
+        first_aggregators.iter().map(|&behavior| vec![behavior]).chain((0..).map(deal_behaviors));
     ranking.iter().map(|member| member.0).zip(behaviors).take(byzantine_count).collect()
 }

@@ -19,7 +19,8 @@ fn run_experiment(arguments: &str) -> Value {
         .args(arguments.split(' '))
         .output()
         .unwrap();
-    let [report, log] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    let [report, log] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     assert!(output.status.success(), "{log}{report}");
     let mut report: Value = serde_json::from_str(&report).unwrap();
     assert_eq!(report["bench"]["is_settlement_checked"], true);

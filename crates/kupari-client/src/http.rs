@@ -30,7 +30,7 @@ impl TrustRoots {
 pub fn is_remote_plaintext_url(url: &str) -> bool {
     let is_loopback = |host: &str| {
         let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
-        host == "localhost" || address.is_ok_and(|it| it.to_canonical().is_loopback())
+        host == "localhost" || address.is_ok_and(|address| address.to_canonical().is_loopback())
     };
     reqwest::Url::parse(url)
         .is_ok_and(|url| url.scheme() == "http" && !url.host_str().is_some_and(is_loopback))

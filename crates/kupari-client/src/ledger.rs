@@ -175,7 +175,7 @@ impl LedgerClient {
     ) -> Result<Vec<Settlement>, LedgerError> {
         let request = self.connection.create_get_request("settlements").query(query);
         Ok(self
-            .fetch_statement(request, |it: &SettlementList| it.query == *query)
+            .fetch_statement(request, |answer: &SettlementList| answer.query == *query)
             .await?
             .settlements)
     }
@@ -287,7 +287,10 @@ impl LedgerClient {
         request: RequestBuilder,
         id: &Digest,
     ) -> Result<TransactionStatus, LedgerError> {
-        Ok(self.fetch_statement(request, |it: &StatusAnswer| it.requested_id == *id).await?.status)
+        Ok(self
+            .fetch_statement(request, |answer: &StatusAnswer| answer.requested_id == *id)
+            .await?
+            .status)
     }
 
     /// Returns the signed answer to `request`. `is_requested` rejects the answer to another request.

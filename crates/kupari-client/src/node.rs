@@ -236,7 +236,7 @@ impl NodeClient {
     fn create_request(&self, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.url.clone();
         let suffix: String =
-            path.iter().map(|it| format!("/{}", encode_path_segment(it))).collect();
+            path.iter().map(|segment| format!("/{}", encode_path_segment(segment))).collect();
         url.set_path(&format!("{}{suffix}", self.url.path().trim_end_matches('/')));
         let request = self.http.request(method, url).timeout(self.timeout);
         request.header(AUTHORIZATION, self.authorization.clone())

@@ -78,7 +78,10 @@ fn certify_totals(
         let threads: Vec<_> = (bundles.chunks(bundles.len().div_ceil(THREAD_COUNT)))
             .map(|bundles| {
                 scope.spawn(move || {
-                    bundles.iter().flat_map(|it| certify_bundle(network, it)).collect::<Vec<_>>()
+                    bundles
+                        .iter()
+                        .flat_map(|bundle| certify_bundle(network, bundle))
+                        .collect::<Vec<_>>()
                 })
             })
             .collect();

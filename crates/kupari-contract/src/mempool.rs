@@ -143,8 +143,11 @@ impl Mempool {
     pub fn finish_block(&mut self, executed: &ExecutedBlock) {
         self.view = executed.view.clone();
         self.proofs.reset_quotas();
-        self.outcomes.extend(executed.statuses.iter().map(|it| (it.id, it.outcome.clone())));
+        self.outcomes
+            .extend(executed.statuses.iter().map(|status| (status.id, status.outcome.clone())));
         let oldest_height = self.view.height.saturating_sub(REFERENCE_LIFETIME_BLOCKS);
-        self.outcomes.retain(|_, outcome| outcome.get_height().is_none_or(|it| it > oldest_height));
+        self.outcomes.retain(|_, outcome| {
+            outcome.get_height().is_none_or(|outcome_height| outcome_height > oldest_height)
+        });
     }
 }

@@ -169,7 +169,8 @@ fn spawn_clients(
     cursors: Vec<(u16, Option<String>)>,
     call_mode: CallMode,
 ) -> JoinSet<()> {
-    let (mut clients, members) = (JoinSet::new(), Vec::from_iter(cursors.iter().map(|it| it.0)));
+    let (mut clients, members) =
+        (JoinSet::new(), Vec::from_iter(cursors.iter().map(|cursor| cursor.0)));
     for (member, cursor) in cursors {
         clients.spawn(reader::read_events(session.clone(), member, cursor));
         let session = session.clone();

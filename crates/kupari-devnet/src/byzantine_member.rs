@@ -72,8 +72,9 @@ impl Coalition {
     pub async fn start(devnet: &Devnet) -> anyhow::Result<Self> {
         let (mut members, mut tasks, mut queues) = (Vec::new(), JoinSet::new(), Vec::new());
         let seen_batches = SeenBatches::default();
-        let audience: Vec<u16> =
-            (0..devnet.member_count() as u16).filter(|&it| !devnet.is_external(it)).collect();
+        let audience: Vec<u16> = (0..devnet.member_count() as u16)
+            .filter(|&member| !devnet.is_external(member))
+            .collect();
         // Only the payer listens at its address. The others dial, and share a listener that no
         // address book names: 99 members with 201 links each then fit in 20,000 open files.
         let unused_listener = Arc::new(bind_listener((Ipv4Addr::LOCALHOST, 0).into())?);
@@ -259,7 +260,8 @@ impl Coalition {
 }
 
 fn keep_batches(seen_batches: &SeenBatches, batches: &[Arc<Batch>]) {
-    let entries = batches.iter().map(|it| ((it.header().index, *it.digest()), it.clone()));
+    let entries =
+        batches.iter().map(|batch| ((batch.header().index, *batch.digest()), batch.clone()));
     seen_batches.lock().unwrap_or_else(PoisonError::into_inner).extend(entries);
 }
 
@@ -276,7 +278,7 @@ async fn connect_member(
     let mut unlinked_members = BTreeSet::from_iter(honest_members.iter().copied());
     let mut routes = setup.load_routes()?;
     let byzantine_members =
-        setup.committee.members().filter(|it| !unlinked_members.contains(&it.0));
+        setup.committee.members().filter(|member| !unlinked_members.contains(&member.0));
     routes.deny_list.0.extend(byzantine_members.map(|member| (member, None)));
     let local = transport::NodeId { member: setup.member, replica: 0 };
     let mut transport =

@@ -291,7 +291,7 @@ impl Checker<'_> {
             initial_accounts.data.iter().zip(&final_accounts.data).zip(members)
         {
             let [was_slashed, is_slashed] =
-                [old, new].map(|it| it.status == ledger::Status::Slashed);
+                [old, new].map(|account| account.status == ledger::Status::Slashed);
             let is_fair = was_slashed || !is_slashed || member.is_external;
             require!(self, is_fair, HonestMemberSlashed, "{} is slashed", new.name);
         }
@@ -302,9 +302,12 @@ impl Checker<'_> {
 
 /// Returns all funds that ever were on the ledger, less the deposits. That leaves the bonds.
 fn sum_funds(accounts: &AccountList) -> i128 {
-    let get_funds = |it: &ledger::Account| {
-        (it.settled_minor + it.bond_minor + it.withdrawn_minor + it.rewarded_minor) as i128
-            - it.deposited_minor as i128
+    let get_funds = |account: &ledger::Account| {
+        (account.settled_minor
+            + account.bond_minor
+            + account.withdrawn_minor
+            + account.rewarded_minor) as i128
+            - account.deposited_minor as i128
     };
     accounts.data.iter().map(get_funds).sum::<i128>() + accounts.forfeited_minor as i128
 }

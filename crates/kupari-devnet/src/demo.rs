@@ -138,8 +138,9 @@ impl Demo<'_> {
             amount: DEPOSIT,
             audience,
         });
-        let sides =
-            branches.each_ref().map(|it| it.audience.iter().copied().map(Target::Member).collect());
+        let sides = branches
+            .each_ref()
+            .map(|branch| branch.audience.iter().copied().map(Target::Member).collect());
         self.devnet.partition(&sides)?;
         narrate!(self, "   The network is split: member-0 and member-1 cannot reach member-2.");
         narrate!(
@@ -157,8 +158,9 @@ impl Demo<'_> {
         );
         narrate!(self, "   The payment to member-2 gets {}, and is not.", signer_counts[1]);
         self.devnet.heal()?;
-        let is_slashed =
-            |it: &AccountList| it.data[usize::from(BYZANTINE)].status == Status::Slashed;
+        let is_slashed = |accounts: &AccountList| {
+            accounts.data[usize::from(BYZANTINE)].status == Status::Slashed
+        };
         let accounts = self.wait_for_accounts("the cheater is slashed", is_slashed).await?;
         let reporter = accounts.data.iter().find(|account| account.rewarded_minor > 0);
         let reporter = reporter.context("nobody was rewarded")?;
@@ -186,8 +188,9 @@ impl Demo<'_> {
         // The Byzantine member has spent its deposit, once.
         balances.push(0);
         self.create_client(1).call(|node| node.request_settlement()).await?;
-        let is_settled =
-            |list: &AccountList| list.data.iter().map(|it| &it.settled_minor).eq(&balances);
+        let is_settled = |list: &AccountList| {
+            list.data.iter().map(|account| &account.settled_minor).eq(&balances)
+        };
         let accounts = self.wait_for_accounts("the checkpoint matures", is_settled).await?;
         narrate!(
             self,

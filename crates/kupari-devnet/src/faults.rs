@@ -115,8 +115,9 @@ impl Action {
                 let mut members = devnet.find_aggregators().await?;
                 let count =
                     count.unwrap_or(members.len().min(devnet.committee().fault_tolerance()));
-                let others =
-                    (0..devnet.member_count() as u16).rev().filter(|it| !members.contains(it));
+                let others = (0..devnet.member_count() as u16)
+                    .rev()
+                    .filter(|other| !members.contains(other));
                 members.extend(others.collect::<Vec<_>>());
                 members.truncate(count);
                 tracing::info!(?members, "killing the aggregators");
@@ -197,8 +198,9 @@ pub fn generate_faults(seed: u64, replica_counts: &[u8], duration: Duration) -> 
             let is_whole = kind != 0 && random.random_bool(0.3);
             if is_whole { Target::Member(member) } else { Target::Node(NodeId { member, replica }) }
         };
-        let is_eligible =
-            |it: &&u16| kind != 0 || std::mem::take(&mut is_wipeable[usize::from(**it)]);
+        let is_eligible = |candidate: &&u16| {
+            kind != 0 || std::mem::take(&mut is_wipeable[usize::from(**candidate)])
+        };
         let nodes: Vec<Target> = victims.iter().filter(is_eligible).map(select_target).collect();
         let (action, undo) = match kind {
             _ if nodes.is_empty() => continue,

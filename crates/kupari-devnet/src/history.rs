@@ -213,8 +213,8 @@ impl History {
                 "is_available": member.is_available,
                 "missing_ranges": member.missing_ranges,
                 "unexpected_responses": member.unexpected_responses,
-                "initial_balance": member.initial_balance.map(|it| it.to_string()),
-                "final_balance": member.final_balance.map(|it| it.to_string()),
+                "initial_balance": member.initial_balance.map(|balance| balance.to_string()),
+                "final_balance": member.final_balance.map(|balance| balance.to_string()),
             }))?;
         }
         write_line(json!({

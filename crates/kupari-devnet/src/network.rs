@@ -62,7 +62,7 @@ impl Devnet {
     pub fn exists(directory: &Path) -> bool {
         [directory, &Layout::get_load_directory(directory)]
             .iter()
-            .any(|it| it.join(MANIFEST_FILE).exists())
+            .any(|candidate| candidate.join(MANIFEST_FILE).exists())
     }
 
     /// Creates a devnet in `directory`. Overwrites nothing and starts nothing. With a layout, the
@@ -235,12 +235,14 @@ impl Devnet {
 
     /// Returns the nodes of `member`.
     pub fn list_member_nodes(&self, member: u16) -> Vec<NodeId> {
-        (0..self.get_member(member).nodes.len() as u8).map(|it| NodeId::new(member, it)).collect()
+        (0..self.get_member(member).nodes.len() as u8)
+            .map(|replica| NodeId::new(member, replica))
+            .collect()
     }
 
     /// Returns the nodes of all members that are not external.
     pub fn list_nodes(&self) -> Vec<NodeId> {
-        let members = (0..self.member_count() as u16).filter(|&it| !self.is_external(it));
+        let members = (0..self.member_count() as u16).filter(|&member| !self.is_external(member));
         members.flat_map(|member| self.list_member_nodes(member)).collect()
     }
 

@@ -44,14 +44,14 @@ pub(crate) struct Outcomes<'a> {
 impl<'a> Outcomes<'a> {
     pub fn new(history: &'a History) -> Self {
         let arrivals = history.members.iter().flat_map(|member| &member.arrivals);
-        let anonymous_arrivals = arrivals.filter(|it| it.origin == Origin::Anonymous);
+        let anonymous_arrivals = arrivals.filter(|arrival| arrival.origin == Origin::Anonymous);
         let mut outcomes = Self {
             history,
             payments: vec![Outcome::default(); history.workload.payments().len()],
             net_amounts: vec![0; history.members.len()],
             uncertain_amounts: vec![[0; 2]; history.members.len()],
             anonymous_payments: anonymous_arrivals
-                .map(|it| ((it.payer, it.sequence), None))
+                .map(|arrival| ((arrival.payer, arrival.sequence), None))
                 .collect(),
         };
         outcomes.add_observations();
@@ -140,6 +140,6 @@ impl<'a> Outcomes<'a> {
         let payment = &self.history.workload.payments()[index];
         [payment.payer, payment.payee]
             .iter()
-            .all(|&it| self.history.members[usize::from(it)].is_available)
+            .all(|&party| self.history.members[usize::from(party)].is_available)
     }
 }

@@ -87,15 +87,18 @@ pub(crate) async fn compute_recovery_times(
         let selected = payments.filter(|(it, _)| it.offset_us > kill_us && is_selected(it));
         selected.map(|(_, outcome)| outcome.arrival_us.unwrap_or(u64::MAX)).collect()
     };
-    let is_missed = |it: &ScheduledPayment| it.payee == member && it.offset_us < missed_until_us;
+    let is_missed =
+        |payment: &ScheduledPayment| payment.payee == member && payment.offset_us < missed_until_us;
     let (sent_us, missed_us) =
-        (list_arrivals_us(&|it| it.payer == member), list_arrivals_us(&is_missed));
+        (list_arrivals_us(&|payment| payment.payer == member), list_arrivals_us(&is_missed));
     let arrivals = history.members[usize::from(member)].arrivals.iter().filter(|arrival| {
-        let payment = outcomes.find_payment(arrival).map(|it| &history.workload.payments()[it]);
-        payment.is_some_and(|it| it.offset_us > kill_us && is_missed(it))
+        let payment =
+            outcomes.find_payment(arrival).map(|index| &history.workload.payments()[index]);
+        payment.is_some_and(|payment| payment.offset_us > kill_us && is_missed(payment))
     });
     let mut sequences_by_payer = vec![Vec::new(); devnet.member_count()];
-    arrivals.for_each(|it| sequences_by_payer[usize::from(it.payer)].push(it.sequence));
+    arrivals
+        .for_each(|arrival| sequences_by_payer[usize::from(arrival.payer)].push(arrival.sequence));
     let (sequences, payer) =
         sequences_by_payer.into_iter().zip(0..).max_by_key(|(it, _)| it.len()).unwrap_or_default();
     let batch_count = count_batches(devnet, payer, &sequences).await;
@@ -166,7 +169,8 @@ pub(crate) async fn wait_until_endorsing(devnet: &Devnet, member: u16) -> anyhow
 
 /// Waits until `member` accepts payments and has a complete feed.
 pub(crate) async fn wait_for_feed(devnet: &Devnet, member: u16) -> anyhow::Result<()> {
-    wait_for_status(devnet, member, |it| it.accepting && it.incomplete_feed_count == 0).await
+    wait_for_status(devnet, member, |status| status.accepting && status.incomplete_feed_count == 0)
+        .await
 }
 
 async fn wait_for_status(
@@ -177,7 +181,10 @@ async fn wait_for_status(
     let (client, start) = (devnet.create_member_client(member, Duration::ZERO), Instant::now());
     loop {
         let status = client.call(|node| node.get_status()).await;
-        if status.as_ref().is_ok_and(|it| it.member_status.as_ref().is_some_and(&is_expected)) {
+        if status
+            .as_ref()
+            .is_ok_and(|status| status.member_status.as_ref().is_some_and(&is_expected))
+        {
             return Ok(());
         }
         ensure!(start.elapsed() < RECOVERY_TIMEOUT, "member {member} does not recover: {status:?}");

@@ -112,7 +112,7 @@ impl Report {
             }
             let time_us = outcome.arrival_us.unwrap_or(INFINITE_US);
             let parties =
-                [payment.payer, payment.payee].map(|it| &history.members[usize::from(it)]);
+                [payment.payer, payment.payee].map(|party| &history.members[usize::from(party)]);
             let outages = parties.iter().flat_map(|member| &member.outages);
             if let Some(return_us) = find_return(outages, payment.offset_us..time_us) {
                 report.offline_count += 1;
@@ -131,7 +131,8 @@ impl Report {
         }
         report.saved_per_second = (report.saved_count as f64 * 1e7 / end_us as f64).round() / 10.0;
         report.offline_finality_ms = Percentiles::new(&mut offline);
-        report.window_p99_ms = windows.iter_mut().map(|it| Percentiles::new(it).p99).collect();
+        report.window_p99_ms =
+            windows.iter_mut().map(|window| Percentiles::new(window).p99).collect();
         report.worst_window_p99_ms = report.window_p99_ms.iter().copied().fold(0.0, f64::max);
         let payer_p99s = payers.into_iter().map(|mut it| Percentiles::new(&mut it).p99).enumerate();
         (report.worst_payer, report.worst_payer_p99_ms) =
@@ -142,7 +143,7 @@ impl Report {
     }
 
     pub(crate) fn set_verdict(&mut self, verdict: Verdict, is_settlement_checked: bool) {
-        self.violation_count = verdict.values().map(|it| it.count).sum();
+        self.violation_count = verdict.values().map(|violations| violations.count).sum();
         (self.violations, self.is_settlement_checked) = (verdict, is_settlement_checked);
     }
 }
@@ -153,7 +154,8 @@ fn find_return<'a>(
     outages: impl Iterator<Item = &'a Range<u64>>,
     lifetime: Range<u64>,
 ) -> Option<u64> {
-    let overlaps = outages.filter(|it| it.start < lifetime.end && lifetime.start < it.end);
+    let overlaps =
+        outages.filter(|outage| outage.start < lifetime.end && lifetime.start < outage.end);
     let span = overlaps
         .cloned()
         .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))?;
@@ -249,7 +251,10 @@ impl fmt::Display for Report {
         write_row("violations", format!("{}, {scope} settlement", self.violation_count))?;
         for (kind, violations) in &self.violations {
             writeln!(formatter, "  {kind:?}: {}", violations.count)?;
-            violations.examples.iter().try_for_each(|it| writeln!(formatter, "    {it}"))?;
+            violations
+                .examples
+                .iter()
+                .try_for_each(|example| writeln!(formatter, "    {example}"))?;
         }
         Ok(())
     }

@@ -124,7 +124,9 @@ impl Workload {
             }
         }
         let mut payments = generator.payments;
-        payments.sort_unstable_by_key(|it| (it.offset_us, it.payer, it.payee, it.amount));
+        payments.sort_unstable_by_key(|payment| {
+            (payment.offset_us, payment.payer, payment.payee, payment.amount)
+        });
         let is_long = options.kind == WorkloadKind::LongReferences;
         let byte_count = if is_long { MAX_REFERENCE_BYTES } else { GENERATED_REFERENCE_BYTES };
         Ok(Self { payments, references: References::Generated { byte_count } })
@@ -140,15 +142,16 @@ impl Workload {
 
     /// Removes the payments whose offsets exceed `end_us`.
     pub(crate) fn truncate(&mut self, end_us: u64) {
-        self.payments.truncate(self.payments.partition_point(|it| it.offset_us <= end_us));
+        self.payments
+            .truncate(self.payments.partition_point(|payment| payment.offset_us <= end_us));
     }
 
     /// Returns whether a decoded workload has only members below `member_count`, offsets within
     /// the limit of a trace, and a reference for each payment.
     pub(crate) fn is_valid(&self, member_count: usize) -> bool {
-        let is_valid_payment = |it: &ScheduledPayment| {
-            usize::from(it.payer.max(it.payee)) < member_count
-                && it.offset_us / 1_000 <= crate::input::MAX_OFFSET_MS
+        let is_valid_payment = |payment: &ScheduledPayment| {
+            usize::from(payment.payer.max(payment.payee)) < member_count
+                && payment.offset_us / 1_000 <= crate::input::MAX_OFFSET_MS
         };
         self.payments.iter().all(is_valid_payment)
             && match &self.references {
@@ -157,7 +160,9 @@ impl Workload {
                 }
                 References::Listed { text, boundaries } => {
                     boundaries.len() == self.payments.len() + 1
-                        && boundaries.windows(2).all(|it| text.get(it[0]..it[1]).is_some())
+                        && boundaries
+                            .windows(2)
+                            .all(|bounds| text.get(bounds[0]..bounds[1]).is_some())
                 }
             }
     }
@@ -317,11 +322,16 @@ mod tests {
     #[test]
     fn kinds_have_their_documented_shapes() {
         use WorkloadKind::*;
-        assert!((40..130).contains(&count_payments(Uniform, |it| it.payer == 0)));
-        assert!((1_300..1_700).contains(&count_payments(Uneven, |it| it.payer == 0)));
-        assert!((3_800..4_200).contains(&count_payments(DominantPayer, |it| it.payer == 0)));
-        assert!((3_800..4_200).contains(&count_payments(DominantPayee, |it| it.payee == 0)));
-        let burst_count = count_payments(Bursts, |it| (2..4).contains(&(it.offset_us / 1_000_000)));
+        assert!((40..130).contains(&count_payments(Uniform, |payment| payment.payer == 0)));
+        assert!((1_300..1_700).contains(&count_payments(Uneven, |payment| payment.payer == 0)));
+        assert!(
+            (3_800..4_200).contains(&count_payments(DominantPayer, |payment| payment.payer == 0))
+        );
+        assert!(
+            (3_800..4_200).contains(&count_payments(DominantPayee, |payment| payment.payee == 0))
+        );
+        let burst_count =
+            count_payments(Bursts, |payment| (2..4).contains(&(payment.offset_us / 1_000_000)));
         assert!((19_800..20_200).contains(&burst_count));
         assert_eq!(generate(LongReferences, 4, 1).get_reference(7).len(), MAX_REFERENCE_BYTES);
     }

@@ -83,7 +83,11 @@ pub fn assemble_network(
 ) -> Result<(Committee, AddressBook)> {
     registrations.sort_by_cached_key(|registration| {
         let name = &registration.member.name;
-        (name.trim_end_matches(|it: char| it.is_ascii_digit()).to_owned(), name.len(), name.clone())
+        (
+            name.trim_end_matches(|character: char| character.is_ascii_digit()).to_owned(),
+            name.len(),
+            name.clone(),
+        )
     });
     let mut address_book = AddressBook::default();
     let mut members = Vec::new();

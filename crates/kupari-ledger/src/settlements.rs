@@ -163,7 +163,7 @@ mod tests {
                 ..Default::default()
             };
             let list = settlements.read_settlements(&query, times_ms.len() as u64).unwrap();
-            list.settlements.iter().map(|it| it.block.number).collect()
+            list.settlements.iter().map(|settlement| settlement.block.number).collect()
         };
         assert_eq!(list_numbers(None, 10), [7, 5, 2]);
         assert_eq!(list_numbers(None, 2), [7, 5]);

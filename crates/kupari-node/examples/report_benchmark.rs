@@ -205,9 +205,9 @@ async fn main() -> Result<()> {
     backend.reports.send_replace(Some(reports));
     let listing = Listing {
         history_end,
-        settled_next_sequences: settlement.pairs.iter().map(|it| it.next_sequence).collect(),
-        received_totals: generator.pairs.iter().map(|it| it.received).collect(),
-        sent_totals: generator.pairs.iter().map(|it| it.sent).collect(),
+        settled_next_sequences: settlement.pairs.iter().map(|pair| pair.next_sequence).collect(),
+        received_totals: generator.pairs.iter().map(|pair| pair.received).collect(),
+        sent_totals: generator.pairs.iter().map(|pair| pair.sent).collect(),
         ..Listing::default()
     };
     tokio::spawn(async move {

@@ -40,9 +40,15 @@ mod benchmark {
                 let start = UNIX_EPOCH + Duration::from_millis(start_ms.parse()?);
                 run_child(Path::new(path), start, rate.parse()?, seconds.parse()?, method)
             }
-            [directory, count, rate, seconds, methods @ ..] => methods.iter().try_for_each(|it| {
-                measure_method(&Path::new(directory).join(it), count.parse()?, [rate, seconds, it])
-            }),
+            [directory, count, rate, seconds, methods @ ..] => {
+                methods.iter().try_for_each(|method| {
+                    measure_method(
+                        &Path::new(directory).join(method),
+                        count.parse()?,
+                        [rate, seconds, method],
+                    )
+                })
+            }
             _ => bail!("usage: DIRECTORY PROCESS_COUNT ROUNDS_PER_SECOND SECONDS METHOD..."),
         }
     }
@@ -92,7 +98,7 @@ mod benchmark {
         seconds: u32,
         method: &str,
     ) -> Result<()> {
-        let has_option = |option| method.split('+').any(|it| it == option);
+        let has_option = |option| method.split('+').any(|part| part == option);
         let mut flags = OFlags::CREATE | OFlags::WRONLY;
         flags.set(OFlags::DIRECT, has_option("direct"));
         flags.set(OFlags::DSYNC, has_option("dsync"));

@@ -236,8 +236,10 @@ async fn reload_routes(setup: Arc<Setup>, mut hangups: Signal, sender: watch::Se
 }
 
 fn list_volumes(config: &Config) -> Vec<Volume> {
-    let archive = config.archive.iter().map(|it| Volume::new("archive", it.directory.clone()));
-    let index_directory = config.archive.as_ref().and_then(|it| it.index_directory.clone());
+    let archive =
+        config.archive.iter().map(|archive| Volume::new("archive", archive.directory.clone()));
+    let index_directory =
+        config.archive.as_ref().and_then(|archive| archive.index_directory.clone());
     let index = index_directory.map(|directory| Volume::new("index", directory));
     archive.chain(index).chain([Volume::new("data", config.data_directory.clone())]).collect()
 }

@@ -314,7 +314,7 @@ impl Watcher {
         let is_ending =
             |deadline| (self.height + 1..=self.height + URGENT_BLOCKS).contains(&deadline);
         if self.is_requested
-            || tasks().any(|it| it.is_urgent && it.deadline_height.is_some_and(is_ending))
+            || tasks().any(|task| task.is_urgent && task.deadline_height.is_some_and(is_ending))
         {
             self.deadline_ms = 0;
         } else if tasks().any(|task| task.due_height <= self.height) {
@@ -361,7 +361,8 @@ impl Watcher {
     fn count_offenders(&self, state: &impl SettlementState, view: &LedgerView) -> usize {
         let accused: Vec<_> = state.iter_evidence().map(|proof| proof.get_offenders()).collect();
         let is_offender = |&member: &MemberId| {
-            view.get_account(member).is_slashed || accused.iter().any(|it| it.contains(member))
+            view.get_account(member).is_slashed
+                || accused.iter().any(|members| members.contains(member))
         };
         self.committee.members().filter(is_offender).count()
     }

@@ -53,7 +53,7 @@ pub(crate) struct Checker {
 impl Checker {
     pub fn new(config: &Config, committee: &Arc<Committee>) -> Self {
         let (member_count, fault_tolerance) = (config.members.len(), config.get_fault_tolerance());
-        let is_byzantine = |it: &MemberId| !config.members[it.index()].behaviors.is_empty();
+        let is_byzantine = |member: &MemberId| !config.members[member.index()].behaviors.is_empty();
         Self {
             committee: committee.clone(),
             quorum_size: (member_count + fault_tolerance) / 2 + 1,
@@ -83,7 +83,10 @@ impl Checker {
     /// Returns the honest members that have endorsed `root`.
     pub fn get_honest_endorsers(&self, root: &Digest) -> MemberSet {
         let message = Certificate::get_endorsed_message(&self.committee, root);
-        self.proposals.get(&message).map(|it| it.honest_endorsers.clone()).unwrap_or_default()
+        self.proposals
+            .get(&message)
+            .map(|proposal| proposal.honest_endorsers.clone())
+            .unwrap_or_default()
     }
 
     pub fn observe_message(&mut self, message: &PeerMessage) {
@@ -95,7 +98,11 @@ impl Checker {
         let message = Certificate::get_endorsed_message(&self.committee, &root);
         self.proposals.entry(message).or_insert_with(|| Proposal {
             root,
-            headers: bundle.batches.iter().map(|it| (it.header().clone(), *it.digest())).collect(),
+            headers: bundle
+                .batches
+                .iter()
+                .map(|batch| (batch.header().clone(), *batch.digest()))
+                .collect(),
             honest_endorsers: MemberSet::default(),
         });
     }

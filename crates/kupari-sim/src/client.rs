@@ -87,7 +87,9 @@ impl Client {
     }
 
     fn describe_payments(&self, indexes: &[usize]) -> CallKind {
-        CallKind::Payments(indexes.iter().map(|&it| (it, self.payments[it].get_rank())).collect())
+        CallKind::Payments(
+            indexes.iter().map(|&index| (index, self.payments[index].get_rank())).collect(),
+        )
     }
 }
 
@@ -227,7 +229,8 @@ impl Simulation {
             return;
         }
         let client = &self.groups[group].client;
-        let payments = indexes.iter().map(|&it| client.payments[it].request.clone()).collect();
+        let payments =
+            indexes.iter().map(|&index| client.payments[index].request.clone()).collect();
         let wait_ms = *[0, 0, 1_000].choose(&mut self.rng).unwrap();
         let kind = client.describe_payments(indexes);
         let node_count = if self.rng.random_bool(0.2) { 3 } else { 1 };
@@ -260,7 +263,7 @@ impl Simulation {
             (10, _) => return self.reread_feed(group),
             (11, _) => {
                 // Near the latest balance, so that it is crossed.
-                let available = client.latest_balance.map_or(0, |it| it.available as u64);
+                let available = client.latest_balance.map_or(0, |balance| balance.available as u64);
                 let low_below = available.saturating_sub(AMOUNT_UNIT);
                 let alert = BalanceAlert { low_below, restored_at: available + AMOUNT_UNIT };
                 (Request::SetBalanceAlert(Some(alert)), CallKind::Other)
@@ -339,7 +342,9 @@ impl Simulation {
                 require!(
                     receipt.verify(&mut verifier).is_ok()
                         && receipt.payer() == member
-                        && transfers.any(|it| (it.sequence, it.amount) == (sequence, amount)),
+                        && transfers
+                            .any(|transfer| (transfer.sequence, transfer.amount)
+                                == (sequence, amount)),
                     UncertifiedPayment,
                     "receipt of member {member} does not prove sequence {sequence}"
                 );

@@ -277,7 +277,7 @@ impl Simulation {
     /// Returns whether every write that `host` acknowledged is also on an intact disk.
     fn is_disk_redundant(&self, host_id: HostId) -> bool {
         let host = &self.hosts[host_id];
-        let mut siblings = self.groups[host.group].hosts.iter().filter(|&&it| it != host_id);
+        let mut siblings = self.groups[host.group].hosts.iter().filter(|&&other| other != host_id);
         siblings.clone().count() > 0
             && siblings.all(|&sibling| !self.hosts[sibling].has_lost_writes)
             && self.is_register_shared(host_id)

@@ -221,7 +221,8 @@ impl Simulation {
     /// Gives the node its inputs, advances it, performs its effects and checks the result.
     pub fn wake_process(&mut self, id: ProcessId) -> Outcome {
         let (host, now_ms) = (&mut self.hosts[id.host], self.queue.now_ms());
-        let Some(process) = host.get_process(id).filter(|it| it.wake_ms == Some(now_ms)) else {
+        let Some(process) = host.get_process(id).filter(|process| process.wake_ms == Some(now_ms))
+        else {
             return Ok(());
         };
         let started_ms = process.started_ms;
@@ -335,7 +336,9 @@ impl Simulation {
         let host = &mut self.hosts[id.host];
         let count = host.disk.get_unsynced_count();
         let stall_ms = host.disk_stalled_until_ms.saturating_sub(self.queue.now_ms());
-        if let Some(process) = host.get_process(id).filter(|it| count > 0 && !it.is_syncing) {
+        if let Some(process) =
+            host.get_process(id).filter(|process| count > 0 && !process.is_syncing)
+        {
             process.is_syncing = true;
             let delay_ms = stall_ms + self.rng.random_range(1..=self.config.max_sync_ms);
             self.queue.schedule(delay_ms, Event::SyncDisk(id, count));

@@ -111,7 +111,8 @@ impl Simulation {
     pub fn refresh_links(&mut self) {
         self.network.is_refresh_scheduled = false;
         let processes = || self.hosts.iter().filter_map(|host| host.process.as_ref());
-        let running: Vec<Endpoint> = processes().map(|it| (it.id, it.leading_since_ms)).collect();
+        let running: Vec<Endpoint> =
+            processes().map(|process| (process.id, process.leading_since_ms)).collect();
         let mut leaders: Vec<_> = running.iter().filter(|(_, since)| since.is_some()).collect();
         // A member's latest leader replaces the connections of its earlier ones.
         leaders.sort_by_key(|(_, leading_since_ms)| leading_since_ms);
@@ -195,7 +196,9 @@ impl Simulation {
             return self.send_to_all_nodes(sender, to, message, delay_ms);
         }
         let (from, process) = (self.hosts[sender].member, self.hosts[sender].process.as_ref());
-        let Some(&(receiver, _)) = process.and_then(|it| it.links.peers.get(&to)) else { return };
+        let Some(&(receiver, _)) = process.and_then(|process| process.links.peers.get(&to)) else {
+            return;
+        };
         tracing::debug!(%from, %to, ?message);
         if self.network.filter.as_mut().is_none_or(|filter| filter(from, to, &message))
             && !self.is_censored(from, to, &message)
@@ -206,7 +209,8 @@ impl Simulation {
 
     pub fn send_to_sibling(&mut self, sender: HostId, to: ReplicaId, message: &SiblingMessage) {
         let (from, process) = (self.hosts[sender].replica, self.hosts[sender].process.as_ref());
-        let Some(&(receiver, _)) = process.and_then(|it| it.links.siblings.get(&to)) else {
+        let Some(&(receiver, _)) = process.and_then(|process| process.links.siblings.get(&to))
+        else {
             return;
         };
         let bytes = encode(message);
@@ -226,7 +230,7 @@ impl Simulation {
         create_input: impl Fn() -> Input,
     ) {
         let config = &self.network.config;
-        if self.network.partitions.values().any(|it| it.blocks(sender, receiver.host))
+        if self.network.partitions.values().any(|partition| partition.blocks(sender, receiver.host))
             || self.rng.random_bool(config.loss_probability)
         {
             return;

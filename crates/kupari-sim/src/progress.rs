@@ -108,7 +108,7 @@ impl Simulation {
                 && payment.is_awaiting_payee
                 && !self.checker.is_honest(payment.request.payee)
         };
-        let withheld_count = client.payments.iter().filter(|it| is_withheld(it)).count();
+        let withheld_count = client.payments.iter().filter(|payment| is_withheld(payment)).count();
         let is_blocked = withheld_count >= self.config.tuning.max_queued_payments;
         for (index, payment) in client.payments.iter().enumerate().filter(|_| !is_blocked) {
             require!(
@@ -147,7 +147,7 @@ impl Simulation {
             .saturating_sub(cut.get_outflow(member));
         let balance = group.client.latest_balance;
         require!(
-            balance.is_some_and(|it| (it.saved, it.settled) == (saved, account.settled)),
+            balance.is_some_and(|balance| (balance.saved, balance.settled) == (saved, account.settled)),
             Progress,
             "member {member} reports {balance:?}, but has saved {saved} and {account:?}"
         );
@@ -225,8 +225,10 @@ impl Simulation {
             });
             require!(is_requested, Status, "member {member} paid {payment:?} at {sequence}");
         }
-        let is_blocked =
-            client.payments.iter().any(|it| !it.is_finished() && !it.is_awaiting_payee);
+        let is_blocked = client
+            .payments
+            .iter()
+            .any(|payment| !payment.is_finished() && !payment.is_awaiting_payee);
         self.report.add_count("payer blocked after a rollback", is_blocked.into());
         Ok(())
     }

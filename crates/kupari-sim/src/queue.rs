@@ -29,7 +29,8 @@ impl<E> EventQueue<E> {
 
     /// Advances to the next event and returns it, or advances to `end_ms` if that is earlier.
     pub fn pop_until(&mut self, end_ms: u64) -> Option<E> {
-        let Some(mut entry) = self.events.first_entry().filter(|it| *it.key() <= end_ms) else {
+        let Some(mut entry) = self.events.first_entry().filter(|entry| *entry.key() <= end_ms)
+        else {
             self.now_ms = self.now_ms.max(end_ms);
             return None;
         };

@@ -43,7 +43,7 @@ fn create_config(member_count: usize, byzantine_count: usize) -> Config {
 fn start_network(config: Config) -> Outcome<Simulation> {
     let mut simulation = Simulation::new(config)?;
     simulation.wait_for("the opening skips", |simulation| {
-        simulation.iter_honest_members().all(|it| simulation.get_certified_index(it) > 0)
+        simulation.iter_honest_members().all(|member| simulation.get_certified_index(member) > 0)
     })?;
     simulation.run_for(2_000)?;
     Ok(simulation)

@@ -121,7 +121,8 @@ impl Simulation {
             committee: committee.clone(),
             config,
         };
-        let twins = committee.members().filter(|&it| simulation.has_behavior(it, Behavior::Twins));
+        let twins =
+            committee.members().filter(|&member| simulation.has_behavior(member, Behavior::Twins));
         for member in committee.members().chain(twins.collect::<Vec<_>>()) {
             simulation.add_group(member)?;
         }

@@ -270,7 +270,9 @@ impl CertificateVerifier {
         certificates: impl Iterator<Item = &'a Certificate> + Clone,
     ) -> Result<Self, CertificateError> {
         self.verify_certificates(certificates.clone())?;
-        let verified = certificates.map(|it| Digest::compute(Domain::Certificate, it)).collect();
+        let verified = certificates
+            .map(|certificate| Digest::compute(Domain::Certificate, certificate))
+            .collect();
         Ok(Self { verified, ..Self::new(self.committee.clone(), self.capacity) })
     }
 

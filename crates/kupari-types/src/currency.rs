@@ -31,7 +31,9 @@ impl FromStr for Currency {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let code = <[u8; 3]>::try_from(text.as_bytes()).ok();
-        code.filter(|it| it.iter().all(u8::is_ascii_uppercase)).map(Self).ok_or(CurrencySyntaxError)
+        code.filter(|letters| letters.iter().all(u8::is_ascii_uppercase))
+            .map(Self)
+            .ok_or(CurrencySyntaxError)
     }
 }
 

@@ -82,7 +82,10 @@ impl Receipt {
         self.iter_payments().enumerate().map(|(index, payment)| Transfer {
             sequence: self.certified.header.first_sequence.saturating_add(payment.offset.into()),
             amount: payment.amount,
-            remittance: self.remittances.as_ref().and_then(|it| it.group.remittances.get(index)),
+            remittance: self
+                .remittances
+                .as_ref()
+                .and_then(|proof| proof.group.remittances.get(index)),
         })
     }
 
@@ -110,8 +113,9 @@ impl Receipt {
         verifier: &mut CertificateVerifier,
     ) -> Result<(), ReceiptError> {
         receipts.iter().try_for_each(Self::check_contents)?;
-        Ok(verifier
-            .verify_signed_headers(receipts.iter().map(|it| (&it.certified, it.signature)))?)
+        Ok(verifier.verify_signed_headers(
+            receipts.iter().map(|grouped| (&grouped.certified, grouped.signature)),
+        )?)
     }
 
     fn check_contents(&self) -> Result<(), ReceiptError> {

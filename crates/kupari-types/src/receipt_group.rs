@@ -77,7 +77,8 @@ impl ReceiptGroup {
     /// Appends `receipt` if it can share this group's encoding, and returns whether it did.
     pub fn try_push(&mut self, receipt: &Receipt) -> bool {
         let last = &self.0[self.0.len() - 1];
-        let chunk_count: usize = self.0.iter().chain([receipt]).map(|it| it.chunks.len()).sum();
+        let chunk_count: usize =
+            self.0.iter().chain([receipt]).map(|grouped| grouped.chunks.len()).sum();
         let is_compatible = self.0.len() < MAX_RECEIPT_COUNT
             && chunk_count <= MAX_CHUNK_COUNT
             && last.payee == receipt.payee
@@ -121,7 +122,10 @@ impl Codec {
         };
         self.fields.write(&fields, writer)?;
         receipt.chunks.iter().try_for_each(|chunk| chunk.payments.serialize(writer))?;
-        write_multiproof(&receipt.chunks.iter().map(|it| &it.proof).collect::<Vec<_>>(), writer)?;
+        write_multiproof(
+            &receipt.chunks.iter().map(|chunk| &chunk.proof).collect::<Vec<_>>(),
+            writer,
+        )?;
         let Some(RemittanceProof { group, proof }) = &receipt.remittances else {
             return remittance_root.serialize(writer);
         };
@@ -177,7 +181,10 @@ impl BorshSerialize for ReceiptGroup {
         certified.certificate.write_signatures(writer)?;
         let mut codec = Codec::default();
         self.0.iter().try_for_each(|receipt| codec.write_receipt(receipt, writer))?;
-        write_multiproof(&self.0.iter().map(|it| &it.certified.proof).collect::<Vec<_>>(), writer)
+        write_multiproof(
+            &self.0.iter().map(|receipt| &receipt.certified.proof).collect::<Vec<_>>(),
+            writer,
+        )
     }
 }
 

@@ -80,7 +80,7 @@ pub async fn execute_run(
     let text = read_file(path, args.encoding)
         .with_context(|| format!("cannot read {}", path.display()))?;
     let Status { member: payer, currency, .. } = client.call(NodeClient::get_status).await?;
-    if let Some(expected) = template.currency.filter(|&it| it != currency) {
+    if let Some(expected) = template.currency.filter(|&expected| expected != currency) {
         bail!(
             "--currency is {expected}, but the network's currency is {currency}; nothing was submitted"
         );

@@ -51,7 +51,7 @@ pub(super) struct Attacker {
 impl Attacker {
     pub fn new(setup: Arc<Setup>, plan: &Plan) -> Self {
         let coalition = plan.get_coalition();
-        let later_members = coalition.iter().filter(|&it| it > setup.member);
+        let later_members = coalition.iter().filter(|&member| member > setup.member);
         let payee = later_members.chain(coalition.iter()).next().unwrap_or(setup.member);
         let behaviors = &plan.behaviors[&setup.member.0];
         // A core's payment would conflict with the proposals.
@@ -63,7 +63,7 @@ impl Attacker {
             honest_members: setup
                 .committee
                 .members()
-                .filter(|&it| !coalition.contains(it))
+                .filter(|&member| !coalition.contains(member))
                 .collect(),
             bundle_rate: plan.bundle_rate,
             request_rate: plan.request_rate,
@@ -113,10 +113,11 @@ impl Attacker {
     pub fn observe_message(&mut self, links: &mut Links, from: MemberId, message: &PeerMessage) {
         if let PeerMessage::Endorse { root, .. } = message
             && links.is_honest(from)
-            && let Some(proposal) = self.proposals.iter_mut().find(|it| it.root == *root)
+            && let Some(proposal) =
+                self.proposals.iter_mut().find(|proposal| proposal.root == *root)
             && proposal.endorsers.insert(from)
         {
-            match self.proposals.iter().all(|it| it.endorsers.contains(from)) {
+            match self.proposals.iter().all(|proposal| proposal.endorsers.contains(from)) {
                 true => links.log.unsafe_endorsement_count += 1,
                 false => links.log.branch_endorsement_count += 1,
             }
@@ -207,7 +208,7 @@ impl Attacker {
         let turn = (now.unix_ms / Tuning::default().rotation_ms) as usize % member_count;
         let aggregators = self.ranking.iter().copied().cycle().skip(turn);
         let index = links.rng.random_range(0..REQUEST_TARGET_COUNT);
-        let target = aggregators.filter(|&it| links.is_honest(it)).nth(index);
+        let target = aggregators.filter(|&aggregator| links.is_honest(aggregator)).nth(index);
         links.send_unchanged(target, &request);
         links.log.record_attack(Behavior::FloodRequests);
     }

@@ -92,7 +92,8 @@ impl Links {
     /// Sends `message` to `recipient`, or else to all. Only honest members get a corrupted one.
     pub fn send_corrupted(&mut self, recipient: Option<MemberId>, message: PeerMessage) {
         let (setup, original_bytes) = (self.setup.clone(), Bytes::from(encode(&message)));
-        let is_recipient = |&it: &MemberId| recipient.map_or(it != setup.member, |to| it == to);
+        let is_recipient =
+            |&peer: &MemberId| recipient.map_or(peer != setup.member, |to| peer == to);
         for to in setup.committee.members().filter(is_recipient) {
             let corrupted = match self.is_honest(to) {
                 true => self.corrupt_message(message.clone()),

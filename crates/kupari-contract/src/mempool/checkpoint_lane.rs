@@ -61,11 +61,12 @@ impl CheckpointLane {
         }
         let id = checkpoint.id;
         self.senders[sender.index()].checkpoints.push_back(checkpoint);
-        let queued_count: usize = self.senders.iter().map(|it| it.checkpoints.len()).sum();
+        let queued_count: usize = self.senders.iter().map(|queue| queue.checkpoints.len()).sum();
         if queued_count <= self.max_queued_count {
             return Ok(None);
         }
-        let last = self.senders.iter_mut().max_by_key(|it| (it.checkpoints.len(), it.last_turn));
+        let last =
+            self.senders.iter_mut().max_by_key(|queue| (queue.checkpoints.len(), queue.last_turn));
         match last.and_then(|sender| sender.checkpoints.pop_back()) {
             Some(evicted) if evicted.id != id => Ok(Some(evicted.id)),
             _ => Err(AdmissionError::QuotaExceeded),

@@ -85,8 +85,8 @@ impl Fixture {
 
     /// Returns a valid proof against `payer`. Each `variant` gives another one.
     pub fn create_double_spend(&self, payer: MemberId, variant: u64) -> Transaction {
-        let headers =
-            [1, 2 + variant].map(|it| self.sign_header(&self.create_cut(&[]), payer, PAYEE, it));
+        let headers = [1, 2 + variant]
+            .map(|amount| self.sign_header(&self.create_cut(&[]), payer, PAYEE, amount));
         Transaction::SubmitFraudProof(FraudProof::DoubleSpend(Box::new(headers)))
     }
 
@@ -133,7 +133,7 @@ impl Fixture {
     pub fn execute_transaction(&mut self, sender: MemberId, transaction: Transaction) -> Outcome {
         let status = self.submit_transaction(sender, transaction).unwrap();
         let statuses = self.produce_block().statuses;
-        statuses.into_iter().find(|it| it.id == status.id).unwrap_or(status).outcome
+        statuses.into_iter().find(|executed| executed.id == status.id).unwrap_or(status).outcome
     }
 
     #[track_caller]

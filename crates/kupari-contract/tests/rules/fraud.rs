@@ -11,7 +11,10 @@ use crate::fixture::*;
 
 fn list_slashed_members(fixture: &Fixture) -> Vec<u16> {
     let members = fixture.network.committee.members();
-    members.filter(|&member| fixture.get_account(member).is_slashed).map(|it| it.0).collect()
+    members
+        .filter(|&member| fixture.get_account(member).is_slashed)
+        .map(|offender| offender.0)
+        .collect()
 }
 
 fn submit_as_outsider(

@@ -53,7 +53,8 @@ fn spam_from_99_members_delays_a_checkpoint_10_blocks_and_a_proof_none() {
     let block_count = (1..).find(|_| {
         let statuses = fixture.produce_block().statuses;
         assert!(fixture.get_account(PAYER).is_slashed);
-        let rejected = statuses.iter().filter(|it| matches!(it.outcome, Outcome::Rejected { .. }));
+        let rejected =
+            statuses.iter().filter(|status| matches!(status.outcome, Outcome::Rejected { .. }));
         assert_eq!(rejected.count(), 10);
         statuses.iter().any(|status| status.id == id)
     });
@@ -97,7 +98,11 @@ fn all_members_close_and_challenge_at_once_and_are_paid() {
     assert!(get_encoded_size(&block) < MAX_BLOCK_BYTES);
     fixture.produce_blocks(CLOSING_WINDOW);
     let accounts = &fixture.ledger.view().accounts;
-    assert!(accounts.iter().all(|it| it.status == AccountStatus::Closed && it.settled == 0));
+    assert!(
+        accounts
+            .iter()
+            .all(|account| account.status == AccountStatus::Closed && account.settled == 0)
+    );
     assert_eq!((accounts[0].withdrawn, accounts[1].withdrawn), (995, 1_005));
 }
 

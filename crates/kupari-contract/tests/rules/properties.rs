@@ -150,8 +150,10 @@ impl Model {
                 return self.cuts.push(fork);
             }
             Step::SubmitEntries { sender, cut, mask } => {
-                let payers = fixture.network.committee.members().filter(|it| mask >> it.0 & 1 == 1);
-                let entries = payers.filter_map(|it| cut.get(&self.cuts).get_entry(it)).collect();
+                let payers =
+                    fixture.network.committee.members().filter(|payer| mask >> payer.0 & 1 == 1);
+                let entries =
+                    payers.filter_map(|payer| cut.get(&self.cuts).get_entry(payer)).collect();
                 (sender, Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
             }
             Step::SubmitLock { payer, index_offset, amount } => {
@@ -199,7 +201,14 @@ impl Model {
     /// One honest endorser reports only in the last block of each closing window.
     fn produce_block(&mut self) {
         let next_height = Some(self.fixture.get_height() + 1);
-        if self.fixture.ledger.view().accounts.iter().any(|it| it.closing_height == next_height) {
+        if self
+            .fixture
+            .ledger
+            .view()
+            .accounts
+            .iter()
+            .any(|account| account.closing_height == next_height)
+        {
             let locks =
                 self.hidden.iter().flatten().map(|batch| create_locks(std::slice::from_ref(batch)));
             let report: Vec<_> =

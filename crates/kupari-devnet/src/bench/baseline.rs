@@ -52,15 +52,16 @@ pub(super) async fn create_session(
     (history.initial_accounts, history.final_accounts) = (accounts.clone(), accounts);
     history.members.iter_mut().zip(balances).for_each(|(it, balance)| it.initial_balance = balance);
     drop(history);
-    Ok((session, (0..).zip(cursors).filter(|it| !devnet.is_external(it.0)).collect()))
+    Ok((session, (0..).zip(cursors).filter(|cursor| !devnet.is_external(cursor.0)).collect()))
 }
 
 /// Returns the end of a member's feed, and its balance at that point.
 async fn read_position(router: &Router) -> Option<(String, u128)> {
     router.select_leader().await;
     let read_cursor = async || {
-        let page = router
-            .try_call(RETRY_TIMEOUT, |it| it.get_events(Some(LATEST_CURSOR), 1, Duration::ZERO));
+        let page = router.try_call(RETRY_TIMEOUT, |node| {
+            node.get_events(Some(LATEST_CURSOR), 1, Duration::ZERO)
+        });
         Some(page.await?.ok()?.next_cursor)
     };
     let start = Instant::now();
@@ -69,7 +70,8 @@ async fn read_position(router: &Router) -> Option<(String, u128)> {
         let balance = router.try_call(RETRY_TIMEOUT, |node| node.get_balance()).await?.ok()?;
         // A member that is catching up has credited payments that its feed does not show yet.
         let status = router.try_call(RETRY_TIMEOUT, |node| node.get_status()).await?.ok()?;
-        let is_complete = status.member_status.is_some_and(|it| it.incomplete_feed_count == 0);
+        let is_complete =
+            status.member_status.is_some_and(|status| status.incomplete_feed_count == 0);
         if is_complete && read_cursor().await? == cursor {
             return Some((cursor, balance.saved_minor));
         }
@@ -88,9 +90,9 @@ fn generate_workload(
         accounts.data[usize::from(member)].status == Status::Active && !devnet.is_external(member)
     };
     let members: Vec<u16> = (0..devnet.member_count() as u16).filter(is_active).collect();
-    let smallest_balance = members.iter().filter_map(|&it| balances[usize::from(it)]).min();
+    let smallest_balance = members.iter().filter_map(|&member| balances[usize::from(member)]).min();
     let max_amount = smallest_balance.filter(|_| options.kind == WorkloadKind::Chains);
-    let max_amount = max_amount.and_then(|it| it.try_into().ok()).unwrap_or(u64::MAX);
+    let max_amount = max_amount.and_then(|amount| amount.try_into().ok()).unwrap_or(u64::MAX);
     let mut workload = Workload::generate(options, members.len(), max_amount)?;
     workload.map_members(&members);
     Ok(workload)
@@ -116,7 +118,7 @@ async fn check_unused_ids(
     first_indexes.retain(|&payer, _| balances[payer].is_some());
     let checks = first_indexes.into_iter().map(|(payer, indexes)| async move {
         for id in indexes.into_iter().map(|index| format!("{id_prefix}{index}")) {
-            if let Some(Ok(_)) = routers[payer].try_call(RETRY_TIMEOUT, |it| it.get_payment(&id)).await {
+            if let Some(Ok(_)) = routers[payer].try_call(RETRY_TIMEOUT, |node| node.get_payment(&id)).await {
                 bail!(
                     "member {payer} already has a payment with id {id:?}, so a trace was replayed on \
                      this devnet before; nothing was sent; use a new devnet or --id-prefix"

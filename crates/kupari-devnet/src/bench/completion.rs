@@ -50,9 +50,10 @@ fn can_progress(history: &mut History) -> bool {
     let outcomes = Outcomes::new(history);
     let mut payments = history.workload.payments().iter().zip(&outcomes.payments).enumerate();
     payments.any(|(index, (payment, outcome))| {
-        let [is_payer_online, is_payee_online] =
-            [payment.payer, payment.payee].map(|it| history.members[usize::from(it)].is_available);
-        let is_payer_due = is_payer_online && !outcome.status.is_some_and(|it| it.is_saved());
+        let [is_payer_online, is_payee_online] = [payment.payer, payment.payee]
+            .map(|party| history.members[usize::from(party)].is_available);
+        let is_payer_due =
+            is_payer_online && !outcome.status.is_some_and(|status| status.is_saved());
         let is_payee_due = is_payee_online && outcome.is_saved() && outcome.arrival_us.is_none();
         (is_payer_due || is_payee_due) && !outcome.is_failed() && !outcomes.is_unfunded(index)
     })
@@ -66,10 +67,10 @@ pub(super) async fn record_final_state(
     let (unfunded, unfinished): (Vec<usize>, Vec<usize>) = {
         let history = session.lock_history();
         let outcomes = Outcomes::new(&history);
-        let is_open = |&it: &usize| {
-            outcomes.payments[it].arrival_us.is_none() && !outcomes.payments[it].is_failed()
+        let is_open = |&index: &usize| {
+            outcomes.payments[index].arrival_us.is_none() && !outcomes.payments[index].is_failed()
         };
-        (0..outcomes.payments.len()).filter(is_open).partition(|&it| outcomes.is_unfunded(it))
+        (0..outcomes.payments.len()).filter(is_open).partition(|&index| outcomes.is_unfunded(index))
     };
     // Left in the queue, these would be paid out of the next run's funds.
     record_statuses(session, unfunded, true).await;
@@ -124,7 +125,9 @@ async fn record_balance(session: &Session, member: u16) {
 /// Reads or cancels the payments at `indexes` whose payers are available.
 async fn record_statuses(session: &Session, mut indexes: Vec<usize>, should_cancel: bool) {
     let get_payer = |index: usize| session.workload.payments()[index].payer;
-    indexes.retain(|&it| session.lock_history().members[usize::from(get_payer(it))].is_available);
+    indexes.retain(|&open_index| {
+        session.lock_history().members[usize::from(get_payer(open_index))].is_available
+    });
     let timeout = RETRY_TIMEOUT + Duration::from_millis(indexes.len() as u64);
     let calls = stream::iter(indexes).for_each_concurrent(128, |index| async move {
         let (payer, index, requested_ms) = (get_payer(index), index as u32, session.get_time_ms());
@@ -167,7 +170,9 @@ async fn settle_payments(session: &Session, members: &[u16]) {
     while start.elapsed() < timeout {
         let mut balances = accounts.data.iter().zip(&expected_balances);
         if balances.all(|(account, expected)| {
-            expected.as_ref().is_none_or(|it| it.contains(&(account.settled_minor as i128)))
+            expected
+                .as_ref()
+                .is_none_or(|balances| balances.contains(&(account.settled_minor as i128)))
         }) {
             break;
         }

@@ -72,7 +72,10 @@ impl Monitor {
         timer.spawn(async move {
             tokio::time::sleep_until(session.start).await;
             take_sample(&timer_sampler, 0).await;
-            lock_sampler(&timer_sampler).cpu_times_ms.values_mut().for_each(|it| it[0] = it[1]);
+            lock_sampler(&timer_sampler)
+                .cpu_times_ms
+                .values_mut()
+                .for_each(|times| times[0] = times[1]);
             loop {
                 tokio::time::sleep(SAMPLE_INTERVAL).await;
                 take_sample(&timer_sampler, session.get_time_us()).await;
@@ -133,7 +136,10 @@ impl Sampler {
     /// Returns the CPU time since offset 0: of the benchmark if `is_own`, else of the devnet.
     fn sum_cpu_time_ms(&self, is_own: bool) -> u64 {
         let own_pid = get_own_pid();
-        let times = self.cpu_times_ms.iter().filter(|it| (*it.0 == own_pid) == is_own);
+        let times = self
+            .cpu_times_ms
+            .iter()
+            .filter(|process_times| (*process_times.0 == own_pid) == is_own);
         times.map(|(_, [first, last])| last.saturating_sub(*first)).sum()
     }
 
@@ -144,7 +150,7 @@ impl Sampler {
             devnet.list_nodes().into_iter().filter_map(find_pid).collect();
         let ledger_pid = devnet.get_ledger_process().get_pid().map(Pid::from_u32);
         let pids: Vec<Pid> =
-            nodes.iter().map(|it| it.1).chain(ledger_pid).chain([get_own_pid()]).collect();
+            nodes.iter().map(|node| node.1).chain(ledger_pid).chain([get_own_pid()]).collect();
         let details = ProcessRefreshKind::nothing().with_cpu().with_memory().without_tasks();
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, details);
 
@@ -174,10 +180,13 @@ impl Sampler {
             running_node_count: node_memories.len(),
             median_node_memory_bytes: node_memories
                 .get(node_memories.len() / 2)
-                .map_or(0, |it| it.0),
-            largest_node_memory_bytes: node_memories.last().map_or(0, |it| it.0),
-            largest_node: node_memories.last().map(|it| it.1),
-            bench_memory_bytes: self.system.process(get_own_pid()).map_or(0, |it| it.memory()),
+                .map_or(0, |node_memory| node_memory.0),
+            largest_node_memory_bytes: node_memories.last().map_or(0, |node_memory| node_memory.0),
+            largest_node: node_memories.last().map(|node_memory| node_memory.1),
+            bench_memory_bytes: self
+                .system
+                .process(get_own_pid())
+                .map_or(0, |process| process.memory()),
         };
         for (member, is_online) in self.session.lock_history().members.iter_mut().zip(is_online) {
             match (member.is_offline(), member.outages.last_mut()) {

@@ -19,7 +19,7 @@ pub(super) async fn read_events(session: Arc<Session>, member: u16, mut cursor: 
     loop {
         let router = session.get_router(member);
         match router
-            .call(POLL_WAIT, |it| it.get_events(cursor.as_deref(), PAGE_LIMIT, POLL_WAIT))
+            .call(POLL_WAIT, |node| node.get_events(cursor.as_deref(), PAGE_LIMIT, POLL_WAIT))
             .await
         {
             Ok(page) => {

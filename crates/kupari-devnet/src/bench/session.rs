@@ -123,7 +123,7 @@ impl Session {
         digits
             .parse()
             .ok()
-            .filter(|&it| is_canonical && (it as usize) < self.workload.payments().len())
+            .filter(|&index| is_canonical && (index as usize) < self.workload.payments().len())
     }
 
     pub fn create_request(&self, index: u32) -> NewPayment {

@@ -99,7 +99,8 @@ async fn apply_outages(
 ) -> anyhow::Result<Vec<Timeline>> {
     let devnet = &session.devnet;
     let kill_members = async |members: &[u16]| {
-        let nodes: Vec<_> = members.iter().flat_map(|&it| devnet.list_member_nodes(it)).collect();
+        let nodes: Vec<_> =
+            members.iter().flat_map(|&member| devnet.list_member_nodes(member)).collect();
         let time_us = session.get_time_us();
         devnet.kill(&nodes)?;
         monitor.sample(time_us).await;

@@ -71,7 +71,7 @@ pub(super) fn spawn_submitters(
         _ => (MIN_CALL_INTERVAL.max(shared_interval), MAX_BULK_PAYMENTS, 16),
     };
     for (indexes, payer) in indexes_by_payer.into_iter().zip(0..) {
-        let Some(indexes) = indexes.filter(|it| !it.is_empty()) else { continue };
+        let Some(indexes) = indexes.filter(|indexes| !indexes.is_empty()) else { continue };
         let fill_time = duration.mul_f64(MAX_MEAN_BULK_PAYMENTS / indexes.len() as f64);
         let call_interval = call_interval.min(fill_time);
         let pacing = Pacing { mode, call_interval, max_call_size, max_concurrent_calls };
@@ -129,7 +129,7 @@ async fn submit_group(session: Arc<Session>, payer: u16, mut indexes: Vec<u32>, 
             [request] if mode != CallMode::Bulk => router
                 .call(wait, |node| node.submit_payment(request, wait))
                 .await
-                .map(|it| vec![Ok(it)]),
+                .map(|submission| vec![Ok(submission)]),
             _ => router.call(wait, |node| node.submit_payments(&requests, wait)).await,
         };
         let results = match results {

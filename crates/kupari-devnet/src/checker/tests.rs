@@ -92,12 +92,12 @@ fn assert_violations(expected: &[ViolationKind], change: impl FnOnce(&mut Histor
 #[test]
 fn correct_history_passes() {
     assert_violations(&[], |_| {});
-    assert_violations(&[], |it| it.members[1].arrivals[0].origin = Origin::Anonymous);
+    assert_violations(&[], |history| history.members[1].arrivals[0].origin = Origin::Anonymous);
 }
 
 #[test]
 fn lost_payment_is_found() {
-    assert_violations(&[Lost], |it| it.members[2].arrivals.clear());
+    assert_violations(&[Lost], |history| history.members[2].arrivals.clear());
     assert_violations(&[Lost], leave_queued);
 }
 
@@ -144,9 +144,9 @@ fn repeated_payment_is_found() {
 
 #[test]
 fn altered_payment_is_found() {
-    assert_violations(&[Altered], |it| it.members[1].arrivals[0].amount += 1);
-    assert_violations(&[Altered], |it| it.members[1].arrivals[0].reference_hash ^= 1);
-    assert_violations(&[Altered], |it| it.members[1].arrivals[0].payer = 2);
+    assert_violations(&[Altered], |history| history.members[1].arrivals[0].amount += 1);
+    assert_violations(&[Altered], |history| history.members[1].arrivals[0].reference_hash ^= 1);
+    assert_violations(&[Altered], |history| history.members[1].arrivals[0].payer = 2);
     assert_violations(&[Altered], |history| {
         let arrival = history.members[2].arrivals.remove(0);
         history.members[1].arrivals.push(arrival);
@@ -161,15 +161,15 @@ fn unsent_or_refused_payment_is_found() {
             history.members[1].arrivals.push(arrival);
         });
     }
-    assert_violations(&[FailedButReceived], |it| {
-        it.members[0].observations[1].status = Status::Refused
+    assert_violations(&[FailedButReceived], |history| {
+        history.members[0].observations[1].status = Status::Refused
     });
 }
 
 #[test]
 fn sequence_defects_are_found() {
-    assert_violations(&[OutOfOrder], |it| it.members[1].arrivals.reverse());
-    assert_violations(&[SequenceMismatch], |it| it.members[2].arrivals[0].sequence = 901);
+    assert_violations(&[OutOfOrder], |history| history.members[1].arrivals.reverse());
+    assert_violations(&[SequenceMismatch], |history| history.members[2].arrivals[0].sequence = 901);
     assert_violations(&[SequenceReused], |history| {
         history.members[0].observations[5].sequence = 1;
         history.members[2].arrivals[0].sequence = 1;
@@ -186,26 +186,30 @@ fn status_may_move_backwards_only_between_concurrent_requests() {
         (Status::Expired, 12, &[FailedButReceived, StatusRegressed]),
     ] {
         let observation = create_observation(0, status, 0, time_ms);
-        assert_violations(expected, |it| it.members[0].observations.push(observation));
+        assert_violations(expected, |history| history.members[0].observations.push(observation));
     }
 }
 
 #[test]
 fn wrong_answers_and_balances_are_found() {
-    assert_violations(&[UnexpectedResponse], |it| {
-        it.members[0].unexpected_responses.push("409".into())
+    assert_violations(&[UnexpectedResponse], |history| {
+        history.members[0].unexpected_responses.push("409".into())
     });
-    assert_violations(&[WrongBalance], |it| it.members[1].final_balance = Some(131));
+    assert_violations(&[WrongBalance], |history| history.members[1].final_balance = Some(131));
     assert_violations(&[WrongBalance], |history| {
         (history.members[0].initial_balance, history.members[0].final_balance) = (Some(59), None);
         history.is_settled = false;
     });
-    assert_violations(&[WrongSettledBalance], |it| it.final_accounts = it.initial_accounts.clone());
+    assert_violations(&[WrongSettledBalance], |history| {
+        history.final_accounts = history.initial_accounts.clone()
+    });
 }
 
 #[test]
 fn ledger_defects_are_found() {
-    assert_violations(&[FundsNotConserved], |it| it.final_accounts.data[0].bond_minor += 1);
+    assert_violations(&[FundsNotConserved], |history| {
+        history.final_accounts.data[0].bond_minor += 1
+    });
     for (is_external, expected) in [(false, &[HonestMemberSlashed][..]), (true, &[])] {
         assert_violations(expected, |history| {
             history.members[2].is_external = is_external;

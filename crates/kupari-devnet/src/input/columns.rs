@@ -82,8 +82,8 @@ fn find_layout<const N: usize>(text: &str, columns: [&str; N]) -> anyhow::Result
         let records = Records::new(text, delimiter).take(MAX_TITLE_ROW_COUNT);
         for (record, skipped_row_count) in records.zip(1..) {
             let names: Vec<String> = record.iter_fields().map(normalize_column_name).collect();
-            let indexes =
-                columns.map(|it| names.iter().position(|name| *name == normalize_column_name(it)));
+            let indexes = columns
+                .map(|column| names.iter().position(|name| *name == normalize_column_name(column)));
             if indexes.contains(&None) {
                 continue;
             }

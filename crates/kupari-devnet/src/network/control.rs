@@ -70,7 +70,7 @@ impl Devnet {
             let processes = self.list_processes(nodes)?;
             self.kill_processes(&processes)?;
             let directories = processes.iter().map(Process::get_data_directory);
-            directories.filter(|it| it.exists()).try_for_each(|directory| {
+            directories.filter(|directory| directory.exists()).try_for_each(|directory| {
                 fs::remove_dir_all(&directory)
                     .with_context(|| format!("cannot erase {}", directory.display()))
             })
@@ -118,7 +118,7 @@ impl Devnet {
     /// Runs the launcher's `command`, instead of `node`, as node 0 of each external member.
     pub fn start_external_members(&self, command: &'static str) -> anyhow::Result<()> {
         let members = self.options().external_members.iter();
-        let create_process = |&it| Process { command, ..self.get_process(NodeId::new(it, 0)) };
+        let create_process = |&node| Process { command, ..self.get_process(NodeId::new(node, 0)) };
         self.update(|_| self.start_processes(&Vec::from_iter(members.map(create_process))))
     }
 
@@ -138,7 +138,8 @@ impl Devnet {
 
     /// Includes the nodes of external members, which a test may have started.
     pub(crate) fn list_all_processes(&self) -> Vec<Process> {
-        let nodes = (0..self.member_count() as u16).flat_map(|it| self.list_member_nodes(it));
+        let nodes =
+            (0..self.member_count() as u16).flat_map(|member| self.list_member_nodes(member));
         nodes.map(|node| self.get_process(node)).chain([self.get_ledger_process()]).collect()
     }
 

@@ -94,7 +94,8 @@ fn assign_ports(
             first_port..first_port.checked_add(port_count).with_context(create_context)?
         }
     };
-    let member_ports = offsets.windows(2).map(|it| ports.start + it[0]..ports.start + it[1]);
+    let member_ports =
+        offsets.windows(2).map(|offsets| ports.start + offsets[0]..ports.start + offsets[1]);
     Ok((ports.clone(), member_ports.collect()))
 }
 
@@ -128,14 +129,19 @@ impl Creator<'_> {
     ) -> anyhow::Result<(Vec<Member>, Vec<Registration>)> {
         let members: Vec<(u16, Range<u16>)> = (0..).zip(member_ports).collect();
         let create_chunk = |chunk: &[(u16, Range<u16>)]| -> Vec<_> {
-            chunk.iter().map(|it| self.create_member(it.0, it.1.clone(), ledger_url)).collect()
+            chunk
+                .iter()
+                .map(|member_ports| {
+                    self.create_member(member_ports.0, member_ports.1.clone(), ledger_url)
+                })
+                .collect()
         };
         std::thread::scope(|scope| {
             let chunks = members.chunks(members.len().div_ceil(THREAD_COUNT));
             let threads: Vec<_> = chunks.map(|chunk| scope.spawn(|| create_chunk(chunk))).collect();
             threads
                 .into_iter()
-                .flat_map(|it| it.join().expect("the thread does not panic"))
+                .flat_map(|thread| thread.join().expect("the thread does not panic"))
                 .collect()
         })
     }
@@ -181,7 +187,8 @@ impl Creator<'_> {
             addresses.push(format_address(host, peer_port).parse()?);
         }
 
-        let paths: Vec<_> = nodes.iter().map(|it| self.get_directory(it).join(&key_file)).collect();
+        let paths: Vec<_> =
+            nodes.iter().map(|node| self.get_directory(node).join(&key_file)).collect();
         let keys = create_key_file(&paths[0])?;
         for path in paths.iter().filter(|&path| *path != paths[0]) {
             fs::copy(&paths[0], path)

@@ -92,12 +92,13 @@ impl DevnetOptions {
     }
 
     pub(super) fn get_deposit(&self, member: u16) -> u64 {
-        self.deposits.iter().find(|it| it.0 == member).map_or(self.deposit, |it| it.1)
+        self.deposits.iter().find(|entry| entry.0 == member).map_or(self.deposit, |entry| entry.1)
     }
 
     pub(super) fn compute_parameters(&self) -> anyhow::Result<Parameters> {
         let convert_to_ms = |name: &str, duration: Duration| {
-            let value = u64::try_from(duration.as_millis()).ok().filter(|&it| it > 0);
+            let value =
+                u64::try_from(duration.as_millis()).ok().filter(|&milliseconds| milliseconds > 0);
             value.with_context(|| format!("the {name} is {duration:?}, but must be at least 1ms"))
         };
         let block_interval_ms = convert_to_ms("block interval", self.block_interval)?;

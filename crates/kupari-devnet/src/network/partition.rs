@@ -24,7 +24,7 @@ impl Devnet {
         );
         let side_indexes = self.resolve_sides(sides)?;
         let rules: Vec<_> =
-            (0..sides.len().max(2)).map(|it| self.create_rules(&side_indexes, it)).collect();
+            (0..sides.len().max(2)).map(|side| self.create_rules(&side_indexes, side)).collect();
         self.update(|manifest| {
             let mut affected_nodes = self.resolve_sides(&manifest.partition)?;
             affected_nodes.extend(&side_indexes);
@@ -33,7 +33,9 @@ impl Devnet {
                 let rules = side_indexes.get(node).map_or(&[][..], |&side| &rules[side]);
                 write_json(&self.get_process(*node).directory.join(DENY_FILE), rules)?;
             }
-            affected_nodes.keys().try_for_each(|&it| self.get_process(it).send_signal(Signal::HUP))
+            affected_nodes
+                .keys()
+                .try_for_each(|&node| self.get_process(node).send_signal(Signal::HUP))
         })
     }
 
@@ -50,20 +52,23 @@ impl Devnet {
     pub(crate) fn resolve_sides(&self, sides: &[Vec<Target>]) -> anyhow::Result<SideIndexes> {
         let mut side_indexes = SideIndexes::new();
         if sides.len() == 1 {
-            let nodes = (0..self.member_count() as u16).flat_map(|it| self.list_member_nodes(it));
+            let nodes =
+                (0..self.member_count() as u16).flat_map(|member| self.list_member_nodes(member));
             side_indexes.extend(nodes.map(|node| (node, 1)));
         }
         let mut targets: Vec<(Target, usize)> = Vec::new();
         for (index, side) in sides.iter().enumerate() {
             for &target in side {
-                let is_repeated = targets.iter().any(|it| it.0 == target && it.1 != index);
+                let is_repeated =
+                    targets.iter().any(|assigned| assigned.0 == target && assigned.1 != index);
                 ensure!(!is_repeated, "{target} is on two sides");
                 targets.push((target, index));
             }
         }
         targets.sort_by_key(|(target, _)| matches!(target, Target::Node(_)));
         for (target, index) in targets {
-            side_indexes.extend(self.resolve_targets(&[target])?.into_iter().map(|it| (it, index)));
+            side_indexes
+                .extend(self.resolve_targets(&[target])?.into_iter().map(|node| (node, index)));
         }
         Ok(side_indexes)
     }
@@ -72,13 +77,19 @@ impl Devnet {
         let mut rules = Vec::new();
         for member in 0..self.member_count() as u16 {
             let nodes = self.list_member_nodes(member);
-            let is_denied = |node: &&NodeId| side_indexes.get(node).is_some_and(|&it| it != side);
+            let is_denied = |node: &&NodeId| {
+                side_indexes.get(node).is_some_and(|&other_side| other_side != side)
+            };
             let create_rule = |replica| DenyRule { member: self.get_name(member).into(), replica };
             if nodes.iter().all(|node| is_denied(&node)) {
                 rules.push(create_rule(None));
             } else {
-                rules
-                    .extend(nodes.iter().filter(is_denied).map(|it| create_rule(Some(it.replica))));
+                rules.extend(
+                    nodes
+                        .iter()
+                        .filter(is_denied)
+                        .map(|denied_node| create_rule(Some(denied_node.replica))),
+                );
             }
         }
         rules

@@ -62,7 +62,10 @@ pub(super) fn claim_ports(directory: &Path, ports: &Range<u16>) -> anyhow::Resul
 /// Marks the lease of the stopped network in `directory` as idle.
 pub(super) fn release_ports(directory: &Path) -> anyhow::Result<()> {
     update_leases(|leases| {
-        leases.iter_mut().filter(|it| it.directory == directory).for_each(|it| it.is_idle = true);
+        leases
+            .iter_mut()
+            .filter(|lease| lease.directory == directory)
+            .for_each(|lease| lease.is_idle = true);
         Ok(())
     })
 }
@@ -72,7 +75,9 @@ fn find_free_ports<'a>(
     leases: impl Iterator<Item = &'a Lease>,
 ) -> Option<Range<u16>> {
     let mut is_leased = vec![false; 1 << u16::BITS];
-    leases.flat_map(|lease| lease.ports.clone()).for_each(|it| is_leased[usize::from(it)] = true);
+    leases
+        .flat_map(|lease| lease.ports.clone())
+        .for_each(|port| is_leased[usize::from(port)] = true);
     let mut start = PORTS.start;
     for port in PORTS {
         if is_leased[usize::from(port)] || !is_bindable(port) {
@@ -123,7 +128,8 @@ mod tests {
         let mut ranges: Vec<_> = std::thread::scope(|scope| {
             let spawn_thread =
                 |directory| scope.spawn(move || allocate_ports(directory, 5).unwrap());
-            let threads: Vec<_> = directories.iter().map(|it| spawn_thread(it.path())).collect();
+            let threads: Vec<_> =
+                directories.iter().map(|entry| spawn_thread(entry.path())).collect();
             threads.into_iter().map(|thread| thread.join().unwrap()).collect()
         });
         let error = claim_ports(directories[1].path(), &ranges[0]).unwrap_err();

@@ -114,7 +114,7 @@ impl Devnet {
             let status = client.call(|node| node.get_status()).await.ok()?.member_status?;
             Some(self.committee().find_member(&status.aggregator)?.0)
         };
-        let members = (0..self.member_count() as u16).filter(|&it| !self.is_external(it));
+        let members = (0..self.member_count() as u16).filter(|&member| !self.is_external(member));
         let mut user_counts = BTreeMap::<u16, usize>::new();
         for aggregator in join_all(members.map(find_aggregator)).await.into_iter().flatten() {
             *user_counts.entry(aggregator).or_default() += 1;

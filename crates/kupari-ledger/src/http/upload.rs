@@ -31,7 +31,8 @@ impl Upload {
             let mut bytes = Vec::new();
             while bytes.len() as u64 + body.size_hint().lower() <= max_bytes as u64 {
                 let Some(frame) = body.frame().await else { return Ok(bytes) };
-                let frame = frame.map_err(|it| ApiError::InvalidRequest(format!("body: {it}")))?;
+                let frame =
+                    frame.map_err(|error| ApiError::InvalidRequest(format!("body: {error}")))?;
                 let data = frame.into_data().unwrap_or_default();
                 self.lease.add_units(data.len());
                 bytes.extend_from_slice(&data);

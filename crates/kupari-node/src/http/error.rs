@@ -38,7 +38,7 @@ pub(super) fn create_problem_response(problem: &Problem, body: impl Serialize) -
     let content_type = [(CONTENT_TYPE, Problem::CONTENT_TYPE)];
     let mut response = (status, content_type, Json(body)).into_response();
     if problem.retryable {
-        let delay_seconds = problem.retry_after_ms.map_or(1, |it| it.div_ceil(1_000));
+        let delay_seconds = problem.retry_after_ms.map_or(1, |delay_ms| delay_ms.div_ceil(1_000));
         response.headers_mut().insert(RETRY_AFTER, delay_seconds.into());
     } else if problem.code == ErrorCode::Unauthenticated {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -62,7 +62,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
 /// Returns the `limit` parameter of a paged call, or its default.
 pub(super) fn check_limit(limit: Option<u32>, max_limit: u32) -> Result<u32, ApiError> {
     Some(limit.unwrap_or(DEFAULT_LIMIT.min(max_limit)))
-        .filter(|it| (1..=max_limit).contains(it))
+        .filter(|limit| (1..=max_limit).contains(limit))
         .ok_or_else(|| {
             let detail = format!("limit must be from 1 to {max_limit}");
             ApiError::new(ErrorCode::InvalidParameter, "limit", detail)

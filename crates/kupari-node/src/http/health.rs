@@ -163,9 +163,10 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
         let block_count = height.saturating_sub(status.ledger_height);
         block_count.saturating_mul(block_interval_ms).saturating_sub(ledger_age_ms) / 1_000
     };
-    let last_checkpoint_height = Some(status.settlement.checkpoint_height).filter(|&it| it > 0);
+    let last_checkpoint_height =
+        Some(status.settlement.checkpoint_height).filter(|&height| height > 0);
     let window_end_height =
-        last_checkpoint_height.map(|it| it.saturating_add(challenge_window_blocks));
+        last_checkpoint_height.map(|height| height.saturating_add(challenge_window_blocks));
     let links = local.sibling_links.iter();
     Some(NodeStatus {
         leading: status.is_leading,
@@ -185,7 +186,7 @@ fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeSta
         uncovered_payer_count: status.settlement.uncovered_payer_count,
         last_checkpoint_height,
         challenge_window_seconds_left: window_end_height
-            .filter(|&it| it > status.ledger_height)
+            .filter(|&height| height > status.ledger_height)
             .map(compute_seconds_left),
         challenge_deadline_height: status.settlement.deadline_height,
         challenge_deadline_seconds_left: status

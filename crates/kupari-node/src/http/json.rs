@@ -113,10 +113,15 @@ mod tests {
         let original = r#"{"payments":[{"id":"a","payee":"b","amount_minor":"125"},{"id":"c"}]}"#;
         assert!(split_rows(original.as_bytes()).is_ok());
         for text in kupari_types::testing::iter_text_mutations(original) {
-            for row in split_rows(text.as_bytes()).unwrap_or_default().iter().map(|it| it.get()) {
+            for row in
+                split_rows(text.as_bytes()).unwrap_or_default().iter().map(|count| count.get())
+            {
                 let parsed = parse_object::<kupari_client::api::NewPayment>(row.as_bytes());
                 let has_amount = |amount: u64| row.contains(&format!("\"{amount}\""));
-                assert!(parsed.ok().is_none_or(|it| has_amount(it.amount_minor)), "{text:?}");
+                assert!(
+                    parsed.ok().is_none_or(|payment| has_amount(payment.amount_minor)),
+                    "{text:?}"
+                );
             }
         }
     }

@@ -114,7 +114,7 @@ fn list_member_gauges(member: &MemberStatus, quorum_size: usize) -> [Gauge; 13] 
     let quorum_margin = i64::from(member.connected_member_count) - quorum_size as i64;
     let pending_seconds = member
         .oldest_pending_at
-        .map_or(0, |it| Timestamp::now().duration_since(it).as_secs().max(0));
+        .map_or(0, |accepted_at| Timestamp::now().duration_since(accepted_at).as_secs().max(0));
     [
         ("endorsing", "1 if the member endorses payments", member.endorsing.into()),
         ("quorum_margin", "Connected members minus the quorum size", quorum_margin),

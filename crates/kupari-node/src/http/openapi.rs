@@ -69,8 +69,8 @@ impl Modify for SharedDefinitions {
             ("503", "The member is not ready. Repeat the request, on any of its nodes."),
         ];
         let path_items = document.paths.paths.values_mut();
-        let methods =
-            path_items.flat_map(|it| [&mut it.get, &mut it.post, &mut it.put, &mut it.delete]);
+        let methods = path_items
+            .flat_map(|item| [&mut item.get, &mut item.post, &mut item.put, &mut item.delete]);
         for operation in methods.flatten() {
             for (status, description) in errors {
                 let content = Content::new(Some(Ref::from_schema_name("Problem")));

@@ -159,7 +159,7 @@ pub(super) fn convert_request(
     }
     let committee = api.node.committee();
     let expected = committee.currency();
-    if let Some(currency) = payment.currency.filter(|&it| it != expected) {
+    if let Some(currency) = payment.currency.filter(|&currency| currency != expected) {
         let detail = format!("currency is {currency}, but the network's currency is {expected}");
         return Err(ApiError::new(ErrorCode::InvalidField, "currency", detail));
     }

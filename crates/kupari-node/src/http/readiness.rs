@@ -84,8 +84,9 @@ pub(super) fn run_checks(
     let unopened = local.node.is_none().then_some("this node to open its data directory");
     let storage = local.fault.as_deref().or(unopened);
     let replication =
-        local.node.as_ref().map_or(storage, |it| it.replication.waiting_on.as_deref());
-    let has_quorum = member.is_some_and(|it| usize::from(it.connected_member_count) >= quorum_size);
+        local.node.as_ref().map_or(storage, |node| node.replication.waiting_on.as_deref());
+    let has_quorum =
+        member.is_some_and(|member| usize::from(member.connected_member_count) >= quorum_size);
     let checks = [
         (CheckName::Storage, storage),
         (CheckName::Replication, replication),

@@ -102,7 +102,8 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
     };
     // Rounding up keeps both comparisons exact, because recorded times are whole milliseconds.
     let round_up_ms = |time: Timestamp| {
-        u128::try_from(time.as_nanosecond()).map_or(0, |it| it.div_ceil(1_000_000) as u64)
+        u128::try_from(time.as_nanosecond())
+            .map_or(0, |nanoseconds| nanoseconds.div_ceil(1_000_000) as u64)
     };
     Ok(Filter {
         counterparty: query.counterparty.map(find_counterparty).transpose()?,

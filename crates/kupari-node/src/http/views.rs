@@ -218,7 +218,10 @@ mod tests {
     #[test]
     fn fuzz_cursor() {
         for text in kupari_types::testing::iter_text_mutations(&format_cursor(Cursor::default())) {
-            assert!(parse_cursor(&text).is_none_or(|it| format_cursor(it) == text), "{text:?}");
+            assert!(
+                parse_cursor(&text).is_none_or(|cursor| format_cursor(cursor) == text),
+                "{text:?}"
+            );
         }
     }
 }

@@ -28,7 +28,10 @@ pub struct Row<'a> {
 
 impl Row<'_> {
     pub(super) fn into_owned(self) -> Row<'static> {
-        Row { remittance: self.remittance.map(|it| Cow::Owned(it.into_owned())), ..self }
+        Row {
+            remittance: self.remittance.map(|remittance| Cow::Owned(remittance.into_owned())),
+            ..self
+        }
     }
 
     /// Returns the status as the API names it.

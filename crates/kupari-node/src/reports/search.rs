@@ -206,7 +206,7 @@ impl Search {
     ) -> Result<ControlFlow<()>, ReportError> {
         let segments = view.segments.iter().map(AsRef::as_ref);
         let late_segments: Vec<&Segment> =
-            segments.clone().filter(|it| it.summary.has_late_entry).collect();
+            segments.clone().filter(|segment| segment.summary.has_late_entry).collect();
         let mut scanner = view.history.create_scanner(LOOKUP_BUFFER_BYTES);
         for segment in self.cursor.arrange(segments.collect()) {
             let summary = &segment.summary;
@@ -252,14 +252,13 @@ impl Search {
             let (key, mut late_offsets) = (Key::from_late_batch(header), Vec::new());
             for segment in late_segments {
                 let sequences = segment.summary.find_sequences(header.payer);
-                if sequences.is_some_and(|it| it.contains(&header.first_sequence)) {
+                if sequences.is_some_and(|range| range.contains(&header.first_sequence)) {
                     late_offsets.extend(segment.find_entries(&[key..=key])?);
                 }
             }
-            if late_offsets
-                .iter()
-                .any(|it| (offset + 1..self.cursor.history_end.offset).contains(it))
-            {
+            if late_offsets.iter().any(|late_offset| {
+                (offset + 1..self.cursor.history_end.offset).contains(late_offset)
+            }) {
                 payers.push(header.payer);
             }
         }
@@ -277,12 +276,13 @@ impl Search {
         self.budget.add_cost(rows.len());
         for (index, (header, mut row)) in self.cursor.arrange((0..).zip(rows).collect()) {
             if !self.cursor.is_ahead((offset, index), (offset, index))
-                || header.is_some_and(|it| superseded_payers.contains(&it.payer))
+                || header.is_some_and(|header| superseded_payers.contains(&header.payer))
             {
                 continue;
             }
             if let PaymentStatus::Saved { sequence } = row.status
-                && header.is_some_and(|it| sequence < settled_next_sequences[it.payer.index()])
+                && header
+                    .is_some_and(|header| sequence < settled_next_sequences[header.payer.index()])
             {
                 row.status = PaymentStatus::Settled { sequence, statement: None };
             }

@@ -176,7 +176,11 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
         let statement = export_json(&fixture, &period);
         let Statement { summary, entries, entry_count, .. } = &statement;
         let sum = |kind| {
-            entries.iter().filter(|it| it.kind == kind).map(|it| it.amount_minor).sum::<u128>()
+            entries
+                .iter()
+                .filter(|entry| entry.kind == kind)
+                .map(|entry| entry.amount_minor)
+                .sum::<u128>()
         };
         assert_eq!(sum(EntryKind::Undetailed), 0);
         assert_eq!(

@@ -137,7 +137,9 @@ impl AlignedBuffer {
 pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
     #[cfg(test)]
     test_disk::intercept_change(directory)?;
-    File::open(directory).and_then(|it| it.sync_all()).map_err(describe_error("sync", directory))
+    File::open(directory)
+        .and_then(|file| file.sync_all())
+        .map_err(describe_error("sync", directory))
 }
 
 /// Returns the directory that contains `path`.

@@ -46,7 +46,9 @@ impl Quarantine {
     pub fn save_history(&self, offset: u64) -> io::Result<()> {
         const CHUNK_BYTES: u64 = 1 << 20;
         if offset == 0 {
-            return [HISTORY_FILE, CATALOG_FILE].into_iter().try_for_each(|it| self.move_file(it));
+            return [HISTORY_FILE, CATALOG_FILE]
+                .into_iter()
+                .try_for_each(|name| self.move_file(name));
         }
         create_directory(&self.pending_directory)?;
         let source = DataFile::open_read_only(&self.data_directory.join(HISTORY_FILE))?;

@@ -45,7 +45,7 @@ pub(super) fn recover_storage(
     let number = generations.first().map_or(1, |newest| newest.number + 1);
     let has_both_files = generations.len() == LOG_FILES.len();
     let mut causes: Vec<_> = invalid_files.iter().map(ToString::to_string).collect();
-    let has_history = path.join(HISTORY_FILE).metadata().is_ok_and(|it| it.len() > 0);
+    let has_history = path.join(HISTORY_FILE).metadata().is_ok_and(|metadata| metadata.len() > 0);
     if has_history && !has_both_files && causes.is_empty() {
         causes.push(format!("a log file in {} is missing or empty", path.display()));
     }

@@ -82,7 +82,10 @@ mod tests {
         assert_eq!(count_handshakes(&mut admission, "2001:db8::1".parse().unwrap()), 269);
         assert_eq!(count_handshakes(&mut admission, "2001:db8::2".parse().unwrap()), 0);
         let sources = (0..=255).map(|host| Ipv4Addr::new(192, 0, 2, host).into());
-        assert_eq!(sources.map(|it| count_handshakes(&mut admission, it)).sum::<usize>(), 268);
+        assert_eq!(
+            sources.map(|source| count_handshakes(&mut admission, source)).sum::<usize>(),
+            268
+        );
         assert!(admission.admit_link(MemberId(1)));
         tokio::time::advance(std::time::Duration::from_secs(1)).await;
         assert!(count_handshakes(&mut admission, "2001:db8::1".parse().unwrap()) > 0);

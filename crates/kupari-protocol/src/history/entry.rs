@@ -121,8 +121,11 @@ pub(crate) fn split_payments<'a>(
     payments: impl Iterator<Item = &'a AcceptedPayment> + Clone,
 ) -> (PaymentList, RemittanceSet) {
     let requests = payments.map(|payment| &payment.request);
-    let list = PaymentList::new(requests.clone().map(|it| (it.payee, it.amount)));
-    (list, RemittanceSet::new(salt_seed, requests.map(|it| (it.payee, &it.remittance))))
+    let list = PaymentList::new(requests.clone().map(|request| (request.payee, request.amount)));
+    (
+        list,
+        RemittanceSet::new(salt_seed, requests.map(|request| (request.payee, &request.remittance))),
+    )
 }
 
 impl SentBatch {
@@ -210,12 +213,13 @@ impl HistoryEntry {
     /// Returns the ids of the member's own payments that reach their final status in this entry.
     pub(crate) fn get_payment_ids(&self) -> Vec<&str> {
         match &self.body {
-            HistoryBody::Sent(batch) => batch.payments.iter().map(|it| it.id()).collect(),
+            HistoryBody::Sent(batch) => batch.payments.iter().map(|payment| payment.id()).collect(),
             HistoryBody::Failed(payment, _) => vec![payment.id()],
             HistoryBody::CancelledId(id) => vec![id],
-            HistoryBody::Recovered(receipt) => {
-                receipt.iter_transfers().filter_map(|it| Some(it.remittance?.id.as_str())).collect()
-            }
+            HistoryBody::Recovered(receipt) => receipt
+                .iter_transfers()
+                .filter_map(|transfer| Some(transfer.remittance?.id.as_str()))
+                .collect(),
             _ => Vec::new(),
         }
     }

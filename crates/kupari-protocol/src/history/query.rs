@@ -66,7 +66,10 @@ fn iter_own_payments<'a>(
         HistoryBody::Recovered(receipt) => {
             Box::new(receipt.iter_transfers().skip(skip_count).filter_map(move |transfer| {
                 let view = PaymentView {
-                    remittance: transfer.remittance.filter(|it| is_selected(&it.id))?.clone(),
+                    remittance: transfer
+                        .remittance
+                        .filter(|remittance| is_selected(&remittance.id))?
+                        .clone(),
                     payee: receipt.payee,
                     amount: transfer.amount,
                     options: SparseOptions::default(),
@@ -250,7 +253,8 @@ pub(crate) fn find_receipt(
     for limit in [1, kupari_types::MAX_MEMBER_COUNT] {
         for start in find_batches(history, payer, sequence, limit)? {
             let (entry, _) = history.read(start)?;
-            let Some(header) = entry.find_header(payer).filter(|it| it.first_sequence <= sequence)
+            let Some(header) =
+                entry.find_header(payer).filter(|header| header.first_sequence <= sequence)
             else {
                 return Ok(None);
             };
@@ -261,8 +265,9 @@ pub(crate) fn find_receipt(
                 }
                 _ => entry.find_receipt(payer).cloned(),
             };
-            let contains_payment =
-                |it: &Receipt| it.iter_transfers().any(|it| it.sequence == sequence);
+            let contains_payment = |receipt: &Receipt| {
+                receipt.iter_transfers().any(|transfer| transfer.sequence == sequence)
+            };
             if let Some(receipt) = receipt.filter(contains_payment) {
                 return Ok(Some(receipt));
             }
@@ -295,7 +300,7 @@ pub(crate) fn read_receipts(
             }
             let receipt = match &entry.body {
                 HistoryBody::Sent(batch) => batch.create_receipt(payee),
-                _ => entry.find_receipt(payer).filter(|it| it.payee == payee).cloned(),
+                _ => entry.find_receipt(payer).filter(|receipt| receipt.payee == payee).cloned(),
             };
             byte_count += end.offset - start.offset + get_encoded_size(&receipt) as u64;
             receipts.extend(receipt);
@@ -341,7 +346,10 @@ mod tests {
         }
         let (receipts, next_sequence) = read_receipts(&mut history, [payer, payee], 0)?;
         assert!(get_encoded_size(&receipts) < MAX_PEER_MESSAGE_BYTES);
-        assert_eq!(next_sequence, receipts.last().map(|it| it.certified.header.next_sequence()));
+        assert_eq!(
+            next_sequence,
+            receipts.last().map(|receipt| receipt.certified.header.next_sequence())
+        );
         Ok(())
     }
 }

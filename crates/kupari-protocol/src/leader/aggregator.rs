@@ -215,7 +215,7 @@ impl Aggregator {
             index += 1;
             match round
                 .shares
-                .step(&context.committee, &round.root, |it| relay.is_recent_signer(it))
+                .step(&context.committee, &round.root, |signer| relay.is_recent_signer(signer))
             {
                 Step::Waiting => continue,
                 Step::Checked => {}

@@ -92,7 +92,7 @@ pub(super) fn apply_certified(
         context
             .state()
             .get_lock(batch.header().payer)
-            .is_some_and(|it| it.signed() == batch.signed())
+            .is_some_and(|lock| lock.signed() == batch.signed())
     };
     let unlocked =
         batches.iter().map(|(batch, _)| batch.as_ref()).filter(|batch| !is_locked(batch));
@@ -180,7 +180,8 @@ fn queue_incoming(context: &mut Context, batches: &[AppliedBatch]) {
     let (member, first_incoming) = (context.member, context.incoming_batches.len());
     let mut totals = BTreeMap::new();
     for applied in batches.iter().rev() {
-        let amount: u64 = applied.batch.payments().iter_payee(member).map(|it| it.amount).sum();
+        let amount: u64 =
+            applied.batch.payments().iter_payee(member).map(|payment| payment.amount).sum();
         let payer = applied.batch.header().payer;
         if amount > 0 {
             let total =

@@ -214,7 +214,9 @@ impl Backfill {
     /// Returns whether a page that answers `query` from `peer` is of use.
     pub fn is_expected(&self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
         let hole = context.state().get_coverage(Incoming, peer).hole;
-        self.fetches.get(&(query.direction, peer)).is_some_and(|it| it.outstanding == Some(query))
+        self.fetches
+            .get(&(query.direction, peer))
+            .is_some_and(|fetch| fetch.outstanding == Some(query))
             || self.hole_queries.get(&peer) == Some(&query.from_sequence)
                 && query.direction == Incoming
                 && hole.is_some()

@@ -142,7 +142,8 @@ impl BatchBuilder {
             }
         }
         while let Some(queue_index) = self.scheduled.pop_due(due_by_ms) {
-            let priority = outbox.queue().get(&queue_index).map(|it| it.request.options.priority);
+            let priority =
+                outbox.queue().get(&queue_index).map(|payment| payment.request.options.priority);
             self.ready.extend(priority.map(|priority| Candidate {
                 priority,
                 queue_index,

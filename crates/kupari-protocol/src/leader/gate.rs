@@ -142,9 +142,9 @@ impl Gate {
         applied_index: u64,
     ) -> Vec<Released> {
         let (index, round) = (replica.get_committed_index(), replica.get_confirmed_round());
-        let ready = self.waiting.extract_if(.., |it| {
-            let lacks_state = matches!(it.action, Action::Answer(_)) && applied_index < index;
-            !lacks_state && (it.index <= index && it.round <= round)
+        let ready = self.waiting.extract_if(.., |waiting| {
+            let lacks_state = matches!(waiting.action, Action::Answer(_)) && applied_index < index;
+            !lacks_state && (waiting.index <= index && waiting.round <= round)
         });
         let perform = |waiting: Waiting| match waiting.action {
             Action::Endorse { aggregator, permit } => {

@@ -57,8 +57,9 @@ mod tests {
     #[test]
     fn bounds_narrow_with_the_second_block_and_ignore_a_late_one() {
         let mut clock = LedgerClock { block_interval_ms: 30_000, samples: VecDeque::new() };
-        let get_bounds =
-            |clock: &LedgerClock, now_ms| [0, 900_000].map(|it| clock.clamp_time(now_ms, it));
+        let get_bounds = |clock: &LedgerClock, now_ms| {
+            [0, 900_000].map(|time_ms| clock.clamp_time(now_ms, time_ms))
+        };
         assert_eq!(get_bounds(&clock, 0), [0, 900_000]);
         clock.handle_block(0, 100_000);
         assert_eq!(get_bounds(&clock, 1_000), [101_000, 131_500]);

@@ -66,7 +66,10 @@ impl PageChecker {
         {
             return Some(CheckedPage { peer, result: Err(InvalidData("malformed receipt page")) });
         }
-        if page.receipts.iter().all(|it| context.verifier.is_known(&it.certified.certificate))
+        if page
+            .receipts
+            .iter()
+            .all(|receipt| context.verifier.is_known(&receipt.certified.certificate))
             && get_encoded_size(&page) <= MAX_INLINE_BYTES
         {
             return Some(CheckedPage { peer, result: verify_page(page, &mut context.verifier) });
@@ -84,7 +87,8 @@ impl PageCheck {
         let subset = {
             let mut verifier = verifier.lock().expect("no check panics");
             limit_pairings(&mut page, &verifier);
-            verifier.verify_subset(page.receipts.iter().map(|it| &*it.certified.certificate))
+            verifier
+                .verify_subset(page.receipts.iter().map(|receipt| &*receipt.certified.certificate))
         };
         let subset = subset.map_err(|_| InvalidData("invalid certificate"));
         CheckedPage { peer, result: subset.and_then(|mut subset| verify_page(page, &mut subset)) }
@@ -186,13 +190,13 @@ mod tests {
     fn altered_page_is_rejected_before_and_after_its_certificates_are_known() {
         let (mut context, checker, page) = create_page(3);
         let alterations: [fn(&mut [Receipt]); 5] = [
-            |it| it[1].signature = it[0].signature,
-            |it| it[1].certified.header.outflow += 1,
-            |it| it[1].chunks.clear(),
-            |it| it.swap(1, 2),
-            |it| {
-                let aggregate = it[0].certified.certificate.aggregate;
-                Arc::make_mut(&mut it[1].certified.certificate).aggregate = aggregate;
+            |receipts| receipts[1].signature = receipts[0].signature,
+            |receipts| receipts[1].certified.header.outflow += 1,
+            |receipts| receipts[1].chunks.clear(),
+            |receipts| receipts.swap(1, 2),
+            |receipts| {
+                let aggregate = receipts[0].certified.certificate.aggregate;
+                Arc::make_mut(&mut receipts[1].certified.certificate).aggregate = aggregate;
             },
         ];
         // The certificates are known to nobody, then to the checker, then to the leader as well.

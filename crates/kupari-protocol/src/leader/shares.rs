@@ -56,16 +56,17 @@ impl ShareCollector {
         is_likely_valid: impl Fn(MemberId) -> bool,
     ) -> Step {
         if !self.suspect_groups.is_empty() {
-            let likely_count = self.unchecked.iter().filter(|it| is_likely_valid(it.0)).count();
+            let likely_count =
+                self.unchecked.iter().filter(|share| is_likely_valid(share.0)).count();
             if self.verified_signers.len() + likely_count >= committee.quorum_size() {
-                let likely_shares = self.unchecked.extract_if(.., |it| is_likely_valid(it.0));
+                let likely_shares = self.unchecked.extract_if(.., |share| is_likely_valid(share.0));
                 self.suspect_groups.push(likely_shares.collect());
                 self.chunk_sums.clear();
             }
         }
         let verifier = committee.verifier();
         let add_shares = |shares: &[Share]| {
-            verifier.aggregate_endorsements(&shares.iter().map(|it| it.1).collect::<Vec<_>>())
+            verifier.aggregate_endorsements(&shares.iter().map(|share| share.1).collect::<Vec<_>>())
         };
         let chunks = self.unchecked.chunks_exact(CHUNK_SIZE);
         let remainder = chunks.remainder().iter().map(|&(_, endorsement)| Some(endorsement));
@@ -97,8 +98,8 @@ impl ShareCollector {
                 return Step::Faulty(faulty);
             }
             (None, _) => {
-                group.sort_by_key(|it| is_likely_valid(it.0));
-                let boundary = group.partition_point(|it| !is_likely_valid(it.0));
+                group.sort_by_key(|share| is_likely_valid(share.0));
+                let boundary = group.partition_point(|share| !is_likely_valid(share.0));
                 let is_mixed = (1..group.len()).contains(&boundary);
                 let second_part =
                     group.split_off(if is_mixed { boundary } else { group.len() / 2 });
@@ -157,14 +158,14 @@ mod tests {
 
     #[test]
     fn valid_shares_take_two_checks() {
-        let senders = (0..MEMBER_COUNT).map(MemberId).filter(|&it| !is_faulty(it));
+        let senders = (0..MEMBER_COUNT).map(MemberId).filter(|&member| !is_faulty(member));
         assert_eq!(count_checks(senders, false, 1), (1, 1));
     }
 
     #[test]
     fn invalid_shares_are_found_while_the_valid_ones_arrive() {
         let mut senders = Vec::from_iter((0..MEMBER_COUNT).map(MemberId));
-        senders.sort_by_key(|&it| !is_faulty(it));
+        senders.sort_by_key(|&member| !is_faulty(member));
         assert_eq!(count_checks(senders.into_iter(), false, 1).1, 1);
     }
 

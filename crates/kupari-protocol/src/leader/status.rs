@@ -28,7 +28,7 @@ pub(super) fn get_member_status(
     let unanswered = unanswered.filter(|range| range.amount > 0);
     let incomplete_feeds =
         members().filter(|&payer| state.get_uncovered_amount(Incoming, payer) > 0);
-    let pending_payments = state.outbox().pending().into_iter().flat_map(|it| &it.payments);
+    let pending_payments = state.outbox().pending().into_iter().flat_map(|batch| &batch.payments);
     MemberStatus {
         waiting_on: find_payment_blocker(context, payer),
         settlement_stall: settlement_stall.map(SettlementStall::to_string),
@@ -45,7 +45,12 @@ pub(super) fn get_member_status(
         next_sequence,
         queued_count: state.outbox().queue().len() as u32,
         pending_count: state.outbox().pending().map_or(0, |pending| pending.payments.len() as u32),
-        oldest_queued_ms: state.outbox().queue().values().next().map(|it| it.accepted_at_ms),
+        oldest_queued_ms: state
+            .outbox()
+            .queue()
+            .values()
+            .next()
+            .map(|payment| payment.accepted_at_ms),
         oldest_pending_ms: pending_payments.map(|(_, it)| it.accepted_at_ms).min(),
         incomplete_feed_count: incomplete_feeds.count() as u16,
         unrecovered: state.unrecovered().iter().copied().chain(unanswered).collect(),

@@ -30,8 +30,10 @@ impl<H: HistoryStore> Node<H> {
             return;
         };
         let start = self.history.get_end();
-        let earlier =
-            self.page_request.take().filter(|it| (it.leader, it.start) == (leader, start));
+        let earlier = self
+            .page_request
+            .take()
+            .filter(|request| (request.leader, request.start) == (leader, start));
         let mut request = earlier.unwrap_or_else(|| PageRequest {
             nonce: self.rng.random(),
             leader,

@@ -100,7 +100,7 @@ impl MemberState {
             Record::SetBalanceAlert(alert) => self.set_balance_alert(*alert),
             Record::ReportRollback => self.report_rollback(history),
             Record::Confirm(queue_indexes) => {
-                queue_indexes.iter().for_each(|&it| self.outbox.confirm(it))
+                queue_indexes.iter().for_each(|&queue_index| self.outbox.confirm(queue_index))
             }
         }
         self.update_settled_view();

@@ -86,7 +86,8 @@ impl MemberState {
     }
 
     fn add_unrecovered(&mut self, range: MissingRange) {
-        match self.unrecovered.iter_mut().find(|it| it.counterparty == range.counterparty) {
+        match self.unrecovered.iter_mut().find(|earlier| earlier.counterparty == range.counterparty)
+        {
             Some(earlier) => {
                 earlier.first_sequence = earlier.first_sequence.min(range.first_sequence);
                 earlier.last_sequence = range.last_sequence;

@@ -108,7 +108,7 @@ impl Outbox {
         limit: usize,
     ) -> Vec<(QueueIndex, &AcceptedPayment)> {
         let pending = self.pending.as_ref().map_or(&[][..], |batch| &batch.payments);
-        let (below, above) = pending.split_at(pending.partition_point(|it| it.0 < boundary));
+        let (below, above) = pending.split_at(pending.partition_point(|entry| entry.0 < boundary));
         let (pending, queued): (Vec<_>, Vec<_>) = if is_descending {
             let queued = self.queue.range(..boundary).rev();
             (below.iter().rev().take(limit).collect(), queued.take(limit).collect())

@@ -26,7 +26,7 @@ struct Entry {
 impl QueuedIds {
     pub fn get(&self, id: &str) -> Option<QueueIndex> {
         let hash = self.hasher.hash_one(id);
-        let entry = self.entries.find(hash, |it| it.hash == hash && it.payment.id() == id);
+        let entry = self.entries.find(hash, |entry| entry.hash == hash && entry.payment.id() == id);
         entry.map(|entry| entry.queue_index)
     }
 
@@ -51,7 +51,10 @@ impl QueuedIds {
 impl PartialEq for QueuedIds {
     fn eq(&self, other: &Self) -> bool {
         self.entries.len() == other.entries.len()
-            && self.entries.iter().all(|it| other.get(it.payment.id()) == Some(it.queue_index))
+            && self
+                .entries
+                .iter()
+                .all(|entry| other.get(entry.payment.id()) == Some(entry.queue_index))
     }
 }
 

@@ -31,7 +31,7 @@ impl Observations {
             PeerMessage::Bundle(bundle) | PeerMessage::RelayedBundle(bundle) => {
                 self.batches.extend(bundle.batches.iter().cloned());
                 let root = bundle.build_tree().root();
-                self.bundles.extend(bundle.batches.first().map(|it| (root, it.clone())));
+                self.bundles.extend(bundle.batches.first().map(|batch| (root, batch.clone())));
             }
             _ => {}
         }
@@ -150,7 +150,8 @@ impl<R: Rng> Corrupter<'_, R> {
             (Behavior::CancellingShares, PeerMessage::Endorse { root, endorsement })
                 if root.0[0] <= self.max_cancelling_root_byte =>
             {
-                let rank = self.coalition.iter().take_while(|&it| it != self.sender).count();
+                let rank =
+                    self.coalition.iter().take_while(|&member| member != self.sender).count();
                 *endorsement = (self.shift_endorsement)(endorsement, [1, -1][rank % 2]);
             }
             (Behavior::FalseRefusals, PeerMessage::Endorse { root, .. }) => {

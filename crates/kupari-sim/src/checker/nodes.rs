@@ -51,10 +51,11 @@ impl Simulation {
         let indexes =
             self.checker.chains.iter_indexes(member).rev().chain([0]).map(|index| index + 1);
         let mut headers = indexes.flat_map(|index| {
-            self.iter_group_hosts(host).flat_map(move |it| it.disk.iter_headers(member, index))
+            self.iter_group_hosts(host)
+                .flat_map(move |sibling| sibling.disk.iter_headers(member, index))
         });
-        headers.find(|it| {
-            Header::get_signed_message(&self.committee, &it.compute_digest()) == *message
+        headers.find(|header| {
+            Header::get_signed_message(&self.committee, &header.compute_digest()) == *message
         })
     }
 
@@ -79,7 +80,9 @@ impl Simulation {
         };
         require!(
             hosts.clone().filter(has_header).count() >= required_count
-                || hosts.filter(|it| has_header(it) || has_passed_header(it)).count()
+                || hosts
+                    .filter(|sibling| has_header(sibling) || has_passed_header(sibling))
+                    .count()
                     >= required_count,
             Durability,
             "node {member}.{replica} signed before {required_count} disks had {header:?}"
@@ -101,7 +104,8 @@ impl Simulation {
         if !self.checker.is_honest(member) {
             return Ok(());
         }
-        if let Some(peer) = status.banned_members.iter().find(|&it| self.checker.is_honest(it)) {
+        if let Some(peer) = status.banned_members.iter().find(|&peer| self.checker.is_honest(peer))
+        {
             return Err(violation!(NodeContract, "member {member} banned honest member {peer}"));
         }
         let checked_index = std::mem::replace(&mut process.checked_index, status.applied_index);
@@ -137,7 +141,8 @@ impl Simulation {
         }
         let state = MemberState::from_stored_log(&self.committee, *member, &disk.durable.log)
             .map_err(|error| violation!(LoneSettlement, "unreadable log of {member}: {error}"))?;
-        let entries = self.committee.members().filter_map(|it| state.cut().get_entry(it)).collect();
+        let entries =
+            self.committee.members().filter_map(|payer| state.cut().get_entry(payer)).collect();
         let checkpoint = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
         let signed = self.sign_transaction(*member, checkpoint);
         let transaction = AuthenticatedTransaction::new(&self.committee, signed)

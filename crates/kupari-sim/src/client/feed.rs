@@ -173,14 +173,17 @@ impl Simulation {
             EventBody::Received { payer, sequence, amount, remittance } => {
                 require!(
                     !self.checker.is_honest(*payer)
-                        || remittance.as_ref().is_none_or(|it| it.id == create_id(*amount)),
+                        || remittance
+                            .as_ref()
+                            .is_none_or(|remittance| remittance.id == create_id(*amount)),
                     Feed,
                     "member {member} has the wrong remittance in {event:?}"
                 );
                 self.report.increment("payment received");
                 self.report.add_count("remittance missing", remittance.is_none().into());
                 let earlier = self.groups[group].client.feed.received.get(payer);
-                let is_in_order = earlier.is_none_or(|it| *sequence >= it.next_sequence);
+                let is_in_order =
+                    earlier.is_none_or(|received| *sequence >= received.next_sequence);
                 let is_payer_honest = self.checker.is_honest(*payer);
                 let received = self.advance_feed(group, *payer, *sequence, *amount);
                 received.undetailed.extend(remittance.is_none().then_some((*sequence, *amount)));

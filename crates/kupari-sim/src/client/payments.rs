@@ -104,9 +104,10 @@ impl Simulation {
         let member = self.groups[group].member;
         let is_intact = self.checker.is_intact(member);
         let answers = match result {
-            Ok(Response::Submitted(results)) if results.len() == known.len() => {
-                results.into_iter().map(|it| it.map(|it| Some(it.payment))).collect()
-            }
+            Ok(Response::Submitted(results)) if results.len() == known.len() => results
+                .into_iter()
+                .map(|row| row.map(|submission| Some(submission.payment)))
+                .collect(),
             Ok(Response::Payment(view)) => vec![Ok(Some(view))],
             Err(RequestError::NotFound) => vec![Ok(None)],
             other => return Err(violation!(Status, "member {member} answered {other:?}")),
@@ -129,7 +130,7 @@ impl Simulation {
             };
             require!(
                 !is_intact
-                    || get_rank(view.as_ref().map(|it| it.status)) >= earlier_rank
+                    || get_rank(view.as_ref().map(|view| view.status)) >= earlier_rank
                     || view.is_some() && may_be_omitted(self.ledger.view(), member, earlier_rank),
                 Status,
                 "member {member} went back from {payment:?} to {view:?}"
@@ -204,7 +205,8 @@ impl Simulation {
         let has_skew = self.config.fault_kinds.contains(&FaultKind::SkewClock);
         let tolerance_ms = CLOCK_TOLERANCE_MS + if has_skew { MAX_CLOCK_SKEW_MS } else { 0 };
         let latest_clock_ms = START_UNIX_MS + self.queue.now_ms() + tolerance_ms;
-        let is_early = request.options.process_after_ms.is_some_and(|it| it > latest_clock_ms);
+        let is_early =
+            request.options.process_after_ms.is_some_and(|due_ms| due_ms > latest_clock_ms);
         require!(
             (!is_intact
                 || (&view.remittance, &view.options) == (&request.remittance, &request.options))

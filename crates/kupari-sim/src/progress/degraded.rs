@@ -18,7 +18,11 @@ impl Simulation {
         members.shuffle(&mut self.rng);
         let live_count = self.config.members.len() - self.config.get_fault_tolerance();
         for member in members.split_off(live_count) {
-            self.groups[member.index()].hosts.clone().into_iter().for_each(|it| self.stop_host(it));
+            self.groups[member.index()]
+                .hosts
+                .clone()
+                .into_iter()
+                .for_each(|host| self.stop_host(host));
         }
         self.heal()?;
         self.fund_honest_members()?;

@@ -24,7 +24,8 @@ fn second_bundle_of_a_batch_arrives_after_its_payer_has_moved_on() -> Outcome {
             simulation.pay_and_wait(payer, payee)?;
         }
         let mut seen = simulation.adversary.observations.batches.iter();
-        let old = seen.find(|it| (it.header().payer, it.header().index) == (payer, 2)).cloned();
+        let old =
+            seen.find(|batch| (batch.header().payer, batch.header().index) == (payer, 2)).cloned();
         let cut = simulation.checker.chains.cut().clone();
         let new = simulation.create_batch(&cut, BYZANTINE, &[(payee, 1)]);
         let honest_members: Vec<_> = simulation.iter_honest_members().collect();
@@ -110,8 +111,12 @@ fn payments_continue_when_the_first_four_aggregators_cheat_and_the_other_byzanti
             simulation.groups[payer.index()].client.add_payment(ranking[0], 1);
         }
         simulation.run_for(6_000)?;
-        let clients = honest_members.iter().map(|it| &simulation.groups[it.index()].client);
-        assert!(clients.flat_map(|it| &it.payments).all(|it| it.get_saved_sequence().is_some()));
+        let clients = honest_members.iter().map(|member| &simulation.groups[member.index()].client);
+        assert!(
+            clients
+                .flat_map(|client| &client.payments)
+                .all(|payment| payment.get_saved_sequence().is_some())
+        );
     }
     simulation.finish()
 }

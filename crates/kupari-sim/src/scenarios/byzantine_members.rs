@@ -45,7 +45,7 @@ fn double_spend_across_a_split_is_certified_at_most_once_and_slashed() -> Outcom
                 simulation.propose_bundle(BYZANTINE, bundle.batches.clone(), &honest_members);
                 simulation.run_for(500)?;
             }
-            assert!(bundles.iter().any(|it| simulation.create_certificate(it).is_none()));
+            assert!(bundles.iter().any(|bundle| simulation.create_certificate(bundle).is_none()));
             simulation.finish()?;
             assert!(simulation.ledger.view().get_account(BYZANTINE).is_slashed);
         }
@@ -68,7 +68,9 @@ fn double_spender_that_keeps_paying_until_its_batch_is_no_longer_retained_is_sla
     }
     // Without resubmissions, only the audit can bring the two headers together.
     simulation.set_filter(|_, _, message| !matches!(message, PeerMessage::Submit(_)));
-    simulation.wait_for("the slashing", |it| it.ledger.view().get_account(BYZANTINE).is_slashed)
+    simulation.wait_for("the slashing", |simulation| {
+        simulation.ledger.view().get_account(BYZANTINE).is_slashed
+    })
 }
 
 #[test]
@@ -96,7 +98,7 @@ fn certificate_shown_only_to_the_payee_settles_after_all_endorsers_restart() -> 
         simulation.ledger.disconnected_hosts.extend(simulation.get_hosts(endorser));
     }
     simulation.wait_for_settled_balance(PAYEE, DEPOSIT + AMOUNT)?;
-    assert!(ENDORSERS.iter().all(|&it| simulation.get_lock(it, BYZANTINE).is_some()));
+    assert!(ENDORSERS.iter().all(|&endorser| simulation.get_lock(endorser, BYZANTINE).is_some()));
     simulation.finish()
 }
 

@@ -110,7 +110,9 @@ fn forged_certificates_of_applied_batches_do_not_stop_payments() -> Outcome {
 
 fn create_own_bundle(simulation: &mut Simulation, payers: &[MemberId]) -> Bundle {
     let cut = simulation.checker.chains.cut().clone();
-    Bundle { batches: payers.iter().map(|&it| simulation.create_batch(&cut, it, &[])).collect() }
+    Bundle {
+        batches: payers.iter().map(|&payer| simulation.create_batch(&cut, payer, &[])).collect(),
+    }
 }
 
 #[test]

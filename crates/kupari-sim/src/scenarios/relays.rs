@@ -97,7 +97,8 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
     let batch = simulation.create_batch(&cut, BYZANTINE, &[(MemberId(1), 5)]);
     // The root covers only the headers, so both bundles have the same one.
     let altered = Batch::new(batch.signed().clone(), PaymentList::new([(MemberId(1), 6)]));
-    let [valid, altered] = [batch, altered.into()].map(|it| Arc::new(Bundle { batches: vec![it] }));
+    let [valid, altered] =
+        [batch, altered.into()].map(|batch| Arc::new(Bundle { batches: vec![batch] }));
     let root = valid.build_tree().root();
     let create_notice = |bundle: &Bundle| {
         let layout = ShardLayout { root, payload_bytes: 1, data_count: 1, total_count: 2 };

@@ -33,7 +33,8 @@ impl Simulation {
         let index = self.get_certified_index(PAYER) + 1;
         let find_hidden = |simulation: &Self| -> Option<Arc<Batch>> {
             let mut seen = simulation.adversary.observations.batches.iter();
-            seen.find(|it| (it.header().payer, it.header().index) == (PAYER, index)).cloned()
+            seen.find(|batch| (batch.header().payer, batch.header().index) == (PAYER, index))
+                .cloned()
         };
         self.wait_for("the hidden header", |simulation| find_hidden(simulation).is_some())?;
         let hidden = find_hidden(self).unwrap();
@@ -79,8 +80,8 @@ fn backup_with_a_pending_skip_gets_nobody_slashed() -> Outcome {
     simulation.divert_batches();
     simulation.crash_process(host);
     simulation.start_process(host)?;
-    simulation.wait_for("a pending skip", |it| {
-        it.hosts[host].disk.iter_headers(PAYER, 2).any(|it| it.is_skip())
+    simulation.wait_for("a pending skip", |simulation| {
+        simulation.hosts[host].disk.iter_headers(PAYER, 2).any(|header| header.is_skip())
     })?;
     let backup = simulation.hosts[host].disk.durable.clone();
     assert_eq!(simulation.get_certified_index(PAYER), 1);
@@ -95,7 +96,8 @@ fn forgotten_header_with_too_many_locks_for_a_skip_is_finished() -> Outcome {
     let mut simulation = start_network(create_config(7, 0))?;
     // Three locks leave fewer than the quorum of five for any other header.
     let holders = [2, 3, 4].map(MemberId);
-    simulation.set_filter(|from, to, _| [from, to].iter().all(|it| (1..=4).contains(&it.0)));
+    simulation
+        .set_filter(|from, to, _| [from, to].iter().all(|member| (1..=4).contains(&member.0)));
     simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
     simulation.wait_for("three locks", |simulation| {
         holders.iter().all(|&holder| simulation.get_lock(holder, PAYER).is_some())
@@ -107,7 +109,13 @@ fn forgotten_header_with_too_many_locks_for_a_skip_is_finished() -> Outcome {
     }
     simulation.finish()?;
     assert!(simulation.checker.chains.is_certified(locked.header()));
-    assert!(simulation.groups[PAYER.index()].client.payments.iter().all(|it| it.is_finished()));
+    assert!(
+        simulation.groups[PAYER.index()]
+            .client
+            .payments
+            .iter()
+            .all(|payment| payment.is_finished())
+    );
     Ok(())
 }
 
@@ -118,20 +126,23 @@ fn closed_account_whose_pending_batch_lost_its_funds_finishes_recovery() -> Outc
     let mut simulation = start_network(config)?;
     simulation.set_filter(move |from, _, _| from != member);
     let index = simulation.groups[member.index()].client.add_payment(PAYEE, 1);
-    let get_status =
-        |it: &Simulation, index: usize| it.groups[member.index()].client.payments[index].status;
-    simulation.wait_for("the batch", |it| {
-        matches!(get_status(it, index), Some(PaymentStatus::Pending { .. }))
+    let get_status = |simulation: &Simulation, index: usize| {
+        simulation.groups[member.index()].client.payments[index].status
+    };
+    simulation.wait_for("the batch", |simulation| {
+        matches!(get_status(simulation, index), Some(PaymentStatus::Pending { .. }))
     })?;
     simulation.crash_member(member);
     simulation.submit_as_member(member, Transaction::CloseAccount);
-    simulation.wait_for("the release", |it| it.ledger.view().get_account(member).released > 0)?;
+    simulation.wait_for("the release", |simulation| {
+        simulation.ledger.view().get_account(member).released > 0
+    })?;
 
     simulation.network.filter = None;
     simulation.start_member(member)?;
     let later = simulation.groups[member.index()].client.add_payment(PAYEE, 1);
     let refusal = Some(PaymentStatus::Failed(Failure::AccountClosed));
-    simulation.wait_for("the refusal", |it| get_status(it, later) == refusal)?;
+    simulation.wait_for("the refusal", |simulation| get_status(simulation, later) == refusal)?;
     simulation.finish()
 }
 
@@ -140,22 +151,26 @@ fn retry_of_a_payment_in_a_forgotten_batch_that_closing_executes_is_not_refused(
     let mut config = create_config(7, 0);
     config.parameters.closing_window_blocks = 40;
     let mut simulation = start_network(config)?;
-    simulation.set_filter(|from, to, _| [from, to].iter().all(|it| [PAYER, PAYEE].contains(it)));
+    simulation
+        .set_filter(|from, to, _| [from, to].iter().all(|member| [PAYER, PAYEE].contains(member)));
     let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
-    simulation.wait_for("the lock", |it| it.get_lock(PAYEE, PAYER).is_some())?;
+    simulation.wait_for("the lock", |simulation| simulation.get_lock(PAYEE, PAYER).is_some())?;
     let locked = simulation.get_lock(PAYEE, PAYER).unwrap();
     assert!(simulation.checker.permit_rollback(PAYER));
     for host in simulation.get_hosts(PAYER) {
         simulation.replace_disk(host, DiskImage::default());
     }
     simulation.submit_as_member(PAYER, Transaction::CloseAccount);
-    simulation.wait_for("the release", |it| it.ledger.view().get_account(PAYER).released > 0)?;
+    simulation.wait_for("the release", |simulation| {
+        simulation.ledger.view().get_account(PAYER).released > 0
+    })?;
 
     simulation.network.filter = None;
     simulation.start_member(PAYER)?;
     let later = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 1);
-    let get_status =
-        |it: &Simulation, index: usize| it.groups[PAYER.index()].client.payments[index].status;
+    let get_status = |simulation: &Simulation, index: usize| {
+        simulation.groups[PAYER.index()].client.payments[index].status
+    };
     let is_refusal = |status| matches!(status, Some(PaymentStatus::Failed(_)));
     simulation.wait_for("the refusal", |simulation| is_refusal(get_status(simulation, later)))?;
     simulation.run_for(10_000)?;
@@ -196,14 +211,17 @@ fn restore_is_reported_after_a_crash_in_the_first_term() -> Outcome {
     simulation.replace_disk(host, backup);
     simulation.start_process(host)?;
     simulation.hosts[host].process.as_mut().unwrap().node.note_restored_log();
-    simulation
-        .wait_for("the term", |it| it.hosts[host].disk.durable.log.entries.len() > entry_count)?;
+    simulation.wait_for("the term", |simulation| {
+        simulation.hosts[host].disk.durable.log.entries.len() > entry_count
+    })?;
     let mut torn = simulation.hosts[host].disk.durable.clone();
     torn.log.entries.truncate(entry_count + 1);
     simulation.replace_disk(host, torn);
     simulation.network.filter = None;
     simulation.start_process(host)?;
-    simulation.wait_for("the event", |it| it.report.counts.contains_key("rollback reported"))
+    simulation.wait_for("the event", |simulation| {
+        simulation.report.counts.contains_key("rollback reported")
+    })
 }
 
 #[test]

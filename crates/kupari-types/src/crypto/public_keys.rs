@@ -96,7 +96,7 @@ impl Verifier for PublicKeys {
                 .is_some_and(|keys| keys.signing_key.verify(message, signature)),
             _ => self
                 .compute_batch_residue(items)
-                .is_some_and(|it| it.mul_by_cofactor().is_identity()),
+                .is_some_and(|residue| residue.mul_by_cofactor().is_identity()),
         }
     }
 

@@ -149,7 +149,8 @@ mod tests {
 
     #[test]
     fn similar_values_take_a_few_bytes_each() {
-        let values: Vec<_> = (0..100u64).map(|it| (format!("invoice-2027-{it:06}"), it)).collect();
+        let values: Vec<_> =
+            (0..100u64).map(|index| (format!("invoice-2027-{index:06}"), index)).collect();
         assert!(encode_list(&values).len() < 10 * values.len());
     }
 
@@ -162,7 +163,7 @@ mod tests {
             for kept_count in 0..remaining {
                 for run_length in 1..=remaining - kept_count {
                     for bits in 0..1 << run_length {
-                        let run: Vec<u8> = (0..run_length).map(|it| bits >> it & 1).collect();
+                        let run: Vec<u8> = (0..run_length).map(|index| bits >> index & 1).collect();
                         for rest in list_deltas(remaining - kept_count - run_length) {
                             deltas.push([&[kept_count, run_length][..], &run, &rest].concat());
                         }

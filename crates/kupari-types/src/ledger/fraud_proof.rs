@@ -107,7 +107,8 @@ impl FraudProof {
 
     /// Returns whether `view` already shows every effect of this proof.
     pub fn is_resolved(&self, view: &LedgerView) -> bool {
-        let is_slashed = |index: usize| view.accounts.get(index).is_some_and(|it| it.is_slashed);
+        let is_slashed =
+            |index: usize| view.accounts.get(index).is_some_and(|account| account.is_slashed);
         (view.is_halted || !self.halts_payouts())
             && self.get_offenders().iter().all(|member| is_slashed(member.index()))
     }

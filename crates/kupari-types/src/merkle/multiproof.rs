@@ -16,7 +16,8 @@ pub(crate) fn write_multiproof(proofs: &[&MerkleProof], writer: &mut impl Write)
         proofs.iter().try_for_each(|proof| proof.leaf_index.serialize(writer))?;
     }
     // The nodes of the current level that have a leaf below them, each with the rest of its path.
-    let mut nodes: Vec<_> = proofs.iter().map(|it| (it.leaf_index, it.siblings.iter())).collect();
+    let mut nodes: Vec<_> =
+        proofs.iter().map(|proof| (proof.leaf_index, proof.siblings.iter())).collect();
     while width > 1 {
         for pair in nodes.chunk_by_mut(|left, right| left.0 / 2 == right.0 / 2) {
             if pair[0].0 ^ 1 < width {
@@ -93,14 +94,16 @@ mod tests {
             let tree = MerkleTree::new(leaves.clone());
             for mask in 1..1 << leaf_count {
                 let indexes = (0..leaf_count).filter(|index| mask >> index & 1 == 1);
-                let proofs: Vec<_> = indexes.clone().map(|it| tree.create_proof(it)).collect();
+                let proofs: Vec<_> =
+                    indexes.clone().map(|index| tree.create_proof(index)).collect();
                 let mut bytes = Vec::new();
                 write_multiproof(&proofs.iter().collect::<Vec<_>>(), &mut bytes).unwrap();
                 if proofs.len() == leaf_count {
                     assert!(bytes.len() <= 2 + 2 * leaf_count, "all leaves need no sibling");
                 }
                 let mut input = bytes.as_slice();
-                let decoded = read_multiproof(indexes.map(|it| leaves[it]), &mut input).unwrap();
+                let decoded =
+                    read_multiproof(indexes.map(|index| leaves[index]), &mut input).unwrap();
                 assert_eq!(decoded, (tree.root(), proofs));
                 assert!(input.is_empty());
             }

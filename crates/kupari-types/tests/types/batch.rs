@@ -27,16 +27,16 @@ fn each_modified_header_field_is_rejected() {
     let cases: [(Modification, BatchError); 12] = [
         (|header| header.session = Some(1), BatchError::InvalidSession),
         (|header| header.session = None, BatchError::InvalidSession),
-        (|it| it.payer = MemberId(4), BatchError::UnknownPayer),
-        (|it| it.payer = MemberId(1), BatchError::NotNext),
-        (|it| it.index = u64::MAX, BatchError::NotNext),
-        (|it| it.first_sequence += 1, BatchError::NotNext),
-        (|it| it.previous = Digest::default(), BatchError::NotNext),
-        (|it| it.sequence_count = 0, BatchError::InvalidPayments),
-        (|it| it.sequence_count = 1, BatchError::InvalidPayments),
-        (|it| it.sequence_count = 3, BatchError::InvalidPayments),
-        (|it| it.outflow -= 1, BatchError::InvalidTotals),
-        (|it| it.totals_digest = Digest::default(), BatchError::InvalidTotals),
+        (|header| header.payer = MemberId(4), BatchError::UnknownPayer),
+        (|header| header.payer = MemberId(1), BatchError::NotNext),
+        (|header| header.index = u64::MAX, BatchError::NotNext),
+        (|header| header.first_sequence += 1, BatchError::NotNext),
+        (|header| header.previous = Digest::default(), BatchError::NotNext),
+        (|header| header.sequence_count = 0, BatchError::InvalidPayments),
+        (|header| header.sequence_count = 1, BatchError::InvalidPayments),
+        (|header| header.sequence_count = 3, BatchError::InvalidPayments),
+        (|header| header.outflow -= 1, BatchError::InvalidTotals),
+        (|header| header.totals_digest = Digest::default(), BatchError::InvalidTotals),
     ];
     for (modify, expected) in cases {
         let modified = modify_header(&batch, modify);
@@ -145,7 +145,7 @@ fn overflowing_total_and_unknown_payee_are_rejected() {
         let payments = PaymentList::new([payment]);
         assert_eq!(cut.create_payment_header(PAYER, &payments, Digest::default()), None);
         let valid = larger.create_batch(&create_opened_cut(&larger), PAYER, &[payment]);
-        let modified = modify_header(&next, |it| it.body = valid.header().body.clone());
+        let modified = modify_header(&next, |header| header.body = valid.header().body.clone());
         let batch = Batch::new(modified.signed().clone(), payments);
         assert_eq!(cut.check_extension(&batch), Err(BatchError::InvalidTotals));
     }
@@ -159,8 +159,8 @@ fn only_conflicting_payment_headers_are_a_double_spend() {
     let (fork, skip) = (create(&cut, &[(PAYEE, 2)]), create(&cut, &[]));
     let first = network.pay(&mut cut, PAYER, &[(PAYEE, 1)]);
     let second = create(&cut, &[(PAYEE, 1)]);
-    let overlapping = modify_header(&second, |it| it.first_sequence = 1);
-    let other_payer = modify_header(&fork, |it| it.payer = PAYEE);
+    let overlapping = modify_header(&second, |header| header.first_sequence = 1);
+    let other_payer = modify_header(&fork, |header| header.payer = PAYEE);
     for (other, is_conflict, is_double_spend) in [
         (&first, false, false),
         (&second, false, false),

@@ -65,29 +65,41 @@ fn genesis_rejects_each_invalid_field() {
     let duplicate = |name: &str| Some(GenesisError::Duplicate { member: name.to_owned() });
     let invalid_name = |name: &str| Some(GenesisError::InvalidName(name.to_owned()));
     assert_eq!(get_error(|_| ()), None);
-    assert_eq!(get_error(|it| it.format_version = 0), Some(GenesisError::UnsupportedVersion(0)));
-    assert_eq!(get_error(|it| it.members.clear()), Some(GenesisError::MemberCount(0)));
     assert_eq!(
-        get_error(|it| it.parameters.closing_window_blocks = 0),
+        get_error(|genesis| genesis.format_version = 0),
+        Some(GenesisError::UnsupportedVersion(0))
+    );
+    assert_eq!(get_error(|genesis| genesis.members.clear()), Some(GenesisError::MemberCount(0)));
+    assert_eq!(
+        get_error(|genesis| genesis.parameters.closing_window_blocks = 0),
         Some(GenesisError::ZeroParameter)
     );
-    assert_eq!(get_error(|it| it.members[1].name = "Ledger".into()), invalid_name("Ledger"));
-    assert_eq!(get_error(|it| it.members[1].name = "a b".into()), invalid_name("a b"));
-    assert_eq!(get_error(|it| it.members[1].name = "MEMBER-0".into()), duplicate("MEMBER-0"));
     assert_eq!(
-        get_error(|it| it.members[1].signing_key = it.members[0].signing_key),
+        get_error(|genesis| genesis.members[1].name = "Ledger".into()),
+        invalid_name("Ledger")
+    );
+    assert_eq!(get_error(|genesis| genesis.members[1].name = "a b".into()), invalid_name("a b"));
+    assert_eq!(
+        get_error(|genesis| genesis.members[1].name = "MEMBER-0".into()),
+        duplicate("MEMBER-0")
+    );
+    assert_eq!(
+        get_error(|genesis| genesis.members[1].signing_key = genesis.members[0].signing_key),
         duplicate("member-1")
     );
     // All zeros encode a point of order 4, for which ZIP 215 accepts a constant signature.
-    assert_eq!(get_error(|it| it.ledger_key.0 = [0; 32]), Some(GenesisError::InvalidLedgerKey));
     assert_eq!(
-        get_error(|it| it.ledger_key = it.members[0].signing_key),
+        get_error(|genesis| genesis.ledger_key.0 = [0; 32]),
+        Some(GenesisError::InvalidLedgerKey)
+    );
+    assert_eq!(
+        get_error(|genesis| genesis.ledger_key = genesis.members[0].signing_key),
         Some(GenesisError::InvalidLedgerKey)
     );
     // A copied key comes with a valid proof of possession, and would count one vote twice.
-    let copy_endorsement_key = |it: &mut Genesis| {
-        it.members[1].endorsement_key = it.members[0].endorsement_key;
-        it.members[1].proof_of_possession = it.members[0].proof_of_possession;
+    let copy_endorsement_key = |genesis: &mut Genesis| {
+        genesis.members[1].endorsement_key = genesis.members[0].endorsement_key;
+        genesis.members[1].proof_of_possession = genesis.members[0].proof_of_possession;
     };
     assert_eq!(get_error(copy_endorsement_key), duplicate("member-1"));
     assert_eq!(

@@ -22,14 +22,19 @@ fn receipt_lists_the_payees_transfers_in_sequence_order() {
     assert_eq!(receipt.verify(&mut create_verifier(&network)), Ok(()));
     let actual: Vec<_> = receipt
         .iter_transfers()
-        .map(|it| (it.sequence, it.amount, it.remittance.unwrap().id.clone()))
+        .map(|transfer| {
+            (transfer.sequence, transfer.amount, transfer.remittance.unwrap().id.clone())
+        })
         .collect();
     let expected: Vec<_> = (1..210u64)
         .step_by(3)
         .map(|offset| (offset + 1, offset + 1, format!("id-{offset}")))
         .collect();
     assert_eq!(actual, expected);
-    assert_eq!(receipt.compute_amount(), expected.iter().map(|it| u128::from(it.1)).sum::<u128>());
+    assert_eq!(
+        receipt.compute_amount(),
+        expected.iter().map(|transfer| u128::from(transfer.1)).sum::<u128>()
+    );
     let withheld = Receipt { remittances: None, ..receipt };
     assert_eq!(withheld.verify(&mut create_verifier(&network)), Ok(()));
 }
@@ -40,24 +45,30 @@ fn each_modified_field_is_rejected() {
     let not_in_bundle = CertificateError::NotInBundle.into();
     let invalid_aggregate = CertificateError::InvalidAggregate.into();
     let cases: [(Modification, ReceiptError); 18] = [
-        (|it| it.certified.header.payer = MemberId(1), not_in_bundle),
-        (|it| it.certified.header.first_sequence += 1, not_in_bundle),
-        (|it| it.certified.proof.leaf_count += 1, not_in_bundle),
-        (|it| Arc::make_mut(&mut it.certified.certificate).root.0[0] ^= 1, not_in_bundle),
-        (|it| Arc::make_mut(&mut it.certified.certificate).aggregate.0[9] ^= 1, invalid_aggregate),
-        (|it| it.certified.header.body = HeaderBody::Skip { nonce: [0; 16] }, Empty),
-        (|it| it.payee = MemberId(0), Empty),
-        (|it| it.chunks.clear(), Empty),
-        (|it| it.chunks[0].payments = PaymentList::new([(it.payee, 9)]), InvalidPayments),
-        (|it| it.chunks.swap(0, 1), InvalidPayments),
-        (|it| it.chunks.insert(0, it.chunks[0].clone()), InvalidPayments),
-        (|it| drop(it.chunks.remove(1)), InvalidPayments),
-        (|it| drop(it.chunks.remove(0)), InvalidRemittances),
-        (|it| it.payee = MemberId(1), InvalidRemittances),
-        (|it| get_group(it).salt[0] ^= 1, InvalidRemittances),
-        (|it| get_group(it).remittances.swap(0, 1), InvalidRemittances),
-        (|it| get_group(it).remittances[0].id.push('x'), InvalidRemittances),
-        (|it| get_group(it).remittances[0].reference.clear(), InvalidRemittances),
+        (|receipt| receipt.certified.header.payer = MemberId(1), not_in_bundle),
+        (|receipt| receipt.certified.header.first_sequence += 1, not_in_bundle),
+        (|receipt| receipt.certified.proof.leaf_count += 1, not_in_bundle),
+        (|receipt| Arc::make_mut(&mut receipt.certified.certificate).root.0[0] ^= 1, not_in_bundle),
+        (
+            |receipt| Arc::make_mut(&mut receipt.certified.certificate).aggregate.0[9] ^= 1,
+            invalid_aggregate,
+        ),
+        (|receipt| receipt.certified.header.body = HeaderBody::Skip { nonce: [0; 16] }, Empty),
+        (|receipt| receipt.payee = MemberId(0), Empty),
+        (|receipt| receipt.chunks.clear(), Empty),
+        (
+            |receipt| receipt.chunks[0].payments = PaymentList::new([(receipt.payee, 9)]),
+            InvalidPayments,
+        ),
+        (|receipt| receipt.chunks.swap(0, 1), InvalidPayments),
+        (|receipt| receipt.chunks.insert(0, receipt.chunks[0].clone()), InvalidPayments),
+        (|receipt| drop(receipt.chunks.remove(1)), InvalidPayments),
+        (|receipt| drop(receipt.chunks.remove(0)), InvalidRemittances),
+        (|receipt| receipt.payee = MemberId(1), InvalidRemittances),
+        (|receipt| get_group(receipt).salt[0] ^= 1, InvalidRemittances),
+        (|receipt| get_group(receipt).remittances.swap(0, 1), InvalidRemittances),
+        (|receipt| get_group(receipt).remittances[0].id.push('x'), InvalidRemittances),
+        (|receipt| get_group(receipt).remittances[0].reference.clear(), InvalidRemittances),
     ];
     let network = create_network();
     let (_, receipt) = create_receipt(&network);
@@ -78,7 +89,8 @@ fn every_byte_of_a_receipt_is_authenticated() {
     for index in 0..bytes.len() {
         let mut modified = bytes.clone();
         modified[index] ^= 1 << (index % 8);
-        let is_valid = decode(&modified).is_ok_and(|it: Receipt| it.verify(&mut verifier).is_ok());
+        let is_valid =
+            decode(&modified).is_ok_and(|receipt: Receipt| receipt.verify(&mut verifier).is_ok());
         assert!(!is_valid, "byte {index} can be changed");
     }
 }

@@ -26,8 +26,10 @@ fn create_receipts(network: &TestNetwork) -> Vec<Receipt> {
 fn create_receipts_with(network: &TestNetwork, has_session: fn(u16) -> bool) -> Vec<Receipt> {
     let mut cut = Cut::new(&network.committee);
     let create_batch = |payer: u16| {
-        let payees =
-            || (0..payer * payer).map(|it| MemberId([0, payer + 1, MEMBER_COUNT][it as usize % 3]));
+        let payees = || {
+            (0..payer * payer)
+                .map(|index| MemberId([0, payer + 1, MEMBER_COUNT][index as usize % 3]))
+        };
         let payments = PaymentList::new(payees().zip(1..));
         let remittances: Vec<_> = (0..payer * payer)
             .map(|offset| Remittance::new(format!("id-{offset}"), "leg".to_owned()))

@@ -87,7 +87,8 @@ async fn challenge_as_member(args: &Args, setup: &Setup) -> Result<Report> {
     }
     let state = read_member_state(setup)?;
     if let Some(path) = &args.export {
-        let proofs: Vec<_> = state.iter_evidence().map(|it| hex::encode(encode(it))).collect();
+        let proofs: Vec<_> =
+            state.iter_evidence().map(|proof| hex::encode(encode(proof))).collect();
         let exported_count = Some(proofs.len());
         write_json(path, &EvidenceFile { network_id: *committee.network_id(), proofs })?;
         return Ok(Report { exported_count, ..Report::default() });
@@ -122,9 +123,12 @@ async fn submit_proofs(
 ) -> Result<Report> {
     let offenders: Vec<_> = proofs.iter().map(FraudProof::get_offenders).collect();
     let transactions: Vec<_> = proofs.into_iter().map(Transaction::SubmitFraudProof).collect();
-    let submissions = transactions.iter().map(|it| session.execute_transaction(it));
+    let submissions =
+        transactions.iter().map(|transaction| session.execute_transaction(transaction));
     futures_util::future::try_join_all(submissions).await?;
-    let names =
-        offenders.iter().flat_map(|it| it.iter()).map(|it| committee.get_name(it).to_owned());
+    let names = offenders
+        .iter()
+        .flat_map(|members| members.iter())
+        .map(|member| committee.get_name(member).to_owned());
     Ok(Report { slashed: names.collect(), ..Report::default() })
 }

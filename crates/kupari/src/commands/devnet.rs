@@ -192,7 +192,7 @@ pub fn create_launcher() -> anyhow::Result<Launcher> {
 }
 
 async fn run_double_spend(devnet: &Devnet, side: &[u16], delay: Duration) -> anyhow::Result<()> {
-    let members = (0..devnet.member_count() as u16).filter(|&it| !devnet.is_external(it));
+    let members = (0..devnet.member_count() as u16).filter(|&member| !devnet.is_external(member));
     let sides: [Vec<u16>; 2] = members.partition(|member| side.contains(member)).into();
     ensure!(
         sides[0].len() == side.len() && !sides[1].is_empty(),
@@ -298,7 +298,7 @@ async fn print_status(devnet: &Devnet, is_json: bool) -> anyhow::Result<()> {
     let (pid, url) = (format_pid(devnet.get_ledger_process().get_pid()), devnet.ledger_url());
     println!(
         "ledger  {pid:<9}{url:<24}{}",
-        height.map_or("down".to_owned(), |it| format!("block {it}"))
+        height.map_or("down".to_owned(), |height| format!("block {height}"))
     );
     println!("\n{ready_count} of {} nodes are ready; aggregators: {aggregators:?}", nodes.len());
     for side in partition {

@@ -161,7 +161,8 @@ fn check_unchanged(existing: &Genesis, new: &Genesis) -> Result<()> {
     let issuer_key = existing.issuer_key.map_or("absent".to_owned(), |key| hex::encode(key.0));
     ensure!(new.issuer_key == existing.issuer_key, "its --issuer-key is {issuer_key}");
     ensure!(new.parameters == *parameters, "its intervals and windows are {parameters:?}");
-    let is_changed = |it: &&MemberRecord| !(members.contains(it) && new.members.contains(it));
+    let is_changed =
+        |member: &&MemberRecord| !(members.contains(member) && new.members.contains(member));
     if let Some(MemberRecord { name, .. }) = members.iter().chain(&new.members).find(is_changed) {
         bail!(
             "the record of {name:?} is missing, new or changed; only addresses can change after genesis"

@@ -59,7 +59,8 @@ pub async fn run(args: Args) -> Result<()> {
         }?);
     }
     if args.list {
-        let query = StatementQuery { cursor: args.number.map(|it| it.to_string()), limit: None };
+        let query =
+            StatementQuery { cursor: args.number.map(|number| number.to_string()), limit: None };
         let page = client.call(|node| node.list_statements(&query)).await?;
         return Ok(if args.json {
             writeln!(io::stdout(), "{}", serde_json::to_string(&page)?)
@@ -110,7 +111,9 @@ async fn copy_download(mut download: StatementDownload, output: &mut impl Write)
 }
 
 fn print_summaries(summaries: &[StatementSummary]) -> io::Result<()> {
-    let rows = summaries.iter().map(|it| (format!("{:>6} {:.0}", it.number, it.settled_at), it));
+    let rows = summaries
+        .iter()
+        .map(|summary| (format!("{:>6} {:.0}", summary.number, summary.settled_at), summary));
     print_table(&format!("{:>6} {:<20}", "number", "settled at"), rows)
 }
 
@@ -128,7 +131,8 @@ fn print_table<'a>(
     label_title: &str,
     rows: impl Iterator<Item = (String, &'a StatementSummary)>,
 ) -> io::Result<()> {
-    let align = |cells: &[String]| cells.iter().map(|it| format!(" {it:>15}")).collect::<String>();
+    let align =
+        |cells: &[String]| cells.iter().map(|cell| format!(" {cell:>15}")).collect::<String>();
     let names = ["opening", "received", "sent", "deposited", "withdrawn", "released", "closing"];
     let mut output = io::stdout().lock();
     writeln!(output, "{label_title} {:>8} currency{}", "block", align(&names.map(str::to_owned)))?;

@@ -118,7 +118,8 @@ fn print_status(status: &Status, nodes: &[NodeReport]) {
 }
 
 fn print_settlement(node: &NodeStatus) {
-    let next_settlement = node.next_settlement_at.map(|it| format!(", next settlement {it:.0}"));
+    let next_settlement =
+        node.next_settlement_at.map(|time| format!(", next settlement {time:.0}"));
     println!("ledger    block {}{}", node.ledger_height, next_settlement.unwrap_or_default());
     let checkpoint = match (node.last_checkpoint_height, node.challenge_window_seconds_left) {
         (None, _) => "no checkpoint yet".to_owned(),
@@ -144,8 +145,10 @@ fn format_seconds(seconds: u64) -> impl std::fmt::Display {
 fn format_node(report: &NodeReport) -> String {
     let state = match &report.result {
         NodeResult::Status(status) => {
-            let readiness =
-                status.waiting_on.as_ref().map_or("ready".into(), |it| format!("waiting on: {it}"));
+            let readiness = status
+                .waiting_on
+                .as_ref()
+                .map_or("ready".into(), |reason| format!("waiting on: {reason}"));
             let replication = status.node.as_ref().map(|node| {
                 let role = if node.leading { "leader" } else { "follower" };
                 format!(", {role}, {} unapplied log entries", node.unapplied_entry_count)

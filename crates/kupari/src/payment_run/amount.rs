@@ -121,8 +121,10 @@ mod tests {
         for text in originals.into_iter().flat_map(kupari_types::testing::iter_text_mutations) {
             let Ok(amount) = parse_amount(&text) else { continue };
             // No digit is dropped, added or rounded: only the decimal point's position is read.
-            let digits: u64 = text.replace(|it: char| !it.is_ascii_digit(), "").parse().unwrap();
-            let is_exact = [1, 10, 100].iter().any(|&it| digits.checked_mul(it) == Some(amount));
+            let digits: u64 =
+                text.replace(|character: char| !character.is_ascii_digit(), "").parse().unwrap();
+            let is_exact =
+                [1, 10, 100].iter().any(|&factor| digits.checked_mul(factor) == Some(amount));
             assert!(amount > 0 && is_exact, "{text:?} is read as {amount}");
         }
     }

@@ -224,7 +224,9 @@ mod tests {
             let validator = validate_text(text).unwrap();
             assert_eq!(validator.errors, [""; 0], "{text}");
             let payments = validator.rows.iter().map(|row| &row.payment);
-            let fields = payments.map(|it| (&*it.id, &*it.payee, it.amount_minor, &*it.reference));
+            let fields = payments.map(|payment| {
+                (&*payment.id, &*payment.payee, payment.amount_minor, &*payment.reference)
+            });
             assert_eq!(fields.collect::<Vec<_>>(), expected, "{text}");
         }
     }
@@ -380,8 +382,8 @@ mod tests {
     fn fuzz_payment_file() {
         let original = format!("{HEADER}a1,Acme,1250.50,\"leg 1, Oulu\"\na2,beta,7.00,\n");
         for text in kupari_types::testing::iter_text_mutations(&original) {
-            let valid_file = validate_text(&text).ok().filter(|it| it.errors.is_empty());
-            for payment in valid_file.iter().flat_map(|it| &it.rows).map(|row| &row.payment) {
+            let valid_file = validate_text(&text).ok().filter(|file| file.errors.is_empty());
+            for payment in valid_file.iter().flat_map(|file| &file.rows).map(|row| &row.payment) {
                 assert!(["Acme", "beta"].contains(&&*payment.payee), "{text:?}");
                 assert!(payment.amount_minor > 0 && !payment.id.is_empty(), "{text:?}");
             }

@@ -54,7 +54,8 @@ impl ResultFile {
     /// Opens the file, so that an unusable path is found before anything is paid. The earlier results
     /// stay until there are new ones, because [`read_unpaid_ids`] needs them after an interrupted run.
     pub fn create(path: &Path, input_path: &Path) -> Result<Self> {
-        let get_identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        let get_identity =
+            |path: &Path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
         ensure!(
             get_identity(path) != get_identity(input_path),
             "--result-file is the same as --file"
@@ -143,7 +144,7 @@ impl Summary {
                 summary.replayed_minor += if *replayed == Some(true) { amount } else { 0 };
                 summary.resent_count += usize::from(replayed.is_none());
             }
-            match outcome.as_ref().map(|result| result.as_ref().map(|it| &it.payment)) {
+            match outcome.as_ref().map(|result| result.as_ref().map(|accepted| &accepted.payment)) {
                 Some(Ok(payment)) if payment.is_scheduled() => summary.scheduled_count += 1,
                 Some(Ok(payment)) if payment.status.is_saved() => {
                     summary.saved_count += 1;
@@ -205,7 +206,8 @@ mod tests {
     #[test]
     fn earlier_results_survive_until_the_new_ones_are_written() -> Result<()> {
         let directory = tempfile::tempdir()?;
-        let [path, input_path] = ["result.csv", "input.csv"].map(|it| directory.path().join(it));
+        let [path, input_path] =
+            ["result.csv", "input.csv"].map(|name| directory.path().join(name));
         std::fs::write(&path, "id,status\n".to_owned() + &"leg-1,cancelled\n".repeat(100))?;
         let file = ResultFile::create(&path, &input_path)?;
         assert_eq!(

@@ -22,7 +22,8 @@ const MERGE_MESSAGE: &str = "merged a peer's cut";
 async fn start_with_short_retention(replica_count: u8) -> Cluster {
     let cluster = Cluster::create(&create_uniform_options(4, replica_count)).await;
     for node in cluster.list_nodes() {
-        cluster.edit_config(node, |it| it.retained_batch_bytes = Some(RETAINED_BATCH_BYTES));
+        cluster
+            .edit_config(node, |config| config.retained_batch_bytes = Some(RETAINED_BATCH_BYTES));
     }
     cluster.up().await.unwrap();
     cluster
@@ -77,7 +78,8 @@ async fn returning_member_pays_while_an_offline_payer_delays_its_feed(replica_co
         outlast_retention(&cluster).await;
         cluster.kill(&payer_nodes).unwrap();
         cluster.restart(&cluster.list_member_nodes(MEMBER)).await.unwrap();
-        let lacks_one_feed = |it: &MemberStatus| it.accepting && it.incomplete_feed_count == 1;
+        let lacks_one_feed =
+            |status: &MemberStatus| status.accepting && status.incomplete_feed_count == 1;
         cluster.wait_for_member_status(MEMBER, "lacks one feed", lacks_one_feed).await;
         // The next leader must know what is still missing.
         let leader = cluster.wait_until_in_sync(MEMBER).await;

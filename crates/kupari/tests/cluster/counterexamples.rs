@@ -47,7 +47,7 @@ async fn isolate_members(cluster: &Cluster, sides: &[&[u16]]) {
     cluster.partition_members(sides);
     for side in sides {
         let is_isolated =
-            |it: &MemberStatus| usize::from(it.connected_member_count) == side.len() + 1;
+            |status: &MemberStatus| usize::from(status.connected_member_count) == side.len() + 1;
         for &member in *side {
             cluster.wait_for_member_status(member, "is isolated", is_isolated).await;
         }
@@ -69,11 +69,13 @@ async fn capture_payment(
     // A sole writer signs the payment too, but acknowledges nothing without a quorum.
     let is_acknowledged = client.submit_payment(&request, Duration::ZERO).await.is_ok();
     assert_eq!(is_acknowledged, cluster.find_sole_writer(MEMBER).await.is_none());
-    let is_payment = |it: &Arc<Batch>| it.payments().iter().any(|it| it.amount == CAPTURED_AMOUNT);
+    let is_payment = |batch: &Arc<Batch>| {
+        batch.payments().iter().any(|payment| payment.amount == CAPTURED_AMOUNT)
+    };
     let probe = async || byzantine.list_batches(MEMBER).into_iter().find(is_payment);
     let batch = wait_until("the cheater holds the signed batch", probe).await;
     drop(pause);
-    cluster.wait_for_member_status(MEMBER, "has a queue", |it| it.queued_count > 0).await;
+    cluster.wait_for_member_status(MEMBER, "has a queue", |status| status.queued_count > 0).await;
     batch
 }
 
@@ -157,12 +159,15 @@ async fn backup_with_a_pending_skip_gets_nobody_slashed(replica_count: u8) {
         let has_resigned = |status: &Status| status.node.as_ref().is_some_and(|node| !node.leading);
         cluster.wait_for_status(leader, "steps down", has_resigned).await;
         cluster.resume(&cluster.list_siblings(leader)).unwrap();
-        let is_new_skip = |it: &Arc<Batch>| it.header().is_skip() && it.header().index > last_index;
+        let is_new_skip =
+            |batch: &Arc<Batch>| batch.header().is_skip() && batch.header().index > last_index;
         let probe = async || byzantine.list_batches(MEMBER).pop().filter(is_new_skip);
         let skip = wait_until("the new leader signs its skip", probe).await;
         drop(pause);
         cluster.wait_until_in_sync(MEMBER).await;
-        cluster.wait_for_member_status(MEMBER, "has a queue", |it| it.queued_count > 0).await;
+        cluster
+            .wait_for_member_status(MEMBER, "has a queue", |status| status.queued_count > 0)
+            .await;
         cluster.copy_disks(&nodes);
         cluster.heal().unwrap();
         cluster.wait_for_payments(MEMBER).await;
@@ -334,7 +339,8 @@ async fn batch_in_a_second_late_bundle_is_endorsed_but_its_conflicting_header_is
         cluster.restart(&[leader]).await.unwrap();
         cluster.wait_for_payments(MEMBER).await;
         let refusal = byzantine.collect_answers(bundle, &[MEMBER]).await.unwrap();
-        let payers: Vec<_> = refusal.objections[&MEMBER].iter().map(|it| it.payer.0).collect();
+        let payers: Vec<_> =
+            refusal.objections[&MEMBER].iter().map(|objection| objection.payer.0).collect();
         assert_eq!(payers, [MEMBER]);
         let answers = byzantine.collect_answers(vec![own.clone()], &HONEST_MEMBERS).await.unwrap();
         byzantine.send_certificate(&answers, &HONEST_MEMBERS).await.unwrap();

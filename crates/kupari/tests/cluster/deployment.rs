@@ -287,7 +287,8 @@ async fn edited_record_or_genesis_file_is_refused() {
     let _acme = [0, 1, 2].map(|replica| deployment.start_node(ACME, replica));
     let _borealis = [0, 1].map(|replica| deployment.start_node(BOREALIS, replica));
     wait_until("a node of Acme logs the mismatch", async || {
-        let read_log = |it| fs::read_to_string(deployment.get_path(&format!("acme/node-{it}.log")));
+        let read_log =
+            |replica| fs::read_to_string(deployment.get_path(&format!("acme/node-{replica}.log")));
         (0..3).find(|&replica| read_log(replica).unwrap().contains("the genesis files differ"))
     })
     .await;

@@ -78,14 +78,16 @@ async fn trace_is_replayed_once_and_an_unfunded_row_is_reported_apart() {
     std::fs::write(cluster.directory().join("trace.csv"), trace).unwrap();
     let report = expect_success(run_command(&cluster, "bench --trace DIR/trace.csv --json").await);
     let report: Value = serde_json::from_str(&report).unwrap();
-    let counts =
-        ["submitted", "saved", "unfunded", "violation"].map(|it| &report[format!("{it}_count")]);
+    let counts = ["submitted", "saved", "unfunded", "violation"]
+        .map(|name| &report[format!("{name}_count")]);
     assert_eq!(json!(counts), json!([3, 2, 1, 0]));
     let error = expect_failure(run_command(&cluster, "bench --trace DIR/trace.csv").await);
     assert!(error.contains("nothing was sent"), "{error}");
     let received = cluster.list_received(1).await;
-    let remittances: Vec<_> =
-        received.iter().map(|it| (it.id.as_deref(), it.reference.as_deref())).collect();
+    let remittances: Vec<_> = received
+        .iter()
+        .map(|payment| (payment.id.as_deref(), payment.reference.as_deref()))
+        .collect();
     assert_eq!(remittances, [(Some("1"), Some("ä, b"))]);
     expect_success(run_command(&cluster, "bench --trace DIR/trace.csv --id-prefix again-").await);
     assert_eq!(cluster.list_received(1).await.len(), 2);

@@ -23,8 +23,11 @@ async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_
     let audiences = [0..side_sizes[0], side_sizes[0]..byzantine];
     let sides = audiences.clone().map(|members| members.map(Target::Member).collect());
     cluster.partition(&sides).unwrap();
-    let branches =
-        audiences.map(|it| Branch { payee: it.start, amount: DEPOSIT, audience: it.collect() });
+    let branches = audiences.map(|members| Branch {
+        payee: members.start,
+        amount: DEPOSIT,
+        audience: members.collect(),
+    });
     let signer_counts = coalition.double_spend(&branches).await.unwrap();
     assert_eq!(signer_counts, side_sizes.map(|size| usize::from(size + colluder_count)));
     if is_first_saved {
@@ -52,7 +55,7 @@ async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_
         let accounts = get_accounts().await;
         accounts
             .iter()
-            .map(|it| it.settled_minor as u64)
+            .map(|account| account.settled_minor as u64)
             .eq(expected.iter().copied())
             .then_some(accounts)
     })
@@ -60,8 +63,9 @@ async fn check_double_spend(side_sizes: [u16; 2], colluder_count: u16, is_first_
     assert!(accounts[..byzantine.into()].iter().all(|account| account.status == Status::Active));
     assert_eq!(accounts[usize::from(byzantine)].bond_minor, 0);
     let client = cluster.create_client(0);
-    let count_conflicts =
-        async || client.nodes()[0].get_status().await.ok()?.node.filter(|it| it.conflict_count > 0);
+    let count_conflicts = async || {
+        client.nodes()[0].get_status().await.ok()?.node.filter(|node| node.conflict_count > 0)
+    };
     wait_until("the status counts the conflict", count_conflicts).await;
     assert_eq!(cluster.list_received(branches[1].payee).await, []);
 }
@@ -109,7 +113,8 @@ async fn byzantine_members_have_no_links_to_each_other() {
 
     let entries = fs::read_dir(format!("/proc/{}/fd", child.id().unwrap())).unwrap();
     let targets = entries.filter_map(|entry| fs::read_link(entry.ok()?.path()).ok());
-    let socket_count = targets.filter(|it| it.to_string_lossy().starts_with("socket:")).count();
+    let socket_count =
+        targets.filter(|target| target.to_string_lossy().starts_with("socket:")).count();
     // 36 links to honest members. Links among the 4 Byzantine members would take 12 more sockets.
     assert!((36..48).contains(&socket_count), "{socket_count}");
 }

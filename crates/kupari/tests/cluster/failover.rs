@@ -77,7 +77,7 @@ async fn assert_write_quorum(cluster: &Cluster, leader: NodeId) {
     let is_pair = cluster.list_siblings(leader).len() == 1;
     let status = cluster.create_node_client(leader).get_status().await.unwrap();
     assert_eq!(status.node.unwrap().single_node, is_pair);
-    assert_eq!(status.warnings.iter().any(|it| it.contains("one node")), is_pair);
+    assert_eq!(status.warnings.iter().any(|warning| warning.contains("one node")), is_pair);
 }
 
 /// Asserts that, once all nodes are in sync, the status no longer names a single node.
@@ -85,7 +85,11 @@ async fn assert_sole_writer_clears(cluster: &Cluster) {
     let leader = cluster.wait_until_in_sync(MEMBER).await;
     let status = cluster.create_node_client(leader).get_status().await.unwrap();
     assert!(!status.node.unwrap().single_node);
-    assert!(!status.warnings.iter().any(|it| it.contains("one node")), "{:?}", status.warnings);
+    assert!(
+        !status.warnings.iter().any(|warning| warning.contains("one node")),
+        "{:?}",
+        status.warnings
+    );
 }
 
 /// The witnesses are out of reach, so writes wait for the returning node again while the register
@@ -165,7 +169,7 @@ async fn leader_is_replaced_by_a_new_machine(replica_count: u8) {
             addresses[usize::from(node.replica)] = address.parse().unwrap();
             write_json(&config.address_book_file, &book).unwrap();
         });
-        let processes = cluster.list_nodes().into_iter().map(|it| cluster.get_process(it));
+        let processes = cluster.list_nodes().into_iter().map(|node| cluster.get_process(node));
         for pid in processes.filter_map(|process| process.get_pid()) {
             kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::HUP).unwrap();
         }
@@ -188,7 +192,8 @@ async fn transfer_leadership(cluster: &Cluster, node: NodeId) {
             return;
         }
         // The longest log wins the election, so the third node is made to lag.
-        if let Some(&third) = cluster.list_siblings(leader).iter().find(|&&it| it != node) {
+        if let Some(&third) = cluster.list_siblings(leader).iter().find(|&&sibling| sibling != node)
+        {
             cluster.partition_from_siblings(third);
             cluster.wait_for_payments(MEMBER).await;
         }
@@ -240,10 +245,9 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
         cluster.wait_for_status(node, "steps down", |status| !is_leading(status)).await;
 
         let answers = byzantine.take_answers();
-        let is_probe_reply = |it: &(_, _)| matches!(it.1, PeerMessage::ProbeReply { .. });
+        let is_probe_reply = |answer: &(_, _)| matches!(answer.1, PeerMessage::ProbeReply { .. });
         assert!(answers.iter().any(is_probe_reply), "the node did not act as a leader");
-        let is_endorsement =
-            |it: &(_, _)| matches!(it.1, PeerMessage::Endorse { root: other, .. } if other == root);
+        let is_endorsement = |answer: &(_, _)| matches!(answer.1, PeerMessage::Endorse { root: other, .. } if other == root);
         assert!(!answers.iter().any(is_endorsement));
         cluster.restart_ledger().await.unwrap();
         cluster.heal().unwrap();
@@ -360,10 +364,13 @@ async fn submit_to_all_nodes(cluster: &Cluster, request: &NewPayment) -> usize {
             result.inspect_err(|error| assert!(error.is_retryable(), "{error}")).ok()
         });
         let submissions: Vec<_> = join_all(calls).await.into_iter().flatten().collect();
-        accepted_count += submissions.iter().filter(|it| !it.replayed).count();
+        accepted_count += submissions.iter().filter(|submission| !submission.replayed).count();
         assert!(accepted_count <= 1, "{} was accepted twice", request.id);
         let is_final = |status: PaymentStatus| status.is_saved() || status.is_failed();
-        submissions.iter().any(|it| is_final(it.payment.status)).then_some(attempt_count)
+        submissions
+            .iter()
+            .any(|submission| is_final(submission.payment.status))
+            .then_some(attempt_count)
     })
     .await
 }

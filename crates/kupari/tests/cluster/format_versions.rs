@@ -31,7 +31,7 @@ async fn unknown_version_is_refused_and_no_file_changes() {
     let (node, ledger) = (cluster.get_process(NodeId::new(0, 0)), cluster.get_ledger_process());
     let backup_directory = cluster.directory().join("backup");
     let paths = [node.get_config_file(), ledger.get_config_file(), backup_directory.clone()];
-    let [node_config, ledger_config, backup] = paths.each_ref().map(|it| it.to_str().unwrap());
+    let [node_config, ledger_config, backup] = paths.each_ref().map(|path| path.to_str().unwrap());
     let new_backup = format!("{backup}-2");
     let run_node = &["node", "run", "--config", node_config][..];
     let run_ledger = &["ledger", "run", "--config", ledger_config][..];
@@ -50,7 +50,8 @@ async fn unknown_version_is_refused_and_no_file_changes() {
     for (path, commands) in cases {
         // In each of these files, the version is the first number.
         let text = fs::read_to_string(&path).unwrap();
-        fs::write(&path, text.replacen(|it: char| it.is_ascii_digit(), "99", 1)).unwrap();
+        fs::write(&path, text.replacen(|character: char| character.is_ascii_digit(), "99", 1))
+            .unwrap();
         let files = read_files(cluster.directory());
         for command in commands {
             let error = expect_failure(run_kupari(command).await);

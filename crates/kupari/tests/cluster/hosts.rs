@@ -98,7 +98,7 @@ fn find_secret(directory: &Path, secret: &str) -> Vec<PathBuf> {
     for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
         let (name, path) = (PathBuf::from(entry.file_name()), entry.path());
         if path.is_dir() {
-            paths.extend(find_secret(&path, secret).iter().map(|it| name.join(it)));
+            paths.extend(find_secret(&path, secret).iter().map(|entry_path| name.join(entry_path)));
         } else if fs::read_to_string(path).unwrap().contains(secret) {
             paths.push(name);
         }

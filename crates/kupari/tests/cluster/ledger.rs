@@ -37,7 +37,7 @@ fn create_closing_options(member_count: usize) -> DevnetOptions {
 fn load_network(cluster: &Cluster) -> TestNetwork {
     let committee = cluster.committee().clone();
     let keys: Vec<_> =
-        committee.members().map(|it| Arc::new(cluster.read_keys(it.0).unwrap())).collect();
+        committee.members().map(|member| Arc::new(cluster.read_keys(member.0).unwrap())).collect();
     // No test signs as the ledger.
     TestNetwork { committee, ledger_keys: keys[0].clone(), keys }
 }
@@ -52,7 +52,8 @@ fn get_config_file(cluster: &Cluster, node: NodeId) -> String {
 }
 
 fn kill_members(cluster: &Cluster, members: impl IntoIterator<Item = u16>) -> Vec<NodeId> {
-    let nodes: Vec<_> = members.into_iter().flat_map(|it| cluster.list_member_nodes(it)).collect();
+    let nodes: Vec<_> =
+        members.into_iter().flat_map(|member| cluster.list_member_nodes(member)).collect();
     cluster.kill(&nodes).unwrap();
     nodes
 }
@@ -97,14 +98,17 @@ async fn act_until_closed(
     transactions: &[Transaction],
 ) -> AccountView {
     let account =
-        wait_for_account(cluster, member, "closing", |it| it.closing_height.is_some()).await;
+        wait_for_account(cluster, member, "closing", |account| account.closing_height.is_some())
+            .await;
     let closing_height = account.closing_height.unwrap();
     let mut height =
-        wait_for_view(cluster, "the window is ending", |it| it.height + 4 >= closing_height)
+        wait_for_view(cluster, "the window is ending", |view| view.height + 4 >= closing_height)
             .await
             .height;
     while height < closing_height {
-        let executions = transactions.iter().map(|it| execute_transaction(cluster, member, it));
+        let executions = transactions
+            .iter()
+            .map(|transaction| execute_transaction(cluster, member, transaction));
         height = futures_util::future::try_join_all(executions)
             .await
             .unwrap()
@@ -136,8 +140,8 @@ async fn wait_for_account(
 
 async fn wait_for_settled_balance(cluster: &Cluster, member: u16, expected: impl Into<u128>) {
     let expected = expected.into();
-    wait_for_account(cluster, member, &format!("settled at {expected}"), |it| {
-        it.settled == expected
+    wait_for_account(cluster, member, &format!("settled at {expected}"), |account| {
+        account.settled == expected
     })
     .await;
 }

@@ -59,6 +59,6 @@ async fn random_faults_lose_and_repeat_nothing() {
     let duration = Duration::from_secs(20);
     let faults = generate_faults(1, &cluster.list_replica_counts(), duration);
     cluster
-        .run_faults(duration, faults.into_iter().map(|it| (it.at_ms, it.action)).collect())
+        .run_faults(duration, faults.into_iter().map(|fault| (fault.at_ms, fault.action)).collect())
         .await;
 }

@@ -113,7 +113,8 @@ async fn restored_queue_is_not_paid_again_when_every_disk_is_rolled_back(replica
         cluster.wait_for_payments(MEMBER).await;
         let events = read_feed(&cluster.create_client(MEMBER), None).await;
         cluster.partition_members(&[&[MEMBER]]);
-        let has_backlog = |it: &MemberStatus| it.pending_count > 0 && it.queued_count > 20;
+        let has_backlog =
+            |status: &MemberStatus| status.pending_count > 0 && status.queued_count > 20;
         cluster.wait_for_member_status(MEMBER, "has queued payments", has_backlog).await;
         cluster.copy_disks(&nodes);
         cluster.heal().unwrap();
@@ -182,14 +183,14 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
         drop(pause);
         cluster.restart_without_abstention(MEMBER).await;
 
-        let has_one_range = |it: &MemberStatus| it.unrecovered.len() == 1;
+        let has_one_range = |status: &MemberStatus| status.unrecovered.len() == 1;
         let status = cluster.wait_for_member_status(MEMBER, "lacks one range", has_one_range).await;
         let range = &status.unrecovered[0];
         assert_eq!((&range.payee, range.amount_minor), (&to_offline.payee, lost_amount));
         let sequence = to_offline.sequence.unwrap();
         assert!((range.first_sequence..=range.last_sequence).contains(&sequence));
         let warnings = client.call(|node| node.get_status()).await.unwrap().warnings;
-        assert!(warnings.iter().any(|it| it.contains("unrecovered")), "{warnings:?}");
+        assert!(warnings.iter().any(|warning| warning.contains("unrecovered")), "{warnings:?}");
         cluster.assert_retries_are_replayed(&client, &[to_online]).await;
 
         // The retry outlasts a reconciliation and a failover, while payments to other members pass it.
@@ -242,7 +243,9 @@ async fn late_retry_of_an_unrecovered_payment_is_refused_until_it_is_reconciled(
     assert!(withdraw("above-the-lost-sum", 31).await.status.is_saved());
 
     client.call(|node| node.reconcile_payee("ledger")).await.unwrap();
-    cluster.wait_for_member_status(MEMBER, "lists no range", |it| it.unrecovered.is_empty()).await;
+    cluster
+        .wait_for_member_status(MEMBER, "lists no range", |status| status.unrecovered.is_empty())
+        .await;
     cluster.pay("to-a-member", MEMBER, 1, 30).await;
     assert!(withdraw("second", 30).await.status.is_saved());
     assert!(withdraw("first", 30).await.status.is_failed());

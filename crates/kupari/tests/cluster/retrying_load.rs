@@ -93,9 +93,13 @@ impl RetryingLoad<'_> {
         for payee in self.list_payees(member) {
             let has_arrived = async || {
                 let received = self.cluster.list_received(payee).await;
-                let ids: BTreeSet<_> = received.into_iter().filter_map(|it| it.id).collect();
+                let ids: BTreeSet<_> =
+                    received.into_iter().filter_map(|payment| payment.id).collect();
                 let (saved, name) = (payer.saved.borrow(), self.cluster.get_name(payee));
-                saved.iter().all(|it| it.payee != name || ids.contains(&it.id)).then_some(())
+                saved
+                    .iter()
+                    .all(|payment| payment.payee != name || ids.contains(&payment.id))
+                    .then_some(())
             };
             let condition = format!("member {payee} has the payments of member {member}");
             wait_until(&condition, has_arrived).await;
@@ -139,7 +143,9 @@ impl RetryingLoad<'_> {
                 continue;
             }
             match client.call(|node| node.submit_payments(&requests, Duration::ZERO)).await {
-                Ok(results) => results.into_iter().for_each(|it| payer.record(it.unwrap().payment)),
+                Ok(results) => {
+                    results.into_iter().for_each(|result| payer.record(result.unwrap().payment))
+                }
                 Err(error) => assert!(error.is_retryable(), "{error}"),
             }
         }

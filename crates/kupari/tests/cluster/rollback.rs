@@ -132,7 +132,7 @@ async fn payment_cancelled_without_a_quorum_is_not_paid_after_a_restore(replica_
     let backup_directory = create_backup(&cluster, nodes[0]).await;
     cluster.partition_members(&[&[MEMBER]]);
     cluster
-        .wait_for_member_status(MEMBER, "is isolated", |it| it.connected_member_count == 1)
+        .wait_for_member_status(MEMBER, "is isolated", |status| status.connected_member_count == 1)
         .await;
     cancel_payment(&cluster, "cancelled").await;
     cluster.wipe(&nodes).unwrap();
@@ -170,7 +170,7 @@ async fn repeated_payment_run_pays_no_row_that_was_cancelled_before_a_rollback()
     cluster.restart_and_wait(&nodes).await;
 
     let error = expect_failure(run_rows(&["new", "held", "forgotten"], "").await);
-    let row_errors: Vec<_> = error.lines().filter(|it| it.starts_with("error: line")).collect();
+    let row_errors: Vec<_> = error.lines().filter(|line| line.starts_with("error: line")).collect();
     let expected = [
         r#"error: line 3: id "held" is held"#,
         r#"error: line 4: id "forgotten" is in the result file, but the member has forgotten it"#,
@@ -192,7 +192,11 @@ async fn restart_of_every_node_holds_no_payment(replica_count: u8) {
     cluster.restart_and_wait(&nodes).await;
     cluster.pay("funds", 2, MEMBER, 10).await;
     wait_until("the queued payment is saved", async || {
-        client.call(|node| node.get_payment("kept")).await.ok().filter(|it| it.status.is_saved())
+        client
+            .call(|node| node.get_payment("kept"))
+            .await
+            .ok()
+            .filter(|payment| payment.status.is_saved())
     })
     .await;
     assert_eq!(list_rollbacks(&cluster).await, [0; 0]);
@@ -224,7 +228,7 @@ async fn only_node_reports_the_payments_that_its_repair_loses() {
     wait_until_chain_is_current(&cluster, node).await;
     cluster.partition_members(&[&[MEMBER]]);
     cluster
-        .wait_for_member_status(MEMBER, "is isolated", |it| it.connected_member_count == 1)
+        .wait_for_member_status(MEMBER, "is isolated", |status| status.connected_member_count == 1)
         .await;
     let lost = queue_payment(&cluster, "lost-payment").await;
     // A corrupt last frame would pass as a torn write.
@@ -233,7 +237,7 @@ async fn only_node_reports_the_payments_that_its_repair_loses() {
     for path in ["log-0", "log-1"].map(|name| data_directory.join(name)) {
         let mut contents = fs::read(&path).unwrap();
         if let Some(offset) =
-            contents.windows(lost.id.len()).position(|it| it == lost.id.as_bytes())
+            contents.windows(lost.id.len()).position(|window| window == lost.id.as_bytes())
         {
             contents[offset] ^= 1;
             fs::write(path, contents).unwrap();

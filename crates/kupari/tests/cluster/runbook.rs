@@ -143,7 +143,7 @@ impl Operator {
         self.complete_block("KupariNodeDown").await;
 
         let others: Vec<_> =
-            [1, 2].iter().flat_map(|&it| self.cluster.list_member_nodes(it)).collect();
+            [1, 2].iter().flat_map(|&member| self.cluster.list_member_nodes(member)).collect();
         self.cluster.kill(&others).unwrap();
         self.wait_until_blocked("quorum").await;
         let error = expect_failure(self.run_block("KupariCannotPay").await);
@@ -203,7 +203,8 @@ async fn every_command_works_as_written() {
     operator.complete_block("Restart or upgrade a node").await;
     operator.cluster.pay("after-restart", MEMBER, PAYEE, 1).await;
     let metrics = wait_until("the node has recorded the payment's finality", async || {
-        Some(operator.read_metrics().await).filter(|it| !it.contains("finality_seconds_count 0\n"))
+        Some(operator.read_metrics().await)
+            .filter(|metrics| !metrics.contains("finality_seconds_count 0\n"))
     });
     assert_alert_metrics_exist(&metrics.await);
     operator.cancel_unfunded_payment().await;
@@ -214,7 +215,8 @@ async fn every_command_works_as_written() {
 
 /// `metrics` are those of a ready node that has recorded payments and has an archive.
 fn assert_alert_metrics_exist(metrics: &str) {
-    let words = ALERT_RULES.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+    let words =
+        ALERT_RULES.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let names: BTreeSet<_> = words.filter(|word| word.starts_with("kupari_")).collect();
     let missing_names: Vec<_> =
         names.into_iter().filter(|name| !metrics.contains(&format!("\n{name}"))).collect();
@@ -235,5 +237,5 @@ fn every_alert_has_an_entry() {
     let names: Vec<_> =
         ALERT_RULES.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
     let headings = RUNBOOK.lines().filter_map(|line| line.strip_prefix("### "));
-    assert_eq!(headings.filter(|it| it.starts_with("Kupari")).collect::<Vec<_>>(), names);
+    assert_eq!(headings.filter(|heading| heading.starts_with("Kupari")).collect::<Vec<_>>(), names);
 }

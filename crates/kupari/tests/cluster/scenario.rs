@@ -122,7 +122,7 @@ impl Cluster {
         wait_until(&format!("all nodes of member {member} are in sync"), async || {
             let leader = self.find_leader(member).await?;
             let status = self.create_node_client(leader).get_status().await.ok()?;
-            let node = status.node.filter(|it| it.leading && !it.single_node)?;
+            let node = status.node.filter(|node| node.leading && !node.single_node)?;
             (node.in_sync_count == node_count).then_some(leader)
         })
         .await
@@ -133,7 +133,8 @@ impl Cluster {
     pub async fn wait_for_payments(&self, member: u16) -> NodeId {
         let mut next_sequence = 0;
         for _ in 0..3 {
-            let is_further = |it: &MemberStatus| it.accepting && it.next_sequence > next_sequence;
+            let is_further =
+                |status: &MemberStatus| status.accepting && status.next_sequence > next_sequence;
             next_sequence =
                 self.wait_for_member_status(member, "pays", is_further).await.next_sequence;
         }
@@ -143,7 +144,8 @@ impl Cluster {
     /// Returns how many recoveries `member` has finished. Each skips a full batch's sequence
     /// numbers, which is more than a test uses.
     pub async fn count_recoveries(&self, member: u16) -> u64 {
-        let status = self.wait_for_member_status(member, "accepts", |it| it.accepting).await;
+        let status =
+            self.wait_for_member_status(member, "accepts", |status| status.accepting).await;
         status.next_sequence / MAX_BATCH_PAYMENTS as u64
     }
 
@@ -185,7 +187,7 @@ impl Cluster {
 
     /// Returns the other nodes of the member of `node`.
     pub fn list_siblings(&self, node: NodeId) -> Vec<NodeId> {
-        self.list_member_nodes(node.member).into_iter().filter(|&it| it != node).collect()
+        self.list_member_nodes(node.member).into_iter().filter(|&sibling| sibling != node).collect()
     }
 
     /// Cuts the links between `sides`. A member on no side, such as a Byzantine member, reaches all.
@@ -203,7 +205,7 @@ impl Cluster {
     /// Copies the data directories of `nodes` with `cp -r`, while they are paused.
     pub fn copy_disks(&self, nodes: &[NodeId]) {
         self.pause(nodes).unwrap();
-        for directory in nodes.iter().map(|&it| self.get_process(it).get_data_directory()) {
+        for directory in nodes.iter().map(|&node| self.get_process(node).get_data_directory()) {
             copy_directory(&directory, &directory.with_extension("old"));
         }
         self.resume(nodes).unwrap();
@@ -212,7 +214,7 @@ impl Cluster {
     /// Kills `nodes`, and replaces their data directories by those from [`Cluster::copy_disks`].
     pub fn roll_back_disks(&self, nodes: &[NodeId]) {
         self.wipe(nodes).unwrap();
-        for directory in nodes.iter().map(|&it| self.get_process(it).get_data_directory()) {
+        for directory in nodes.iter().map(|&node| self.get_process(node).get_data_directory()) {
             std::fs::rename(directory.with_extension("old"), &directory).unwrap();
         }
     }
@@ -262,10 +264,11 @@ impl Cluster {
         let (mut sent, mut received, mut failed) = (Vec::new(), Vec::new(), Vec::new());
         let mut balances = BTreeMap::<String, [i128; 2]>::new();
         for member in self.list_honest_members() {
-            let byzantine_amount = byzantine_payment.filter(|it| it.0 == member).map(|it| it.1);
-            let is_complete = |it: &MemberStatus| {
-                let has_feeds = it.incomplete_feed_count <= byzantine_amount.is_some().into();
-                it.accepting && has_feeds && it.unrecovered.is_empty()
+            let byzantine_amount =
+                byzantine_payment.filter(|payment| payment.0 == member).map(|payment| payment.1);
+            let is_complete = |status: &MemberStatus| {
+                let has_feeds = status.incomplete_feed_count <= byzantine_amount.is_some().into();
+                status.accepting && has_feeds && status.unrecovered.is_empty()
             };
             self.wait_for_member_status(member, "has its whole history", is_complete).await;
             let (client, name) = (self.create_client(member), self.get_name(member).to_owned());
@@ -336,7 +339,8 @@ pub async fn read_feed(client: &MemberClient, mut cursor: Option<String>) -> Vec
     const PAGE_LIMIT: u32 = 1_000;
     let mut events = Vec::new();
     loop {
-        let call = client.call(|it| it.get_events(cursor.as_deref(), PAGE_LIMIT, Duration::ZERO));
+        let call =
+            client.call(|node| node.get_events(cursor.as_deref(), PAGE_LIMIT, Duration::ZERO));
         let page = call.await.unwrap();
         if page.data.is_empty() {
             return events;

@@ -50,7 +50,9 @@ impl Scenario {
     fn has_snapshot(&self, node: NodeId) -> bool {
         let (_, stored) =
             read_stored_log(&self.cluster.get_process(node).get_data_directory()).unwrap();
-        stored.snapshot.is_some_and(|it| MemberState::read_history_end(&it).unwrap().offset > 0)
+        stored
+            .snapshot
+            .is_some_and(|snapshot| MemberState::read_history_end(&snapshot).unwrap().offset > 0)
     }
 
     async fn add_early_payments(&mut self) {
@@ -87,7 +89,10 @@ impl Scenario {
         self.cluster.pay("last", self.member, PAYEE, 7).await;
         let received_count = wait_until("the last payment arrives", async || {
             let received = self.cluster.list_received(PAYEE).await;
-            received.last().is_some_and(|it| it.amount_minor == 7).then_some(received.len())
+            received
+                .last()
+                .is_some_and(|payment| payment.amount_minor == 7)
+                .then_some(received.len())
         });
         assert_eq!(received_count.await, received.len() + 1);
     }
@@ -107,7 +112,7 @@ async fn submit_until_saved(cluster: &Cluster, member: u16, payments: &[NewPayme
     wait_until("the payments are saved", async || {
         let call = client.call(|node| node.submit_payments(payments, Duration::from_secs(1)));
         let mut results = call.await.unwrap().into_iter();
-        results.all(|it| it.is_ok_and(|it| it.payment.status.is_saved())).then_some(())
+        results.all(|result| result.is_ok_and(|row| row.payment.status.is_saved())).then_some(())
     })
     .await;
 }

@@ -35,7 +35,8 @@ pub(super) struct Connection(TcpStream);
 /// Returns the key of the handshake, which depends on every member's token.
 pub(super) fn derive_key(devnet: &Devnet) -> anyhow::Result<hmac::Key> {
     devnet.check_all_tokens()?;
-    let tokens: Vec<_> = (0..devnet.member_count() as u16).map(|it| devnet.get_token(it)).collect();
+    let tokens: Vec<_> =
+        (0..devnet.member_count() as u16).map(|member| devnet.get_token(member)).collect();
     Ok(hmac::Key::new(hmac::HMAC_SHA256, tokens.join(" ").as_bytes()))
 }
 

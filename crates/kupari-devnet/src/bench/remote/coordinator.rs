@@ -115,7 +115,7 @@ impl Worker {
         let mut connection = Connection::open(stream, &key, Role::Coordinator).await?;
         let is_idle = connection.receive().await?;
         ensure!(is_idle == Some(true), "it is busy with another run, or is listed twice");
-        let members: Vec<u16> = assignment.cursors.iter().map(|it| it.0).collect();
+        let members: Vec<u16> = assignment.cursors.iter().map(|cursor| cursor.0).collect();
         connection.call::<()>(&Request::Prepare(assignment)).await?;
         let report =
             WorkerReport { address: address.clone(), member_count: members.len(), cpu_cores: 0.0 };
@@ -136,7 +136,7 @@ impl Worker {
             (session.routers.len(), session.workload.payments().len());
         ensure!(
             members.len() == self.members.len()
-                && members.iter().all(|it| it.is_valid(member_count, payment_count)),
+                && members.iter().all(|records| records.is_valid(member_count, payment_count)),
             "its records name a member or payment that is not in this run"
         );
         let mut history = session.lock_history();
@@ -161,7 +161,9 @@ async fn run_on_workers(
     workers: &mut [Worker],
     operation: impl AsyncFn(&mut Worker) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let calls = workers.iter_mut().map(|it| name_worker(it.report.address.clone(), operation(it)));
+    let calls = workers
+        .iter_mut()
+        .map(|worker| name_worker(worker.report.address.clone(), operation(worker)));
     try_join_all(calls).await.map(drop)
 }
 
@@ -185,7 +187,7 @@ fn divide_members<T>(
     members.sort_by_key(|member| Reverse(record_counts[usize::from(member.0)]));
     let mut shares: Vec<_> = (0..share_count).map(|_| (0, Vec::new())).collect();
     for member in members {
-        let share = shares.iter_mut().min_by_key(|it| it.0).expect("share_count is positive");
+        let share = shares.iter_mut().min_by_key(|share| share.0).expect("share_count is positive");
         share.0 += record_counts[usize::from(member.0)];
         share.1.push(member);
     }
@@ -194,7 +196,8 @@ fn divide_members<T>(
 
 impl fmt::Display for RemoteReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let cores: Vec<_> = self.workers.iter().map(|it| format!("{:.1}", it.cpu_cores)).collect();
+        let cores: Vec<_> =
+            self.workers.iter().map(|worker| format!("{:.1}", worker.cpu_cores)).collect();
         let (cores, error_ms) = (cores.join(", "), self.clock_error_ms);
         write!(formatter, "{cores} cores; the clock error is at most {error_ms:.1} ms")
     }
@@ -209,16 +212,17 @@ mod tests {
     fn uneven_workload_is_divided_evenly() {
         let options = WorkloadOptions::new(10_000, Duration::from_secs(1));
         let workload = Workload::generate(&options, 300, 100).unwrap();
-        let shares = divide_members(&workload, (0..300).map(|it| (it, ())).collect(), 4);
+        let shares = divide_members(&workload, (0..300).map(|member| (member, ())).collect(), 4);
         let mut members = shares.concat();
         members.sort_unstable();
-        assert!(members.into_iter().map(|it| it.0).eq(0..300));
+        assert!(members.into_iter().map(|assignment| assignment.0).eq(0..300));
         for share in shares {
             let count_records =
                 |member, count| if share.contains(&(member, ())) { count } else { 0 };
             let payments = workload.payments().iter();
-            let record_count: u32 =
-                payments.map(|it| count_records(it.payer, 2) + count_records(it.payee, 1)).sum();
+            let record_count: u32 = payments
+                .map(|payment| count_records(payment.payer, 2) + count_records(payment.payee, 1))
+                .sum();
             assert!((7_450..7_550).contains(&record_count), "{record_count}");
         }
     }

@@ -67,8 +67,8 @@ impl MemberRecords {
 
     /// Returns whether every index that the checker relies on is in range.
     pub fn is_valid(&self, member_count: usize, payment_count: usize) -> bool {
-        self.observations.iter().all(|it| (it.payment as usize) < payment_count)
-            && self.arrivals.iter().all(|it| usize::from(it.payer) < member_count)
+        self.observations.iter().all(|observation| (observation.payment as usize) < payment_count)
+            && self.arrivals.iter().all(|arrival| usize::from(arrival.payer) < member_count)
     }
 
     /// Appends the records to `history`.

@@ -88,11 +88,11 @@ impl Server {
         let member_count = self.devnet.member_count();
         ensure!(
             workload.is_valid(member_count)
-                && cursors.iter().all(|it| usize::from(it.0) < member_count),
+                && cursors.iter().all(|cursor| usize::from(cursor.0) < member_count),
             "the assignment is not valid for {member_count} members"
         );
         let routers = create_routers(&self.devnet);
-        join_all(cursors.iter().map(|it| routers[usize::from(it.0)].select_leader())).await;
+        join_all(cursors.iter().map(|cursor| routers[usize::from(cursor.0)].select_leader())).await;
         Ok(Session::new(&self.devnet, routers, workload.clone(), id_prefix.clone()))
     }
 }
@@ -102,7 +102,7 @@ async fn run_clients(
     session: Arc<Session>,
     Assignment { call_mode, cursors, .. }: Assignment,
 ) -> anyhow::Result<()> {
-    let members: Vec<usize> = cursors.iter().map(|it| it.0.into()).collect();
+    let members: Vec<usize> = cursors.iter().map(|cursor| cursor.0.into()).collect();
     tracing::info!("running the clients of {} members", members.len());
     let mut clients = spawn_clients(&session, cursors, call_mode);
     let mut cpu_measurement = JoinSet::new();
@@ -142,7 +142,8 @@ fn take_delta(session: &Session, members: &[usize]) -> Delta {
     let progress = [&session.acknowledged_count, &session.event_count]
         .map(|count| count.swap(0, Ordering::Relaxed));
     let mut history = session.lock_history();
-    let members = members.iter().map(|&it| MemberRecords::take_from(&mut history.members[it]));
+    let members =
+        members.iter().map(|&member| MemberRecords::take_from(&mut history.members[member]));
     Delta { progress, members: members.collect() }
 }
 

@@ -66,7 +66,8 @@ impl Plan {
         let get_replica_count = |member: &u16| replica_counts[usize::from(*member)];
 
         let mut members: Vec<u16> = (0..member_count as u16).collect();
-        let busiest_payee = members.iter().copied().max_by_key(|&it| counts[usize::from(it)][1]);
+        let busiest_payee =
+            members.iter().copied().max_by_key(|&member| counts[usize::from(member)][1]);
         let mut returning_members: Vec<u16> = busiest_payee.into_iter().chain([0]).collect();
         returning_members.dedup();
         members.retain(|member| !returning_members.contains(member));

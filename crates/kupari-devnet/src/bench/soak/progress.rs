@@ -66,7 +66,7 @@ impl Progress {
             sleep_until(session.start + time).await;
             let finality_ms = scanner.scan_new_records(session);
             let usage = monitor.get_usage();
-            let previous = self.samples.last().map(|it| it.usage).unwrap_or_default();
+            let previous = self.samples.last().map(|sample| sample.usage).unwrap_or_default();
             let get_count = |&member: &u16| scanner.positions[usize::from(member)][1];
             let is_minute = (number as usize).is_multiple_of(SAMPLES_PER_MINUTE);
             let sample = Sample {
@@ -94,8 +94,8 @@ impl Progress {
 pub(super) fn format_samples(samples: &[Sample]) -> String {
     let Sample { time_s, saved_count, returning_received_counts, usage, disk, .. } =
         &samples[samples.len() - 1];
-    let p99 = format_ms(samples.iter().map(|it| it.finality_ms.p99).fold(0.0, f64::max));
-    let cores = samples.iter().map(|it| it.cpu_cores).sum::<f64>() / samples.len() as f64;
+    let p99 = format_ms(samples.iter().map(|sample| sample.finality_ms.p99).fold(0.0, f64::max));
+    let cores = samples.iter().map(|sample| sample.cpu_cores).sum::<f64>() / samples.len() as f64;
     let [median, largest, bench] =
         [usage.median_node_memory_bytes, usage.largest_node_memory_bytes, usage.bench_memory_bytes]
             .map(|byte_count| byte_count as f64 / 1e6);
@@ -125,8 +125,9 @@ impl Scanner {
             let history = session.lock_history();
             let member = &history.members[usize::from(payee)];
             let observations = member.observations[position[0]..].iter();
-            let events = observations.filter(|it| it.requested_ms == 0);
-            self.saved_count += events.filter(|it| Status::is_saved(it.status)).count() as u64;
+            let events = observations.filter(|observation| observation.requested_ms == 0);
+            self.saved_count +=
+                events.filter(|observation| Status::is_saved(observation.status)).count() as u64;
             if !self.absent_members.contains(&payee) {
                 for arrival in &member.arrivals[position[1]..] {
                     if let Origin::Workload(index) = arrival.origin

@@ -56,20 +56,22 @@ impl SoakReport {
         let absent_members = plan.list_absent_members();
         let mut windows = vec![Vec::new(); bench.window_p99_ms.len()];
         for (payment, outcome) in history.workload.payments().iter().zip(&outcomes.payments) {
-            if ![payment.payer, payment.payee].iter().any(|it| absent_members.contains(it)) {
+            if ![payment.payer, payment.payee].iter().any(|party| absent_members.contains(party)) {
                 let index = ((payment.offset_us / WINDOW_US) as usize).min(windows.len() - 1);
                 windows[index].push(measure_finality(payment.offset_us, outcome.arrival_us));
             }
         }
         let balances =
-            (0..history.members.len()).filter_map(|it| outcomes.get_expected_balance(it));
+            (0..history.members.len()).filter_map(|member| outcomes.get_expected_balance(member));
         let periods = windows.chunks(WINDOWS_PER_PERIOD);
         Self {
-            saved_count: outcomes.payments.iter().filter(|it| it.is_saved()).count(),
+            saved_count: outcomes.payments.iter().filter(|outcome| outcome.is_saved()).count(),
             exact_balance_count: balances.filter(|range| range.start() == range.end()).count(),
             finality_ms: Percentiles::new(&mut windows.concat()),
-            period_finality_ms: periods.map(|it| Percentiles::new(&mut it.concat())).collect(),
-            window_finality_ms: windows.iter_mut().map(|it| Percentiles::new(it)).collect(),
+            period_finality_ms: periods
+                .map(|period| Percentiles::new(&mut period.concat()))
+                .collect(),
+            window_finality_ms: windows.iter_mut().map(|window| Percentiles::new(window)).collect(),
             returns: Vec::new(),
             survivor: None,
             disk: DiskUsage::measure(devnet),
@@ -96,7 +98,7 @@ impl fmt::Display for SoakReport {
         writeln!(formatter, "\nFinality between members that are never absent")?;
         let periods = self.window_finality_ms.chunks(WINDOWS_PER_PERIOD);
         for ((windows, period), index) in periods.zip(&self.period_finality_ms).zip(0..) {
-            let worst = format_ms(windows.iter().map(|it| it.p99).fold(0.0, f64::max));
+            let worst = format_ms(windows.iter().map(|window| window.p99).fold(0.0, f64::max));
             writeln!(formatter, "from {:>2} min {period}; worst window's p99 {worst}", 5 * index)?;
         }
         writeln!(formatter, "whole run   {}", self.finality_ms)?;
@@ -104,7 +106,7 @@ impl fmt::Display for SoakReport {
             // From the window in which the sender's turn began to the one after the block.
             let windows =
                 self.window_finality_ms.iter().skip((*time_s as usize / 10).saturating_sub(3));
-            let p99s: Vec<_> = windows.take(5).map(|it| format_ms(it.p99)).collect();
+            let p99s: Vec<_> = windows.take(5).map(|window| format_ms(window.p99)).collect();
             writeln!(formatter, "at {time_s} s, {checkpoint}; windows' p99 {}", p99s.join(", "))?;
         }
         writeln!(formatter, "\nAll members\n{}", self.bench)?;

@@ -132,7 +132,9 @@ pub(super) async fn attack_survivor(
     let stale = Transaction::SubmitCheckpoint { entries, locks: Vec::new() };
     let is_stale_checkpoint_applied = {
         let view = ledger.get_view().await?;
-        committee.members().any(|it| stale_cut.get_index(it) > view.get_account(it).accepted_index)
+        committee
+            .members()
+            .any(|payer| stale_cut.get_index(payer) > view.get_account(payer).accepted_index)
     };
     let execute = async |transaction: &Transaction| {
         ledger
@@ -226,7 +228,7 @@ fn count_saved_payments(history: &History, get_first_sequence: impl Fn(MemberId)
                 observation.status.is_saved() && observation.sequence >= first_sequence;
         }
     }
-    is_counted.into_iter().filter(|&it| it).count()
+    is_counted.into_iter().filter(|&flag| flag).count()
 }
 
 impl fmt::Display for Checkpoint {

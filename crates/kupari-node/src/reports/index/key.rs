@@ -37,7 +37,7 @@ impl Key {
     }
 
     pub fn from_party(class: Class, counterparty: MemberId) -> Self {
-        let class_index = Class::ALL.iter().take_while(|&&it| it != class).count() as u64;
+        let class_index = Class::ALL.iter().take_while(|&&other| other != class).count() as u64;
         Self::new(0, class_index << MEMBER_BITS | u64::from(counterparty.0))
     }
 

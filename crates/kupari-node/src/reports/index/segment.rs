@@ -105,12 +105,12 @@ impl Summary {
     }
 
     pub fn find_sequences(&self, payer: MemberId) -> Option<&Range<u64>> {
-        let index = self.sequences.binary_search_by_key(&payer, |it| it.0).ok()?;
+        let index = self.sequences.binary_search_by_key(&payer, |entry| entry.0).ok()?;
         Some(&self.sequences[index].1)
     }
 
     fn add_sequences(&mut self, payer: MemberId, added: Range<u64>) {
-        match self.sequences.binary_search_by_key(&payer, |it| it.0) {
+        match self.sequences.binary_search_by_key(&payer, |entry| entry.0) {
             Ok(index) => {
                 let range = &mut self.sequences[index].1;
                 *range = range.start.min(added.start)..range.end.max(added.end);
@@ -197,7 +197,8 @@ impl SegmentBuilder {
     /// Writes the segment at `file_offset`. It is not synced, because it can be rebuilt.
     pub fn write_segment(&mut self, file: &File, file_offset: u64) -> io::Result<()> {
         self.sort_postings();
-        let postings: Vec<u8> = self.postings.iter().flat_map(|it| it.to_le_bytes()).collect();
+        let postings: Vec<u8> =
+            self.postings.iter().flat_map(|posting| posting.to_le_bytes()).collect();
         let first_postings = self.postings.iter().step_by(PAGE_BYTES / POSTING_BYTES);
         let pages: Vec<_> = (postings.chunks(PAGE_BYTES).zip(first_postings))
             .map(|(page, &first_posting)| Page { first_posting, checksum: crc32fast::hash(page) })

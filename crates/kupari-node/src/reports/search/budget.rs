@@ -41,6 +41,7 @@ impl PageBudget {
     }
 
     pub fn is_exhausted(&self) -> bool {
-        self.cost >= self.min_cost && self.start.is_some_and(|it| it.elapsed() >= self.duration)
+        self.cost >= self.min_cost
+            && self.start.is_some_and(|start| start.elapsed() >= self.duration)
     }
 }

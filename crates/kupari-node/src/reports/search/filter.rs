@@ -35,10 +35,11 @@ pub struct Filter {
 impl Filter {
     pub(in crate::reports) fn matches(&self, row: &Row<'_>) -> bool {
         let remittance = row.remittance.as_deref();
-        let (id, texts) = remittance.map(|it| (&it.id, it.list_texts())).unzip();
-        self.counterparty.is_none_or(|it| it == row.counterparty)
-            && self.direction.is_none_or(|it| it == row.direction)
-            && self.status.is_none_or(|it| it == row.get_public_status())
+        let (id, texts) =
+            remittance.map(|remittance| (&remittance.id, remittance.list_texts())).unzip();
+        self.counterparty.is_none_or(|counterparty| counterparty == row.counterparty)
+            && self.direction.is_none_or(|direction| direction == row.direction)
+            && self.status.is_none_or(|status| status == row.get_public_status())
             && self.overlaps_times(TimeRange::new(row.time_ms))
             && self
                 .id
@@ -61,8 +62,8 @@ impl Filter {
     }
 
     fn overlaps_times(&self, TimeRange { earliest_ms, latest_ms }: TimeRange) -> bool {
-        self.since_ms.is_none_or(|it| it <= latest_ms)
-            && self.until_ms.is_none_or(|it| earliest_ms < it)
+        self.since_ms.is_none_or(|since_ms| since_ms <= latest_ms)
+            && self.until_ms.is_none_or(|until_ms| earliest_ms < until_ms)
     }
 
     /// Returns whether the index has a key for one of the texts.
@@ -73,14 +74,17 @@ impl Filter {
     }
 
     pub(super) fn admits_unfinished(&self) -> bool {
-        self.direction != Some(Direction::Incoming) && self.status.is_none_or(|it| !it.is_final())
+        self.direction != Some(Direction::Incoming)
+            && self.status.is_none_or(|status| !status.is_final())
     }
 
     /// Returns the classes that a matching payment of the history may have.
     pub(super) fn list_classes(&self) -> Vec<Class> {
-        let status = self.status.map(|it| if it.is_saved() { PaymentStatus::Saved } else { it });
+        let status =
+            self.status.map(|status| if status.is_saved() { PaymentStatus::Saved } else { status });
         let is_admitted = |class: &Class| {
-            self.direction.is_none_or(|it| it == class.0) && status.is_none_or(|it| it == class.1)
+            self.direction.is_none_or(|direction| direction == class.0)
+                && status.is_none_or(|status| status == class.1)
         };
         Class::ALL.into_iter().filter(is_admitted).collect()
     }

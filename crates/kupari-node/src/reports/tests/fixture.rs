@@ -231,9 +231,13 @@ impl Fixture {
     pub fn create_listing(&self) -> Listing {
         Listing {
             history_end: self.storage.history.get_end(),
-            settled_next_sequences: self.settled_pairs.iter().map(|it| it.next_sequence).collect(),
-            received_totals: self.pairs.iter().map(|it| it.received).collect(),
-            sent_totals: self.pairs.iter().map(|it| it.sent).collect(),
+            settled_next_sequences: self
+                .settled_pairs
+                .iter()
+                .map(|pair| pair.next_sequence)
+                .collect(),
+            received_totals: self.pairs.iter().map(|pair| pair.received).collect(),
+            sent_totals: self.pairs.iter().map(|pair| pair.sent).collect(),
             ..Listing::default()
         }
     }
@@ -245,8 +249,9 @@ impl Fixture {
     ) -> Result<(Vec<Row<'static>>, Option<SearchCursor>), ReportError> {
         loop {
             let (query, mut unfinished) = (search.get_list_query(), self.unfinished.clone());
-            unfinished.retain(|it| (it.0 < query.boundary_queue_index) == query.is_descending);
-            unfinished.sort_by_key(|it| it.0.abs_diff(query.boundary_queue_index));
+            unfinished
+                .retain(|entry| (entry.0 < query.boundary_queue_index) == query.is_descending);
+            unfinished.sort_by_key(|entry| entry.0.abs_diff(query.boundary_queue_index));
             unfinished.truncate(query.limit as usize);
             let listing = Listing { unfinished, ..self.create_listing() };
             if let Progress::Complete(cursor) = search.advance(reports, listing)? {
@@ -291,7 +296,7 @@ impl Fixture {
                 };
             }
         }
-        rows.extend(self.unfinished.iter().map(|it| Row::from(it.1.clone())));
+        rows.extend(self.unfinished.iter().map(|entry| Row::from(entry.1.clone())));
         rows.retain(|row| filter.matches(row));
         if order == Order::Newest {
             rows.reverse();
@@ -315,8 +320,8 @@ impl Fixture {
         let withdrawn = self.pairs[usize::from(MEMBER_COUNT)].sent.into();
         let account = SettledAccount {
             deposited: u128::from(DEPOSIT + 50 * number),
-            received: sum(|it| it.received),
-            sent: sum(|it| it.sent) - withdrawn,
+            received: sum(|pair| pair.received),
+            sent: sum(|pair| pair.sent) - withdrawn,
             withdrawn,
             released: (7 * number).into(),
             rewarded: (3 * number).into(),
@@ -348,6 +353,7 @@ fn create_receipt(certified: CertifiedHeader, rows: &[Row<'_>]) -> Receipt {
     let chunks =
         PaymentList::new(rows.iter().map(|row| (MEMBER, row.amount))).select_chunks(MEMBER);
     let remittances = rows.iter().map(|row| (MEMBER, row.remittance.as_deref().unwrap()));
-    let remittances = RemittanceSet::new(&[0; 16], remittances).into_proofs().next().map(|it| it.1);
+    let remittances =
+        RemittanceSet::new(&[0; 16], remittances).into_proofs().next().map(|proof| proof.1);
     Receipt { certified, signature: SIGNATURE, payee: MEMBER, chunks, remittances }
 }

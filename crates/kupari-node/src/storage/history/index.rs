@@ -198,7 +198,7 @@ impl Index {
     }
 
     fn find_before(&self, key: &Slice, end_offset: u64) -> io::Result<Option<HistoryPosition>> {
-        let mut recent = self.iter_memtables().flat_map(|it| iter_range(it, key, key));
+        let mut recent = self.iter_memtables().flat_map(|memtable| iter_range(memtable, key, key));
         match recent.find(|(_, position)| position.offset < end_offset) {
             Some((_, position)) => Ok(Some(position)),
             None => self.tables.find(key, end_offset),

@@ -85,7 +85,8 @@ mod tests {
         let (generation, payload) = (GenerationId { number: 1, salt: 2, identity }, [7; 40]);
         let original = [&FrameHeader::new(generation, &payload).encode(0)[..], &payload].concat();
         for bytes in kupari_types::testing::iter_mutations(&original) {
-            let decoded = FrameHeader::decode(&bytes, 0).and_then(|it| it.get_payload(&bytes, 0));
+            let decoded =
+                FrameHeader::decode(&bytes, 0).and_then(|header| header.get_payload(&bytes, 0));
             assert_eq!(decoded.is_some(), bytes.starts_with(&original), "{bytes:?}");
         }
     }

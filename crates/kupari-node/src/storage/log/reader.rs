@@ -108,7 +108,9 @@ impl LogScan {
 
     /// Returns the newest log that can be read, and the node that wrote it.
     pub fn into_newest_log(self) -> Option<(Identity, StoredLog)> {
-        self.generations.into_iter().find_map(|it| Some((it.identity, it.stored?)))
+        self.generations
+            .into_iter()
+            .find_map(|generation| Some((generation.identity, generation.stored?)))
     }
 }
 
@@ -131,10 +133,12 @@ fn read_generation(path: &Path, file_index: usize) -> io::Result<Option<Generati
     };
 
     let find_header =
-        |offset| FrameHeader::decode(contents, offset).filter(|it| it.generation == id);
+        |offset| FrameHeader::decode(contents, offset).filter(|header| header.generation == id);
     let mut stored = None;
     let mut offset = 0;
-    while let Some(payload) = find_header(offset).and_then(|it| it.get_payload(contents, offset)) {
+    while let Some(payload) =
+        find_header(offset).and_then(|header| header.get_payload(contents, offset))
+    {
         let Ok(writes) = decode::<Vec<Write>>(payload) else { break };
         let log: &mut StoredLog = stored.get_or_insert_default();
         writes.into_iter().for_each(|write| log.apply(write));

@@ -94,7 +94,8 @@ impl LogWriter {
     }
 
     fn commit_group(&mut self, group: &[Write]) -> io::Result<()> {
-        let Some(start) = group.iter().rposition(|it| matches!(it, Write::Replace { .. })) else {
+        let Some(start) = group.iter().rposition(|write| matches!(write, Write::Replace { .. }))
+        else {
             return self.files.append_frame(group);
         };
         // The snapshot discards the records from which the history could be recreated.

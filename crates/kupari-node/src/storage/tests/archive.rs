@@ -89,7 +89,7 @@ fn appends_truncations_and_restarts_match_the_reference_while_the_archiver_runs(
         model.append_history(&mut node, random, 120).unwrap();
         model.compare_history(&mut node.history).unwrap();
         let mut starts: Vec<HistoryPosition> =
-            read_entries(&mut model.history).unwrap().into_iter().map(|it| it.0).collect();
+            read_entries(&mut model.history).unwrap().into_iter().map(|entry| entry.0).collect();
         starts.retain(|start| start.offset >= snapshot_end.offset);
         let end = starts[random.random_range(0..starts.len() / 4)];
         model.history.truncate(end).unwrap();
@@ -140,7 +140,8 @@ fn missing_or_corrupt_archive_is_an_error_that_discards_nothing() {
     assert_eq!(disks.0.read_files(), files);
     fs::rename(&moved_path, &archive_path).unwrap();
 
-    let segment_path = archive_path.read_dir().unwrap().map(|it| it.unwrap().path()).min().unwrap();
+    let segment_path =
+        archive_path.read_dir().unwrap().map(|entry| entry.unwrap().path()).min().unwrap();
     let contents = fs::read(&segment_path).unwrap();
     fs::write(&segment_path, vec![1; contents.len()]).unwrap();
     let error = disks.open_node().history.read(HistoryPosition::default()).unwrap_err();

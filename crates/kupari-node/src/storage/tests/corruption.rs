@@ -72,12 +72,14 @@ fn assert_quarantined(node: &TestNode, damaged: &Files) {
 fn bit_flip_in_the_log_loses_only_the_frames_from_there_on() {
     let ((files, model), random) = (create_files(), &mut create_random(1));
     let used_length = get_used_length(&files[Path::new(NEWEST_LOG)]);
-    let header_offsets =
-        find_frame_offsets(&files[Path::new(NEWEST_LOG)]).take(2).flat_map(|it| it..it + 70);
+    let header_offsets = find_frame_offsets(&files[Path::new(NEWEST_LOG)])
+        .take(2)
+        .flat_map(|start| start..start + 70);
     let mut lost_counts = std::collections::BTreeSet::new();
     for offset in (0..used_length).step_by(151).chain(header_offsets).chain([used_length]) {
-        let damaged =
-            damage_file(&files, NEWEST_LOG, |it| it[offset] ^= 1 << random.random_range(0..8));
+        let damaged = damage_file(&files, NEWEST_LOG, |bytes| {
+            bytes[offset] ^= 1 << random.random_range(0..8)
+        });
         let disk = TestDisk::from_files(&damaged);
         let (node, lost_count) = recover_node(&disk, &model);
         // A damaged last frame is indistinguishable from a torn one.
@@ -97,7 +99,8 @@ fn truncated_log_yields_its_valid_prefix() {
     let mut previous_lost_count = FRAME_COUNT;
     for length in (0..get_used_length(&files[Path::new(NEWEST_LOG)]) + 2 * BLOCK_BYTES).step_by(499)
     {
-        let disk = TestDisk::from_files(&damage_file(&files, NEWEST_LOG, |it| it.truncate(length)));
+        let disk =
+            TestDisk::from_files(&damage_file(&files, NEWEST_LOG, |bytes| bytes.truncate(length)));
         let (_, lost_count) = recover_node(&disk, &model);
         assert!(lost_count <= previous_lost_count, "length {length}");
         previous_lost_count = lost_count;
@@ -109,7 +112,7 @@ fn truncated_log_yields_its_valid_prefix() {
 fn damage_to_the_previous_generation_loses_nothing() {
     let (files, model) = create_files();
     for offset in (0..get_used_length(&files[Path::new("log-1")])).step_by(997) {
-        let disk = TestDisk::from_files(&damage_file(&files, "log-1", |it| it[offset] ^= 1));
+        let disk = TestDisk::from_files(&damage_file(&files, "log-1", |bytes| bytes[offset] ^= 1));
         assert_eq!(recover_node(&disk, &model).1, 0);
     }
 }
@@ -121,8 +124,8 @@ fn damaged_history_falls_back_to_the_newest_snapshot_before_the_damage() {
         get_history_position(&model.logs[model.durable_index - lost_count]).unwrap().offset as usize
     };
     for offset in (0..get_end(0)).step_by(307).chain([get_end(FRAME_COUNT), get_end(0) - 1]) {
-        let flipped = damage_file(&files, "history", |it| it[offset] ^= 0x10);
-        for damaged in [flipped, damage_file(&files, "history", |it| it.truncate(offset))] {
+        let flipped = damage_file(&files, "history", |bytes| bytes[offset] ^= 0x10);
+        for damaged in [flipped, damage_file(&files, "history", |bytes| bytes.truncate(offset))] {
             let disk = TestDisk::from_files(&damaged);
             let (node, lost_count) = recover_node(&disk, &model);
             let is_previous_intact = offset >= get_end(FRAME_COUNT);
@@ -140,7 +143,8 @@ fn scrubbing_finds_corruption_that_nothing_reads() {
     let (files, model) = create_files();
     // The first is verified in the foreground, and the second in the background.
     for offset in [10, 6_000] {
-        let disk = TestDisk::from_files(&damage_file(&files, "history", |it| it[offset] ^= 1));
+        let disk =
+            TestDisk::from_files(&damage_file(&files, "history", |bytes| bytes[offset] ^= 1));
         let (mut node, start) = (TestNode::open(disk.get_path()).unwrap(), Instant::now());
         assert_eq!(node.repair, None);
         let mut result = node.history.enable_scrubbing();
@@ -166,9 +170,9 @@ fn damaged_index_is_rebuilt_and_never_gives_a_wrong_answer() {
         missing.remove(name);
         let offsets: Vec<_> = (0..40).map(|_| random.random_range(0..contents.len())).collect();
         let flipped =
-            offsets.iter().map(|&at| damage_file(&files, name, |it| it[at] ^= 1 << (at % 8)));
+            offsets.iter().map(|&at| damage_file(&files, name, |bytes| bytes[at] ^= 1 << (at % 8)));
         let truncated =
-            offsets[..4].iter().map(|&at| damage_file(&files, name, |it| it.truncate(at)));
+            offsets[..4].iter().map(|&at| damage_file(&files, name, |bytes| bytes.truncate(at)));
         for damaged in flipped.chain(truncated).chain([missing]) {
             let disk = TestDisk::from_files(&damaged);
             let (node, lost_count) = recover_node(&disk, &model);
@@ -187,7 +191,7 @@ fn missing_log_files_leave_the_history_in_quarantine() {
         assert_eq!(lost_count, expected_lost_count);
         let directory = node.repair.unwrap().quarantine_directory;
         assert!(
-            fs::read_dir(directory).unwrap().any(|it| it
+            fs::read_dir(directory).unwrap().any(|entry| entry
                 .unwrap()
                 .file_name()
                 .to_string_lossy()
@@ -199,9 +203,9 @@ fn missing_log_files_leave_the_history_in_quarantine() {
 #[test]
 fn interrupted_repair_has_the_same_result_and_keeps_the_same_files() {
     let (files, model) = create_files();
-    let damaged_header = damage_file(&files, NEWEST_LOG, |it| it[3] ^= 1);
-    let damaged_snapshot = damage_file(&files, NEWEST_LOG, |it| it[80] ^= 1);
-    let truncated_history = damage_file(&files, "history", |it| it.truncate(100));
+    let damaged_header = damage_file(&files, NEWEST_LOG, |bytes| bytes[3] ^= 1);
+    let damaged_snapshot = damage_file(&files, NEWEST_LOG, |bytes| bytes[80] ^= 1);
+    let truncated_history = damage_file(&files, "history", |bytes| bytes.truncate(100));
     for damaged in [damaged_header, damaged_snapshot, truncated_history] {
         let expected_lost_count = recover_node(&TestDisk::from_files(&damaged), &model).1;
         for failing_operation in 0.. {
@@ -230,9 +234,9 @@ fn frames_after_a_damaged_one_stay_unreachable_when_it_is_written_again() {
     (0..3).for_each(|seed| model.commit_append(&mut node, &mut create_random(seed)).unwrap());
     drop(node);
 
-    let disk = TestDisk::from_files(&damage_file(&disk.read_files(), "log-1", |it| {
-        let offset = find_frame_offsets(it).nth(1).unwrap();
-        it[offset] ^= 1
+    let disk = TestDisk::from_files(&damage_file(&disk.read_files(), "log-1", |bytes| {
+        let offset = find_frame_offsets(bytes).nth(1).unwrap();
+        bytes[offset] ^= 1
     }));
     for _ in 0..3 {
         let mut node = TestNode::open(disk.get_path()).unwrap();

@@ -52,8 +52,9 @@ fn random_operations_match_the_reference_implementations() {
                     node.history.enable_scrubbing().unwrap();
                     model.compare_history(&mut node.history).unwrap();
                     // Replay a prefix of the removed entries. Later appends may then diverge.
-                    for (_, entry) in
-                        entries.iter().filter(|it| (snapshot_end..boundary).contains(&it.0))
+                    for (_, entry) in entries
+                        .iter()
+                        .filter(|position| (snapshot_end..boundary).contains(&position.0))
                     {
                         model.history.append(entry.clone()).unwrap();
                         node.history.append(entry.clone()).unwrap();
@@ -110,7 +111,7 @@ fn entries_larger_than_the_cache_are_read_back() {
     let mut node = TestNode::open(disk.get_path()).unwrap();
     let create_entry = |batch: u64| {
         let payments =
-            (0..16_384).map(|it| create_payment(format!("{batch}-{it}"), "r".repeat(140)));
+            (0..16_384).map(|index| create_payment(format!("{batch}-{index}"), "r".repeat(140)));
         create_batch_entry(batch, payments.collect())
     };
     let entries = [create_entry(1), create_entry(2)];

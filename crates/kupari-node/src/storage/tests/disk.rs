@@ -82,7 +82,9 @@ impl TestDisk {
     /// Reverts a random subset of the sectors with unsynced writes.
     pub fn lose_power(&self, random: &mut StdRng) {
         const SECTOR_BYTES: usize = 512;
-        for (path, mut durable) in self.with_state(|it| std::mem::take(&mut it.durable_contents)) {
+        for (path, mut durable) in
+            self.with_state(|state| std::mem::take(&mut state.durable_contents))
+        {
             let Ok(mut contents) = fs::read(&path) else { continue };
             durable.resize(contents.len(), 0);
             let loss_probability = [0.1, 0.5, 1.0][random.random_range(0..3)];

@@ -105,7 +105,10 @@ pub(super) fn create_listing(
     Listing {
         unfinished: unfinished.collect(),
         history_end: committed.history.get_end(),
-        settled_next_sequences: accounts.iter().map(|it| it.settled_next_sequence).collect(),
+        settled_next_sequences: accounts
+            .iter()
+            .map(|account| account.settled_next_sequence)
+            .collect(),
         settled_time_ms: statements.settled_view.time_ms,
         statement_count: statements.count,
         settlement_count: state.ledger().settlement_count,

@@ -83,7 +83,9 @@ impl Leader {
                 {
                     let checked = self.page_checker.start_check(context, peer, page);
                     self.jobs.running_check_count += usize::from(checked.is_none());
-                    checked.into_iter().for_each(|it| queue_page(&mut self.jobs, context, it));
+                    checked
+                        .into_iter()
+                        .for_each(|checked| queue_page(&mut self.jobs, context, checked));
                     Ok(())
                 }
                 Job::CheckReceiptPage(_) => Ok(()),

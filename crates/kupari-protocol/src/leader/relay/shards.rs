@@ -142,7 +142,8 @@ mod tests {
                 let (layout, mut shards) = create_shards(&payload, data_count, total_count);
                 shards.shuffle(&mut rng);
                 let mut collector = ShardCollector::new(&layout).unwrap();
-                let last_index = shards.into_iter().position(|it| collector.add_shard(&it.into()));
+                let last_index =
+                    shards.into_iter().position(|shard| collector.add_shard(&shard.into()));
                 assert_eq!(last_index, Some(usize::from(data_count) - 1));
                 assert_eq!(collector.restore_payload(), Some(payload));
             }
@@ -172,7 +173,10 @@ mod tests {
         let valid = ReceivedShard::from(shards[0].clone());
         let forged = ReceivedShard::from(Shard { root: layout.root, ..other_shards[0].clone() });
         assert!(add_shard(&layout, &valid) && !add_shard(&layout, &forged));
-        assert_eq!([&valid, &forged].map(|it| it.matches_root.get()), [Some(&true), Some(&false)]);
+        assert_eq!(
+            [&valid, &forged].map(|shard| shard.matches_root.get()),
+            [Some(&true), Some(&false)]
+        );
         assert!(!add_shard(&other_layout, &valid));
     }
 

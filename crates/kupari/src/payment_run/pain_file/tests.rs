@@ -41,7 +41,9 @@ fn every_variant_and_every_spelling_of_an_amount_give_the_same_rows() {
         let validator = validate_text(&text).unwrap();
         assert_eq!(validator.errors, [""; 0], "{text}");
         let payments = validator.rows.iter().map(|row| &row.payment);
-        let fields = payments.map(|it| (&*it.id, &*it.payee, it.amount_minor, &*it.reference));
+        let fields = payments.map(|payment| {
+            (&*payment.id, &*payment.payee, payment.amount_minor, &*payment.reference)
+        });
         assert_eq!(fields.collect::<Vec<_>>(), expected, "{text}");
     }
 }
@@ -190,11 +192,11 @@ fn declaration_names_the_encoding() {
 
 #[test]
 fn fuzz_pain_file() {
-    let sum_amounts = |it: &Validator| it.rows.iter().map(|row| row.payment.amount_minor).sum();
+    let sum_amounts = |file: &Validator| file.rows.iter().map(|row| row.payment.amount_minor).sum();
     let expected: u64 = sum_amounts(&validate_text(FILE).unwrap());
     for text in kupari_types::testing::iter_text_mutations(FILE) {
         // The control sum catches any change to an amount.
-        if let Some(valid_file) = validate_text(&text).ok().filter(|it| it.errors.is_empty()) {
+        if let Some(valid_file) = validate_text(&text).ok().filter(|file| file.errors.is_empty()) {
             assert_eq!(sum_amounts(&valid_file), expected, "{text:?}");
         }
     }

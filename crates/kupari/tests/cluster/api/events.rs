@@ -96,8 +96,8 @@ async fn event_ids_survive_a_loss_of_all_disks() {
     let read_ids = async || {
         let call = client.call(|node| node.get_events(None, 100, Duration::ZERO));
         let mut events = call.await.unwrap().data;
-        events.retain(|it| !matches!(it.data, EventData::RolledBack(_)));
-        let ids: BTreeSet<_> = events.into_iter().map(|it| it.id).collect();
+        events.retain(|event| !matches!(event.data, EventData::RolledBack(_)));
+        let ids: BTreeSet<_> = events.into_iter().map(|event| event.id).collect();
         (ids.len() == 4).then_some(ids)
     };
     let expected = wait_until("the feed has four ids", read_ids).await;
@@ -136,7 +136,7 @@ async fn page_of_the_longest_texts_stays_within_its_memory_reservation() {
         cursor = Some(page.next_cursor);
     }
     let expected_ids: Vec<_> =
-        payments.iter().map(|it| format!("payment.saved:{}", it.id)).collect();
+        payments.iter().map(|payment| format!("payment.saved:{}", payment.id)).collect();
     assert_eq!(ids, expected_ids);
 }
 

@@ -60,7 +60,8 @@ async fn unfunded_payment_blocks_nothing_and_is_paid_when_funds_arrive() {
 
     cluster.pay("funds", 3, 0, 110).await;
     let payment = wait_until("the queued payment is saved", async || {
-        Some(client.get_payment("unfunded").await.unwrap()).filter(|it| it.status.is_saved())
+        Some(client.get_payment("unfunded").await.unwrap())
+            .filter(|payment| payment.status.is_saved())
     });
     assert_eq!(payment.await.sequence, Some(2));
     assert_eq!(client.get_balance().await.unwrap().available_minor, 0);

@@ -15,7 +15,9 @@ use crate::harness::{Cluster, wait_until};
 fn contains_text(path: &Path, text: &str) -> bool {
     match std::fs::read_dir(path) {
         Ok(entries) => entries.flatten().any(|entry| contains_text(&entry.path(), text)),
-        Err(_) => std::fs::read(path).is_ok_and(|it| String::from_utf8_lossy(&it).contains(text)),
+        Err(_) => {
+            std::fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(text))
+        }
     }
 }
 
@@ -45,10 +47,13 @@ async fn texts_reach_only_the_payee_and_metadata_reaches_nobody() {
         changed
     };
     for (field, invalid) in [
-        ("reference", change_request(|it| it.reference.push('x'))),
-        ("memo", change_request(|it| it.memo.push('x'))),
-        ("leg", change_request(|it| it.leg = "x".repeat(36))),
-        ("metadata", change_request(|it| it.metadata.extend([("k".into(), "x".repeat(1_024))]))),
+        ("reference", change_request(|request| request.reference.push('x'))),
+        ("memo", change_request(|request| request.memo.push('x'))),
+        ("leg", change_request(|request| request.leg = "x".repeat(36))),
+        (
+            "metadata",
+            change_request(|request| request.metadata.extend([("k".into(), "x".repeat(1_024))])),
+        ),
     ] {
         let result = payer.call(|node| node.submit_payment(&invalid, Duration::ZERO)).await;
         assert_eq!(expect_problem(result), (ErrorCode::InvalidField, field.to_owned()));
@@ -69,13 +74,16 @@ async fn texts_reach_only_the_payee_and_metadata_reaches_nobody() {
         (true, request.metadata.clone())
     );
     for (field, changed) in [
-        ("memo", change_request(|it| it.memo.clear())),
-        ("invoice", change_request(|it| it.invoice.clear())),
-        ("shipment", change_request(|it| it.shipment.clear())),
-        ("leg", change_request(|it| it.leg.clear())),
-        ("metadata", change_request(|it| it.metadata.clear())),
-        ("priority", change_request(|it| it.priority = Priority::High)),
-        ("process_after", change_request(|it| it.process_after = Some(Timestamp::UNIX_EPOCH))),
+        ("memo", change_request(|request| request.memo.clear())),
+        ("invoice", change_request(|request| request.invoice.clear())),
+        ("shipment", change_request(|request| request.shipment.clear())),
+        ("leg", change_request(|request| request.leg.clear())),
+        ("metadata", change_request(|request| request.metadata.clear())),
+        ("priority", change_request(|request| request.priority = Priority::High)),
+        (
+            "process_after",
+            change_request(|request| request.process_after = Some(Timestamp::UNIX_EPOCH)),
+        ),
     ] {
         let result = payer.call(|node| node.submit_payment(&changed, Duration::ZERO)).await;
         assert_eq!(expect_problem(result), (ErrorCode::IdConflict, field.to_owned()));
@@ -89,7 +97,7 @@ async fn texts_reach_only_the_payee_and_metadata_reaches_nobody() {
         for (client, metadata_count) in [(&payer, 1), (&payee, 0)] {
             let rows = client.call(|node| node.list_payments(&query)).await.unwrap().data;
             let found: Vec<_> =
-                rows.iter().map(|it| (&it.details, it.private.metadata.len())).collect();
+                rows.iter().map(|row| (&row.details, row.private.metadata.len())).collect();
             assert_eq!(found, [(&details, metadata_count)], "{query:?}");
         }
     }
@@ -102,7 +110,7 @@ async fn texts_reach_only_the_payee_and_metadata_reaches_nobody() {
         let is_stored = |text| {
             nodes
                 .iter()
-                .any(|&it| contains_text(&cluster.get_process(it).get_data_directory(), text))
+                .any(|&node| contains_text(&cluster.get_process(node).get_data_directory(), text))
         };
         assert_eq!(is_stored(&details.invoice), matches!(member, 0 | 2), "member {member}");
         assert_eq!(is_stored(&request.metadata["order"]), member == 0, "member {member}");

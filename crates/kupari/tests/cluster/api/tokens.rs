@@ -42,7 +42,9 @@ async fn token_is_limited_to_its_scope_and_revoked_alone() {
     assert_eq!(expect_problem(payer.submit_payment(&withdrawal, Duration::ZERO).await), forbidden);
     assert_eq!(expect_problem(payer.request_settlement().await), forbidden);
     let results = payer.submit_payments(&both, Duration::ZERO).await.unwrap();
-    assert!(results[0].is_ok() && results[1].as_ref().is_err_and(|it| it.code == forbidden.0));
+    assert!(
+        results[0].is_ok() && results[1].as_ref().is_err_and(|problem| problem.code == forbidden.0)
+    );
     assert_eq!(expect_problem(reader.get_payment("b").await).0, ErrorCode::NotFound);
     let admin = cluster.create_node_client(FIRST_NODE);
     let unfunded = NewPayment { amount_minor: u64::MAX / 2, ..withdrawal };

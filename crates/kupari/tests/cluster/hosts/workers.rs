@@ -43,13 +43,15 @@ async fn workers_with_skewed_clocks_give_one_complete_and_causal_history() {
     let report: Value = serde_json::from_str(&expect_success(output)).unwrap();
     assert_eq!([&report["submitted_count"], &report["saved_count"]], [1_000; 2], "{report}");
     assert_eq!(report["is_settlement_checked"], true, "{report}");
-    assert_eq!([0, 1].map(|it| &report["workers"][it]["member_count"]), [2; 2], "{report}");
+    assert_eq!([0, 1].map(|index| &report["workers"][index]["member_count"]), [2; 2], "{report}");
     let error_us = (report["clock_error_ms"].as_f64().unwrap() * 1e3).round() as u64;
     assert!((1..SKEW.as_micros() as u64 / 2).contains(&error_us), "{report}");
 
     let history = fs::read_to_string(history_file).unwrap();
-    let lines: Vec<Value> = history.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
-    let list_data = |kind| lines.iter().filter(move |it| it["type"] == kind).map(|it| &it["data"]);
+    let lines: Vec<Value> =
+        history.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let list_data =
+        |kind| lines.iter().filter(move |line| line["type"] == kind).map(|line| &line["data"]);
     // Each payment has an acknowledgement, a `payment.saved` event and a final read.
     assert_eq!(list_data("observation").count(), 3_000);
     assert_eq!(list_data("arrival").count(), 1_000);
@@ -57,7 +59,7 @@ async fn workers_with_skewed_clocks_give_one_complete_and_causal_history() {
     for arrival in list_data("arrival") {
         let payment = &lines[arrival["origin"]["workload"].as_u64().unwrap() as usize];
         let [sent_us, arrival_us] =
-            [&payment["offset_us"], &arrival["time_us"]].map(|it| it.as_u64().unwrap());
+            [&payment["offset_us"], &arrival["time_us"]].map(|value| value.as_u64().unwrap());
         assert!(sent_us < arrival_us + error_us, "{payment} arrived as {arrival}");
     }
 }

@@ -58,7 +58,8 @@ async fn closing_releases_the_balance_and_later_inflow() {
         "closing"
     );
     let account =
-        wait_for_account(&cluster, 0, "closed", |it| it.status == AccountStatus::Closed).await;
+        wait_for_account(&cluster, 0, "closed", |account| account.status == AccountStatus::Closed)
+            .await;
     assert_eq!(account.withdrawn, u128::from(DEPOSIT - 300));
 
     let (client, payment) = (cluster.create_client(0), cluster.create_payment("late", 1, 1));
@@ -66,8 +67,10 @@ async fn closing_releases_the_balance_and_later_inflow() {
     assert!(submission.payment.status.is_failed(), "{submission:?}");
     cluster.pay("in", 2, 0, 40).await;
     run_json_as_member(&cluster, 2, &["settle"]).await;
-    wait_for_account(&cluster, 0, "paid again", |it| it.withdrawn == u128::from(DEPOSIT - 260))
-        .await;
+    wait_for_account(&cluster, 0, "paid again", |account| {
+        account.withdrawn == u128::from(DEPOSIT - 260)
+    })
+    .await;
     wait_for_settled_balance(&cluster, 1, DEPOSIT + 300).await;
 }
 

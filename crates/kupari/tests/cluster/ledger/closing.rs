@@ -87,7 +87,7 @@ async fn moved_total_old_fork_and_decoy_do_not_rob_the_offline_payee() {
     );
 
     // The payee returns after the window, with the receipt that the Byzantine member showed it.
-    let returning = [PAYEE, BYSTANDER].map(|it| cluster.list_member_nodes(it)).concat();
+    let returning = [PAYEE, BYSTANDER].map(|member| cluster.list_member_nodes(member)).concat();
     cluster.restart_and_wait(&returning).await;
     let receipt =
         Receipt::new(hidden.head.as_ref().clone(), hidden.batch.payments(), MemberId(PAYEE));
@@ -112,7 +112,8 @@ async fn unfunded_header_and_late_inflow_do_not_keep_the_hidden_payment_out() {
     let cluster =
         Cluster::start_with(&DevnetOptions { challenge_window, ..create_closing_options(7) }).await;
     let HiddenPayment { mut cut, batch, head } = hide_payment_and_close(&cluster).await;
-    wait_for_account(&cluster, BYZANTINE, "paid its late inflow", |it| it.withdrawn > 0).await;
+    wait_for_account(&cluster, BYZANTINE, "paid its late inflow", |account| account.withdrawn > 0)
+        .await;
     let account = wait_for_account(&cluster, BYZANTINE, "sealed", |account| {
         account.accepted_outflow == batch.header().outflow
     })

@@ -145,7 +145,7 @@ async fn imported_receipt_saves_a_payment_whose_certificate_no_node_has() {
     client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
     let probe = async || {
         let state = read_state(&cluster, NodeId::new(payee, 0));
-        state.get_lock(MemberId(payer)).filter(|it| !it.header().is_skip()).cloned()
+        state.get_lock(MemberId(payer)).filter(|lock| !lock.header().is_skip()).cloned()
     };
     let batch = wait_until("the payee has locked the payment", probe).await;
     kill_members(&cluster, [payer]);

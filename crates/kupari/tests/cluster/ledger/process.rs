@@ -118,8 +118,8 @@ async fn outsider_slashes_with_only_the_evidence_file() {
     let (network, cut) = (load_network(&cluster), Cut::new(cluster.committee()));
     let path = cluster.directory().join("evidence.json");
     let run_challenge = async |amounts: [u64; 2]| {
-        let headers = amounts.map(|it| {
-            network.create_batch(&cut, MemberId(3), &[(MemberId(0), it)]).signed().clone()
+        let headers = amounts.map(|amount| {
+            network.create_batch(&cut, MemberId(3), &[(MemberId(0), amount)]).signed().clone()
         });
         let proof = hex::encode(encode(&FraudProof::DoubleSpend(Box::new(headers))));
         let evidence =

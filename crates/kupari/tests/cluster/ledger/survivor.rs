@@ -42,8 +42,9 @@ async fn kill_others_under_load(
     min_duration: Duration,
 ) -> (Cut, Vec<u64>) {
     let wait_for_received = async |count| {
-        let probe =
-            async || Some(cluster.list_received(SURVIVOR).await).filter(|it| it.len() >= count);
+        let probe = async || {
+            Some(cluster.list_received(SURVIVOR).await).filter(|received| received.len() >= count)
+        };
         wait_until("the survivor has received payments", probe).await
     };
     let kill_others = async {
@@ -51,7 +52,10 @@ async fn kill_others_under_load(
         let stale = read_state(cluster, NodeId::new(BYZANTINE, 0)).cut().clone();
         let count = cluster.list_received(SURVIVOR).await.len() + 500;
         tokio::join!(wait_for_received(count), tokio::time::sleep(min_duration));
-        kill_members(cluster, (0..cluster.member_count() as u16).filter(|&it| it != SURVIVOR));
+        kill_members(
+            cluster,
+            (0..cluster.member_count() as u16).filter(|&member| member != SURVIVOR),
+        );
         stale
     };
     let stale = tokio::select! {
@@ -71,8 +75,10 @@ async fn assert_settled(cluster: &Cluster, cut: &Cut, received_sums: &[u64]) {
     for member in cluster.committee().members() {
         assert!(cut.get_totals(member).get(MemberId(SURVIVOR)) >= received_sums[member.index()]);
         let expected = u128::from(DEPOSIT) + cut.get_inflow(member) - cut.get_outflow(member);
-        wait_for_account(cluster, member.0, "settled", |it| it.settled + it.released == expected)
-            .await;
+        wait_for_account(cluster, member.0, "settled", |account| {
+            account.settled + account.released == expected
+        })
+        .await;
     }
 }
 
@@ -124,9 +130,10 @@ async fn attack_survivor(
     // Nobody tells the survivor to answer.
     let stale_checkpoint = create_checkpoint(cluster, &stale);
     let stale_height = execute_transaction(cluster, BYZANTINE, &stale_checkpoint).await.unwrap();
-    let view =
-        wait_for_view(cluster, "the survivor answers", |it| it.checkpoint_height > stale_height)
-            .await;
+    let view = wait_for_view(cluster, "the survivor answers", |view| {
+        view.checkpoint_height > stale_height
+    })
+    .await;
     println!("the survivor answered in {} blocks", view.checkpoint_height - stale_height);
 
     execute_transaction(cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();

@@ -75,7 +75,7 @@ async fn indexes_move_to_the_archive_and_no_id_is_forgotten() {
     };
     let wait_for_indexes = async |parent: &Path| {
         let has_indexes =
-            async || INDEX_NAMES.iter().all(|it| parent.join(it).exists()).then_some(());
+            async || INDEX_NAMES.iter().all(|name| parent.join(name).exists()).then_some(());
         wait_until(&format!("{} has the indexes", parent.display()), has_indexes).await;
     };
     for round in 0..2 {

@@ -21,7 +21,8 @@ async fn assert_node_stops_and_resumes(member: u16, fault_name: &str, expected_c
                     .then_some(())
             })
             .await;
-            let siblings: Vec<_> = nodes.iter().copied().filter(|&it| it != node).collect();
+            let siblings: Vec<_> =
+                nodes.iter().copied().filter(|&sibling| sibling != node).collect();
             devnet.wait_until_ready(&siblings, TIMEOUT).await.unwrap();
 
             drop(fault);

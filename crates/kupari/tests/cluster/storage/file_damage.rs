@@ -22,7 +22,7 @@ fn damage_files(data_directory: &Path, names: &[&str], damage: impl Fn(&mut Vec<
 fn find_frame_offsets(contents: &[u8]) -> Vec<usize> {
     (0..contents.len())
         .step_by(512)
-        .filter(|&it| contents[it..].starts_with(&contents[..16]))
+        .filter(|&offset| contents[offset..].starts_with(&contents[..16]))
         .collect()
 }
 

@@ -95,7 +95,8 @@ async fn measure_finality(cluster: &Cluster, name: &str, job: impl Future<Output
             let scheduled = interval.tick().await;
             for (payer, payee) in [(0, 1), (1, 0)] {
                 let request = cluster.create_payment(&format!("{name} {}", probes.len()), payee, 1);
-                let [payer, payee] = [payer, payee].map(|it| clients[usize::from(it)].clone());
+                let [payer, payee] =
+                    [payer, payee].map(|member| clients[usize::from(member)].clone());
                 probes.spawn(async move {
                     let submit = payer.call(|node| node.submit_payment(&request, TIMEOUT));
                     let payment = submit.await.unwrap().payment;
@@ -128,7 +129,7 @@ async fn search_repeatedly(
         let page_start = Instant::now();
         let page = node.list_payments(&query).await.unwrap();
         times.push((name, page_start.elapsed()));
-        assert!(expected_count.is_none_or(|it| it == page.data.len()), "{query:?}: {page:?}");
+        assert!(expected_count.is_none_or(|count| count == page.data.len()), "{query:?}: {page:?}");
     }
     times
 }
@@ -198,8 +199,9 @@ async fn measure_member_with_ten_million_payments() {
     settle_member(cluster, 0).await;
     let (client, query) = (cluster.create_client(0), Default::default());
     let statements = client.call(|node| node.list_statements(&query)).await.unwrap().data;
-    let statement =
-        statements.iter().find(|it| it.sent_minor >= (FILE_COUNT * FILE_ROW_COUNT).into());
+    let statement = statements
+        .iter()
+        .find(|statement| statement.sent_minor >= (FILE_COUNT * FILE_ROW_COUNT).into());
 
     for round in 0..ROUND_COUNT {
         println!("load average: {}", fs::read_to_string("/proc/loadavg").unwrap().trim());

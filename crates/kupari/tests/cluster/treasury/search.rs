@@ -25,7 +25,7 @@ async fn list_payments(cluster: &Cluster, query: PaymentQuery) -> Vec<ListedPaym
 }
 
 async fn list_ids(cluster: &Cluster, query: PaymentQuery) -> String {
-    let ids = list_payments(cluster, query).await.into_iter().map(|it| it.id.unwrap());
+    let ids = list_payments(cluster, query).await.into_iter().map(|payment| payment.id.unwrap());
     ids.collect::<Vec<_>>().join(" ")
 }
 

@@ -44,7 +44,8 @@ pub(super) async fn read_statements(cluster: &Cluster, member: u16) -> Vec<State
             assert_eq!(entry.balance_minor, balance);
         }
         assert_eq!(summary.closing_minor as i128, balance);
-        let incoming = statement.entries.iter().filter(|it| it.direction == Direction::Incoming);
+        let incoming =
+            statement.entries.iter().filter(|entry| entry.direction == Direction::Incoming);
         assert_eq!(statement.incoming_count, incoming.count() as u64);
         assert_eq!(statement.incoming_count + statement.outgoing_count, statement.entry_count);
         assert_eq!(
@@ -65,9 +66,14 @@ fn list_entries(
     direction: Direction,
 ) -> Vec<(u64, EntryKind, &str, u128)> {
     let entries = statements.iter().flat_map(|statement| {
-        let entries = statement.entries.iter().filter(move |it| it.direction == direction);
-        entries.map(|it| {
-            (statement.summary.number, it.kind, it.id.as_deref().unwrap_or(""), it.amount_minor)
+        let entries = statement.entries.iter().filter(move |entry| entry.direction == direction);
+        entries.map(|entry| {
+            (
+                statement.summary.number,
+                entry.kind,
+                entry.id.as_deref().unwrap_or(""),
+                entry.amount_minor,
+            )
         })
     });
     entries.collect()
@@ -132,7 +138,7 @@ async fn statements_tie_to_the_ledger_and_are_the_same_on_every_node_and_later()
     assert!(texts[1].contains("<Nb>=7</Nb></RfrdDocInf><AddtlRmtInf>leg 2</AddtlRmtInf></Strd>"));
     assert!(texts[2].contains(r#""invoice":"=7","leg":"2""#), "{}", texts[2]);
     let document = roxmltree::Document::parse(&texts[1]).unwrap();
-    let text = document.descendants().find(|it| it.has_tag_name("Ustrd")).unwrap().text();
+    let text = document.descendants().find(|node| node.has_tag_name("Ustrd")).unwrap().text();
     assert_eq!(text, Some("=1+1 <b>&\u{fffd}"));
 
     let wiped_node = [NodeId { member: 0, replica: 2 }];
@@ -185,7 +191,8 @@ async fn payments_without_details_are_a_sum_in_the_right_statement_until_those_a
     }
     let payer_statements = read_statements(&cluster, 1).await;
     let sent = list_entries(&payer_statements, Direction::Outgoing);
-    let expected: Vec<_> = sent.iter().map(|it| (it.0, EntryKind::Undetailed, "", it.3)).collect();
+    let expected: Vec<_> =
+        sent.iter().map(|payment| (payment.0, EntryKind::Undetailed, "", payment.3)).collect();
     let payer = cluster.create_client(1);
     let receipt = payer.call(|node| node.get_receipt(cluster.get_name(1), 1)).await.unwrap();
     // The other members retain the batches only in memory.
@@ -237,16 +244,16 @@ async fn daily_roll_ups_are_the_sums_of_their_statements_on_every_node() {
     let statements = read_statements(&cluster, 0).await;
     let days = client.call(|node| node.list_daily_statements(&query)).await.unwrap().data;
     // There are two days if the test runs at midnight.
-    let mut remaining: Vec<_> = statements.iter().map(|it| &it.summary).collect();
+    let mut remaining: Vec<_> = statements.iter().map(|statement| &statement.summary).collect();
     for day in &days {
         let summaries = remaining.split_off(day.first_number as usize - 1);
         let date = day.date.to_string();
-        assert!(summaries.iter().all(|it| it.settled_at.to_string().starts_with(&date)));
+        assert!(summaries.iter().all(|summary| summary.settled_at.to_string().starts_with(&date)));
         let expected = StatementSummary {
             opened_at: summaries[0].opened_at,
             opening_minor: summaries[0].opening_minor,
-            received_minor: summaries.iter().map(|it| it.received_minor).sum(),
-            sent_minor: summaries.iter().map(|it| it.sent_minor).sum(),
+            received_minor: summaries.iter().map(|summary| summary.received_minor).sum(),
+            sent_minor: summaries.iter().map(|summary| summary.sent_minor).sum(),
             ..summaries[summaries.len() - 1].clone()
         };
         assert_eq!(day.summary, expected);
@@ -259,7 +266,12 @@ async fn daily_roll_ups_are_the_sums_of_their_statements_on_every_node() {
     assert!(remaining.is_empty() && statements.len() >= 3);
     for node in client.nodes() {
         let page = client.call(|_| node.list_daily_statements(&query)).await.unwrap();
-        assert!(page.data.iter().map(|it| &it.summary).eq(days.iter().map(|it| &it.summary)));
+        assert!(
+            page.data
+                .iter()
+                .map(|statement| &statement.summary)
+                .eq(days.iter().map(|statement| &statement.summary))
+        );
     }
 
     let table = expect_success(cluster.run_as_member(0, "statement --daily").await);
