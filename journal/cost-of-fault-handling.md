@@ -18,6 +18,9 @@ In the last row only the new build repeated a tenth of its calls. Other commits 
 A CPU profile was flat and pointed nowhere. Counting context switches did better: at 30 members, before the last row's changes, an idle node woke 61 times
 per second and used 8.7 ms of CPU time, against 16.5 times and 2.5 ms in 0.1.0. The remaining 90 ms of the median are not explained.
 
+The gap grows with the rate. At 30,000/s, in alternating runs of 8 s on 30 cores of a busier machine, c9baa3c had a p99 of 3,849, 2,904 and 1,743 ms, and
+0.1.0 had 2,712, 1,131 and 977 ms. That was not profiled.
+
 ## A start that never finished
 
 On a busy machine with about 14 free cores, a new network of 300 members was not ready after several minutes. The profile showed TLS handshakes,
