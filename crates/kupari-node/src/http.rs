@@ -16,6 +16,7 @@ mod error;
 mod events;
 mod extract;
 mod health;
+mod idempotency_key;
 mod json;
 mod metrics;
 mod openapi;

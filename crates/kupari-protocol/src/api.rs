@@ -6,6 +6,7 @@
 mod balance;
 mod event;
 mod listing;
+mod path_id;
 mod payment;
 mod statement;
 mod status;
@@ -17,6 +18,7 @@ use kupari_types::{MemberId, Receipt};
 pub use self::balance::*;
 pub use self::event::*;
 pub use self::listing::*;
+pub use self::path_id::*;
 pub use self::payment::*;
 pub use self::statement::*;
 pub use self::status::*;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{BulkRequest, Direction, Order, PaymentCheck, PaymentCheckList};
-use kupari_protocol::api::{Failure, PaymentError, PaymentRequest, PaymentStatus};
+use kupari_protocol::api::{Failure, PaymentError, PaymentRequest, PaymentStatus, is_path_safe};
 
 use super::authorization::Caller;
 use super::error::ApiError;
@@ -87,6 +87,9 @@ async fn find_matches(api: &Api, fingerprints: Arc<FingerprintSet>) -> Result<Ma
 
 fn check_request(api: &Api, request: &PaymentRequest, matches: &Matches) -> PaymentCheck {
     let mut check = PaymentCheck::default();
+    if !is_path_safe(&request.remittance.id) {
+        check.error = Some(ApiError::from(PaymentError::InvalidId).0.into());
+    }
     let fingerprints = list_fingerprints(request);
     let Some((fingerprint, row)) = fingerprints.iter().find_map(|key| matches.get_key_value(key))
     else {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use axum::Json;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
-use axum::http::{HeaderValue, Method, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use kupari_client::api::{ErrorCode, Problem};
 use kupari_protocol::api::{PaymentError, RequestError};
@@ -87,7 +87,13 @@ impl From<PaymentError> for ApiError {
     }
 }
 
-pub(super) async fn reject_route() -> ApiError {
+/// A call about a payment never gets 404 here, because that status says that its id is unpaid.
+pub(super) async fn reject_route(uri: Uri) -> ApiError {
+    if uri.path().split('/').any(|segment| matches!(segment, "payments" | "cancel")) {
+        let detail = "unknown path, so the call had no effect; percent-encode a payment's id, and \
+                      check that no proxy decodes %2F; /openapi.json lists the routes";
+        return ApiError::new(ErrorCode::InvalidParameter, "path", detail);
+    }
     ApiError::new(ErrorCode::UnknownRoute, "path", "unknown path; /openapi.json lists the routes")
 }
 

@@ -8,13 +8,13 @@ use axum::http::header::LOCATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{
-    self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode,
-    IDEMPOTENCY_KEY_HEADER, NewPayment, Payment, PaymentStatus, REPLAYED_HEADER, Submission,
+    self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode, NewPayment,
+    Payment, PaymentStatus, REPLAYED_HEADER, Submission,
 };
 use kupari_protocol::api::{
     FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request, RequestError, Response,
 };
-use kupari_types::{Committee, Genesis, MAX_ID_BYTES, MemberId, Remittance};
+use kupari_types::{Committee, Genesis, MemberId, Remittance};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -24,6 +24,7 @@ use super::error::ApiError;
 use super::extract::{
     MAX_LARGE_BODY_BYTES, MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, WaitMs, read_body,
 };
+use super::idempotency_key::{apply_idempotency_key, parse_quoted_key};
 use super::json::{parse_object, split_rows};
 use super::views::convert_payment;
 use super::{Api, ApiState, Scope};
@@ -72,7 +73,7 @@ pub(super) async fn submit_payment(
     caller.require_scope(Scope::Pay)?;
     let (body, _) = read_body(body, MAX_SMALL_BODY_BYTES, &api.write_budget).await?;
     let mut payment = parse_object(&body)?;
-    apply_idempotency_key(&mut payment, &headers)?;
+    apply_idempotency_key(&api, &mut payment, &headers).await?;
     let request = convert_request(&api, &caller, payment)?;
     let result = submit_requests(&api, vec![request], parameters.wait).await?.next();
     let Submission { payment, replayed } = result.ok_or_else(ApiError::unexpected_response)??;
@@ -124,26 +125,6 @@ pub(super) async fn submit_bulk(
         }
     });
     Ok(reservation.into_json_response(&BulkResponse { data: results.collect() }))
-}
-
-/// Makes the `Idempotency-Key` header, if there is one, the id of `payment`.
-fn apply_idempotency_key(payment: &mut NewPayment, headers: &HeaderMap) -> Result<(), ApiError> {
-    let create_error = |problem: &str| {
-        let detail = format!("{IDEMPOTENCY_KEY_HEADER} {problem}");
-        ApiError::new(ErrorCode::InvalidParameter, IDEMPOTENCY_KEY_HEADER, detail)
-    };
-    for value in headers.get_all(IDEMPOTENCY_KEY_HEADER) {
-        let key = str::from_utf8(value.as_bytes()).ok();
-        let key = key.filter(|key| (1..=MAX_ID_BYTES).contains(&key.len()));
-        let key = key.ok_or_else(|| {
-            create_error(&format!("must have 1 to {MAX_ID_BYTES} bytes of UTF-8"))
-        })?;
-        if !payment.id.is_empty() && payment.id != key {
-            return Err(create_error("and id must be equal if the request has both"));
-        }
-        key.clone_into(&mut payment.id);
-    }
-    Ok(())
 }
 
 pub(super) fn convert_request(
@@ -258,7 +239,14 @@ pub(super) async fn cancel_payment(
     caller.require_scope(Scope::Pay)?;
     // The leader applies the permission, because the id may become a withdrawal's at any moment.
     let may_cancel_withdrawal = authorize_payee(&caller, Genesis::LEDGER_NAME).is_ok();
-    let payment = call_for_payment(&api, Request::Cancel { id, may_cancel_withdrawal }).await?;
+    let cancel_id = |id| call_for_payment(&api, Request::Cancel { id, may_cancel_withdrawal });
+    let payment = match (parse_quoted_key(&id), cancel_id(id).await) {
+        // The client may regard the quotes of its `Idempotency-Key` as a part of the id.
+        (Some(key), Err(ApiError(problem))) if problem.code == ErrorCode::NotFound => {
+            cancel_id(key).await?
+        }
+        (_, result) => result?,
+    };
     authorize_payee(&caller, &payment.payee)?;
     match payment.status {
         PaymentStatus::Cancelled => Ok(Json(payment)),

@@ -4,7 +4,7 @@ use axum::response::Response as HttpResponse;
 use kupari_client::api::{
     Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, Timestamp,
 };
-use kupari_protocol::api::{Request, RequestError};
+use kupari_protocol::api::RequestError;
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::fold_text;
@@ -13,6 +13,7 @@ use tokio::task::spawn_blocking;
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{Query, check_limit};
+use super::idempotency_key::has_payment;
 use super::reports::fetch_listing;
 use super::views::convert_payment;
 use super::{Api, ApiState};
@@ -57,10 +58,7 @@ async fn check_id_is_not_forgotten(api: &Api, filter: &Filter) -> Result<(), Req
     let (Some(id), None | Some(Direction::Outgoing)) = (filter.id.clone(), filter.direction) else {
         return Ok(());
     };
-    match api.call(Request::GetPayment { id }).await {
-        Ok(_) | Err(RequestError::NotFound) => Ok(()),
-        Err(error) => Err(error),
-    }
+    has_payment(api, &id).await.map(drop)
 }
 
 /// Returns the payments of one page, and the cursor of the next unless it is the last.

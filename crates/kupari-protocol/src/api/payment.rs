@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::text::{is_equivalent, normalize_text};
 use kupari_types::{Committee, MAX_ID_BYTES, MemberId, REMITTANCE_TEXTS, Remittance};
 
+use super::path_id::MAX_OUTER_SLASH_COUNT;
+
 const MAX_METADATA_ENTRIES: usize = 16;
 const MAX_METADATA_BYTES: usize = 1_024;
 
@@ -92,7 +94,10 @@ pub enum Priority {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum PaymentError {
-    #[error("id must have 1 to {MAX_ID_BYTES} bytes")]
+    #[error(
+        "id must have 1 to {MAX_ID_BYTES} bytes, no path segment \".\" or \"..\", and at most \
+         {MAX_OUTER_SLASH_COUNT} slashes at either end"
+    )]
     InvalidId,
     #[error("{field} must have at most {max_chars} characters")]
     TextTooLong { field: String, max_chars: u32 },

@@ -57,7 +57,7 @@ pub enum HistoryBody {
 }
 
 /// How far the member has used a payment id. It only moves forward.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum IdState {
     /// No request has named it.
     Unused,

@@ -19,6 +19,9 @@ use crate::history::query::{find_id_spelling, find_id_state};
 use crate::history::{HistoryEntry, HistoryStore, IdState};
 use crate::state::Outbox;
 
+/// The longest NFC form of a valid id. NFC expands UTF-8 by a factor of at most 3.
+pub(super) const MAX_NORMALIZED_ID_BYTES: usize = 3 * MAX_ID_BYTES;
+
 pub(crate) struct IdRegistry {
     /// The ids whose latest state the history's index does not have yet.
     unindexed: HashMap<Box<str>, IdState>,
@@ -44,12 +47,16 @@ impl IdRegistry {
         history: &mut dyn HistoryStore,
         id: &mut String,
     ) -> io::Result<IdState> {
+        // No payment has this spelling, but one may have a shorter spelling.
         if id.len() > MAX_ID_BYTES {
+            *id = normalize_text(id).into_owned();
+        }
+        if id.len() > MAX_NORMALIZED_ID_BYTES {
             return Ok(IdState::Unused);
         }
         // Version 0.1.0 may have accepted several spellings, each of which keeps its own payment.
-        let state = self.find_state(history, id)?;
-        if state != IdState::Unused || !may_have_equivalent(id) {
+        let mut state = self.find_state(history, id)?;
+        if state == IdState::Used || !may_have_equivalent(id) {
             return Ok(state);
         }
         let normalized_id = normalize_text(id).into_owned();
@@ -58,16 +65,16 @@ impl IdRegistry {
             find_id_spelling(history, &normalized_id)?,
             Some(normalized_id),
         ];
+        // A forgotten payment can be recovered after another spelling of its id was cancelled.
         for spelling in spellings.into_iter().flatten() {
             if spelling != *id
-                && let state = self.find_state(history, &spelling)?
-                && state != IdState::Unused
+                && let other_state = self.find_state(history, &spelling)?
+                && other_state > state
             {
-                *id = spelling;
-                return Ok(state);
+                (*id, state) = (spelling, other_state);
             }
         }
-        Ok(IdState::Unused)
+        Ok(state)
     }
 
     /// Returns the spelling under which the outbox has `id`, if it has it.
@@ -103,7 +110,9 @@ impl IdRegistry {
         for id in entry.get_payment_ids() {
             if self.unindexed.get(id) == Some(&entry.get_id_state()) {
                 self.unindexed.remove(id);
-                if let Some(normalized_id) = find_other_normal_form(id) {
+                if let Some(normalized_id) = find_other_normal_form(id)
+                    && self.spellings.get(&normalized_id).is_some_and(|spelling| spelling == id)
+                {
                     self.spellings.remove(&normalized_id);
                 }
             }
@@ -120,6 +129,36 @@ impl IdRegistry {
 mod tests {
     use super::*;
     use crate::history::{HistoryBody, MemoryHistory};
+
+    fn resolve_spelling(registry: &IdRegistry, spelling: &str) -> (IdState, String) {
+        let mut id = spelling.to_owned();
+        (registry.resolve_id(&mut MemoryHistory::default(), &mut id).unwrap(), id)
+    }
+
+    #[test]
+    fn spelling_above_the_length_limit_resolves_to_the_payment() {
+        // NFD triples a Hangul syllable, and NFC doubles U+0958.
+        for (short, long) in
+            [("\u{c6b4}", "\u{110b}\u{116e}\u{11ab}"), ("\u{958}", "\u{915}\u{93c}")]
+        {
+            let mut registry = IdRegistry::new(&Outbox::default(), &[]);
+            registry.note_accepted(&short.repeat(66));
+            let expected = (IdState::Used, short.repeat(66));
+            assert_eq!(resolve_spelling(&registry, &long.repeat(66)), expected);
+        }
+    }
+
+    #[test]
+    fn payment_takes_precedence_over_a_cancelled_spelling() {
+        let cancelled_id = "A\u{30a}";
+        let body = HistoryBody::CancelledId(cancelled_id.to_owned());
+        let entries = [HistoryEntry { time_ms: 0, body }];
+        for paid_id in ["\u{c5}", "\u{212b}"] {
+            let mut registry = IdRegistry::new(&Outbox::default(), &entries);
+            registry.note_accepted(paid_id);
+            assert_eq!(resolve_spelling(&registry, cancelled_id), (IdState::Used, paid_id.into()));
+        }
+    }
 
     #[test]
     fn each_stored_spelling_resolves_to_itself() {

@@ -1,5 +1,6 @@
 //! The node API and the commands that call it, as a member's own systems use them.
 
+mod cancellation;
 mod commands;
 mod environment;
 mod errors;

@@ -1,0 +1,30 @@
+//! What becomes of a payment id in a URL path, if a proxy decodes and normalizes that path.
+//!
+//! Such a proxy merges slashes and resolves dot segments. An id with a slash inside then matches no
+//! route, but `/a`, `a/` and `b/../a` all arrive as `a`. A cancellation of `a` therefore also covers
+//! the ids with slashes around `a`. Those with dot segments cannot be enumerated, and are invalid.
+
+/// The most slashes at either end of a new id.
+pub(super) const MAX_OUTER_SLASH_COUNT: usize = 3;
+
+/// Returns whether a new payment may have `id`. Earlier versions accepted others too.
+pub fn is_path_safe(id: &str) -> bool {
+    let trimmed_ids = [id.trim_start_matches('/'), id.trim_end_matches('/')];
+    trimmed_ids.iter().all(|trimmed_id| id.len() - trimmed_id.len() <= MAX_OUTER_SLASH_COUNT)
+        && !id.split('/').any(|segment| matches!(segment, "." | ".."))
+}
+
+/// Returns the other id as which `id` arrives, if there is one.
+pub(crate) fn find_path_segment(id: &str) -> Option<&str> {
+    Some(id.trim_matches('/')).filter(|segment| segment.len() < id.len() && !segment.contains('/'))
+}
+
+/// Iterates over the other valid ids that arrive as `segment`.
+pub(crate) fn iter_path_aliases(segment: &str) -> impl Iterator<Item = String> {
+    let iter_slashes = || (0..=MAX_OUTER_SLASH_COUNT).map(|count| "/".repeat(count));
+    iter_slashes()
+        .flat_map(move |prefix| {
+            iter_slashes().map(move |suffix| format!("{prefix}{segment}{suffix}"))
+        })
+        .filter(move |id| find_path_segment(id) == Some(segment))
+}
