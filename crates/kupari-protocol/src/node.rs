@@ -393,6 +393,7 @@ impl<H: HistoryStore> Node<H> {
                 self.handle_history_page(nonce, entries, install)?;
             }
             SiblingMessage::Witness(message) => {
+                self.witness.set_exclusion(self.replica.get_exclusion());
                 self.witness.handle_sibling_message(from, *message, &mut self.effects);
             }
             SiblingMessage::HistoryDiverged { nonce } => self.handle_history_diverged(nonce)?,

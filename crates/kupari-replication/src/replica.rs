@@ -26,7 +26,7 @@ use rand::{Rng, SeedableRng};
 
 use self::clock::Clock;
 use self::election::{Candidacy, PreVote};
-pub(crate) use self::exclusion::Exclusion;
+pub use self::exclusion::Exclusion;
 use self::fitness::Comparison;
 pub(crate) use self::fitness::Fitness;
 pub use self::fitness::Impairment;

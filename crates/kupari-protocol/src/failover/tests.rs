@@ -1,6 +1,6 @@
 use std::collections::VecDeque;
 
-use kupari_replication::WitnessRequest;
+use kupari_replication::{Exclusion, WitnessRequest};
 use kupari_types::crypto::{Signature, Signer};
 use kupari_types::ledger::WriterRecord;
 use kupari_types::testing::TestNetwork;
@@ -78,6 +78,15 @@ impl WitnessMember {
         replies
     }
 
+    /// Gives the running nodes other than `replica` an agreed exclusion of it.
+    fn exclude_node(&mut self, replica: u8) {
+        let others = (0..).zip(&mut self.nodes).filter(|(index, _)| *index != replica);
+        for node in others.filter_map(|(_, node)| node.as_mut()) {
+            node.set_exclusion(Some(Exclusion { replica, index: 0, is_agreed: true }));
+        }
+        self.run_until_idle(0, VecDeque::new());
+    }
+
     fn call_node(&mut self, index: usize, request: WitnessRequest) -> Vec<(bool, u64)> {
         self.run_until_idle(index, VecDeque::new());
         let (node, mut effects) = (self.nodes[index].as_mut().unwrap(), VecDeque::new());
@@ -125,6 +134,37 @@ fn restarted_sole_writer_gives_partial_replies_at_once() {
     member.call_node(0, create_store(5));
     member.restart_node(0);
     assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), [(false, 5)]);
+}
+
+#[test]
+fn sole_writer_without_a_stored_table_gives_partial_replies() {
+    let mut member = WitnessMember::start(2);
+    member.nodes[1] = None;
+    member.restart_node(0);
+    member.nodes[0].as_mut().unwrap().set_sole_writer(true);
+    assert_eq!(member.call_node(0, create_store(5)), [(false, 5)]);
+}
+
+#[test]
+fn partner_refills_a_wiped_node_with_what_it_confirmed_with_the_excluded_node() {
+    let mut member = WitnessMember::start(3);
+    let disconnected = member.nodes[0].take();
+    assert_eq!(member.call_node(1, create_store(5)), [(true, 5)]);
+    (member.nodes[0], member.nodes[2]) = (disconnected, None);
+    member.exclude_node(2);
+
+    member.disks[1] = WitnessTable::default();
+    member.restart_node(1);
+    assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), []);
+    member.exclude_node(2);
+    assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), [(true, 5)]);
+}
+
+#[test]
+fn excluded_node_completes_no_request() {
+    let mut member = WitnessMember::start(3);
+    member.exclude_node(2);
+    assert_eq!(member.call_node(2, create_store(5)), []);
 }
 
 #[test]

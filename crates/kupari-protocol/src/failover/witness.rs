@@ -5,13 +5,17 @@
 //! one confirmed, and a later complete one what a partial one confirmed. The sets of nodes intersect,
 //! but a node may have come back with an old disk. So it first merges every sibling's copy.
 //!
-//! A pair's sole writer is the exception, because a network of such nodes could otherwise never
+//! Two nodes of three that have excluded the third complete no request with it, and merge each other's
+//! copies once they agree on that. Either then has all that the other confirmed, and can refill it alone.
+//!
+//! A pair's sole writer merges nothing first, because a network of such nodes could otherwise never
 //! restart. If its disk was old, or all of a member's disks were, that member counts toward f for a
 //! pair until the pair's leader has sent its record again, which it does as soon as it connects.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_replication::Exclusion;
 use kupari_types::ledger::{ReplicaId, WriterRecord};
 use kupari_types::{MemberId, RateLimit};
 
@@ -29,7 +33,7 @@ const MAX_WAITING_COUNT: usize = 4_096;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WitnessTable {
     registers: BTreeMap<MemberId, Register>,
-    /// This node wrote its own member's log alone, with a table that had its sibling's copy.
+    /// This node wrote its own member's log alone.
     is_sole_writer: bool,
 }
 
@@ -44,7 +48,11 @@ pub(crate) struct Witness {
     table: WitnessTable,
     boot_id: u64,
     siblings: Vec<ReplicaId>,
+    /// The siblings whose copies this node is fetching.
     unmerged_siblings: Vec<ReplicaId>,
+    /// The table has every request that an earlier run of this node confirmed.
+    is_merged: bool,
+    exclusion: Option<Exclusion>,
     next_fetch_ms: u64,
     /// The number of changes to `table`, and how many of them are durable or being written.
     version: u64,
@@ -65,6 +73,8 @@ impl Witness {
             table: WitnessTable::default(),
             boot_id,
             unmerged_siblings: siblings.clone(),
+            is_merged: siblings.is_empty(),
+            exclusion: None,
             siblings,
             next_fetch_ms: 0,
             version: 0,
@@ -79,12 +89,28 @@ impl Witness {
         self.table = table;
     }
 
-    /// Records whether this node, which has a leader, writes its member's log alone.
+    /// Records whether this node writes its member's log alone.
     pub fn set_sole_writer(&mut self, is_sole_writer: bool) {
-        if self.table.is_sole_writer != is_sole_writer && self.unmerged_siblings.is_empty() {
+        if self.table.is_sole_writer != is_sole_writer {
             self.table.is_sole_writer = is_sole_writer;
             self.version += 1;
         }
+    }
+
+    /// Takes the present exclusion of this node's replica.
+    pub fn set_exclusion(&mut self, exclusion: Option<Exclusion>) {
+        let previous = self.get_agreed_exclusion();
+        self.exclusion = exclusion;
+        let Some(excluded) = self.get_agreed_exclusion() else { return };
+        if previous != Some(excluded) {
+            self.unmerged_siblings.retain(|&sibling| sibling == excluded);
+            self.unmerged_siblings.extend(self.siblings.iter().filter(|&&sibling| sibling != excluded));
+            self.next_fetch_ms = 0;
+        }
+    }
+
+    fn get_agreed_exclusion(&self) -> Option<ReplicaId> {
+        self.exclusion.filter(|exclusion| exclusion.is_agreed).map(|exclusion| exclusion.replica)
     }
 
     pub fn handle_sibling_link(&mut self) {
@@ -103,14 +129,13 @@ impl Witness {
             return;
         }
         let (request, register) = (signed.request, self.merge_requests(member, [signed]));
-        let is_merged = self.unmerged_siblings.is_empty();
-        if self.siblings.len() <= 1 && (is_merged || self.table.is_sole_writer) {
+        if self.siblings.len() <= 1 && (self.is_merged || self.table.is_sole_writer) {
             let is_complete = self.siblings.is_empty();
             let reply = FailoverMessage::Reply { request, is_complete, register };
             self.send_when_durable(create_send(member, reply));
         }
         let store = WitnessMessage::Store { boot_id: self.boot_id, member, request, register };
-        let siblings = self.siblings.iter().filter(|_| is_merged);
+        let siblings = self.siblings.iter().filter(|_| self.is_merged);
         effects.extend(siblings.map(|&sibling| create_sibling_send(sibling, store.clone())));
     }
 
@@ -131,10 +156,11 @@ impl Witness {
                     self.merge_requests(member, register.iter_requests());
                 }
                 self.unmerged_siblings.retain(|&sibling| sibling != from);
+                let excluded = self.get_agreed_exclusion();
+                self.is_merged |= self.unmerged_siblings.iter().all(|&sibling| Some(sibling) == excluded);
             }
-            WitnessMessage::Store { boot_id, member, request, register }
-                if self.unmerged_siblings.is_empty() =>
-            {
+            _ if self.exclusion.is_some_and(|exclusion| exclusion.replica == from) => {}
+            WitnessMessage::Store { boot_id, member, request, register } if self.is_merged => {
                 let register = self.merge_requests(member, register.iter_requests());
                 let answer = WitnessMessage::Stored { boot_id, member, request, register };
                 self.send_when_durable(create_sibling_send(from, answer));

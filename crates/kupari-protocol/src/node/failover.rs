@@ -59,7 +59,11 @@ impl<H: HistoryStore> Node<H> {
         }
         if self.replica.get_leader().is_some() {
             self.witness.set_sole_writer(self.replica.is_sole_writer());
+        } else if self.replica.is_registered_writer() {
+            // A sole writer of release 0.1.0 has no table that says so.
+            self.witness.set_sole_writer(true);
         }
+        self.witness.set_exclusion(self.replica.get_exclusion());
         self.witness.advance(now_ms, effects);
 
         let (node, mut has_uplink) = ((self.options.member, self.options.replica), false);

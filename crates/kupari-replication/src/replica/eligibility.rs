@@ -38,12 +38,16 @@ impl Replica {
         if self.is_voter {
             return self.is_current_voter().then_some(ClaimKind::Takeover);
         }
+        self.is_registered_writer().then(|| self.classify_recovery(None))
+    }
+
+    /// Returns whether the highest known record names this node, with this log, as the sole writer.
+    pub fn is_registered_writer(&self) -> bool {
         let (highest, last) = (&self.register.highest, self.log.get_last_position());
         // A log that ends in any other term is from an abandoned history.
         let has_position = last >= highest.position
             && (last.term == highest.position.term || last.term.ballot == highest.ballot);
-        (highest.get_sole_writer() == Some(self.config.replica) && has_position)
-            .then(|| self.classify_recovery(None))
+        highest.get_sole_writer() == Some(self.config.replica) && has_position
     }
 
     /// Decides whether a recovery from this node's log is known to lose committed entries.

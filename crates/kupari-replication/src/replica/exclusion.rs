@@ -20,7 +20,8 @@ use super::{Replica, Role};
 
 /// A node's promise not to form a quorum with `replica`.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Exclusion {
+pub struct Exclusion {
+    /// The excluded node.
     pub replica: ReplicaId,
     /// The leader's last index when it made the promise.
     pub index: u64,
@@ -45,6 +46,12 @@ impl Replica {
     /// Handles a hint that no process of `replica` runs, such as a refused connection.
     pub fn note_stopped_sibling(&mut self, replica: ReplicaId) {
         self.siblings.entry(replica).and_modify(|sibling| sibling.is_stopped = true);
+    }
+
+    /// Returns this node's promise to exclude a sibling. Only a voter can rely on its partner's.
+    pub fn get_exclusion(&self) -> Option<Exclusion> {
+        let exclusion = self.exclusion?;
+        Some(Exclusion { is_agreed: exclusion.is_agreed && self.is_voter, ..exclusion })
     }
 
     pub(super) fn is_excluded(&self, replica: ReplicaId) -> bool {
