@@ -149,9 +149,7 @@ impl Leader {
         first_index: u64,
     ) -> Self {
         let mut context = Context::new(options, Gate::new(signer, first_index));
-        if context.state().is_rollback_due() {
-            context.record(Record::ReportRollback);
-        }
+        recovery::report_due_rollback(&mut context);
         let member_count = context.committee.member_count();
         let needs_locks = context.state().recovery() == Some(Recovery::Locks);
         Self {

@@ -138,6 +138,7 @@ impl<H: HistoryStore> Node<H> {
         let config = Config {
             replica: options.replica,
             replicas: options.replicas.clone(),
+            lost_replica_count: 0,
             seed: rng.random(),
             timeouts: options.tuning.replication.clone(),
         };
@@ -176,10 +177,15 @@ impl<H: HistoryStore> Node<H> {
         Ok(node)
     }
 
-    /// Notes, before the first input, that the stored log came from a backup or a repair. If no
-    /// sibling has a better log, the member reports a rollback.
+    /// Notes, before the first input, that the stored log came from a backup, a repair or a copy. If too
+    /// few siblings have intact logs, the member reports a rollback.
     pub fn note_restored_log(&mut self) {
         self.replica.note_restored_log();
+    }
+
+    /// Notes, before the first input, how many of the member's nodes are declared lost.
+    pub fn set_lost_replica_count(&mut self, lost_replica_count: usize) {
+        self.replica.set_lost_replica_count(lost_replica_count);
     }
 
     /// Takes one input.

@@ -81,7 +81,7 @@ pub struct MemberState {
     /// Verified.
     evidence: Vec<FraudProof>,
     recovery: Option<Recovery>,
-    /// Whether a recovery began from a restored log, and no leader has reported that yet.
+    /// Whether replication or a certificate has revealed a rollback, and no leader has reported that yet.
     is_rollback_due: bool,
     /// Whether a rollback has been reported since the latest recovery began.
     is_rollback_reported: bool,

@@ -10,10 +10,19 @@ pub struct Config {
     /// The member's one to three nodes, sorted, with this one and without those declared lost.
     /// Nodes whose lists differ ignore each other.
     pub replicas: Vec<ReplicaId>,
+    /// The number of the member's nodes that are declared lost.
+    pub lost_replica_count: usize,
     /// The source of the boot id and of term nonces. It must differ in every run.
     pub seed: u64,
     /// The timeouts.
     pub timeouts: Timeouts,
+}
+
+impl Config {
+    /// Returns the number of the member's nodes, including those that are declared lost.
+    pub(crate) fn count_configured_nodes(&self) -> usize {
+        self.replicas.len() + self.lost_replica_count
+    }
 }
 
 /// Timeouts affect progress only, never safety.

@@ -20,8 +20,8 @@ pub enum Payload {
     BeginTerm {
         /// No running node was a voter, so it may lack committed entries.
         is_recovery: bool,
-        /// The log before this entry is known to be old: it came from a backup or a repair, or it is
-        /// behind the register. It is part of the entry so that no later crash can lose the fact.
+        /// The log before this entry may lack committed entries, because some write quorum had no
+        /// intact log. It is part of the entry so that no later crash can lose the fact.
         is_restored: bool,
     },
     /// The state machine's records.

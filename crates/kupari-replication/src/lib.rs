@@ -15,7 +15,8 @@
 //!    has confirmed the leader's term since that process started (`replica/leader.rs`).
 //! 3. With too few voters, every node must vote and the best log wins. That log has each
 //!    committed entry that any disk still holds. No disk may hold it, so the term is flagged as a
-//!    recovery (`replica/election.rs`).
+//!    recovery (`replica/election.rs`), and as a rollback unless every write quorum has an intact log
+//!    (`replica/rollback.rs`).
 //! 4. Both nodes of a pair acknowledge each write, unless a register at the other members names one
 //!    that may write alone. For a pair, the register replaces 2 and 3 (`replica/takeover.rs`).
 //! 5. Two nodes of three that have excluded the third need not hear from it for 2 or 3

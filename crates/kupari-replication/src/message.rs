@@ -32,7 +32,7 @@ pub(crate) struct NodeState {
     pub promised: Term,
     pub last: Position,
     pub is_voter: bool,
-    /// Its log came from a backup or a repair, and has not grown since.
+    /// Its log is restored or partly refilled, and it has not been a voter since.
     pub is_restored: bool,
     pub exclusion: Option<Exclusion>,
 }

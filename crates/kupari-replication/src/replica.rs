@@ -12,6 +12,7 @@ mod leader;
 mod overload;
 mod progress;
 mod register;
+mod rollback;
 mod siblings;
 mod status;
 mod takeover;
@@ -36,10 +37,11 @@ use self::join::Sharing;
 use self::leader::Leadership;
 use self::overload::Overload;
 use self::register::Register;
+use self::rollback::LogOrigin;
 pub use self::status::Status;
 use self::takeover::Takeover;
 use crate::log::Log;
-use crate::{Config, Entry, Message, Position, StoredLog, Term, WitnessRequest, Write};
+use crate::{Config, Entry, Message, StoredLog, Term, WitnessRequest, Write};
 
 /// The deadline of a node without siblings, which has no timeouts.
 const IDLE_DEADLINE_MS: u64 = 60_000;
@@ -115,8 +117,7 @@ pub struct Replica {
     log: Log,
     role: Role,
     is_voter: bool,
-    /// The end of the stored log, if a restore or a repair produced that log.
-    restored_position: Option<Position>,
+    log_origin: LogOrigin,
     /// This process accepts nothing from a lower term.
     promised: Term,
     /// The highest [`Term::ballot`] and [`Term::number`] seen anywhere. New ones exceed them.
@@ -155,7 +156,7 @@ impl Replica {
             log,
             role: Role::Leaderless { since_ms: 0 },
             is_voter: false,
-            restored_position: None,
+            log_origin: if last.index == 0 { LogOrigin::Empty } else { LogOrigin::Intact },
             promised: last.term,
             highest_ballot: last.term.ballot,
             highest_number: last.term.number,
@@ -176,9 +177,9 @@ impl Replica {
         }
     }
 
-    /// Notes, before the first input, that the stored log came from a backup or a repair.
-    pub fn note_restored_log(&mut self) {
-        self.restored_position = Some(self.log.get_last_position());
+    /// Sets [`Config::lost_replica_count`], before the first input.
+    pub fn set_lost_replica_count(&mut self, lost_replica_count: usize) {
+        self.config.lost_replica_count = lost_replica_count;
     }
 
     /// Records that the first `count` [`Output::Write`]s of this run are durable.
@@ -290,6 +291,10 @@ impl Replica {
         let gap_ms = self.clock.update(now);
         self.overload.record_gap(gap_ms, self.clock.get_ms(), &mut self.config.timeouts);
         self.disk_clock.update(now);
+    }
+
+    fn become_voter(&mut self) {
+        (self.is_voter, self.log_origin) = (true, LogOrigin::Intact);
     }
 
     fn become_leaderless(&mut self) {

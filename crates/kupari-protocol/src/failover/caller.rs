@@ -51,11 +51,23 @@ pub(crate) struct WitnessCaller {
     signer: Arc<dyn Signer>,
     round: Option<Round>,
     latest_signed: Option<SignedRequest>,
+    /// The highest verified record in any reply.
+    highest_record: WriterRecord,
+    /// The members that sent a higher one with an invalid signature, which costs one check each.
+    record_forgers: MemberSet,
 }
 
 impl WitnessCaller {
     pub fn new(committee: Arc<Committee>, member: MemberId, signer: Arc<dyn Signer>) -> Self {
-        Self { committee, member, signer, round: None, latest_signed: None }
+        Self {
+            committee,
+            member,
+            signer,
+            round: None,
+            latest_signed: None,
+            highest_record: WriterRecord::default(),
+            record_forgers: MemberSet::default(),
+        }
     }
 
     /// Sends the current request to a witness that has just connected. Without one, it sends the
@@ -89,12 +101,7 @@ impl WitnessCaller {
             if ballot <= round.promised && record <= round.record {
                 continue;
             }
-            let message = SignedRequest::get_signed_message(&self.committee, &signed.request);
-            if !self.committee.verifier().verify_signatures(&[(
-                self.member,
-                message,
-                signed.signature,
-            )]) {
+            if !signed.verify(&self.committee, self.member) {
                 round.forgers.insert(from);
                 return None;
             }
@@ -105,6 +112,19 @@ impl WitnessCaller {
             round.complete_repliers.insert(from);
         }
         round.get_quorum(&self.committee)
+    }
+
+    /// Returns the record in a reply's `register`, if it is the highest so far. A reply goes to every
+    /// connected node of the member, so this shows a claim of a node that has no link to this one.
+    pub fn find_new_record(&mut self, from: MemberId, register: Register) -> Option<WriterRecord> {
+        let signed = register.iter_requests().max_by_key(SignedRequest::get_record)?;
+        let record = signed.get_record().filter(|&record| record > self.highest_record)?;
+        if self.record_forgers.contains(from) || !signed.verify(&self.committee, self.member) {
+            self.record_forgers.insert(from);
+            return None;
+        }
+        self.highest_record = record;
+        Some(record)
     }
 
     /// Starts, repeats or ends the call for `request`. Each repeat returns the quorum again, because

@@ -168,6 +168,22 @@ fn excluded_node_completes_no_request() {
 }
 
 #[test]
+fn reply_to_another_node_reveals_its_record_only_if_signed() {
+    let network = TestNetwork::new(4, 0);
+    let signer = network.keys[0].clone();
+    let message = SignedRequest::get_signed_message(&network.committee, &create_store(5));
+    let genuine = SignedRequest { request: create_store(5), signature: signer.sign(&message) };
+    let mut caller = WitnessCaller::new(network.committee, PAIR, signer);
+    let replies = [(1, create_unsigned(create_store(8))), (2, genuine), (3, genuine)];
+    let ballots = replies.map(|(witness, signed)| {
+        let mut register = Register::default();
+        register.add_request(signed);
+        caller.find_new_record(MemberId(witness), register).map(|record| record.ballot)
+    });
+    assert_eq!(ballots, [None, Some(5), None]);
+}
+
+#[test]
 fn quorum_counts_each_member_once_and_takes_only_signed_records() {
     let network = TestNetwork::new(7, 0);
     let (signer, request) = (network.keys[0].clone(), WitnessRequest::Prepare(9));

@@ -104,7 +104,8 @@ impl Witness {
         let Some(excluded) = self.get_agreed_exclusion() else { return };
         if previous != Some(excluded) {
             self.unmerged_siblings.retain(|&sibling| sibling == excluded);
-            self.unmerged_siblings.extend(self.siblings.iter().filter(|&&sibling| sibling != excluded));
+            self.unmerged_siblings
+                .extend(self.siblings.iter().filter(|&&sibling| sibling != excluded));
             self.next_fetch_ms = 0;
         }
     }
@@ -157,7 +158,8 @@ impl Witness {
                 }
                 self.unmerged_siblings.retain(|&sibling| sibling != from);
                 let excluded = self.get_agreed_exclusion();
-                self.is_merged |= self.unmerged_siblings.iter().all(|&sibling| Some(sibling) == excluded);
+                self.is_merged |=
+                    self.unmerged_siblings.iter().all(|&sibling| Some(sibling) == excluded);
             }
             _ if self.exclusion.is_some_and(|exclusion| exclusion.replica == from) => {}
             WitnessMessage::Store { boot_id, member, request, register } if self.is_merged => {

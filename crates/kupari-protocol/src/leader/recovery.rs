@@ -2,7 +2,7 @@
 //!
 //! The member merges the cuts of q - 1 others, and asks them for their locks on its own chain. A
 //! header of its own that its disks lack reveals a rollback, and so does a certificate with its
-//! signature on a header that it has not locked. It then abstains. A member whose rollback nothing
+//! signature on a header that it has not locked. It then abstains and holds its queue. A member whose rollback nothing
 //! reveals counts toward f.
 //!
 //! A forgotten header that others have locked is finished before the next skip, which would
@@ -84,6 +84,7 @@ impl LockRecovery {
 
     /// Returns whether the recovery has finished.
     pub fn advance(&mut self, context: &mut Context) -> bool {
+        report_due_rollback(context);
         if context.poll_deadline(self.next_query_ms) {
             self.send_queries(context);
         }
@@ -136,6 +137,13 @@ impl LockRecovery {
             self.next_query_ms = self.next_query_ms.min(*query_ms);
         }
         context.wake_at(self.next_query_ms);
+    }
+}
+
+/// Reports a rollback that replication or a certificate has revealed.
+pub(super) fn report_due_rollback(context: &mut Context) {
+    if context.state().is_rollback_due() {
+        context.record(Record::ReportRollback);
     }
 }
 

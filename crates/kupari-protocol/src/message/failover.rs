@@ -55,6 +55,11 @@ impl SignedRequest {
         Digest::compute(Domain::WitnessRequest, &(committee.network_id(), request))
     }
 
+    pub(crate) fn verify(&self, committee: &Committee, member: MemberId) -> bool {
+        let message = Self::get_signed_message(committee, &self.request);
+        committee.verifier().verify_signatures(&[(member, message, self.signature)])
+    }
+
     pub(crate) fn get_record(&self) -> Option<WriterRecord> {
         if let WitnessRequest::Store(record) = self.request { Some(record) } else { None }
     }

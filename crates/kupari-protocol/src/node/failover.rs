@@ -37,6 +37,9 @@ impl<H: HistoryStore> Node<H> {
                 if let Some(quorum) = caller.handle_reply(from, request, is_complete, register) {
                     self.replica.handle_witness_quorum(self.now, quorum);
                 }
+                if let Some(record) = caller.find_new_record(from, register) {
+                    self.replica.learn_record(record);
+                }
             }
             FailoverMessage::Ping(replica) => {
                 let message = PeerMessage::Failover(Box::new(FailoverMessage::Pong(replica)));

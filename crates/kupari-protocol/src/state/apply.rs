@@ -90,7 +90,8 @@ impl MemberState {
             }
             Record::FinishLockRecovery => {
                 self.raise_floors();
-                self.recovery = Some(Recovery::Skip);
+                // Only a log of an earlier release can leave a rollback unreported here.
+                (self.recovery, self.is_rollback_due) = (Some(Recovery::Skip), false);
             }
             Record::SetAbstention(abstention) => {
                 self.raise_floors();

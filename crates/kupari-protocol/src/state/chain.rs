@@ -63,19 +63,29 @@ impl MemberState {
 
     fn release_locks(&mut self, head: &Head, was_abstaining: bool) {
         let (header, digest) = (head.header(), *self.cut.get_head_digest(head.header().payer));
+        // A share on such a header may be from before the rollback that the member abstains for.
+        let is_abstaining =
+            self.abstention.is_some_and(|abstention| abstention.covers(&self.cut, header.payer));
         let chain = &mut self.locks[header.payer.index()];
         let released = chain.release(header, &digest);
-        if header.is_version_1() {
-            // It ends no abstention, and its endorsers may have recovered their locks from peers.
-        } else if was_abstaining {
-            chain.floor = chain.floor.max(header.index);
-        } else if self.recovery == Some(Recovery::Locks)
-            && head.certified.certificate.signers.contains(self.member)
-            && released.last().is_none_or(|lock| *lock.digest() != digest)
-        {
+        // A version 1 header ends no abstention, and its endorsers may have recovered their locks from peers.
+        if !header.is_version_1() {
+            if was_abstaining {
+                chain.floor = chain.floor.max(header.index);
+            }
             // The member has endorsed a header that its disks lack, so they are old. Its own chain
             // does not show that if it has not paid since.
-            self.abstention = Some(Abstention::AwaitingHeight);
+            if self.recovery == Some(Recovery::Locks)
+                && !is_abstaining
+                && head.certified.certificate.signers.contains(self.member)
+                && released.last().is_none_or(|lock| *lock.digest() != digest)
+            {
+                // The leader records the report, because earlier logs must replay without one.
+                self.is_rollback_due = true;
+                if !was_abstaining {
+                    self.abstention = Some(Abstention::AwaitingHeight);
+                }
+            }
         }
         released.iter().for_each(|lock| self.check_released_lock(lock, head));
     }

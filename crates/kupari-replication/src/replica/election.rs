@@ -15,9 +15,10 @@ use rand::{Rng, RngExt};
 
 use super::exclusion::has_excluded_vote;
 use super::join::Sharing;
+use super::rollback::{create_nonce, may_win_recovery};
 use super::{Replica, Role};
-use crate::Term;
 use crate::message::{Body, NodeState};
+use crate::{Config, Term};
 
 /// A ballot ends in random bits and the node's number, so that no two processes share one.
 const BALLOT_SUFFIX_BITS: u32 = 20;
@@ -63,12 +64,13 @@ pub(super) fn are_paired(first: &NodeState, second: &NodeState) -> bool {
     })
 }
 
-/// Applies the election rule to `votes` from a member with `node_count` nodes, two or three.
+/// Applies the election rule to `votes` from a member with two or three nodes.
 fn decide_election(
     votes: &Votes,
-    node_count: usize,
+    config: &Config,
     successor: Option<ReplicaId>,
 ) -> Option<Outcome> {
+    let node_count = config.replicas.len();
     // Two voters intersect every write quorum, and so does one with an agreed exclusion.
     let mut voters = votes.values().filter(|state| state.is_voter);
     let is_recovery = voters.clone().count() < 2
@@ -78,24 +80,13 @@ fn decide_election(
         [_, _] => !is_recovery && !has_excluded_vote(votes),
         _ => votes.len() == node_count,
     };
-    let eligible = votes.iter().filter(|(_, state)| is_decided && (state.is_voter || is_recovery));
+    let eligible = votes.iter().filter(|(_, state)| {
+        is_decided && (state.is_voter || is_recovery && may_win_recovery(state, votes, config))
+    });
     let (&winner, _) = eligible.max_by_key(|&(&replica, state)| {
         (state.last, successor == Some(replica), Reverse(replica))
     })?;
     Some(Outcome { winner, is_recovery })
-}
-
-/// Returns whether the best log among a recovery's `votes` is a restored one that may lack committed
-/// writes. It lacks none if any `quorum_size` of the `node_count` nodes include one that kept its disk.
-pub(super) fn may_restore_lose_writes(
-    votes: &Votes,
-    node_count: usize,
-    quorum_size: usize,
-) -> bool {
-    let is_intact = |state: &&NodeState| !state.is_restored && state.last.index > 0;
-    let best = votes.values().map(|state| state.last).max();
-    votes.values().filter(is_intact).count() + quorum_size <= node_count
-        && votes.values().any(|state| state.is_restored && Some(state.last) == best)
 }
 
 impl Replica {
@@ -152,7 +143,7 @@ impl Replica {
         candidacy.votes.extend([(from, state), (self.config.replica, own_state)]);
         let successor = (self.inherited_term == Some(self.log.get_last_position().term))
             .then_some(self.config.replica);
-        match decide_election(&candidacy.votes, self.config.replicas.len(), successor) {
+        match decide_election(&candidacy.votes, &self.config, successor) {
             Some(Outcome { winner, is_recovery }) if winner == self.config.replica => {
                 let (term, votes) = (candidacy.term, std::mem::take(&mut candidacy.votes));
                 self.win_election(term, is_recovery, &votes);
@@ -163,19 +154,12 @@ impl Replica {
     }
 
     fn win_election(&mut self, term: Term, is_recovery: bool, votes: &Votes) {
-        let node_count = self.config.replicas.len();
-        let kind = match is_recovery {
-            true if may_restore_lose_writes(votes, node_count, node_count / 2 + 1) => {
-                ClaimKind::Rollback
-            }
-            true => ClaimKind::Recovery,
-            false => ClaimKind::Takeover,
-        };
+        let kind = if is_recovery { self.classify_recovery(votes) } else { ClaimKind::Takeover };
         self.become_leader(term, kind, votes, Sharing::Shared);
     }
 
     pub(super) fn advance_election(&mut self, mut is_broadcast_due: bool) {
-        if self.get_leader().is_some() {
+        if self.get_leader().is_some() || self.is_sole_survivor() {
             return;
         }
         if self.siblings.is_empty() {
@@ -210,7 +194,7 @@ impl Replica {
         pre_votes.insert(self.config.replica, self.get_node_state());
         let successor = (self.inherited_term == Some(self.log.get_last_position().term))
             .then_some(self.config.replica);
-        let outcome = decide_election(&pre_votes, self.config.replicas.len(), successor)
+        let outcome = decide_election(&pre_votes, &self.config, successor)
             .filter(|outcome| outcome.winner == self.config.replica)?;
         let ballot = match outcome.is_recovery {
             true => self.create_ballot(),
@@ -233,7 +217,8 @@ impl Replica {
 
     pub(super) fn create_term(&mut self, ballot: u64) -> Term {
         self.highest_number = (self.highest_number + 1).max(self.clock.get_unix_ms());
-        Term { ballot, number: self.highest_number, nonce: self.rng.next_u64() }
+        let nonce = create_nonce(self.rng.next_u64() as u32, &self.config.replicas);
+        Term { ballot, number: self.highest_number, nonce }
     }
 
     fn broadcast_election_messages(&mut self) {

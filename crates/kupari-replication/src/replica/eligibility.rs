@@ -6,14 +6,18 @@
 //! - A voter of the record's ballot holds every committed entry. So does the voter whose own
 //!   takeover the record is, because nobody else can have written under it.
 //! - The record's sole writer has the only disk that can be complete. After a restart that disk may
-//!   be old too, so it resumes as a recovery.
+//!   be old too, so it resumes as a recovery. A log that is known to be restored does not: the sibling's
+//!   may be newer, or the process that it was copied from may still run.
 //! - Otherwise both nodes recover jointly, and the better log wins.
+//!
+//! A node whose siblings are all declared lost recovers from whatever log it has. It claims the register
+//! too: the record that it finds shows whether a lost node wrote alone, and its own deposes any that runs.
 
 use std::cmp::Reverse;
 
 use kupari_types::ledger::{ClaimKind, ReplicaId};
 
-use super::election::{are_paired, may_restore_lose_writes};
+use super::election::{Votes, are_paired};
 use super::join::Sharing;
 use super::{Replica, Role};
 use crate::message::NodeState;
@@ -38,7 +42,8 @@ impl Replica {
         if self.is_voter {
             return self.is_current_voter().then_some(ClaimKind::Takeover);
         }
-        self.is_registered_writer().then(|| self.classify_recovery(None))
+        (self.is_sole_survivor() || self.is_registered_writer())
+            .then(|| self.classify_recovery(&Votes::new()))
     }
 
     /// Returns whether the highest known record names this node, with this log, as the sole writer.
@@ -47,29 +52,9 @@ impl Replica {
         // A log that ends in any other term is from an abandoned history.
         let has_position = last >= highest.position
             && (last.term == highest.position.term || last.term.ballot == highest.ballot);
-        highest.get_sole_writer() == Some(self.config.replica) && has_position
-    }
-
-    /// Decides whether a recovery from this node's log is known to lose committed entries.
-    /// `vote` is the sibling's, if the recovery is joint.
-    pub(super) fn classify_recovery(&self, vote: Option<(ReplicaId, NodeState)>) -> ClaimKind {
-        let (highest, own_state) = (&self.register.highest, self.get_node_state());
-        let votes = vote.into_iter().chain([(self.config.replica, own_state)]).collect();
-        let writer_vote = vote.filter(|&(sibling, _)| highest.get_sole_writer() == Some(sibling));
-        let is_behind = writer_vote.map_or(own_state, |(_, state)| state).last < highest.position;
-        let last_ballot = own_state.last.term.ballot;
-        let is_unlogged = highest.kind == ClaimKind::Rollback && last_ballot < highest.ballot;
-        // The member has run with another number of nodes since it wrote the record.
-        let is_obsolete = last_ballot > highest.ballot;
-        let quorum_size = if highest.get_sole_writer().is_some() || is_obsolete { 1 } else { 2 };
-        if is_behind && !is_obsolete
-            || is_unlogged
-            || may_restore_lose_writes(&votes, 2, quorum_size)
-        {
-            ClaimKind::Rollback
-        } else {
-            ClaimKind::Recovery
-        }
+        highest.get_sole_writer() == Some(self.config.replica)
+            && has_position
+            && !self.is_log_restored()
     }
 
     /// Returns the sibling if neither node can take over, and this one has the better log.
@@ -85,6 +70,10 @@ impl Replica {
     /// If a sole writer dies, its sibling cannot replace it. So while no work waits, a node gives
     /// a silent sibling time to return.
     pub(super) fn needs_claim(&self) -> bool {
+        if self.is_sole_survivor() {
+            // A deposed survivor stays a voter, so two of them do not depose each other in turn.
+            return !self.is_voter;
+        }
         let sibling = self.siblings.first_key_value().filter(|_| self.is_pair());
         let Some((&replica, sibling)) = sibling else { return false };
         let timeouts = &self.config.timeouts;
@@ -118,6 +107,8 @@ impl Replica {
                 None if self.is_current_voter() => {
                     (!self.is_reachable(sibling) || is_overdue(since_ms)) && is_urgent(since_ms)
                 }
+                // A copy opens no links to other members, which would keep the original out.
+                None if self.is_log_restored() => false,
                 None => {
                     is_overdue(since_ms)
                         && (!self.takeover.has_prepared || self.check_eligibility().is_some())

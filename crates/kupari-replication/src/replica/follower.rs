@@ -4,6 +4,7 @@ use kupari_types::Time;
 use kupari_types::ledger::ReplicaId;
 use rand::Rng;
 
+use super::rollback::LogOrigin;
 use super::{Exclusion, Output, Replica, Role};
 use crate::message::{Ack, Append, Body, Mismatch};
 use crate::{Install, Term};
@@ -62,7 +63,7 @@ impl Replica {
     /// no earlier offer of promotion applies to it.
     pub fn reset(&mut self) {
         self.boot_id = self.rng.next_u64();
-        self.is_voter = false;
+        (self.is_voter, self.log_origin) = (false, LogOrigin::Empty);
         self.takeover.end_claim();
         self.follower = FollowerState::default();
         self.become_leaderless();
@@ -116,7 +117,7 @@ impl Replica {
         if !self.is_voter
             && self.follower.promotion_index.is_some_and(|index| durable_index >= index)
         {
-            self.is_voter = true;
+            self.become_voter();
             self.follower.is_ack_due = true;
         }
         let follower = &mut self.follower;

@@ -40,7 +40,7 @@ impl Replica {
     /// Returns whether this node needs links to the other members even if it does not lead: to call
     /// the witnesses, to be one, or to measure its uplink.
     pub fn is_standby(&self) -> bool {
-        self.is_pair()
+        self.uses_register()
             && self.get_leader().is_none()
             && (self.is_voter || self.takeover.claim_count > 0)
             || self.health.is_uplink_lost

@@ -75,7 +75,7 @@ impl Replica {
         sharing: Sharing,
     ) {
         self.promise_term(term);
-        self.is_voter = true;
+        self.become_voter();
         self.takeover.end_claim();
         let previous_index = self.log.get_last_index();
         let begin_index = previous_index + 1;

@@ -56,9 +56,9 @@ impl Replica {
         own_request.or_else(|| reachable.find_map(|sibling| sibling.relayed_request))
     }
 
-    /// Returns the record under which this node leads a pair, for a witness that may have lost it.
+    /// Returns the record under which this node leads, for a witness that may have lost it.
     pub fn get_writer_record(&self) -> Option<WriterRecord> {
-        self.get_leading_term().filter(|_| self.is_pair()).map(|_| self.register.highest)
+        self.get_leading_term().filter(|_| self.uses_register()).map(|_| self.register.highest)
     }
 
     /// Handles a quorum's replies to a request. Repeats and obsolete replies are harmless.
@@ -87,6 +87,28 @@ impl Replica {
         self.config.replicas.len() == 2
     }
 
+    /// Returns whether the member has other nodes, and all of them are declared lost.
+    pub(super) fn is_sole_survivor(&self) -> bool {
+        self.siblings.is_empty() && self.config.lost_replica_count > 0
+    }
+
+    /// Returns whether this node begins each ballot with a claim.
+    pub(super) fn uses_register(&self) -> bool {
+        self.is_pair() || self.is_sole_survivor()
+    }
+
+    /// Copies a sole survivor's record to the ledger. Two lost nodes of three call no witness, so if
+    /// they were cut off during the claim, they find the record only there.
+    pub(super) fn publish_survivor_record(&mut self) {
+        let Register { highest, ledger_record, .. } = self.register;
+        if self.is_sole_survivor()
+            && self.get_leading_term().is_some()
+            && let Some(expected) = ledger_record.filter(|&expected| expected < highest)
+        {
+            self.submit_record(expected, highest);
+        }
+    }
+
     pub(super) fn get_own_call(&self) -> Option<Call> {
         self.takeover.get_call().or_else(|| self.get_join_call())
     }
@@ -98,9 +120,10 @@ impl Replica {
         self.record_join_quorum(&quorum);
     }
 
-    /// Takes note of a `record` that was sent to a witness or that the ledger holds.
-    pub(super) fn learn_record(&mut self, record: WriterRecord) {
-        if !self.is_pair() || record <= self.register.highest {
+    /// Takes note of a `record` that was sent to a witness or that the ledger holds. It deposes the
+    /// leader and the voters of every lower ballot.
+    pub fn learn_record(&mut self, record: WriterRecord) {
+        if record <= self.register.highest {
             return;
         }
         self.register.highest = record;

@@ -105,7 +105,7 @@ impl Replica {
             last: self.log.get_last_position(),
             is_voter: self.is_current_voter(),
             exclusion: self.exclusion,
-            is_restored: self.restored_position == Some(self.log.get_last_position()),
+            is_restored: self.is_log_restored(),
         }
     }
 

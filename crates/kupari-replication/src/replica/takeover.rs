@@ -25,7 +25,7 @@ use crate::{Term, WitnessQuorum, WitnessRequest};
 /// Repeated claims are at most 31 heartbeats apart.
 const MAX_BACKOFF_EXPONENT: u32 = 5;
 
-/// A pair's state. It keeps its initial value on members with one or three nodes.
+/// It keeps its initial value on a node that does not use the register.
 #[derive(Debug, Default)]
 pub(super) struct Takeover {
     claim: Option<Claim>,
@@ -100,6 +100,7 @@ impl Replica {
     }
 
     pub(super) fn advance_takeover(&mut self, is_broadcast_due: bool) {
+        self.publish_survivor_record();
         if let Some(claim) = self.takeover.claim {
             self.advance_claim(claim, is_broadcast_due);
         }
@@ -147,7 +148,8 @@ impl Replica {
             Phase::Storing => {
                 if let Some(record) = self.advance_store(call) {
                     let term = self.create_term(record.ballot);
-                    self.become_leader(term, record.kind, &Votes::new(), Sharing::Unshared);
+                    let sharing = if self.is_pair() { Sharing::Unshared } else { Sharing::Shared };
+                    self.become_leader(term, record.kind, &Votes::new(), sharing);
                 }
             }
         }
@@ -187,7 +189,7 @@ impl Replica {
             && state.promised.ballot == call.request.get_ballot()
             && state.last <= self.log.get_last_position()
         {
-            self.propose_record(call, self.classify_recovery(Some((from, state))), expected);
+            self.propose_record(call, self.classify_recovery(&[(from, state)].into()), expected);
         }
     }
 

@@ -156,6 +156,7 @@ impl Cluster {
         let config = Config {
             replica: node as u8,
             replicas: self.replicas.clone(),
+            lost_replica_count: self.nodes.len() - self.replicas.len(),
             seed: self.rng.random(),
             timeouts: Timeouts::default(),
         };

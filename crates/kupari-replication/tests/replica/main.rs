@@ -8,6 +8,7 @@ mod migration;
 mod node;
 mod pair;
 mod random_faults;
+mod rollback;
 mod single;
 mod snapshots;
 mod three_nodes;

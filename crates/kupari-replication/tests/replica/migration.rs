@@ -15,8 +15,13 @@ fn can_resume_alone(log_version: Option<u64>, sole_writer: Option<u8>) -> bool {
     let entry =
         log_version.map(|ballot| Entry { term: Term { ballot, number: 1, nonce: 0 }, payload });
     let stored = StoredLog { entries: entry.into_iter().collect(), ..StoredLog::default() };
-    let config =
-        Config { replica: 0, replicas: vec![0, 1], seed: 0, timeouts: Timeouts::default() };
+    let config = Config {
+        replica: 0,
+        replicas: vec![0, 1],
+        lost_replica_count: 0,
+        seed: 0,
+        timeouts: Timeouts::default(),
+    };
     let mut replica = Replica::new(config, stored, Time { monotonic_ms: 0, unix_ms: 0 });
     let sole_writer = sole_writer.map(|replica| SoleWriter { replica, boot_id: 7 });
     for time_ms in (0..5_000).step_by(100) {

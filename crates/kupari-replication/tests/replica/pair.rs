@@ -1,8 +1,9 @@
 //! A member with two nodes. Node 0 leads at first, and the first boot is one recovery.
 
-use kupari_replication::{Payload, StoredLog, WitnessRequest};
+use kupari_replication::{StoredLog, WitnessRequest};
 
 use crate::cluster::{BLOCK_MS, Cluster, LARGE_ENTRY_BYTES};
+use crate::rollback::has_reported_rollback;
 use crate::witnesses::Availability;
 
 /// Returns a pair in which node 0 has crashed and node 1 writes alone. Its ledger is down.
@@ -23,11 +24,6 @@ fn fail_over(cluster: &mut Cluster, node: usize, timeout_ms: u64) {
     survivor.request_round();
     cluster.wait_until(timeout_ms, |cluster| cluster.get_replica(1 - node).is_sole_writer());
     cluster.wait_for_leader(1 - node, 50);
-}
-
-fn has_reported_rollback(cluster: &Cluster, node: usize) -> bool {
-    let mut entries = cluster.nodes[node].disk.entries.iter();
-    entries.any(|entry| matches!(entry.payload, Payload::BeginTerm { is_restored: true, .. }))
 }
 
 #[track_caller]

@@ -148,7 +148,7 @@ fn member_that_has_not_paid_finds_its_rollback_by_its_own_share() -> Outcome {
     assert!(simulation.try_certificate(&first, &[1, 2])?);
     simulation.restore_member(PAYER, copy)?;
     simulation.run_for(10_000)?;
-    assert!(!simulation.report.counts.contains_key("rollback reported"));
+    assert!(simulation.report.counts.contains_key("rollback reported"));
     assert!(!simulation.try_certificate(&second, &[1, 3])?);
     Ok(())
 }

@@ -33,7 +33,7 @@ pub enum ClaimKind {
     Takeover,
     /// It came from a disk, which may be old.
     Recovery,
-    /// It came from a disk that is known to be old.
+    /// Some write quorum has no intact log.
     Rollback,
 }
 

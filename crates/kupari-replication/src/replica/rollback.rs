@@ -1,0 +1,122 @@
+//! Decides whether a recovery is a rollback: whether the member may have lost a committed entry.
+//!
+//! It has lost none if every write quorum that can have committed last contains an **intact** log.
+//! A log is not intact if it is empty, restored, being refilled, or on a node that is declared lost.
+//!
+//! The write quorums follow from the register if its record is as recent as the logs, and otherwise
+//! from the node list of each log's last term.
+
+use kupari_types::ledger::{ClaimKind, ReplicaId, WriterRecord};
+
+use super::Replica;
+use super::election::Votes;
+use crate::message::NodeState;
+use crate::{Config, Term};
+
+/// The low half of a term's nonce is this tag and one bit for each node of [`Config::replicas`].
+/// The term is the only part of an entry that outlasts compaction.
+const NODE_LIST_TAG: u32 = 0x4b55_5040;
+const NODE_LIST_MASK: u32 = 0b111;
+
+/// What a process knows about the log that it started with. Its promotion makes the log `Intact`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum LogOrigin {
+    Intact,
+    Empty,
+    /// From a backup, a repair or a copy.
+    Restored,
+}
+
+/// Returns the nonce of a term of `replicas`.
+pub(super) fn create_nonce(random_bits: u32, replicas: &[ReplicaId]) -> u64 {
+    let node_list: u32 = replicas.iter().map(|replica| 1 << replica).sum();
+    u64::from(random_bits) << u32::BITS | u64::from(NODE_LIST_TAG | node_list)
+}
+
+/// Returns the nodes that can have acknowledged an entry of `term`.
+///
+/// Earlier releases recorded no node list. Such a term may have had all three nodes of a trio. Two
+/// nodes always had a record, so without one the list was the present one.
+fn list_term_replicas(term: Term, config: &Config) -> Vec<ReplicaId> {
+    let suffix = term.nonce as u32;
+    if suffix & !NODE_LIST_MASK == NODE_LIST_TAG {
+        (0..3).filter(|replica| suffix >> replica & 1 == 1).collect()
+    } else if config.count_configured_nodes() == 3 {
+        (0..3).collect()
+    } else {
+        config.replicas.clone()
+    }
+}
+
+/// Returns the intact logs among `votes`. Empty ones count only if `is_first_start`.
+fn select_intact(votes: &Votes, is_first_start: bool) -> Votes {
+    let mut intact = votes.clone();
+    intact.retain(|_, state| !state.is_restored && (state.last.index > 0 || is_first_start));
+    intact
+}
+
+/// Returns whether `intact` intersects every write quorum of its best log's term, and of the term of
+/// each higher log in `votes`. Of two nodes, either may have written alone.
+fn intersects_term_quorums(intact: &Votes, votes: &Votes, config: &Config) -> bool {
+    let best_intact = intact.values().map(|state| state.last).max();
+    votes.values().filter(|state| Some(state.last) >= best_intact).all(|state| {
+        let replicas = list_term_replicas(state.last.term, config);
+        let lost_count = replicas.iter().filter(|replica| !intact.contains_key(replica)).count();
+        lost_count < replicas.len().div_ceil(2)
+    })
+}
+
+/// Returns whether `intact` has a log of the write quorum of `record`.
+fn intersects_record_quorum(intact: &Votes, record: &WriterRecord) -> bool {
+    intact.iter().any(|(&replica, state)| {
+        record.get_sole_writer().is_none_or(|writer| writer == replica)
+            && state.last >= record.position
+    })
+}
+
+/// Returns whether the log of `candidate` may win a recovery with `votes`. A restored log may be from
+/// an abandoned history, so it never replaces intact logs that hold every committed entry.
+pub(super) fn may_win_recovery(candidate: &NodeState, votes: &Votes, config: &Config) -> bool {
+    !candidate.is_restored || !intersects_term_quorums(&select_intact(votes, false), votes, config)
+}
+
+impl Replica {
+    /// Notes, before the first input, that the stored log came from a backup, a repair or a copy.
+    pub fn note_restored_log(&mut self) {
+        self.log_origin = LogOrigin::Restored;
+    }
+
+    /// Returns whether the log may lack entries that this node acknowledged with another disk.
+    pub(super) fn is_log_restored(&self) -> bool {
+        match self.log_origin {
+            LogOrigin::Intact => false,
+            LogOrigin::Empty => self.log.get_committed_index() > 0,
+            LogOrigin::Restored => true,
+        }
+    }
+
+    /// Classifies a recovery from this node's log. `sibling_votes` may also contain this node's.
+    pub(super) fn classify_recovery(&self, sibling_votes: &Votes) -> ClaimKind {
+        let mut votes = sibling_votes.clone();
+        votes.insert(self.config.replica, self.get_node_state());
+        // An interrupted first start leaves uncommitted entries on one disk, and the others empty.
+        let is_first_start =
+            self.log.get_committed_index() == 0 && votes.values().all(|state| !state.is_restored);
+        let intact = select_intact(&votes, is_first_start);
+
+        let (record, last_ballot) =
+            (&self.register.highest, self.log.get_last_position().term.ballot);
+        let is_record_current = record.ballot >= last_ballot
+            && (record.ballot > 0 || self.config.count_configured_nodes() == 2);
+        let is_unlogged = record.kind == ClaimKind::Rollback && record.ballot > last_ballot;
+        let satisfies_record = !is_record_current || intersects_record_quorum(&intact, record);
+        // Three nodes do not read the register, so it may have a higher record than they know.
+        let satisfies_terms = is_record_current && self.uses_register()
+            || intersects_term_quorums(&intact, &votes, &self.config);
+        if satisfies_record && satisfies_terms && !is_unlogged {
+            ClaimKind::Recovery
+        } else {
+            ClaimKind::Rollback
+        }
+    }
+}

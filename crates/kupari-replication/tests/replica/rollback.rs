@@ -1,0 +1,173 @@
+//! Which recoveries are rollbacks, which log they continue, and nodes that are declared lost.
+
+use kupari_replication::{Payload, StoredLog};
+
+use crate::cluster::{BLOCK_MS, Cluster};
+
+pub fn has_reported_rollback(cluster: &Cluster, node: usize) -> bool {
+    let mut entries = cluster.nodes[node].disk.entries.iter();
+    entries.any(|entry| matches!(entry.payload, Payload::BeginTerm { is_restored: true, .. }))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Disk {
+    Intact,
+    Empty,
+    Restored,
+    DeclaredLost,
+}
+use Disk::{DeclaredLost, Empty, Intact, Restored};
+
+/// Returns a member whose logs all show a commit, and a backup of its leader, node 0.
+fn start_with_backup(node_count: usize) -> (Cluster, StoredLog) {
+    let mut cluster = Cluster::start(node_count);
+    cluster.commit(0, 1);
+    cluster.wait_for_sync(1_000);
+    let backup = cluster.nodes[0].disk.clone();
+    cluster.commit(0, 1);
+    cluster.wait_for_sync(1_000);
+    (cluster, backup)
+}
+
+fn stop_node(cluster: &mut Cluster, node: usize) {
+    cluster.crash(node);
+    cluster.run_for(100);
+    cluster.report_stopped(node);
+}
+
+fn restore_node(cluster: &mut Cluster, node: usize, backup: &StoredLog) {
+    cluster.restart_with_disk(node, backup.clone());
+    cluster.get_process(node).replica.note_restored_log();
+}
+
+/// Restarts the member with `disks`, and returns its leader.
+fn recover_member(cluster: &mut Cluster, disks: &[Disk], backup: &StoredLog) -> usize {
+    (0..disks.len()).for_each(|node| cluster.crash(node));
+    cluster.run_for(100);
+    let replicas = (0..).zip(disks).filter(|(_, disk)| **disk != DeclaredLost);
+    cluster.replicas = replicas.map(|(replica, _)| replica).collect();
+    for (node, disk) in disks.iter().enumerate() {
+        match disk {
+            Intact => cluster.restart(node),
+            Empty => cluster.restart_with_disk(node, StoredLog::default()),
+            Restored => restore_node(cluster, node, backup),
+            DeclaredLost => cluster.checker.record_disk_replacement(node, &StoredLog::default()),
+        }
+    }
+    cluster.wait_for_sync(5_000)
+}
+
+#[test]
+fn recovery_is_a_rollback_exactly_if_a_write_quorum_has_no_intact_log() {
+    for (node_count, is_last_node_stale) in [(2, false), (2, true), (3, false), (3, true)] {
+        for combination in 0..4_usize.pow(node_count as u32) {
+            let get_disk =
+                |node| [Intact, Empty, Restored, DeclaredLost][combination >> (2 * node) & 3];
+            let disks: Vec<_> = (0..node_count).map(get_disk).collect();
+            if !disks.contains(&Intact) && !disks.contains(&Restored) {
+                // Only the member's chain tells this from a first start.
+                continue;
+            }
+            let (mut cluster, backup) = start_with_backup(node_count);
+            if is_last_node_stale {
+                stop_node(&mut cluster, node_count - 1);
+            }
+            let position = cluster.commit(0, 1);
+            let leader = recover_member(&mut cluster, &disks, &backup);
+            let expected = match (node_count, is_last_node_stale) {
+                (2, true) => disks[0] != Intact,
+                _ => disks.iter().filter(|&&disk| disk != Intact).count() >= 2,
+            };
+            let case = format!("{disks:?}, is_last_node_stale: {is_last_node_stale}");
+            assert_eq!(has_reported_rollback(&cluster, leader), expected, "{case}");
+            assert!(expected || cluster.checker.is_committed(position), "{case}");
+        }
+    }
+}
+
+#[test]
+fn losing_and_replacing_one_node_at_a_time_is_no_rollback() {
+    let (mut cluster, backup) = start_with_backup(3);
+    for disks in [
+        [Intact, Intact, DeclaredLost],
+        [DeclaredLost, Intact, DeclaredLost],
+        [DeclaredLost, Intact, DeclaredLost],
+        [Empty, Intact, Empty],
+        [Intact; 3],
+    ] {
+        let leader = recover_member(&mut cluster, &disks, &backup);
+        cluster.commit(leader, 1);
+        cluster.run_for(2 * BLOCK_MS);
+        assert!(!has_reported_rollback(&cluster, leader), "{disks:?}");
+    }
+}
+
+#[test]
+fn power_loss_during_the_first_start_is_no_rollback() {
+    for (node_count, step_count) in (1..=3).flat_map(|count| (0..60).map(move |step| (count, step)))
+    {
+        let mut cluster = Cluster::new(node_count, 0);
+        cluster.nodes[1..].iter_mut().for_each(|node| node.extra_write_ms = 20);
+        (0..step_count).for_each(|_| cluster.run_step());
+        let leader = recover_member(&mut cluster, &vec![Intact; node_count], &StoredLog::default());
+        assert!(!has_reported_rollback(&cluster, leader), "{node_count} nodes, {step_count} steps");
+    }
+}
+
+#[test]
+fn backup_with_a_higher_ballot_does_not_replace_two_intact_logs() {
+    let (mut cluster, backup) = start_with_backup(3);
+    cluster.nodes[0].clock_offset_ms = 3_600_000;
+    recover_member(&mut cluster, &[Intact; 3], &backup);
+    let abandoned_backup = cluster.nodes[2].disk.clone();
+    cluster.nodes[0].clock_offset_ms = 0;
+    let leader = recover_member(&mut cluster, &[Empty; 3], &backup);
+    let position = cluster.commit(leader, 1);
+
+    let leader = recover_member(&mut cluster, &[Intact, Intact, Restored], &abandoned_backup);
+    assert!(cluster.checker.is_committed(position));
+    assert!(!has_reported_rollback(&cluster, leader));
+}
+
+#[test]
+fn restored_log_that_an_obsolete_record_names_waits_for_its_sibling() {
+    let (mut cluster, backup) = start_with_backup(3);
+    assert_eq!(recover_member(&mut cluster, &[Intact, Intact, DeclaredLost], &backup), 0);
+    stop_node(&mut cluster, 1);
+    cluster.commit(0, 1);
+    let backup = cluster.nodes[0].disk.clone();
+    let leader = recover_member(&mut cluster, &[Intact, Intact, Empty], &backup);
+    let position = cluster.commit(leader, 1);
+
+    (0..3).for_each(|node| cluster.crash(node));
+    cluster.replicas = vec![0, 1];
+    restore_node(&mut cluster, 0, &backup);
+    cluster.run_for(10_000);
+    assert!(!cluster.get_replica(0).is_standby());
+    cluster.restart(1);
+    assert_eq!(cluster.wait_for_sync(5_000), 1);
+    assert!(cluster.checker.is_committed(position));
+}
+
+#[test]
+fn sole_survivor_deposes_running_nodes_that_are_declared_lost() {
+    for node_count in [2, 3] {
+        let (mut cluster, _) = start_with_backup(node_count);
+        let survivor = node_count - 1;
+        stop_node(&mut cluster, survivor);
+        cluster.commit(0, 1);
+        for node in 0..survivor {
+            cluster.nodes[node].is_paused = true;
+            cluster.checker.record_disk_replacement(node, &StoredLog::default());
+        }
+        cluster.replicas = vec![survivor as u8];
+        cluster.restart(survivor);
+        cluster.run_for(2 * BLOCK_MS);
+        cluster.nodes.iter_mut().for_each(|node| node.is_paused = false);
+        for _ in 0..100 {
+            cluster.run_for(200);
+            assert_eq!(Vec::from_iter(cluster.iter_leaders()), [survivor]);
+        }
+        assert!(has_reported_rollback(&cluster, survivor));
+    }
+}
