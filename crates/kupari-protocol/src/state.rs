@@ -16,6 +16,7 @@ mod rollback;
 mod snapshot;
 mod statements;
 mod v2;
+mod v3;
 mod voting;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -10,13 +10,13 @@ use kupari_replication::Snapshot;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{Committee, MemberId};
 
-use super::{MemberState, v2};
+use super::{MemberState, v2, v3};
 use crate::history::{HistoryBody, HistoryPosition, HistoryStore};
 use crate::safety::Abstention;
 
 /// Precedes the version. A snapshot of version 2 has neither, and starts with a history offset.
 const VERSION_MARKER: [u8; 8] = [0xff; 8];
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {
@@ -40,13 +40,17 @@ impl MemberState {
         match snapshot.map(split_version).transpose()? {
             None => Ok((HistoryPosition::default(), Self::new(committee, member))),
             Some((VERSION, bytes)) => decode(bytes),
+            Some((3, bytes)) => {
+                let (history_end, state) = decode::<(HistoryPosition, v3::State)>(bytes)?;
+                Ok((history_end, state.migrate(committee)))
+            }
             Some((2, bytes)) => {
                 let (history_end, state) = decode::<(HistoryPosition, v2::State)>(bytes)?;
                 Ok((history_end, state.migrate(committee)))
             }
             Some((version, _)) => Err(io::Error::new(
                 io::ErrorKind::InvalidData,
-                format!("the snapshot has format version {version}, expected 2 or {VERSION}"),
+                format!("the snapshot has format version {version}, expected 2 to {VERSION}"),
             )),
         }
     }

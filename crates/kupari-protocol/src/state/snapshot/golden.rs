@@ -60,9 +60,9 @@ fn upgraded_node_abstains_after_any_rollback_in_its_history() {
     let (network, member, replica) = (TestNetwork::new(4, 0), MemberId(0), 0);
     let golden_bytes = fs::read(format!("{DIRECTORY}/BeginTerm.recovery.bin")).unwrap();
     let released_snapshot = decode::<Transition>(&golden_bytes).unwrap().snapshot_after;
-    // The snapshot covers three of four entries. One of version 3 has its abstention, or has ended it.
+    // The snapshot covers three of four entries. One of a later version has its abstention, or has ended it.
     for (rollback_index, version, expected) in
-        [(0, 2, true), (2, 2, true), (3, 2, false), (1, 3, false)]
+        [(0, 2, true), (2, 2, true), (3, 2, false), (1, 4, false)]
     {
         let (mut history, mut ends) = (MemoryHistory::default(), Vec::new());
         for index in 0..4 {

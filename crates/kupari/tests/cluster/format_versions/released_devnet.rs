@@ -1,4 +1,4 @@
-//! Upgrades a stopped devnet of release 0.1.0. `scripts/create-devnet-fixture.py` wrote it, with
+//! Upgrades a stopped devnet of each release. `scripts/create-devnet-fixture.py` wrote it, with
 //! the answers that the released binary gave.
 
 use std::fs;
@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, expect_success, run_kupari, wait_until};
 
-const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.1.0");
+const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 const CLOSING_MEMBER: u16 = 3;
 
 /// Makes the files of the devnet in `directory` refer to that directory and to free ports.
@@ -45,8 +45,8 @@ fn relocate_devnet(directory: &Path) -> anyhow::Result<()> {
 }
 
 /// Returns the stopped devnet and the contents of `expected.json`.
-pub(super) async fn extract_devnet(name: &str) -> (Cluster, Value) {
-    let archive = format!("{DIRECTORY}/{name}.tar.xz");
+pub(super) async fn extract_devnet(release: &str, name: &str) -> (Cluster, Value) {
+    let archive = format!("{DIRECTORY}/{release}/{name}.tar.xz");
     let cluster = Cluster::create_with(|directory, launcher| {
         let directory = directory.canonicalize()?;
         expect_success(
@@ -170,7 +170,16 @@ async fn wait_for_settlement(cluster: &Cluster, expected: &Value, changes: [i64;
 
 #[tokio::test]
 async fn released_devnet_keeps_all_its_data_and_pays() {
-    let (cluster, expected) = extract_devnet("devnet").await;
+    check_devnet_upgrade("0.1.0").await;
+}
+
+#[tokio::test]
+async fn version_3_devnet_keeps_all_its_data_and_pays() {
+    check_devnet_upgrade("version-3").await;
+}
+
+async fn check_devnet_upgrade(release: &str) {
+    let (cluster, expected) = extract_devnet(release, "devnet").await;
     start_devnet(&cluster).await;
     for (answers, member) in iter_array(&expected["members"]).zip(0..) {
         check_released_answers(&cluster, NodeId::new(member, 1), answers).await;
@@ -205,7 +214,16 @@ async fn released_devnet_keeps_all_its_data_and_pays() {
 
 #[tokio::test]
 async fn released_backup_restores_a_member() {
-    let (cluster, expected) = extract_devnet("devnet").await;
+    check_backup_restore("0.1.0").await;
+}
+
+#[tokio::test]
+async fn version_3_backup_restores_a_member() {
+    check_backup_restore("version-3").await;
+}
+
+async fn check_backup_restore(release: &str) {
+    let (cluster, expected) = extract_devnet(release, "devnet").await;
     let backup_directory = cluster.directory().join("backup");
     let backup = backup_directory.to_str().unwrap();
     expect_success(run_kupari(["verify", "--directory", backup]).await);

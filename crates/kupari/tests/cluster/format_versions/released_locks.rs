@@ -24,7 +24,7 @@ async fn wait_for_forgotten_payment(cluster: &Cluster) {
 /// The first starts are killed at different points, and the payee upgrades last.
 #[tokio::test]
 async fn released_payer_with_split_locks_pays_again() {
-    let (cluster, _) = extract_devnet("split-locks").await;
+    let (cluster, _) = extract_devnet("0.1.0", "split-locks").await;
     let nodes = [0, PAYER, 3].map(|member| cluster.list_member_nodes(member)).concat();
     for delay_ms in [0, 20, 100, 400, 2_000] {
         cluster.kill_all().unwrap();
@@ -42,7 +42,7 @@ async fn released_payer_with_split_locks_pays_again() {
 
 #[tokio::test]
 async fn released_reserve_of_a_closed_account_reaches_its_payee() {
-    let (cluster, expected) = extract_devnet("frozen-funds").await;
+    let (cluster, expected) = extract_devnet("0.1.0", "frozen-funds").await;
     let payer_index = usize::from(PAYER);
     assert_eq!(expected["accounts"][payer_index]["reserved_minor"], FORGOTTEN_AMOUNT.to_string());
     cluster.restart_ledger().await.unwrap();
