@@ -1,0 +1,93 @@
+#!/usr/bin/env python3
+"""Runs the cases of tests/scenarios/cases.toml on real processes. docs/testing.md has the conventions."""
+
+import argparse
+import fnmatch
+import shlex
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+Verdict = Literal["holds", "bug", "inconclusive"]
+
+SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "tests" / "scenarios"
+TIMEOUT_SECONDS = 600
+# An uncaught exception also exits with 1, but prints neither prefix.
+BUG_PREFIXES = ("BUG", "FAULT")
+PRINTED_LINE_COUNT = 25
+
+
+@dataclass(frozen=True)
+class Case:
+    command: str
+    is_open: bool
+
+    def get_script(self) -> Path:
+        directory, name = self.command.split()[0].split("/")
+        return SCENARIO_DIRECTORY / directory / f"repro_{name}.py"
+
+    def accepts_verdict(self, verdict: Verdict) -> bool:
+        """An open case may hold, because a race does not occur in every run."""
+        return verdict == "holds" or (verdict == "bug" and self.is_open)
+
+
+def load_cases() -> list[Case]:
+    lists = tomllib.loads((SCENARIO_DIRECTORY / "cases.toml").read_text())
+    cases = [Case(command, key == "open") for key in ("open", "fixed") for command in lists[key]]
+    unmatched = set(SCENARIO_DIRECTORY.glob("*/repro_*.py")) ^ {case.get_script() for case in cases}
+    if unmatched:
+        sys.exit(f"these scripts are missing, or are not in cases.toml: {sorted(map(str, unmatched))}")
+    return cases
+
+
+def run_case(case: Case) -> Verdict:
+    start = time.monotonic()
+    command = ["timeout", "--kill-after=30", str(TIMEOUT_SECONDS), sys.executable, "-B", str(case.get_script())]
+    command += shlex.split(case.command)[1:]
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+", errors="replace") as output:
+        status = subprocess.call(command, cwd=directory, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        output.seek(0)
+        lines = output.read().strip().splitlines()
+    verdict: Verdict = "inconclusive"
+    if status == 0:
+        verdict = "holds"
+    elif status == 1 and any(line.startswith(BUG_PREFIXES) for line in lines):
+        verdict = "bug"
+    report = [f"{'open' if case.is_open else 'fixed':5} {verdict:12} {case.command} ({time.monotonic() - start:.0f} s)"]
+    if not case.accepts_verdict(verdict):
+        report += [f"    {line[:400]}" for line in lines[-PRINTED_LINE_COUNT:]]
+    print("\n".join(report), flush=True)
+    return verdict
+
+
+def run_cases(cases: list[Case], job_count: int) -> dict[Case, Verdict]:
+    with ThreadPoolExecutor(job_count) as executor:
+        return dict(zip(cases, executor.map(run_case, cases)))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("patterns", nargs="*", default=["*"], help="cases to run, with shell wildcards")
+    parser.add_argument("--jobs", type=int, default=4, help="the number of concurrent cases")
+    arguments = parser.parse_args()
+    cases = [case for case in load_cases() if any(fnmatch.fnmatch(case.command, text) for text in arguments.patterns)]
+    if not cases:
+        sys.exit(f"no case matches {arguments.patterns}")
+    verdicts = run_cases(cases, arguments.jobs)
+    # Some set-ups must hit a time window. One that missed it has tested nothing, so it runs once more
+    # without the others' load. A verdict is never repeated.
+    verdicts |= run_cases([case for case in cases if verdicts[case] == "inconclusive"], 2)
+    failed = [case.command for case in cases if not case.accepts_verdict(verdicts[case])]
+    expected_count = sum(case.is_open and verdicts[case] == "bug" for case in cases)
+    print(f"{len(cases)} cases: {expected_count} expected failures, {len(failed)} failed {failed or ''}")
+    sys.exit(bool(failed))
+
+
+if __name__ == "__main__":
+    main()

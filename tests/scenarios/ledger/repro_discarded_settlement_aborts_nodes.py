@@ -1,0 +1,65 @@
+"""After a ledger restore that discards a settlement, the member that copied it must keep serving reads.
+
+Only member 0 reaches the ledger during its last blocks, which settle a deposit. The ledger then loses its disk while
+member 0 is down. The operator follows docs/ledger.md, "Restoring a lost disk", including the second restore.
+With --control, all members reach the ledger until the end, so no block is discarded.
+"""
+
+from ledger_network import *
+
+
+def reproduce_fault():
+    with Network() as network:
+        nodes = network.members[0]
+        require_value(network.credit_wallet(0, 70_000, "credit-1").returncode == 0, "the credit succeeds")
+        submit_saved_payment(nodes[0], "payment-1", 1, 100)
+        backup_directory = network.back_up_ledger()
+        network.wait_for_blocks(6)
+        if not IS_CONTROL:
+            network.set_ledger_link([1, 2, 3], False)
+        require_value(network.deposit_funds(0, 70_000, "deposit-1").returncode == 0, "the deposit succeeds")
+        require_value(wait_until(lambda: list_statements(nodes[0]), 20), "member 0 has statement 1")
+        network.ledger.replace_disk(backup_directory)
+        for node in nodes:
+            node.kill()
+        network.set_ledger_link([1, 2, 3], True)
+        network.require_restore()
+        network.ledger.start()
+        network.wait_for_blocks(12)
+        for node in nodes:
+            node.start()
+        if wait_until(lambda: has_exited(network.ledger), 8):
+            network.ledger.kill()
+            network.require_restore()
+            network.ledger.start()
+        require_value(network.wait_until_ready(network.nodes, 40), "every node is ready after the restore")
+        submit_saved_payment(network.members[1][0], "payment-2", 2, 100)
+        network.members[1][0].call_api("POST", "/v1/settlements")
+        require_value(
+            wait_until(lambda: int(network.get_account(2)["settled_minor"]) == OPENING_DEPOSIT + 100, 20),
+            "payment-2 settles",
+        )
+        require_value(network.deposit_funds(0, 70_000, "deposit-1").returncode == 0, "the repeated deposit succeeds")
+        network.wait_for_blocks(8)
+
+        failures = []
+        for path in "/v1/events?limit=1000", "/v1/statements":
+            for node in nodes:
+                status = node.call_api("GET", path, timeout=10).status
+                time.sleep(1.5)
+                print(f"GET {path} on node {node.name}: HTTP {status}, exit code {node.process.poll()}")
+                if has_exited(node):
+                    failures.append(f"{node.name} on {path}")
+                    node.kill()
+                    node.start()
+                    network.wait_until_ready(nodes, 20)
+        for line in find_log_lines(nodes[0], "panicked", 1)[:1]:
+            print(line)
+        if failures:
+            return f"{len(failures)} of 6 reads made a node of member 0 exit, also after its restart"
+        statements = list_statements(nodes[0])
+        if not statements or statements[-1]["closing_minor"] != network.get_account(0)["settled_minor"]:
+            return f"the statements of member 0 do not close at the ledger's balance: {statements}"
+
+
+run_reproduction(reproduce_fault)
