@@ -16,8 +16,8 @@ use kupari_types::ledger::api::{
     AccountList, Outcome, Problem, SettlementQuery, TransactionStatus,
 };
 use kupari_types::ledger::{
-    Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerView, Settlement, SettlementList,
-    SignedTransaction, StatusAnswer, Transaction, UpdateAnswer, UpdateQuery,
+    Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView, Settlement,
+    SettlementList, SignedTransaction, StatusAnswer, Transaction, UpdateAnswer, UpdateQuery,
 };
 use kupari_types::{Committee, Digest, MemberId};
 use reqwest::{RequestBuilder, StatusCode};
@@ -153,6 +153,28 @@ impl LedgerClient {
             (StatusCode::NO_CONTENT, _) => Ok(None),
             (status, body) => decode(&body).map(Some).map_err(|_| LedgerError::Malformed(status)),
         }
+    }
+
+    /// Like [`LedgerClient::get_current_view`], with every head of the accepted cut. Only a member
+    /// may call it. `time_ms` is its Unix time.
+    pub async fn get_current_update(
+        &self,
+        nonce: u64,
+        time_ms: u64,
+    ) -> Result<LedgerUpdate, LedgerError> {
+        let (committee, after) =
+            (&self.committee, self.get_current_view(nonce).await?.get_block_id());
+        let head_indexes = vec![0; committee.member_count()];
+        let query = UpdateQuery { after, head_indexes, time_ms, ..UpdateQuery::default() };
+        let verify_answer = |answer: UpdateAnswer| {
+            let view = answer.view.expand(None)?.verify(committee)?;
+            let entries = answer.heads?.verify_entries(committee, &view)?;
+            view.contains_block(after).then(|| LedgerUpdate { view: view.into(), entries })
+        };
+        self.fetch_update(&query)
+            .await?
+            .and_then(verify_answer)
+            .ok_or(LedgerError::Malformed(StatusCode::OK))
     }
 
     /// Shows the ledger a `view` that it published earlier. A ledger that no longer has that block

@@ -21,5 +21,5 @@ pub use contract::{Contract, ContractState, ExecutedBlock, ExecutionError};
 pub use limits::{Limits, MAX_BLOCK_BYTES};
 pub use memory_ledger::MemoryLedger;
 pub use mempool::Mempool;
-pub use settlement::MaturedCut;
+pub use settlement::{MaturedCut, compute_max_maturity_height};
 pub use transaction::{AdmissionError, AuthenticatedTransaction};

@@ -4,6 +4,8 @@
 //! fraud proofs, account transactions and checkpoints. The locks and reports of seals use what the
 //! fraud proofs leave.
 
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::ledger::Transaction;
 use kupari_types::{Committee, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS};
 
 /// The largest encoded block. The three lanes together stay below it.
@@ -46,6 +48,10 @@ pub struct Limits {
     pub checkpoints_per_block: usize,
     /// The number of checkpoints that may wait, over all members.
     pub max_queued_checkpoints: usize,
+    /// The bytes in one member's share of the seal lane.
+    pub seal_bytes_per_member: usize,
+    /// The number of transactions in that share.
+    pub seal_transactions_per_member: usize,
 }
 
 impl Limits {
@@ -62,7 +68,14 @@ impl Limits {
             checkpoints_per_block: (CHECKPOINT_LANE_BYTES / max_transaction_bytes)
                 .min(CHECKPOINT_LANE_WORK / max_work),
             max_queued_checkpoints: MAX_QUEUED_CHECKPOINT_BYTES / max_transaction_bytes,
+            seal_bytes_per_member: PROOF_LANE_BYTES / member_count,
+            seal_transactions_per_member: SEAL_TRANSACTIONS_PER_MEMBER,
         }
+    }
+
+    /// Bounds the bytes that `transaction` uses of a lane once it is signed.
+    pub fn compute_signed_size(transaction: &Transaction) -> usize {
+        MAX_ENVELOPE_BYTES + get_encoded_size(transaction)
     }
 
     /// Returns the limits for `committee`.

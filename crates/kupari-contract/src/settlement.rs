@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::{SettledAccount, SettlementBlock};
+use kupari_types::ledger::{LedgerView, SettledAccount, SettlementBlock};
 use kupari_types::{Committee, Cut, Parameters};
 
 use crate::account::Flows;
@@ -64,25 +64,40 @@ impl SettlementQueue {
         checkpoint_height: u64,
         height: u64,
     ) -> bool {
-        let Parameters {
-            block_interval_ms, settlement_interval_ms, challenge_window_blocks, ..
-        } = committee.genesis().parameters;
-        let blocks_per_settlement =
-            (settlement_interval_ms / block_interval_ms / SETTLEMENTS_PER_INTERVAL)
-                .clamp(1, MAX_BLOCKS_PER_SETTLEMENT);
-        let quota = INITIAL_SETTLEMENT_QUOTA + height / blocks_per_settlement;
-        // The second condition serves a ledger that was over the quota before there was one.
-        let is_within_quota = self.count + (self.pending.len() as u64) < quota
-            || height.is_multiple_of(blocks_per_settlement);
+        let parameters = committee.genesis().parameters;
+        let is_within_quota =
+            is_within_quota(&parameters, self.count + self.pending.len() as u64, height);
         if !(is_within_quota && std::mem::take(&mut self.is_window_due)) {
             return false;
         }
         let create_flows = |member| Flows::from_cut(committee, accepted, member);
         self.pending.push_back(PendingCut {
             checkpoint_height,
-            maturity_height: height.saturating_add(challenge_window_blocks),
+            maturity_height: height.saturating_add(parameters.challenge_window_blocks),
             flows: committee.members().map(create_flows).collect(),
         });
         true
     }
+}
+
+/// Returns whether a window may start at `height`, after `window_count` earlier ones.
+fn is_within_quota(parameters: &Parameters, window_count: u64, height: u64) -> bool {
+    let interval_blocks = parameters.settlement_interval_ms / parameters.block_interval_ms;
+    let blocks_per_settlement =
+        (interval_blocks / SETTLEMENTS_PER_INTERVAL).clamp(1, MAX_BLOCKS_PER_SETTLEMENT);
+    // The second condition serves a ledger that was over the quota before there was one.
+    window_count < INITIAL_SETTLEMENT_QUOTA + height / blocks_per_settlement
+        || height.is_multiple_of(blocks_per_settlement)
+}
+
+/// Returns a block by which the accepted cut of `view` has matured, unless payouts halt.
+pub fn compute_max_maturity_height(parameters: &Parameters, view: &LedgerView) -> u64 {
+    let window = parameters.challenge_window_blocks;
+    // A view does not show the pending cuts, but each block starts at most one window.
+    let max_window_count = view.settlement_count + window.min(view.checkpoint_height);
+    let mut start_height = view.checkpoint_height;
+    while !is_within_quota(parameters, max_window_count, start_height) {
+        start_height += 1;
+    }
+    start_height.saturating_add(window)
 }

@@ -3,14 +3,17 @@
 mod follower;
 mod view_store;
 
+use std::collections::HashMap;
+use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
 
 use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::LedgerLinkEvent;
+use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::api::{Outcome, Problem, SettlementQuery, TransactionStatus};
 use kupari_types::ledger::{HeightAnswer, LedgerView, SettlementList, Transaction};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
@@ -19,7 +22,12 @@ use self::follower::Follower;
 pub use self::view_store::ViewStore;
 use crate::Setup;
 
-const MAX_SUBMISSION_COUNT: usize = 8;
+/// The most uploads in progress of one kind of transaction: the proofs of two blocks.
+const MAX_SUBMISSION_COUNT: usize = 32;
+/// The same for large transactions. More would share a slow uplink until all of them time out, and
+/// with one a silently discarded connection would block the kind.
+const MAX_LARGE_SUBMISSION_COUNT: usize = 2;
+const LARGE_SUBMISSION_BYTES: usize = 32 << 10;
 
 /// The connection to the ledger of one run of the core. Dropping it cancels its requests.
 pub struct LedgerLink {
@@ -31,6 +39,8 @@ pub struct LedgerLink {
     client: LedgerClient,
     setup: Arc<Setup>,
     submissions: JoinSet<()>,
+    /// By the kind of transaction and whether it is large, so that none displaces another.
+    upload_permits: HashMap<(Discriminant<Transaction>, bool), Arc<Semaphore>>,
     settlement_fetch: Option<AbortOnDropHandle<()>>,
     /// Counts the submitted checkpoints and fraud proofs.
     submission_count: watch::Sender<u64>,
@@ -52,6 +62,7 @@ impl LedgerLink {
             client,
             setup,
             submissions: JoinSet::new(),
+            upload_permits: HashMap::new(),
             settlement_fetch: None,
             submission_count: watch::Sender::default(),
             height_query: None,
@@ -99,13 +110,18 @@ impl LedgerLink {
     /// Makes at most one attempt. The core repeats a transaction until a view shows its effect.
     pub fn submit_transaction(&mut self, transaction: Transaction) {
         while self.submissions.try_join_next().is_some() {}
-        if self.submissions.len() >= MAX_SUBMISSION_COUNT {
+        let is_large = get_encoded_size(&transaction) > LARGE_SUBMISSION_BYTES;
+        let max_count = if is_large { MAX_LARGE_SUBMISSION_COUNT } else { MAX_SUBMISSION_COUNT };
+        let permits = (self.upload_permits.entry((discriminant(&transaction), is_large)))
+            .or_insert_with(|| Semaphore::new(max_count).into());
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
             return debug!("dropped a transaction because earlier ones are still in progress");
-        }
+        };
         let is_settlement = matches!(
             transaction,
             Transaction::SubmitCheckpoint { .. } | Transaction::SubmitFraudProof(_)
         );
+        let is_reported = is_settlement || matches!(transaction, Transaction::SubmitLocks { .. });
         if is_settlement {
             self.submission_count.send_modify(|count| *count += 1);
         }
@@ -119,11 +135,14 @@ impl LedgerLink {
                 let sender = Sender::Member(setup.member, &*setup.keys);
                 let status = client.submit_transaction(sender, &transaction).await?;
                 debug!(id = %status.id, "submitted a transaction");
+                drop(permit);
+                if is_reported {
+                    report(LedgerLinkEvent::SubmissionQueued).await;
+                }
                 if !is_settlement {
                     return Ok(());
                 }
-                report(LedgerLinkEvent::SubmissionQueued).await;
-                // Only the latest outcome is awaited, so that waiting displaces no submission.
+                // Only the latest outcome is awaited, which bounds the number of open requests.
                 tokio::select! {
                     result = check_outcome(&client, status) => result,
                     _ = later_submissions.changed() => Ok(()),
@@ -135,7 +154,7 @@ impl LedgerLink {
                 Err(error) => {
                     let error = format!("{:#}", anyhow::Error::new(error));
                     warn!(error, "cannot submit a transaction");
-                    if is_settlement {
+                    if is_reported {
                         report(LedgerLinkEvent::SubmissionFailed(error)).await;
                     }
                 }

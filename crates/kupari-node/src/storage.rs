@@ -29,7 +29,9 @@ use kupari_types::ledger::ReplicaId;
 use kupari_types::{Digest, MemberId};
 
 use crate::Setup;
-pub use backup::{BackupOptions, ExistingData, RestoreSummary, create_backup, restore_backup};
+pub use backup::{
+    BackupOptions, ExistingData, RestoreSummary, create_backup, read_complete_log, restore_backup,
+};
 pub use directory::SEARCH_INDEX_FILE;
 use directory::{LockedDirectory, READABLE_VERSIONS};
 use history::IndexOptions;

@@ -4,19 +4,23 @@
 //! no leader, sibling or quorum. The watcher keeps nothing durable and never learns whether a
 //! submission arrived: it repeats until a [`LedgerView`] shows the effect.
 
+mod ledger_heads;
+mod lock_schedule;
 mod stall;
 #[cfg(test)]
 mod tests;
 mod transactions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::encoding::get_encoded_size;
-use kupari_types::ledger::{LedgerView, ReplicaId, Transaction};
-use kupari_types::{Committee, MemberId, Parameters, Time};
+use kupari_contract::Limits;
+use kupari_types::ledger::{FraudProof, LedgerView, ReplicaId, Transaction};
+use kupari_types::{Committee, CutEntry, MemberId, MemberSet, Parameters, Time};
 
+pub use self::ledger_heads::{LedgerHeads, MissingHeads};
+use self::lock_schedule::LockSubmission;
 pub use self::stall::{LedgerLinkEvent, SettlementStall};
 pub use self::transactions::{
     SettlementState, create_checkpoint, create_lock_submission, iter_fraud_proofs,
@@ -36,8 +40,9 @@ const MIN_BLOCKS_BETWEEN_CHALLENGES: u64 = 8;
 /// Each stagger tier has this many times the nodes of all earlier ones together.
 const TIER_GROWTH: u64 = 4;
 const MAX_PROOFS_PER_BLOCK: usize = 16;
-/// Members start at different payers, so many seals at once still get their locks in one block.
-const MAX_LOCK_SUBMISSIONS_PER_BLOCK: usize = 2;
+/// A checkpoint is included within this many blocks of becoming due. That exceeds the stagger plus
+/// the inclusion bound at 300 members.
+pub(crate) const STALL_BLOCK_COUNT: u64 = 20;
 /// Locks up to this size do not wait for the node's turn. They fit its share of the seal lane.
 const MAX_UNSTAGGERED_LOCK_BYTES: usize = 6 << 10;
 
@@ -110,6 +115,18 @@ pub struct Watcher {
     is_requested: bool,
     deadline_ms: u64,
     status: SettlementStatus,
+    heads: LedgerHeads,
+    /// Whether an update has arrived since the state was compared with `heads`.
+    is_comparison_due: bool,
+    head_request: Option<Vec<u64>>,
+    /// The unresolved proofs that `heads` gave, by payer. They outlast the head.
+    found_proofs: BTreeMap<MemberId, FraudProof>,
+    /// As of the latest comparison that lacked no head. No task waits for these payers.
+    unsettleable_payers: MemberSet,
+    /// For each seal that lacks a head or locks, the block since which it does.
+    missing_lock_heights: BTreeMap<MemberId, u64>,
+    /// The block since which a proof is unresolved.
+    missing_proof_height: Option<u64>,
 }
 
 impl Watcher {
@@ -129,6 +146,56 @@ impl Watcher {
             is_requested: false,
             deadline_ms: u64::MAX,
             status: SettlementStatus::default(),
+            heads: LedgerHeads::default(),
+            is_comparison_due: false,
+            head_request: None,
+            found_proofs: BTreeMap::new(),
+            unsettleable_payers: MemberSet::default(),
+            missing_lock_heights: BTreeMap::new(),
+            missing_proof_height: None,
+        }
+    }
+
+    /// Takes the accepted heads of a ledger update, whoever asked for them.
+    pub fn handle_heads(&mut self, entries: &[CutEntry]) {
+        self.heads.insert_entries(entries);
+        self.is_comparison_due |= !entries.is_empty();
+    }
+
+    /// Returns the indexes above which the watcher needs the accepted heads, by payer.
+    pub fn take_head_request(&mut self) -> Option<Vec<u64>> {
+        self.head_request.take()
+    }
+
+    /// Returns whether the latest view lacks anything that this node submits.
+    pub fn has_pending_submission(&self) -> bool {
+        self.tasks.iter().any(Option::is_some)
+            || self.missing_proof_height.is_some()
+            || !self.missing_lock_heights.is_empty()
+    }
+
+    /// Returns what `view` has lacked for `max_block_count` blocks, or can never take. Locks count
+    /// after half the closing window at the latest.
+    pub fn find_stall(&self, view: &LedgerView, max_block_count: u64) -> Option<SettlementStall> {
+        let window = self.get_parameters().closing_window_blocks;
+        let get_age = |height| view.height.saturating_sub(height);
+        let overdue_seals = (self.missing_lock_heights.iter())
+            .filter(|&(_, &height)| get_age(height) >= max_block_count.min(window / 2))
+            .filter_map(|(&payer, _)| {
+                Some((view.get_account(payer).seal.as_ref()?.start_height, payer))
+            });
+        let is_overdue = |&height: &u64| get_age(height) >= max_block_count;
+        if let Some((start_height, payer)) = overdue_seals.min() {
+            Some(SettlementStall::MissingLocks {
+                payer: self.committee.get_name(payer).to_owned(),
+                deadline_height: start_height.saturating_add(window),
+            })
+        } else if let Some(height) = self.get_status().due_since_height.filter(is_overdue) {
+            Some(SettlementStall::Overdue(height))
+        } else if let Some(height) = self.missing_proof_height.filter(is_overdue) {
+            Some(SettlementStall::MissingProof(height))
+        } else {
+            SettlementStall::from_unsettleable_payers(&self.committee, &self.unsettleable_payers)
         }
     }
 
@@ -155,7 +222,7 @@ impl Watcher {
         }
     }
 
-    /// Returns the transactions to submit. Without a new view or a deadline this is two
+    /// Returns the transactions to submit. Without a new view or a deadline this is three
     /// comparisons.
     pub fn advance(
         &mut self,
@@ -164,13 +231,15 @@ impl Watcher {
         view: &LedgerView,
     ) -> Vec<Transaction> {
         let mut transactions = Vec::new();
-        if view.height > self.height {
+        let is_new_view = view.height > self.height;
+        if std::mem::take(&mut self.is_comparison_due) || is_new_view {
+            self.compare_heads(state, view);
+        }
+        if is_new_view {
             self.update_tasks(state, view);
             self.update_deadline(now);
-            transactions.extend(iter_fraud_proofs(state, view).take(MAX_PROOFS_PER_BLOCK));
-            self.status.unresolved_proof_count = transactions.len() as u16;
-            self.status.conflict_count = self.count_offenders(state, view) as u16;
-            transactions.extend(self.iter_lock_submissions(state, view));
+            transactions.extend(self.submit_proofs(state, view));
+            transactions.extend(self.submit_locks(state, view));
         }
         if now.monotonic_ms >= self.deadline_ms {
             transactions.extend(self.submit_checkpoint(state, view));
@@ -178,35 +247,72 @@ impl Watcher {
         transactions
     }
 
-    fn iter_lock_submissions(
-        &self,
+    fn compare_heads(&mut self, state: &impl SettlementState, view: &LedgerView) {
+        self.found_proofs.extend(self.heads.iter_conflicts(state));
+        self.found_proofs.retain(|_, proof| !proof.is_resolved(view));
+        match self.heads.find_unsettleable_payers(&self.committee, state.cut(), view) {
+            Ok(payers) => self.unsettleable_payers = payers,
+            Err(missing) => self.head_request = Some(missing.list_head_indexes(state.cut(), view)),
+        }
+    }
+
+    fn submit_proofs(
+        &mut self,
         state: &impl SettlementState,
         view: &LedgerView,
-    ) -> impl Iterator<Item = Transaction> {
-        let (members, member_count) = (|| self.committee.members(), self.committee.member_count());
-        let payers = members().chain(members()).skip(self.member.index()).take(member_count);
+    ) -> Vec<Transaction> {
+        let found = self.found_proofs.values().cloned().map(Transaction::SubmitFraudProof);
+        let proofs =
+            Vec::from_iter(iter_fraud_proofs(state, view).chain(found).take(MAX_PROOFS_PER_BLOCK));
+        self.status.unresolved_proof_count = proofs.len() as u16;
+        self.status.conflict_count = self.count_offenders(state, view) as u16;
+        self.missing_proof_height =
+            (!proofs.is_empty()).then(|| self.missing_proof_height.unwrap_or(view.height));
+        proofs
+    }
+
+    fn submit_locks(
+        &mut self,
+        state: &impl SettlementState,
+        view: &LedgerView,
+    ) -> Vec<Transaction> {
         let delay_blocks = self.compute_tier().min(self.get_parameters().closing_window_blocks / 2);
-        let get_start_height = |payer| Some(view.get_account(payer).seal.as_ref()?.start_height);
-        let mut seals =
-            Vec::from_iter(payers.filter_map(|payer| Some((get_start_height(payer)?, payer))));
-        // Oldest first, or a stream of later seals could displace a lock until its own times out.
-        seals.sort_by_key(|&(start_height, _)| start_height);
-        let due = seals.into_iter().filter_map(move |(start_height, payer)| {
-            create_lock_submission(state, view, payer).filter(|submission| {
-                payer == self.member
-                    || view.height >= start_height + delay_blocks
-                    || get_encoded_size(submission) <= MAX_UNSTAGGERED_LOCK_BYTES
-            })
-        });
-        due.take(MAX_LOCK_SUBMISSIONS_PER_BLOCK)
+        let earlier_heights = std::mem::take(&mut self.missing_lock_heights);
+        let (mut submissions, mut reports) = (Vec::new(), Vec::new());
+        for (payer, account) in self.committee.members().zip(&view.accounts) {
+            let Some(seal) = &account.seal else { continue };
+            reports.push((payer, account.generation));
+            let Some(transaction) = create_lock_submission(state, view, &self.heads, payer) else {
+                continue;
+            };
+            let missing_height = earlier_heights.get(&payer).copied().unwrap_or(view.height);
+            self.missing_lock_heights.insert(payer, missing_height.max(seal.start_height));
+            let byte_count = Limits::compute_signed_size(&transaction);
+            if payer == self.member
+                || view.height >= seal.start_height + delay_blocks
+                || byte_count <= MAX_UNSTAGGERED_LOCK_BYTES
+            {
+                submissions.push(LockSubmission {
+                    transaction,
+                    byte_count,
+                    start_height: seal.start_height,
+                    is_unfunded: transactions::is_unfunded(state, view, &self.heads, payer),
+                });
+            }
+        }
+        let report_bytes = Limits::compute_signed_size(&Transaction::ReportSeals(reports));
+        // A member's nodes choose alike, and the ledger counts equal transactions once.
+        let seed = view.height << u16::BITS | u64::from(self.member.0);
+        let limits = Limits::from_committee(&self.committee);
+        lock_schedule::select_submissions(submissions, &limits, report_bytes, seed)
     }
 
     fn update_tasks(&mut self, state: &impl SettlementState, view: &LedgerView) {
         self.height = view.height;
         let outflows = self.collect_outflows(state);
-        self.status.uncovered_payer_count = count_uncovered_payers(&outflows, view) as u16;
+        self.status.uncovered_payer_count = iter_uncovered_payers(&outflows, view).count() as u16;
         self.remove_finished_tasks(view);
-        self.watch_interval(&outflows, view);
+        self.watch_interval(state, &outflows, view);
         self.watch_checkpoints(&outflows, view);
         self.watch_seals(state, &outflows, view);
         if self.recent_outflows.len() == STALENESS_GRACE_VIEWS {
@@ -217,13 +323,19 @@ impl Watcher {
 
     fn remove_finished_tasks(&mut self, view: &LedgerView) {
         for reason in [Reason::Interval, Reason::Request, Reason::Challenge] {
-            self.tasks[reason as usize].take_if(|task| is_covered(&task.outflows, view));
+            self.tasks[reason as usize]
+                .take_if(|task| is_covered(&task.outflows, view, &self.unsettleable_payers));
         }
     }
 
     /// Intervals follow the ledger's clock, so all nodes see each one start in the same block, and
     /// the first block after an outage starts one.
-    fn watch_interval(&mut self, outflows: &Outflows, view: &LedgerView) {
+    fn watch_interval(
+        &mut self,
+        state: &impl SettlementState,
+        outflows: &Outflows,
+        view: &LedgerView,
+    ) {
         let Parameters { block_interval_ms, settlement_interval_ms, .. } = self.get_parameters();
         let index = view.time_ms / settlement_interval_ms;
         self.status.next_settlement_ms = Some((index + 1).saturating_mul(settlement_interval_ms));
@@ -233,13 +345,19 @@ impl Watcher {
         }
         let has_started = match self.interval_index.replace(index) {
             Some(previous_index) => previous_index != index,
-            // The node was down when this interval started, and nobody has settled since.
+            // The node may have stopped before this interval's checkpoint was included: its log
+            // ends too early, or the latest checkpoint precedes the interval.
             None => {
-                let age_blocks = view.height - view.checkpoint_height;
-                age_blocks.saturating_mul(block_interval_ms) >= settlement_interval_ms
+                let to_ms = |block_count: u64| block_count.saturating_mul(block_interval_ms);
+                let start_ms = index * settlement_interval_ms;
+                let inclusion_ms = start_ms.saturating_add(to_ms(STALL_BLOCK_COUNT));
+                (1..inclusion_ms).contains(&state.get_observed_time_ms())
+                    || to_ms(view.height - view.checkpoint_height) > view.time_ms - start_ms
             }
         };
-        if (has_started || view.has_lost_cut()) && !is_covered(outflows, view) {
+        if (has_started || view.has_lost_cut())
+            && !is_covered(outflows, view, &self.unsettleable_payers)
+        {
             self.tasks[Reason::Interval as usize] = Some(self.create_task(outflows, view.height));
         }
     }
@@ -260,7 +378,7 @@ impl Watcher {
         };
         if view.height < deadline_height
             && self.tasks[Reason::Challenge as usize].is_none()
-            && !is_covered(&expected, view)
+            && !is_covered(&expected, view, &self.unsettleable_payers)
         {
             // A Byzantine member that posts a stale checkpoint in every block gets two answers per window.
             let start_height = view.height.max(self.next_challenge_height);
@@ -282,7 +400,7 @@ impl Watcher {
         view: &LedgerView,
     ) {
         let deadline_height = (self.committee.members())
-            .filter(|&payer| transactions::needs_checkpoint(state, view, payer))
+            .filter(|&payer| transactions::needs_checkpoint(state, view, &self.heads, payer))
             .filter_map(|payer| view.get_account(payer).seal.as_ref())
             .map(|seal| {
                 seal.start_height.saturating_add(self.get_parameters().closing_window_blocks)
@@ -331,7 +449,8 @@ impl Watcher {
         view: &LedgerView,
     ) -> Option<Transaction> {
         self.deadline_ms = u64::MAX;
-        let checkpoint = create_checkpoint(&self.committee, state, view);
+        self.compare_heads(state, view);
+        let checkpoint = create_checkpoint(&self.committee, state, view, &self.unsettleable_payers);
         if std::mem::take(&mut self.is_requested) && checkpoint.is_some() {
             let task = self.create_task(&self.collect_outflows(state), view.height);
             self.tasks[Reason::Request as usize] = Some(task);
@@ -359,7 +478,8 @@ impl Watcher {
     }
 
     fn count_offenders(&self, state: &impl SettlementState, view: &LedgerView) -> usize {
-        let accused: Vec<_> = state.iter_evidence().map(|proof| proof.get_offenders()).collect();
+        let proofs = state.iter_evidence().chain(self.found_proofs.values());
+        let accused: Vec<_> = proofs.map(|proof| proof.get_offenders()).collect();
         let is_offender = |&member: &MemberId| {
             view.get_account(member).is_slashed
                 || accused.iter().any(|members| members.contains(member))
@@ -372,11 +492,11 @@ impl Watcher {
     }
 }
 
-fn count_uncovered_payers(outflows: &[u128], view: &LedgerView) -> usize {
-    let accounts = outflows.iter().zip(&view.accounts);
-    accounts.filter(|&(&outflow, account)| outflow > account.accepted_outflow).count()
+fn iter_uncovered_payers(outflows: &[u128], view: &LedgerView) -> impl Iterator<Item = MemberId> {
+    let payers = (0..).map(MemberId).take(outflows.len());
+    payers.filter(|&payer| outflows[payer.index()] > view.get_account(payer).accepted_outflow)
 }
 
-fn is_covered(outflows: &[u128], view: &LedgerView) -> bool {
-    count_uncovered_payers(outflows, view) == 0
+fn is_covered(outflows: &[u128], view: &LedgerView, unsettleable_payers: &MemberSet) -> bool {
+    iter_uncovered_payers(outflows, view).all(|payer| unsettleable_payers.contains(payer))
 }

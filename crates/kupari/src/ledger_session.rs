@@ -8,12 +8,15 @@ use anyhow::{Context, Result};
 use kupari_client::{LedgerClient, LedgerError, Sender};
 use kupari_devnet::{Devnet, Target};
 use kupari_node::Setup;
+use kupari_node::clock::read_unix_time_ms;
 use kupari_node::ledger_link::ViewStore;
-use kupari_node::storage::{Identity, read_stored_log};
+use kupari_node::storage::{Identity, read_complete_log, read_stored_log};
 use kupari_protocol::MemberState;
+use kupari_protocol::watcher::LedgerHeads;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::{LedgerSigned, LedgerView, Transaction};
 use kupari_types::{Committee, MemberId};
+use tokio_util::sync::CancellationToken;
 
 /// The options of every command that sends a transaction. Add with `#[command(flatten)]`.
 #[derive(clap::Args)]
@@ -95,6 +98,15 @@ impl<'a> LedgerSession<'a> {
         self.call_ledger(async || self.client.get_current_view(rand::random()).await).await
     }
 
+    /// Returns the latest view with every head of its accepted cut.
+    pub async fn get_view_and_heads(&self) -> Result<(Arc<LedgerView>, LedgerHeads)> {
+        let get_update =
+            async || self.client.get_current_update(rand::random(), read_unix_time_ms()).await;
+        let (update, mut heads) = (self.call_ledger(get_update).await?, LedgerHeads::default());
+        heads.insert_entries(&update.entries);
+        Ok((update.view, heads))
+    }
+
     /// Returns the height of the block that shows the effect of `transaction`.
     pub async fn execute_transaction(&self, transaction: &Transaction) -> Result<u64> {
         self.call_ledger(async || self.client.attempt_transaction(self.sender, transaction).await)
@@ -126,4 +138,30 @@ pub fn read_member_state(setup: &Setup) -> Result<MemberState> {
     Identity::from(setup).check_owner(&owner, directory)?;
     MemberState::from_stored_log(&setup.committee, setup.member, &stored)
         .with_context(|| format!("cannot replay the log in {}", directory.display()))
+}
+
+/// Returns the result of `action` on the state of the node's data directory. If its log is damaged
+/// or may lack writes, `action` runs on what is readable, and this function then fails.
+pub async fn run_on_complete_state<T>(
+    setup: &Setup,
+    action: impl AsyncFn(&MemberState) -> Result<T>,
+) -> Result<T> {
+    let read_complete_state = |cancellation: &CancellationToken| -> Result<MemberState> {
+        let stored = read_complete_log(&setup.config.data_directory, setup.into(), cancellation)?;
+        Ok(MemberState::from_stored_log(&setup.committee, setup.member, &stored)?)
+    };
+    // A window may be ending, so the first read does not wait for the node to get in sync.
+    let cancelled = CancellationToken::new();
+    cancelled.cancel();
+    let state = match read_complete_state(&cancelled) {
+        Ok(state) => state,
+        Err(_) => {
+            action(&read_member_state(setup)?).await?;
+            read_complete_state(&CancellationToken::new()).context(
+                "the command has used what it could read, but the member may hold more; repeat it \
+                 with another of the member's nodes",
+            )?
+        }
+    };
+    action(&state).await
 }

@@ -5,8 +5,8 @@
 
 use kupari_types::{Committee, MemberId};
 
-use crate::AuthenticatedTransaction;
-use crate::limits::{PROOF_LANE_BYTES, SEAL_TRANSACTIONS_PER_MEMBER};
+use crate::limits::PROOF_LANE_BYTES;
+use crate::{AuthenticatedTransaction, Limits};
 
 pub(super) struct SealLane {
     /// By sender, in order of arrival.
@@ -25,8 +25,9 @@ impl SealLane {
         transaction: &AuthenticatedTransaction,
     ) -> bool {
         let queue = &self.queues[sender.index()];
-        queue.len() < SEAL_TRANSACTIONS_PER_MEMBER
-            && count_bytes(queue) + transaction.byte_count <= PROOF_LANE_BYTES / self.queues.len()
+        let limits = Limits::new(self.queues.len());
+        queue.len() < limits.seal_transactions_per_member
+            && count_bytes(queue) + transaction.byte_count <= limits.seal_bytes_per_member
     }
 
     pub(super) fn push(&mut self, sender: MemberId, transaction: AuthenticatedTransaction) {

@@ -30,8 +30,8 @@ fn settlement_time_does_not_decrease_when_the_block_time_is_corrected() {
     assert_eq!(times_ms, [(9_000_000, 9_000_000), (1_000, 9_000_000)]);
 }
 
-#[test]
-fn one_member_cannot_cause_a_settlement_in_every_block() {
+/// Returns a fixture whose quota grows by one settlement per 15 blocks.
+fn create_fixture_with_long_interval() -> Fixture {
     let mut fixture = Fixture::new(4);
     let mut genesis = fixture.network.committee.genesis().clone();
     genesis.parameters.settlement_interval_ms = 120 * genesis.parameters.block_interval_ms;
@@ -40,6 +40,32 @@ fn one_member_cannot_cause_a_settlement_in_every_block() {
         fixture.network.committee.clone(),
         fixture.network.ledger_keys.clone(),
     );
+    fixture
+}
+
+#[test]
+fn checkpoint_matures_by_the_computed_height_with_and_without_quota() {
+    let mut fixture = create_fixture_with_long_interval();
+    let (mut cut, mut maturity_heights) = (fixture.create_cut(&[]), Vec::new());
+    for _ in 0..120 {
+        fixture.network.pay(&mut cut, PAYER, &[(PAYEE, 1)]);
+        fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut));
+        let (parameters, view) =
+            (fixture.network.committee.genesis().parameters, fixture.ledger.view());
+        maturity_heights.push(kupari_contract::compute_max_maturity_height(&parameters, view));
+        let due_count = maturity_heights.iter().filter(|&&height| height <= view.height).count();
+        assert!(
+            view.get_account(PAYER).settled_outflow >= due_count as u128,
+            "block {}",
+            view.height
+        );
+    }
+    assert_eq!(maturity_heights[0], 1 + CHALLENGE_WINDOW);
+}
+
+#[test]
+fn one_member_cannot_cause_a_settlement_in_every_block() {
+    let mut fixture = create_fixture_with_long_interval();
     let mut cut = fixture.create_cut(&[]);
     for _ in 0..240 {
         fixture.network.pay(&mut cut, PAYER, &[(PAYEE, 1)]);

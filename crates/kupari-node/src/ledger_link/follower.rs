@@ -128,8 +128,8 @@ impl Follower {
         ensure!(view.may_follow(&self.view), SettlementStall::LostBlock(stored_height));
         let mut entries = Vec::new();
         if let Some(heads) = answer.heads {
-            let heads = heads.verify(committee).filter(|heads| heads.block == view.get_block_id());
-            entries = heads.ok_or(LedgerError::InvalidSignature)?.entries;
+            entries =
+                heads.verify_entries(committee, &view).ok_or(LedgerError::InvalidSignature)?;
         }
         let store = self.store.clone();
         let result = spawn_blocking(move || store.write_view(&answer.view)).await?;

@@ -141,7 +141,7 @@ fn read_own_log(
 }
 
 /// Returns the log of `directory`, unless something shows that it may lack acknowledged writes.
-fn read_complete_log(
+pub fn read_complete_log(
     directory: &Path,
     identity: Identity,
     cancellation: &CancellationToken,

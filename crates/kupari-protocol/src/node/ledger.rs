@@ -8,12 +8,10 @@ use super::{Effect, Node, Result};
 use crate::history::HistoryStore;
 use crate::leader::Leader;
 use crate::state::HistorySink;
-use crate::watcher::{LedgerLinkEvent, SettlementStall};
+use crate::watcher::{LedgerLinkEvent, STALL_BLOCK_COUNT, SettlementStall};
 
-/// A missing block or checkpoint counts as a stall after this many block intervals. That exceeds
-/// the watcher's stagger plus the inclusion bound at 300 members.
-const STALL_BLOCK_COUNT: u64 = 20;
-/// The least such time, for networks with very short blocks.
+/// A missing block or submission counts as a stall after [`STALL_BLOCK_COUNT`] block intervals, and
+/// at least this time, for networks with very short blocks.
 const MIN_STALL_MS: u64 = 10_000;
 
 /// What this process knows about its link to the ledger.
@@ -56,6 +54,7 @@ impl<H: HistoryStore> Node<H> {
         if let Some(leader) = &mut self.leader {
             leader.handle_ledger_update(&update, &self.ledger_clock);
         }
+        self.watcher.handle_heads(&update.entries);
         self.ledger_view = Some(update.view);
     }
 
@@ -85,9 +84,7 @@ impl<H: HistoryStore> Node<H> {
         } else if block_age_ms / block_interval_ms >= max_block_count {
             Some(SettlementStall::NoNewBlock(view.height))
         } else {
-            let is_overdue = |&height: &u64| view.height.saturating_sub(height) >= max_block_count;
-            let due_since_height = self.watcher.get_status().due_since_height;
-            due_since_height.filter(is_overdue).map(SettlementStall::Overdue)
+            self.watcher.find_stall(view, max_block_count)
         }
     }
 
@@ -108,9 +105,9 @@ impl<H: HistoryStore> Node<H> {
             let state = self.leaderless_state.as_ref().map_or(&self.committed, |(_, state)| state);
             let transactions = self.watcher.advance(self.now, state, view);
             self.effects.extend(transactions.into_iter().map(Effect::SubmitTransaction));
+            self.effects.extend(self.watcher.take_head_request().map(Effect::FetchLedgerHeads));
         }
-        let status = self.watcher.get_status();
-        if status.due_since_height.is_none() && status.unresolved_proof_count == 0 {
+        if !self.watcher.has_pending_submission() {
             self.ledger_health.submission_error = None;
         }
         let stall = self.find_settlement_stall();

@@ -1,13 +1,15 @@
 //! Why saved payments are not being settled.
 
+use kupari_types::{Committee, MemberSet};
+
 /// What is wrong with a node's link to the ledger.
 #[derive(Clone, Debug)]
 pub enum LedgerLinkEvent {
     /// The latest block cannot be fetched or stored, for this reason.
     FetchFailed(String),
-    /// A checkpoint or fraud proof did not reach the ledger or was rejected, for this reason.
+    /// A checkpoint, lock or fraud proof did not reach the ledger or was rejected, for this reason.
     SubmissionFailed(String),
-    /// The ledger has queued a checkpoint or fraud proof.
+    /// The ledger has queued a checkpoint, lock or fraud proof.
     SubmissionQueued,
 }
 
@@ -27,4 +29,23 @@ pub enum SettlementStall {
     SubmissionFailed(String),
     #[error("the ledger lacks a checkpoint that has been due since block {0}")]
     Overdue(u64),
+    #[error(
+        "the seal of {payer} lacks locks that this node holds, and ends by block {deadline_height}"
+    )]
+    MissingLocks { payer: String, deadline_height: u64 },
+    #[error("the ledger lacks a fraud proof that has been due since block {0}")]
+    MissingProof(u64),
+    #[error(
+        "saved payments of {0} cannot settle, because the ledger has omitted them or the inflow that \
+         funds them; other payers' payments still settle"
+    )]
+    Unsettleable(String),
+}
+
+impl SettlementStall {
+    /// Returns the stall that names the unsettleable `payers`, if there are any.
+    pub fn from_unsettleable_payers(committee: &Committee, payers: &MemberSet) -> Option<Self> {
+        let names = Vec::from_iter(payers.iter().map(|payer| committee.get_name(payer)));
+        (!names.is_empty()).then(|| Self::Unsettleable(names.join(", ")))
+    }
 }

@@ -1,7 +1,9 @@
 //! Watchers against the real contract.
 
+mod lone_node;
+
 use kupari_contract::MemoryLedger;
-use kupari_types::ledger::{FraudProof, SignedTransaction};
+use kupari_types::ledger::{AcceptedHeads, SignedTransaction};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{Batch, Cut};
 
@@ -15,7 +17,8 @@ const PAYEE: MemberId = MemberId(1);
 
 struct State {
     cut: Cut,
-    lock: Option<Arc<Batch>>,
+    locks: BTreeMap<MemberId, Vec<Arc<Batch>>>,
+    observed_time_ms: u64,
     evidence: Vec<FraudProof>,
 }
 
@@ -25,11 +28,15 @@ impl SettlementState for State {
     }
 
     fn get_locks(&self, payer: MemberId) -> &[Arc<Batch>] {
-        if payer == PAYER { self.lock.as_slice() } else { &[] }
+        self.locks.get(&payer).map_or(&[], Vec::as_slice)
     }
 
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof> {
         self.evidence.iter()
+    }
+
+    fn get_observed_time_ms(&self) -> u64 {
+        self.observed_time_ms
     }
 }
 
@@ -53,7 +60,12 @@ impl Fixture {
         let create_watcher = |(id, replica)| Watcher::new(committee.clone(), MemberId(id), replica);
         Self {
             ledger: MemoryLedger::new(committee.clone(), network.ledger_keys.clone()),
-            state: State { cut: Cut::new(committee), lock: None, evidence: Vec::new() },
+            state: State {
+                cut: Cut::new(committee),
+                locks: BTreeMap::new(),
+                observed_time_ms: 0,
+                evidence: Vec::new(),
+            },
             watchers: nodes.into_iter().map(create_watcher).collect(),
             network,
             time_ms: 0,
@@ -95,6 +107,12 @@ impl Fixture {
                 if !self.is_losing_submissions {
                     self.submit_transaction(self.watchers[index].member, transaction);
                 }
+            }
+            if let Some(indexes) = self.watchers[index].take_head_request() {
+                let (block, cut) =
+                    (self.ledger.view().get_block_id(), self.ledger.contract().accepted_cut());
+                self.watchers[index]
+                    .handle_heads(&AcceptedHeads::select(block, cut, &indexes).entries);
             }
             assert!(self.watchers[index].get_deadline_ms() > now.monotonic_ms);
         }
@@ -218,7 +236,7 @@ fn closing_payer_gets_its_head_and_lock_submitted_once_per_node() {
     let mut fixture = Fixture::with_all_nodes(4);
     fixture.send_payment(100);
     let lock = fixture.network.create_batch(&fixture.state.cut, PAYER, &[(PAYEE, 50)]);
-    fixture.state.lock = Some(Arc::new(lock));
+    fixture.state.locks.insert(PAYER, vec![Arc::new(lock)]);
     fixture.submit_transaction(PAYER, Transaction::CloseAccount);
     fixture.run_blocks(45);
     assert_eq!(
@@ -261,7 +279,7 @@ fn stream_of_later_seals_does_not_keep_a_lock_from_the_ledger() {
     let committee = fixture.network.committee.clone();
     fixture.send_payment(100);
     let lock = fixture.network.create_batch(&fixture.state.cut, PAYER, &[(PAYEE, 50)]);
-    fixture.state.lock = Some(Arc::new(lock));
+    fixture.state.locks.insert(PAYER, vec![Arc::new(lock)]);
     fixture.submit_transaction(PAYER, Transaction::CloseAccount);
     for block_index in 0..45 {
         let mut reports = Vec::new();

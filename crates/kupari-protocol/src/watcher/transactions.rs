@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use kupari_types::ledger::{FraudProof, LedgerView, Transaction};
-use kupari_types::{Batch, Committee, Cut, MemberId};
+use kupari_types::ledger::{AccountView, FraudProof, LedgerView, Transaction};
+use kupari_types::{Batch, Committee, Cut, MemberId, MemberSet};
 
+use super::LedgerHeads;
 use crate::MemberState;
 use crate::safety::select_candidates;
 
@@ -16,6 +17,8 @@ pub trait SettlementState {
     fn get_locks(&self, payer: MemberId) -> &[Arc<Batch>];
     /// Iterates over the verified evidence.
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof>;
+    /// Returns the time of the latest block that the member has observed, or 0.
+    fn get_observed_time_ms(&self) -> u64;
 }
 
 impl SettlementState for MemberState {
@@ -30,17 +33,24 @@ impl SettlementState for MemberState {
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof> {
         self.iter_evidence()
     }
+
+    fn get_observed_time_ms(&self) -> u64 {
+        self.ledger().time_ms
+    }
 }
 
-/// Returns the part of the cut that is ahead of `view`, if there is one.
+/// Returns the part of the cut that is ahead of `view`, if there is one. The ledger merges all of
+/// it or nothing, so it omits the `unsettleable_payers`.
 pub fn create_checkpoint(
     committee: &Committee,
     state: &impl SettlementState,
     view: &LedgerView,
+    unsettleable_payers: &MemberSet,
 ) -> Option<Transaction> {
     let cut = state.cut();
     let entries: Vec<_> = (committee.members())
         .filter(|&payer| cut.get_index(payer) > view.get_account(payer).accepted_index)
+        .filter(|&payer| !unsettleable_payers.contains(payer))
         .filter_map(|payer| cut.get_entry(payer))
         .collect();
     (!entries.is_empty()).then_some(Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
@@ -59,6 +69,7 @@ pub fn iter_fraud_proofs(
 pub fn create_lock_submission(
     state: &impl SettlementState,
     view: &LedgerView,
+    heads: &LedgerHeads,
     payer: MemberId,
 ) -> Option<Transaction> {
     let (account, cut) = (view.get_account(payer), state.cut());
@@ -66,7 +77,7 @@ pub fn create_lock_submission(
     let is_head_missing = cut.get_index(payer) > account.accepted_index;
     let head =
         cut.get_entry(payer).filter(|_| is_head_missing && cut.get_outflow(payer) <= outflow_limit);
-    let batches = list_missing_locks(state, view, payer).to_vec();
+    let batches = list_missing_locks(state, view, heads, payer).to_vec();
     (head.is_some() || !batches.is_empty()).then_some(Transaction::SubmitLocks {
         payer,
         head,
@@ -79,27 +90,47 @@ pub fn create_lock_submission(
 pub(super) fn needs_checkpoint(
     state: &impl SettlementState,
     view: &LedgerView,
+    heads: &LedgerHeads,
     payer: MemberId,
 ) -> bool {
     view.get_account(payer).seal.as_ref().is_some_and(|seal| {
-        let last_lock = list_missing_locks(state, view, payer).last();
+        let last_lock = list_missing_locks(state, view, heads, payer).last();
         let outflow =
             last_lock.map_or(state.cut().get_outflow(payer), |lock| lock.header().outflow);
         outflow > seal.outflow_limit
     })
 }
 
+/// Returns whether a seal of `payer` can take nothing from `state` before a checkpoint.
+pub(super) fn is_unfunded(
+    state: &impl SettlementState,
+    view: &LedgerView,
+    heads: &LedgerHeads,
+    payer: MemberId,
+) -> bool {
+    let (account, cut) = (view.get_account(payer), state.cut());
+    let next_outflow = if cut.get_index(payer) > account.accepted_index {
+        Some(cut.get_outflow(payer))
+    } else {
+        let mut locks = list_missing_locks(state, view, heads, payer).iter();
+        locks.find(|lock| is_lock_missing(account, lock)).map(|lock| lock.header().outflow)
+    };
+    next_outflow > account.seal.as_ref().map(|seal| seal.outflow_limit)
+}
+
+fn is_lock_missing(account: &AccountView, lock: &Batch) -> bool {
+    lock.header().index > account.accepted_index && !account.has_candidate(lock.header())
+}
+
 fn list_missing_locks<'a>(
     state: &'a impl SettlementState,
     view: &LedgerView,
+    heads: &LedgerHeads,
     payer: MemberId,
 ) -> &'a [Arc<Batch>] {
     let account = view.get_account(payer);
     let own_limit = account.compute_outflow_limit(state.cut().get_inflow(payer));
     let outflow_limit = own_limit.max(account.seal.as_ref().map_or(0, |seal| seal.outflow_limit));
-    let locks = select_candidates(state.get_locks(payer), outflow_limit);
-    let is_missing = |lock: &Arc<Batch>| {
-        lock.header().index > account.accepted_index && !account.has_candidate(lock.header())
-    };
-    if locks.last().is_some_and(is_missing) { locks } else { &[] }
+    let locks = select_candidates(heads.select_undecided_locks(state, view, payer), outflow_limit);
+    if locks.last().is_some_and(|lock| is_lock_missing(account, lock)) { locks } else { &[] }
 }

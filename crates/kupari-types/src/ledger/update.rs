@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{BlockId, BlockStamp, LedgerSigned, LedgerStatement, LedgerView};
 use crate::crypto::Signature;
-use crate::{Cut, CutEntry, Domain, MemberId};
+use crate::{Committee, Cut, CutEntry, Domain, MemberId};
 
 /// A request for the latest block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,6 +75,14 @@ impl AcceptedHeads {
         let payers = (0..).map(MemberId).zip(head_indexes);
         let ahead = payers.filter(|&(payer, &index)| accepted.get_index(payer) > index);
         Self { block, entries: ahead.filter_map(|(payer, _)| accepted.get_entry(payer)).collect() }
+    }
+}
+
+impl LedgerSigned<AcceptedHeads> {
+    /// Returns the entries, if the ledger signed them for the block of `view`.
+    pub fn verify_entries(self, committee: &Committee, view: &LedgerView) -> Option<Vec<CutEntry>> {
+        let heads = self.verify(committee)?;
+        (heads.block == view.get_block_id()).then_some(heads.entries)
     }
 }
 

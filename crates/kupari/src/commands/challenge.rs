@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use kupari_files::{read_json, write_json};
 use kupari_node::Setup;
+use kupari_protocol::MemberState;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::{FraudProof, Transaction};
 use kupari_types::{CertificateVerifier, Committee, Digest};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::settle::{Settlement, request_settlement, settle_state};
 use crate::connection::ConnectionArgs;
-use crate::ledger_session::{LedgerArgs, LedgerSession, load_committee, read_member_state};
+use crate::ledger_session::{LedgerArgs, LedgerSession, load_committee, run_on_complete_state};
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |urls| urls.required_unless_present_any(["config", "genesis"])))]
@@ -85,18 +86,31 @@ async fn challenge_as_member(args: &Args, setup: &Setup) -> Result<Report> {
     if let Some(path) = &args.evidence {
         return submit_proofs(&session, committee, read_evidence(path, committee)?).await;
     }
-    let state = read_member_state(setup)?;
-    if let Some(path) = &args.export {
-        let proofs: Vec<_> =
-            state.iter_evidence().map(|proof| hex::encode(encode(proof))).collect();
-        let exported_count = Some(proofs.len());
-        write_json(path, &EvidenceFile { network_id: *committee.network_id(), proofs })?;
-        return Ok(Report { exported_count, ..Report::default() });
-    }
-    // The proofs go first: they start closings, for which the checkpoint then carries the locks.
-    let report =
-        submit_proofs(&session, committee, state.iter_evidence().cloned().collect()).await?;
-    Ok(Report { settlement: Some(settle_state(&session, setup, &state).await?), ..report })
+    run_on_complete_state(setup, async |state| match &args.export {
+        Some(path) => export_evidence(path, committee, state),
+        None => challenge_from_state(&session, setup, state).await,
+    })
+    .await
+}
+
+fn export_evidence(path: &Path, committee: &Committee, state: &MemberState) -> Result<Report> {
+    let proofs: Vec<_> = state.iter_evidence().map(|proof| hex::encode(encode(proof))).collect();
+    let exported_count = Some(proofs.len());
+    write_json(path, &EvidenceFile { network_id: *committee.network_id(), proofs })?;
+    Ok(Report { exported_count, ..Report::default() })
+}
+
+async fn challenge_from_state(
+    session: &LedgerSession<'_>,
+    setup: &Setup,
+    state: &MemberState,
+) -> Result<Report> {
+    let (_, heads) = session.get_view_and_heads().await?;
+    let found_proofs = heads.iter_conflicts(state).map(|(_, proof)| proof);
+    let proofs = state.iter_evidence().cloned().chain(found_proofs).collect();
+    // The proofs go first: they start closings, whose seals then get the locks.
+    let report = submit_proofs(session, &setup.committee, proofs).await?;
+    Ok(Report { settlement: Some(settle_state(session, setup, state).await?), ..report })
 }
 
 fn read_evidence(path: &Path, committee: &Arc<Committee>) -> Result<Vec<FraudProof>> {

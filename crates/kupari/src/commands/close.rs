@@ -1,10 +1,12 @@
 //! `kupari close`.
 
 use anyhow::{Context, Result, ensure};
+use kupari_node::Setup;
+use kupari_protocol::watcher::create_checkpoint;
 use kupari_types::ledger::Transaction;
 use kupari_types::ledger::api::Account;
 
-use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs};
+use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs, read_member_state};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,6 +25,7 @@ pub async fn run(args: Args) -> Result<()> {
     let name = &setup.config.member;
     ensure!(args.yes, "closing the account of {name} cannot be undone; pass --yes to confirm");
     let session = LedgerSession::for_member(&args.ledger, &setup)?;
+    submit_cut(&session, &setup).await.context("the account stays open")?;
     session.execute_transaction(&Transaction::CloseAccount).await?;
     let account = Account::from_view(name, session.get_view().await?.get_account(setup.member));
     let closing_height = account.closing_height.context("the ledger does not show the closing")?;
@@ -35,5 +38,33 @@ pub async fn run(args: Args) -> Result<()> {
              run kupari settle --config FILE to add the payments that it received"
         );
     }
+    Ok(())
+}
+
+/// Submits the node's checkpoint, so that the seal keeps those payments even if no node reaches the
+/// ledger within the closing window. A member that has lost its data can still close.
+async fn submit_cut(session: &LedgerSession<'_>, setup: &Setup) -> Result<()> {
+    let state = match read_member_state(setup) {
+        Ok(state) => state,
+        Err(error) => {
+            tracing::warn!(
+                "closing without a checkpoint, which the endorsers must supply: {error:#}"
+            );
+            return Ok(());
+        }
+    };
+    let (view, heads) = session.get_view_and_heads().await?;
+    let payers = heads.find_unsettleable_payers(&setup.committee, state.cut(), &view)?;
+    if let Some(checkpoint) = create_checkpoint(&setup.committee, &state, &view, &payers) {
+        session.execute_transaction(&checkpoint).await?;
+    }
+    let account = view.get_account(setup.member);
+    ensure!(
+        !payers.contains(setup.member)
+            || account.closing_height.is_some()
+            || state.cut().get_index(setup.member) <= account.accepted_index,
+        "closing would drop saved payments of this member, because the ledger has omitted inflow \
+         that funds them; deposit the difference first"
+    );
     Ok(())
 }

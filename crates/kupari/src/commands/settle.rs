@@ -1,23 +1,29 @@
 //! `kupari settle`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kupari_client::NodeClient;
+use kupari_contract::compute_max_maturity_height;
 use kupari_node::Setup;
 use kupari_protocol::MemberState;
-use kupari_protocol::watcher::{create_checkpoint, create_lock_submission};
+use kupari_protocol::watcher::{SettlementStall, create_checkpoint, create_lock_submission};
+use kupari_types::ledger::LedgerView;
+use kupari_types::{Committee, MemberSet};
 use serde::Serialize;
 
 use crate::connection::ConnectionArgs;
-use crate::ledger_session::{LedgerArgs, LedgerSession, read_member_state};
+use crate::ledger_session::{LedgerArgs, LedgerSession, run_on_complete_state};
 
 /// How long a node's submission is watched for a failure.
 const SUBMISSION_TIME: Duration = Duration::from_secs(2);
 /// How long a failure must last. A node takes up to 2 s to notice that an outage has ended.
 const STALL_TIME: Duration = Duration::from_secs(5);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A round of submissions is repeated if a seal has started meanwhile.
+const MAX_ROUND_COUNT: usize = 8;
 
 #[derive(clap::Args)]
 #[command(mut_arg("urls", |urls| urls.required_unless_present("config")))]
@@ -37,18 +43,19 @@ pub struct Args {
 pub enum Settlement {
     /// A running node submits the checkpoint, and repeats it until the ledger has it.
     Requested,
-    /// The accepted cut has every saved payment, and has matured by `maturity_height`.
-    Accepted { height: u64, maturity_height: u64 },
+    /// The accepted cut has every saved payment in the node's log, and has matured by
+    /// `maturity_height`. `log_height` is the latest block in that log.
+    Accepted { height: u64, maturity_height: u64, log_height: u64 },
 }
 
 impl std::fmt::Display for Settlement {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Requested => write!(formatter, "the node is submitting a checkpoint"),
-            Self::Accepted { height, maturity_height } => write!(
+            Self::Accepted { height, maturity_height, log_height } => write!(
                 formatter,
-                "the ledger has every saved payment as of block {height}; they are settled by \
-                 block {maturity_height}"
+                "as of block {height}, the ledger has every saved payment in this node's log, which \
+                 ends at block {log_height}; they are settled by block {maturity_height}"
             ),
         }
     }
@@ -60,7 +67,8 @@ pub async fn run(args: Args) -> Result<()> {
         Some(path) => {
             let setup = Setup::load(path)?;
             let session = LedgerSession::for_member(&args.ledger, &setup)?;
-            settle_state(&session, &setup, &read_member_state(&setup)?).await?
+            run_on_complete_state(&setup, async |state| settle_state(&session, &setup, state).await)
+                .await?
         }
         None => request_settlement(&args.connection).await?,
     };
@@ -93,24 +101,50 @@ pub async fn request_settlement(connection: &ConnectionArgs) -> Result<Settlemen
     }
 }
 
-/// Submits what `state` has beyond the ledger, and waits for its block.
+/// Submits what `state` has beyond the ledger, and fails unless a block then shows all of it.
 pub async fn settle_state(
     session: &LedgerSession<'_>,
     setup: &Setup,
     state: &MemberState,
 ) -> Result<Settlement> {
-    let mut view = session.get_view().await?;
-    if let Some(checkpoint) = create_checkpoint(&setup.committee, state, &view) {
-        session.execute_transaction(&checkpoint).await?;
-        view = session.get_view().await?;
+    let committee = &setup.committee;
+    let (view, unsettleable_payers) = submit_state(session, committee, state).await?;
+    ensure!(!view.is_halted, SettlementStall::Halted);
+    if let Some(stall) = SettlementStall::from_unsettleable_payers(committee, &unsettleable_payers)
+    {
+        bail!(stall);
     }
-    for payer in setup.committee.members() {
-        if let Some(locks) = create_lock_submission(state, &view, payer) {
-            session.execute_transaction(&locks).await?;
+    Ok(Settlement::Accepted {
+        height: view.height,
+        maturity_height: compute_max_maturity_height(&committee.genesis().parameters, &view),
+        log_height: state.ledger().height,
+    })
+}
+
+/// Submits the checkpoint and the locks of `state`. Returns a view that shows them, and the payers
+/// whose heads the ledger cannot accept.
+async fn submit_state(
+    session: &LedgerSession<'_>,
+    committee: &Committee,
+    state: &MemberState,
+) -> Result<(Arc<LedgerView>, MemberSet)> {
+    for _ in 0..MAX_ROUND_COUNT {
+        let (view, heads) = session.get_view_and_heads().await?;
+        let payers = heads.find_unsettleable_payers(committee, state.cut(), &view)?;
+        let mut transactions = Vec::from_iter(create_checkpoint(committee, state, &view, &payers));
+        let mut members = Vec::from_iter(committee.members());
+        members.sort_by_key(|&payer| Some(view.get_account(payer).seal.as_ref()?.start_height));
+        let create_locks = |payer| create_lock_submission(state, &view, &heads, payer);
+        transactions.extend(members.into_iter().filter_map(create_locks));
+        if transactions.is_empty() {
+            return Ok((view, payers));
         }
+        // One failure must not keep another payer's locks from its seal.
+        let mut result = Ok(0);
+        for transaction in &transactions {
+            result = result.and(session.execute_transaction(transaction).await);
+        }
+        result?;
     }
-    anyhow::ensure!(!view.is_halted, "conflicting certificates have halted the ledger's payouts");
-    let window = setup.committee.genesis().parameters.challenge_window_blocks;
-    let maturity_height = view.checkpoint_height.saturating_add(window);
-    Ok(Settlement::Accepted { height: view.height, maturity_height })
+    bail!("no block has shown every head and lock of this node, after {MAX_ROUND_COUNT} attempts")
 }

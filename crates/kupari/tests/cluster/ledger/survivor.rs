@@ -194,3 +194,16 @@ async fn one_restarted_node_answers_a_close_without_its_siblings() {
     execute_transaction(&cluster, BYZANTINE, &Transaction::CloseAccount).await.unwrap();
     assert_settled(&cluster, &cut, &received_sums).await;
 }
+
+#[tokio::test]
+async fn close_keeps_the_saved_payments_of_a_member_while_every_node_is_down() {
+    let cluster = Cluster::start_with(&create_closing_options(4)).await;
+    cluster.pay("last", 0, 1, 600).await;
+    kill_members(&cluster, 0..4);
+    let has_payment =
+        |&node: &NodeId| read_state(&cluster, node).cut().get_outflow(MemberId(0)) > 0;
+    let node = cluster.list_member_nodes(0).into_iter().find(has_payment).unwrap();
+    run_json_command(&["close", "--config", &get_config_file(&cluster, node), "--yes"]).await;
+    let account = wait_for_account(&cluster, 0, "released", |account| account.released > 0).await;
+    assert_eq!(account.released, u128::from(DEPOSIT - 600));
+}

@@ -1,0 +1,155 @@
+//! Compares a node's state with the heads of the ledger's accepted cut.
+//!
+//! A view has only the index and the outflow of each head. That does not show whether a lock
+//! descends from the head, whether the two conflict, or which inflow the ledger counts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kupari_types::ledger::{FraudProof, LedgerView};
+use kupari_types::{Batch, Committee, Cut, CutEntry, MemberId, MemberSet, Totals};
+
+use super::SettlementState;
+
+/// The latest accepted head of each payer that this process has fetched.
+#[derive(Default)]
+pub struct LedgerHeads {
+    entries: BTreeMap<MemberId, CutEntry>,
+}
+
+/// The payers whose accepted heads must be fetched first.
+#[derive(Debug, thiserror::Error)]
+#[error("the accepted heads of {} payers are missing", .0.len())]
+pub struct MissingHeads(MemberSet);
+
+impl MissingHeads {
+    /// Returns the `head_indexes` of a query for these heads and for all that are ahead of `cut`.
+    pub(super) fn list_head_indexes(&self, cut: &Cut, view: &LedgerView) -> Vec<u64> {
+        let accounts = (0..).map(MemberId).zip(&view.accounts);
+        let indexes = accounts.map(|(payer, account)| match self.0.contains(payer) {
+            true => 0,
+            false => cut.get_index(payer).min(account.accepted_index),
+        });
+        indexes.collect()
+    }
+}
+
+impl LedgerHeads {
+    /// Takes `entries` that the ledger has signed.
+    pub fn insert_entries(&mut self, entries: &[CutEntry]) {
+        self.entries.extend(entries.iter().map(|entry| (entry.payer(), entry.clone())));
+    }
+
+    /// Iterates over the proofs that result from a head and the head or a lock in `state`, with at
+    /// most one per payer.
+    pub fn iter_conflicts(
+        &self,
+        state: &impl SettlementState,
+    ) -> impl Iterator<Item = (MemberId, FraudProof)> {
+        self.entries.iter().filter(|(_, entry)| !entry.head.is_from_ledger()).filter_map(
+            |(&payer, entry)| {
+                let head_proofs = state.cut().get_entry(payer).into_iter().flat_map(|own| {
+                    [
+                        FraudProof::ConflictingCertificates([own.head.clone(), entry.head.clone()]),
+                        FraudProof::ShrunkTotals(Box::new([own, entry.clone()])),
+                    ]
+                });
+                let lock_proofs = state.get_locks(payer).iter().map(|lock| {
+                    FraudProof::DoubleSpend(Box::new([
+                        lock.signed().clone(),
+                        entry.head.to_signed(),
+                    ]))
+                });
+                Some((payer, head_proofs.chain(lock_proofs).find(FraudProof::has_conflict)?))
+            },
+        )
+    }
+
+    /// Returns the locks of `payer`, without those that a fetched head has decided.
+    pub(super) fn select_undecided_locks<'a>(
+        &self,
+        state: &'a impl SettlementState,
+        view: &LedgerView,
+        payer: MemberId,
+    ) -> &'a [Arc<Batch>] {
+        let locks = state.get_locks(payer);
+        // An earlier head counts too, or a payer could move its head in every block to hide it.
+        let indexes = state.cut().get_index(payer)..=view.get_account(payer).accepted_index;
+        let header = self.entries.get(&payer).map(|entry| entry.head.header());
+        let Some(header) = header.filter(|header| indexes.contains(&header.index)) else {
+            return locks;
+        };
+        let digest = header.compute_digest();
+        let child_index = locks.iter().position(|lock| lock.header().previous == digest);
+        &locks[child_index.unwrap_or(locks.len())..]
+    }
+
+    /// Returns the payers with payments in `cut` that the ledger of `view` cannot accept: a seal has
+    /// omitted them, or they spend inflow that it cannot accept. The other heads merge solvently.
+    pub fn find_unsettleable_payers(
+        &self,
+        committee: &Committee,
+        cut: &Cut,
+        view: &LedgerView,
+    ) -> Result<MemberSet, MissingHeads> {
+        let is_ahead = |payer| cut.get_index(payer) > view.get_account(payer).accepted_index;
+        self.require_heads(
+            view,
+            committee.members().filter(|&payer| !may_extend(cut, view, payer)),
+        )?;
+        let mut inflows = Vec::from_iter(committee.members().map(|payee| cut.get_inflow(payee)));
+        let empty_totals = Totals::new(committee);
+        let use_accepted_totals = |inflows: &mut [u128], payer| {
+            let totals = self.get_entry(view, payer).map_or(&empty_totals, |entry| &entry.totals);
+            for (inflow, (payee, total)) in inflows.iter_mut().zip(totals.iter()) {
+                *inflow =
+                    *inflow - u128::from(cut.get_totals(payer).get(payee)) + u128::from(total);
+            }
+        };
+        let mut payers = MemberSet::default();
+        for entry in committee.members().filter_map(|payer| self.get_entry(view, payer)) {
+            let payer = entry.payer();
+            if is_ahead(payer) && cut.get_totals(payer).is_at_least(&entry.totals) {
+                continue;
+            }
+            use_accepted_totals(&mut inflows, payer);
+            if is_ahead(payer) || !cut.is_monotonic(entry) {
+                payers.insert(payer);
+            }
+        }
+        while let Some(payer) = committee.members().find(|&payer| {
+            let limit = view.get_account(payer).compute_outflow_limit(inflows[payer.index()]);
+            is_ahead(payer) && !payers.contains(payer) && cut.get_outflow(payer) > limit
+        }) {
+            // Any payee may become insolvent in turn, so one query fetches every head.
+            self.require_heads(view, committee.members())?;
+            use_accepted_totals(&mut inflows, payer);
+            payers.insert(payer);
+        }
+        Ok(payers)
+    }
+
+    fn get_entry(&self, view: &LedgerView, payer: MemberId) -> Option<&CutEntry> {
+        let accepted_index = view.get_account(payer).accepted_index;
+        self.entries.get(&payer).filter(|entry| entry.head.header().index == accepted_index)
+    }
+
+    fn require_heads(
+        &self,
+        view: &LedgerView,
+        payers: impl Iterator<Item = MemberId>,
+    ) -> Result<(), MissingHeads> {
+        let missing = MemberSet::from_iter(payers.filter(|&payer| {
+            view.get_account(payer).accepted_index > 0 && self.get_entry(view, payer).is_none()
+        }));
+        if missing.is_empty() { Ok(()) } else { Err(MissingHeads(missing)) }
+    }
+}
+
+/// Returns whether `view` is consistent with the accepted head of `payer` being in the chain of `cut`.
+fn may_extend(cut: &Cut, view: &LedgerView, payer: MemberId) -> bool {
+    let account = view.get_account(payer);
+    let (index, outflow) = (cut.get_index(payer), cut.get_outflow(payer));
+    (index, outflow) == (account.accepted_index, account.accepted_outflow)
+        || index > account.accepted_index && outflow >= account.accepted_outflow
+}
