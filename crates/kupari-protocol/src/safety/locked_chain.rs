@@ -43,9 +43,7 @@ impl LockedChain {
     /// Removes and returns the locks that a new head decides. Its descendants stay locked.
     pub fn release(&mut self, head: &Header, head_digest: &Digest) -> Vec<Arc<Batch>> {
         let is_reusable = |header: &Header| {
-            header.has_payments()
-                && !header.is_version_1()
-                && header.next_sequence() > head.next_sequence()
+            header.has_payments() && header.next_sequence() > head.next_sequence()
         };
         self.voided.retain(|signed| is_reusable(&signed.header));
         if self.contested_by.take().is_some() {

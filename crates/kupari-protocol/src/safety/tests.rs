@@ -194,6 +194,24 @@ fn sequence_number_of_a_released_lock_is_not_endorsed_again() {
 }
 
 #[test]
+fn sequence_number_of_a_released_version_1_lock_is_not_endorsed_again() {
+    let mut fixture = Fixture::new();
+    fixture.cut = Cut::new(&fixture.network.committee);
+    let remove_session = |fixture: &Fixture, batch: Arc<Batch>| {
+        let header = Header { session: None, ..batch.header().clone() };
+        assert!(header.is_version_1());
+        let signed = fixture.network.sign_batch(header).signed().clone();
+        Arc::new(Batch::new(signed, batch.payments().clone()))
+    };
+    fixture.certify(&remove_session(&fixture, fixture.create_skip(0)));
+    let skip = remove_session(&fixture, fixture.create_skip(0));
+    let lock = remove_session(&fixture, fixture.create_payments(&[1]));
+    fixture.endorse(&lock).unwrap();
+    fixture.certify(&skip);
+    assert_eq!(fixture.endorse(&fixture.create_payments(&[2])), create_objection(Some(&lock)));
+}
+
+#[test]
 fn certified_header_is_not_endorsed_after_a_conflicting_one() {
     let mut fixture = Fixture::new();
     let [locked, certified] = [1, 2].map(|amount| fixture.create_payments(&[amount]));
