@@ -54,7 +54,7 @@ impl Leader {
         from: MemberId,
         message: PeerMessage,
     ) -> Result<(), InvalidData> {
-        let (context, now_ms) = (&self.context, self.context.now_ms());
+        let (now_ms, context) = (self.context.now_ms(), &mut self.context);
         let bound = get_bound(&message, context.committee.member_count());
         if get_encoded_size(&message) > bound.max_bytes {
             return Err(InvalidData("message is too large for its type"));
@@ -63,7 +63,9 @@ impl Leader {
             Work::Verification { base_cost_us } if from != context.member => base_cost_us,
             _ => return self.dispatch_message(from, message),
         };
-        if context.peers.verification_us.get_ready_ms(from, 0) > now_ms {
+        let is_forwarded =
+            matches!(&message, PeerMessage::Submit(batch) if batch.header().payer != from);
+        if context.peers.get_verification_share(is_forwarded).get_ready_ms(from, 0) > now_ms {
             return Ok(());
         }
         let (cut_version, first_count) = (context.cut_version(), context.verifier.pairing_count());
@@ -74,7 +76,8 @@ impl Leader {
             if pairing_us > 0 && self.ranking.is_expected(context, from) {
                 pairing_us /= EXPECTED_AGGREGATOR_DISCOUNT;
             }
-            context.peers.verification_us.charge_units(now_ms, from, base_cost_us + pairing_us);
+            let share = context.peers.get_verification_share(is_forwarded);
+            share.charge_units(now_ms, from, base_cost_us + pairing_us);
         }
         Ok(())
     }

@@ -10,6 +10,10 @@ pub(super) const BATCH_COST_US: u64 = 40;
 /// quarter of a second per second.
 pub(super) const VERIFICATION_LIMITS: ShareLimits =
     ShareLimits { reserved_per_second: 450_000, reserved_burst: 10_000, spare_per_second: 100_000 };
+/// The same for submitted batches of other payers than the sender. Those payers decide how many there
+/// are, so they must not use up the allowance for the sender's own messages.
+const FORWARDED_VERIFICATION_LIMITS: ShareLimits =
+    ShareLimits { reserved_per_second: 45_000, reserved_burst: 2_000, spare_per_second: 60_000 };
 
 #[derive(Clone, Default)]
 struct Peer {
@@ -22,6 +26,7 @@ pub(super) struct Peers {
     peers: Vec<Peer>,
     connected_count: usize,
     pub verification_us: FairShare,
+    forwarded_verification_us: FairShare,
 }
 
 impl Peers {
@@ -29,7 +34,13 @@ impl Peers {
         let mut peers = vec![Peer::default(); committee.member_count()];
         peers[member.index()].is_connected = true;
         let verification_us = FairShare::new(VERIFICATION_LIMITS, peers.len());
-        Self { member, peers, verification_us, connected_count: 1 }
+        let forwarded_verification_us = FairShare::new(FORWARDED_VERIFICATION_LIMITS, peers.len());
+        Self { member, peers, verification_us, forwarded_verification_us, connected_count: 1 }
+    }
+
+    /// Returns the allowances for verifying forwarded batches, or else those for any other message.
+    pub fn get_verification_share(&mut self, is_forwarded: bool) -> &mut FairShare {
+        if is_forwarded { &mut self.forwarded_verification_us } else { &mut self.verification_us }
     }
 
     pub fn set_connected(&mut self, member: MemberId, is_connected: bool) {

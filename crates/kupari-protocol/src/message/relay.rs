@@ -5,6 +5,9 @@ use bytes::Bytes;
 use kupari_types::encoding::decode_member_list;
 use kupari_types::{Digest, MemberSet, MerkleProof};
 
+/// The largest [`Shard::bytes`].
+pub(crate) const MAX_SHARD_BYTES: usize = 2 * super::MAX_BUNDLE_BYTES;
+
 /// What an aggregator sends to every member instead of a large bundle.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BundleNotice {

@@ -9,7 +9,7 @@
 use kupari_types::{MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES};
 
 use crate::leader::peers::BATCH_COST_US;
-use crate::message::{MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES, PeerMessage};
+use crate::message::{MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES, MAX_SHARD_BYTES, PeerMessage};
 
 /// Enough for a header with its certificate and path.
 const FIXED_BYTES: usize = 4 << 10;
@@ -56,7 +56,7 @@ pub(super) fn get_bound(message: &PeerMessage, member_count: usize) -> Bound {
         // aggregator, and one for all others, beyond which the bundle is fetched.
         Message::BundleNotice(..) => (MAX_PEER_MESSAGE_BYTES, Paced),
         // Hashed once. Without a notice, it is kept for 2 s in the sender's equal share of memory.
-        Message::Shard(_) => (2 * MAX_BUNDLE_BYTES, Linear),
+        Message::Shard(_) => (MAX_SHARD_BYTES, Linear),
         // Kept unverified for 20 s, in 32 MiB for all payers.
         Message::Remittances { .. } => (REMITTANCE_BYTES, Linear),
         // One per sender and round. An invalid share costs a bisection, and bans its sender.

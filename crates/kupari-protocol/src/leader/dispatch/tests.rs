@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use borsh::BorshDeserialize;
 use kupari_types::encoding::encode;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, Cut, Digest, Head, MerkleTree, Remittance, RemittanceSet};
+use kupari_types::{Batch, Cut, Digest, Domain, Head, MerkleTree, Remittance, RemittanceSet};
 
 use super::*;
 use crate::Effect;
@@ -98,9 +98,10 @@ impl Fixture {
         let (indexes, remittance) = (vec![0; MEMBER_COUNT], Remittance::default());
         let proofs =
             RemittanceSet::new(&[0; 16], [(MemberId(0), &remittance); 1_000]).into_proofs();
-        let (root, proof) =
-            (Digest::default(), MerkleTree::new(vec![Digest::default()]).create_proof(0));
-        let shard = Shard { root, proof, bytes: vec![0; 1_000].into() };
+        let shard_bytes = vec![0u8; 1_000];
+        let tree = MerkleTree::new(vec![Digest::compute(Domain::BundleShard, &shard_bytes); 16]);
+        let root = tree.root();
+        let shard = Shard { root, proof: tree.create_proof(0), bytes: shard_bytes.into() };
         let layout = ShardLayout { root, payload_bytes: 8_000, data_count: 8, total_count: 16 };
         let task = RelayTask {
             shards: vec![shard.clone()],
@@ -226,4 +227,20 @@ fn message_above_the_size_of_its_type_bans_its_sender() {
     certified.proof.siblings = vec![Digest::default(); 1_000];
     leader.handle_peer_message(flooders[0], PeerMessage::Certified(certified.into()));
     assert_eq!(Vec::from_iter(leader.iter_banned_members()), [flooders[0]]);
+}
+
+#[test]
+fn forwarded_batches_do_not_use_up_the_allowance_of_their_sender() {
+    let fixture = Fixture::new();
+    let (mut leader, _, honest_peer) = fixture.start_leader();
+    let mut cut = Cut::new(&fixture.network.committee);
+    let forwarded = Arc::new(fixture.network.create_batch(&cut, MemberId(150), &[]));
+    for _ in 0..10_000 {
+        leader.handle_peer_message(honest_peer, PeerMessage::Submit(forwarded.clone()));
+    }
+    let bundle = Bundle { batches: vec![fixture.network.pay(&mut cut, honest_peer, &[]).into()] };
+    let certificate = cut.get_head(honest_peer).unwrap().certified.certificate.clone();
+    leader.handle_peer_message(honest_peer, PeerMessage::Bundle(bundle.into()));
+    leader.handle_peer_message(honest_peer, PeerMessage::Certificate { certificate, time_ms: 0 });
+    assert_eq!(leader.context.state().cut().get_index(honest_peer), 1);
 }

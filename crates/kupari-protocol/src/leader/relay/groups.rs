@@ -50,6 +50,11 @@ struct Planner<'a, F> {
     get_distance_ms: F,
 }
 
+/// Returns the most shards of one bundle that [`form_groups`] gives to one relay.
+pub(super) fn get_max_shards_per_relay(plan: &Plan) -> usize {
+    usize::from(plan.total_count).div_ceil(MIN_REGION_SIZE)
+}
+
 /// Returns groups that contain each of `recipients` once, or none if those are too few. The
 /// recipients are also the possible relays, in order of preference. `get_distance_ms` takes a
 /// recipient and a relay.

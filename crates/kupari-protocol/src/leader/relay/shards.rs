@@ -5,12 +5,14 @@ use std::cell::OnceCell;
 use fec_rs::ReedSolomon;
 use kupari_types::{Digest, Domain, MAX_MEMBER_COUNT, MerkleTree};
 
-use crate::message::{MAX_BUNDLE_BYTES, Shard, ShardLayout};
+use crate::message::{MAX_BUNDLE_BYTES, MAX_SHARD_BYTES, Shard, ShardLayout};
 
 /// Bounds the work of decoding, which grows with the cube of the count.
 const MAX_SHARD_COUNT: u8 = 64;
 /// Packed amounts have at least 16 bits, so a packed batch can exceed its estimated size by 2 KiB.
 const MAX_PAYLOAD_BYTES: usize = MAX_BUNDLE_BYTES + MAX_MEMBER_COUNT * (2 << 10);
+// A shard can be the whole payload, and its recipient bans the relay above this size.
+const _: () = assert!(MAX_PAYLOAD_BYTES <= MAX_SHARD_BYTES);
 
 /// The verified shards of one payload.
 pub(super) struct ShardCollector {
@@ -28,6 +30,19 @@ pub(super) struct ReceivedShard {
 impl From<Shard> for ReceivedShard {
     fn from(shard: Shard) -> Self {
         Self { shard, matches_root: OnceCell::new() }
+    }
+}
+
+impl ReceivedShard {
+    /// Returns whether the shard has the root and the length of `layout`, and a valid proof.
+    pub fn matches_layout(&self, layout: &ShardLayout) -> bool {
+        let Self { shard, matches_root } = self;
+        let verify_proof = || shard.proof.verify(hash_shard(&shard.bytes), &shard.root);
+        shard.root == layout.root
+            && shard.proof.leaf_count == u16::from(layout.total_count)
+            && shard.bytes.len()
+                == get_shard_bytes(layout.payload_bytes as usize, layout.data_count)
+            && *matches_root.get_or_init(verify_proof)
     }
 }
 
@@ -94,18 +109,16 @@ impl ShardCollector {
 
     /// Keeps `shard` if it is new and verifies. Returns whether the payload can now be restored.
     pub fn add_shard(&mut self, received: &ReceivedShard) -> bool {
-        let ReceivedShard { shard, matches_root } = received;
-        let ShardLayout { root, payload_bytes, data_count, .. } = self.layout;
-        if shard.root != root {
+        let shard = &received.shard;
+        if shard.root != self.layout.root {
             return false;
         }
         if let Some(slot @ None) = self.shards.get_mut(usize::from(shard.proof.leaf_index))
-            && shard.bytes.len() == get_shard_bytes(payload_bytes as usize, data_count)
-            && *matches_root.get_or_init(|| shard.proof.verify(hash_shard(&shard.bytes), &root))
+            && received.matches_layout(&self.layout)
         {
             *slot = Some(shard.bytes.to_vec());
         }
-        self.shards.iter().flatten().count() >= data_count.into()
+        self.shards.iter().flatten().count() >= self.layout.data_count.into()
     }
 
     /// Returns a bit for each shard index that has not arrived.
