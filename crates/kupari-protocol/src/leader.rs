@@ -6,7 +6,7 @@
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
 //! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
-//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `finisher`, `ledger_cut` |
+//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `finisher`, `imports`, `ledger_cut` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
@@ -33,6 +33,7 @@ mod fetch_queue;
 mod finisher;
 mod gate;
 mod id_registry;
+mod imports;
 mod invalid;
 mod jobs;
 mod ledger_clock;
@@ -59,7 +60,7 @@ use std::sync::Arc;
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
-use kupari_types::{Committee, Digest, MemberId, Receipt, Time};
+use kupari_types::{Committee, Digest, MemberId, Time};
 use rand::rngs::StdRng;
 
 use abstention::Abstainer;
@@ -74,6 +75,7 @@ use feed::Feed;
 use finisher::Finisher;
 use gate::{Gate, Released};
 pub(crate) use id_registry::IdRegistry;
+use imports::Importer;
 use jobs::JobQueue;
 pub(crate) use ledger_clock::LedgerClock;
 use page_check::PageChecker;
@@ -88,7 +90,7 @@ use seals::Seals;
 use statements::StatementKeeper;
 use topology::LinkReporter;
 
-use crate::api::{Request, RequestError};
+use crate::api::Request;
 use crate::history::{HistoryEntry, HistoryStore};
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
@@ -129,6 +131,7 @@ pub(crate) struct Leader {
     catch_up: CatchUp,
     feed: Feed,
     backfill: Backfill,
+    importer: Importer,
     statements: StatementKeeper,
     page_checker: PageChecker,
     auditor: Auditor,
@@ -166,6 +169,7 @@ impl Leader {
             catch_up: CatchUp::default(),
             feed: Feed::new(&context),
             backfill: Backfill::default(),
+            importer: Importer::default(),
             statements: StatementKeeper::new(&context),
             page_checker: PageChecker::new(&context),
             auditor: Auditor::default(),
@@ -253,28 +257,7 @@ impl Leader {
         origin: Origin,
         request: Request,
     ) -> io::Result<()> {
-        if let Request::ImportReceipt(receipt) = &request
-            && let Err(reason) = self.import_receipt(receipt)
-        {
-            self.context.respond(origin, Err(RequestError::InvalidReceipt(reason)));
-            return Ok(());
-        }
         self.clients.handle_request(&mut self.context, committed, origin, request)
-    }
-
-    /// Shows the certificate to everybody. Its endorsers hold the batch, apply it and announce it.
-    fn import_receipt(&mut self, receipt: &Receipt) -> Result<(), String> {
-        let context = &mut self.context;
-        receipt.verify(&mut context.verifier).map_err(|error| error.to_string())?;
-        if receipt.payee != context.member || !context.committee.contains(receipt.payer()) {
-            return Err("the payee is another member".to_owned());
-        }
-        if let Some(proof) = receipt.remittances.clone() {
-            let index = receipt.certified.header.index;
-            self.feed.handle_remittances(context, receipt.payer(), index, proof, 0);
-        }
-        context.broadcast(PeerMessage::Certified(Box::new(receipt.certified.clone())));
-        Ok(())
     }
 
     /// Performs what the gate releases, lets each role act, then writes their records as one entry.
@@ -306,6 +289,7 @@ impl Leader {
         self.aggregator.advance(context, &self.ranking, &self.relay);
         self.relay.advance(context, &self.ranking);
         self.endorser.advance(context, &self.ranking);
+        self.importer.advance(context, committed, &mut self.feed)?;
         self.feed.advance(context, &mut self.backfill);
         self.backfill.advance(context);
         context.failure_backup.advance(&mut context.effects);

@@ -8,6 +8,7 @@ mod delivery;
 mod evidence;
 mod history_sink;
 mod holds;
+mod imports;
 mod logged_batch;
 mod outbox;
 mod queued_ids;
@@ -32,6 +33,7 @@ use kupari_types::{Committee, Cut, MemberId, RemittanceProof};
 pub(crate) use coverage::Coverage;
 pub(crate) use history_sink::HistorySink;
 pub(crate) use holds::Holds;
+use imports::ImportedReceipts;
 pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
 use statements::Statements;
@@ -88,6 +90,7 @@ pub struct MemberState {
     is_rollback_reported: bool,
     /// The alert, and whether its latest event said that the balance is low.
     balance_alert: Option<(BalanceAlert, bool)>,
+    imported_receipts: ImportedReceipts,
 }
 
 impl MemberState {
@@ -115,6 +118,7 @@ impl MemberState {
             is_rollback_due: false,
             is_rollback_reported: false,
             balance_alert: None,
+            imported_receipts: ImportedReceipts::new(),
         }
     }
 

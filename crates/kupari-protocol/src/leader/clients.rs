@@ -21,9 +21,10 @@ use submit::Submit;
 use views::{create_listing, get_balance, get_payment, get_receipt};
 
 use super::Committed;
-use super::backfill::{Backfill, import_late_details};
+use super::backfill::Backfill;
 use super::context::Context;
 use super::gate::Action;
+use super::imports::import_receipt;
 use crate::api::{
     COMMIT_TIMEOUT_MS, Cursor, EventStart, MAX_EVENT_LIMIT, MemberStatus, Request, RequestError,
     Response,
@@ -166,12 +167,12 @@ impl Clients {
                 context.record(Record::SetAbstention(None));
                 Work::Other(request)
             }
-            Request::ImportReceipt(ref receipt)
-                if !import_late_details(context, committed, receipt)? =>
-            {
-                let reason = "its other nodes to confirm earlier details".to_owned();
-                context.respond(origin, Err(RequestError::NotReady(reason)));
-                return Ok(());
+            Request::ImportReceipt(ref receipt) => {
+                if let Err(error) = import_receipt(context, committed, receipt)? {
+                    context.respond(origin, Err(error));
+                    return Ok(());
+                }
+                Work::Other(request)
             }
             Request::SetBalanceAlert(alert) => {
                 context.record(Record::SetBalanceAlert(alert));

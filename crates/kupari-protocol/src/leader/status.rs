@@ -26,8 +26,10 @@ pub(super) fn get_member_status(
         amount: state.get_uncovered_amount(Outgoing, payee),
     });
     let unanswered = unanswered.filter(|range| range.amount > 0);
-    let incomplete_feeds =
-        members().filter(|&payer| state.get_uncovered_amount(Incoming, payer) > 0);
+    let incomplete_feeds = members().filter(|&payer| {
+        state.get_uncovered_amount(Incoming, payer) > 0
+            || state.find_unapplied_receipt(payer).is_some()
+    });
     let pending_payments = state.outbox().pending().into_iter().flat_map(|batch| &batch.payments);
     MemberStatus {
         waiting_on: find_payment_blocker(context, payer),

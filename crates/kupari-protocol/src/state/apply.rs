@@ -78,6 +78,13 @@ impl MemberState {
                 self.import_count += 1;
                 history.push(self.time_ms, || HistoryBody::DetailsReceived(receipt.clone()));
             }
+            Record::KeepReceipt(receipt) => {
+                let key = (receipt.payer(), receipt.certified.header.index);
+                self.imported_receipts.insert(key, receipt.clone());
+            }
+            &Record::DropReceipt(payer, index) => {
+                _ = self.imported_receipts.remove(&(payer, index))
+            }
             Record::AppendHistory(body) => history.push(self.time_ms, || body.clone()),
             Record::FinishAudit(payers) => {
                 payers.iter().for_each(|payer| self.locks[payer.index()].overtaken = None);

@@ -101,6 +101,10 @@ pub(crate) enum Record {
     ImportDetails(Receipt),
     /// Stores the unverified remittances of the batch after the head of this payer.
     StoreRemittances(MemberId, RemittanceProof),
+    /// Keeps a receipt that a client imported, in place of any other of its batch.
+    KeepReceipt(Arc<Receipt>),
+    /// Drops the imported receipt of this payer and batch index.
+    DropReceipt(MemberId, u64),
 }
 
 impl Record {

@@ -63,12 +63,12 @@ pub(in crate::leader) fn import_late_details(
     let [coverage, committed_coverage] =
         [state, committed.state].map(|state| state.get_coverage(Incoming, header.payer));
     if receipt.remittances.is_none()
-        || header.first_sequence >= coverage.next_sequence
+        || !state.has_reported_batch(header)
         || has_remittances(committed.history, header)?
     {
         return Ok(true);
     }
-    let is_committed = header.first_sequence < committed_coverage.next_sequence
+    let is_committed = committed.state.has_reported_batch(header)
         && (coverage.hole, state.import_count())
             == (committed_coverage.hole, committed.state.import_count());
     if is_committed {
