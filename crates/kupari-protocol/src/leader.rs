@@ -172,7 +172,7 @@ impl Leader {
             importer: Importer::default(),
             statements: StatementKeeper::new(&context),
             page_checker: PageChecker::new(&context),
-            auditor: Auditor::default(),
+            auditor: Auditor::new(&mut context),
             lock_recovery: needs_locks.then(|| LockRecovery::new(&mut context)),
             clients: Clients::default(),
             jobs: JobQueue::new(member_count),

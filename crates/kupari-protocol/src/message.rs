@@ -91,7 +91,7 @@ pub enum PeerMessage {
     ReceiptQuery(ReceiptQuery),
     /// Answers a `ReceiptQuery`.
     ReceiptPage(ReceiptPage),
-    /// Shows locks, in payer order, that the sender could not compare with the certified headers.
+    /// Shows signed headers that the sender has released, for comparison with the receiver's.
     Audit(Arc<Vec<SignedHeader>>),
     /// Asks whether the receiver could aggregate.
     Probe,

@@ -13,6 +13,7 @@ mod logged_batch;
 mod outbox;
 mod queued_ids;
 mod record;
+mod released;
 mod rollback;
 mod snapshot;
 mod statements;
@@ -36,6 +37,7 @@ pub(crate) use holds::Holds;
 use imports::ImportedReceipts;
 pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
+use released::ReleasedHeaders;
 use statements::Statements;
 
 use crate::api::{BalanceAlert, MissingRange};
@@ -91,6 +93,7 @@ pub struct MemberState {
     /// The alert, and whether its latest event said that the balance is low.
     balance_alert: Option<(BalanceAlert, bool)>,
     imported_receipts: ImportedReceipts,
+    released_headers: ReleasedHeaders,
 }
 
 impl MemberState {
@@ -119,6 +122,7 @@ impl MemberState {
             is_rollback_reported: false,
             balance_alert: None,
             imported_receipts: ImportedReceipts::new(),
+            released_headers: ReleasedHeaders::default(),
         }
     }
 

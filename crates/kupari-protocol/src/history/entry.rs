@@ -9,6 +9,7 @@ use kupari_types::encoding::{DeltaCodec, get_encoded_size};
 use kupari_types::text::find_other_normal_form;
 use kupari_types::{
     CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceSet,
+    SignedHeader,
 };
 
 use crate::api::{
@@ -54,6 +55,8 @@ pub enum HistoryBody {
     Account(AccountChange),
     /// A cut matured on the ledger.
     Statement(Box<Statement>),
+    /// A lock that pays the member was released without a signed receipt. This entry has no event.
+    ReleasedLock(SignedHeader),
 }
 
 /// How far the member has used a payment id. It only moves forward.
@@ -171,6 +174,11 @@ pub(super) fn create_batch_key(payer: MemberId, last_sequence: u64, payee: Membe
         .concat()
 }
 
+/// Returns the key of a [`HistoryBody::ReleasedLock`]. No two of one payer share a sequence number.
+pub(super) fn create_released_lock_key(payer: MemberId, last_sequence: u64) -> Vec<u8> {
+    [&b"r"[..], &payer.0.to_be_bytes(), &last_sequence.to_be_bytes()].concat()
+}
+
 /// Returns the key of a statement. The one with the member's own payment is the first key at or after
 /// that payment's sequence number.
 pub(super) fn create_statement_key(last_sequence: u64) -> Vec<u8> {
@@ -254,6 +262,12 @@ impl HistoryEntry {
         if let HistoryBody::Statement(statement) = &self.body {
             let last_sequence = statement.get_sequences(statement.member).next_back();
             return last_sequence.map(create_statement_key).into_iter().collect();
+        }
+        if let HistoryBody::ReleasedLock(SignedHeader { header, .. }) = &self.body {
+            return vec![create_released_lock_key(
+                header.payer,
+                header.next_sequence().saturating_sub(1),
+            )];
         }
         let batch_keys = self.iter_headers().map(|header| {
             let payee = self.get_receipts().first().map_or(header.payer, |receipt| receipt.payee);

@@ -6,11 +6,11 @@ use std::ops::Range;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::text::is_equivalent;
-use kupari_types::{Header, MemberId, Receipt, SignedHeader, Transfer};
+use kupari_types::{Head, Header, MemberId, Receipt, SignedHeader, Transfer};
 
 use super::entry::{
-    create_batch_key, create_cancelled_id_key, create_id_key, create_spelling_key,
-    create_statement_key,
+    create_batch_key, create_cancelled_id_key, create_id_key, create_released_lock_key,
+    create_spelling_key, create_statement_key,
 };
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdState};
 use crate::api::{
@@ -223,13 +223,27 @@ fn find_batches(
 
 /// Returns the header of the first batch of `payer` in the history that ends at or after `sequence`,
 /// if the member holds a receipt from it.
-pub(crate) fn find_signed_header(
+pub(crate) fn find_certified_header(
+    history: &mut dyn HistoryStore,
+    payer: MemberId,
+    sequence: u64,
+) -> io::Result<Option<Head>> {
+    let Some(start) = find_batches(history, payer, sequence, 1)?.pop() else { return Ok(None) };
+    Ok(history.read(start)?.0.find_receipt(payer).map(Receipt::to_head))
+}
+
+/// Returns the first released lock of `payer` in the history that ends at or after `sequence`.
+pub(crate) fn find_released_lock(
     history: &mut dyn HistoryStore,
     payer: MemberId,
     sequence: u64,
 ) -> io::Result<Option<SignedHeader>> {
-    let Some(start) = find_batches(history, payer, sequence, 1)?.pop() else { return Ok(None) };
-    Ok(history.read(start)?.0.find_receipt(payer).map(|receipt| receipt.to_head().to_signed()))
+    let [first, last] = [sequence, u64::MAX].map(|bound| create_released_lock_key(payer, bound));
+    let Some(start) = history.find_range(&first, &last, 1)?.pop() else { return Ok(None) };
+    Ok(match &history.read(start)?.0.body {
+        HistoryBody::ReleasedLock(signed) => Some(signed.clone()),
+        _ => None,
+    })
 }
 
 /// Returns whether the history has the remittances of the incoming batch with this `header`.
@@ -319,7 +333,7 @@ mod tests {
     use std::sync::Arc;
 
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{Cut, Head, MAX_BATCH_PAYMENTS, Remittance};
+    use kupari_types::{Cut, MAX_BATCH_PAYMENTS, Remittance};
 
     use super::*;
     use crate::MAX_PEER_MESSAGE_BYTES;

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{
-    Batch, Certificate, CertifiedHeader, CutEntry, Head, Header, MemberId, MerkleTree,
+    Batch, Certificate, CertifiedHeader, CutEntry, Head, Header, MemberId, MemberSet, MerkleTree,
 };
 
+use super::audit::keep_released_locks;
 use super::context::Context;
 use super::feed::IncomingBatch;
 use super::invalid::InvalidData;
@@ -155,7 +156,16 @@ pub(super) fn record_advance(
     context.merged_payers.extend(entries.iter().map(CutEntry::payer));
     let mut applied: Vec<_> =
         entries.iter().filter_map(|entry| find_executed_lock(context, &entry.head)).collect();
+    let batch_payers = batches.iter().map(|(batch, _)| batch.header().payer);
+    let payers = MemberSet::from_iter(entries.iter().map(CutEntry::payer).chain(batch_payers));
+    let locks = payers.iter().flat_map(|payer| &context.state().get_locked_chain(payer).batches);
+    let locks = locks.cloned().collect();
     context.record(Record::Advance { entries, batches: batches.clone() });
+    keep_released_locks(
+        context,
+        locks,
+        &batches.iter().map(|(batch, _)| *batch.digest()).collect(),
+    );
     applied.extend(batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head }));
     publish_applied(context, applied);
 }

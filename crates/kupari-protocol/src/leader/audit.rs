@@ -1,93 +1,182 @@
-//! Finds the double spends that a merged cut would hide.
+//! Brings together the signed headers of a double spend that no certificate has compared.
 //!
-//! A lock is normally compared with the certified header that replaces it. A merge can jump past
-//! the lock's index instead, so a Byzantine member that keeps paying during a partition would erase the
-//! evidence. The member therefore shows such *overtaken* locks to every peer in turn. The payees
-//! of the certified batch keep its signed header for good, and the others for a while.
+//! A lock that is applied as a batch stays in the recent batches and in its payees' receipts. Any other
+//! would lose its signature when a merge, a seal or a conflicting certificate releases it, and nobody
+//! can tell locally whether it is one half of a double spend. So the member keeps it, and shows it to
+//! every peer in turn, however long that peer is away. The list is bounded, so a payee also keeps such a
+//! header in its history for good.
 
-use std::io;
+mod comparison;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{MemberId, SignedHeader};
+use kupari_types::{Batch, Committee, Digest, MAX_LOCKED_HEADERS, MemberId, SignedHeader};
 
-use super::Committed;
+pub(super) use self::comparison::compare_headers;
 use super::context::Context;
-use crate::history::query::find_signed_header;
+use super::invalid::InvalidData;
+use crate::history::HistoryBody;
 use crate::message::PeerMessage;
 use crate::state::Record;
 
-/// Evidence is not urgent, and every member that was away has overtaken locks.
+/// Evidence is not urgent, and every member that was away has released locks.
 const PEER_SPACING_MS: u64 = 100;
 /// The locks of 200 payers are 47 KB, and must not crowd out the repair that payments wait for.
 const BYTES_PER_MS: u64 = 64;
 const OVERLOADED_BYTES_PER_MS: u64 = 2;
-/// Checking a header takes a lookup in the history, and counts like an answer of this size.
-pub(super) const AUDIT_BYTES_PER_HEADER: usize = 4 << 10;
+/// Checking a header takes lookups in the history, and counts like an answer of this size.
+pub(super) const AUDIT_BYTES_PER_HEADER: usize = 8 << 10;
+
+/// What one peer has been shown over its present link.
+///
+/// It gets each header twice. The second time its history has any batch whose remittance the payer
+/// withheld, and a link that is still up has delivered the first copy.
+#[derive(Default)]
+struct PeerAudit {
+    /// The headers below this serial number have been sent once.
+    sent_serial: u64,
+    /// The serial numbers that are sent again, from `repeat_ms` on.
+    repeated_serials: Range<u64>,
+    repeat_ms: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Auditor {
-    /// The locks being shown, in payer order.
-    headers: Arc<Vec<SignedHeader>>,
-    sent_count: usize,
+    audits: BTreeMap<MemberId, PeerAudit>,
+    /// The distance from this member to the last recipient, in member order.
+    peer_offset: usize,
     next_send_ms: u64,
-    checked_version: Option<u64>,
+    /// The next serial number at the time when no peer was due, until one is.
+    idle_serial: Option<u64>,
 }
 
 impl Auditor {
-    /// Makes two passes over all members. The second reaches a payee that was away during the first,
-    /// or whose history still lacked the batch because the Byzantine member withheld its remittance.
+    /// Takes over the locks that an earlier version has left to audit.
+    pub fn new(context: &mut Context) -> Self {
+        let chains =
+            context.committee.members().map(|payer| context.state().get_locked_chain(payer));
+        keep_headers(
+            context,
+            chains.filter_map(|chain| chain.overtaken.as_deref().cloned()).collect(),
+        );
+        Self::default()
+    }
+
+    /// Starts the unfinished audit of `peer` again, because its previous link may have lost messages.
+    pub fn handle_connected(&mut self, peer: MemberId) {
+        self.audits.remove(&peer);
+    }
+
     pub fn advance(&mut self, context: &mut Context) {
-        if self.headers.is_empty() && self.checked_version != Some(context.cut_version()) {
-            self.checked_version = Some(context.cut_version());
-            let slots =
-                context.committee.members().map(|payer| context.state().get_locked_chain(payer));
-            self.headers =
-                Arc::new(slots.filter_map(|slot| slot.overtaken.as_deref().cloned()).collect());
+        let next_serial = context.state().released_headers().next_serial();
+        if self.idle_serial.take_if(|serial| *serial != next_serial).is_some() {
+            self.next_send_ms = 0;
         }
-        if self.headers.is_empty()
+        if context.state().released_headers().is_empty()
             || !context.has_quorum_connected()
             || !context.poll_deadline(self.next_send_ms)
         {
             return;
         }
         let member_count = context.committee.member_count();
-        self.sent_count += 1;
-        let peer = MemberId(((context.member.index() + self.sent_count) % member_count) as u16);
-        context.send(peer, PeerMessage::Audit(self.headers.clone()));
-        let bytes_per_ms =
-            if context.cadence.is_overloaded() { OVERLOADED_BYTES_PER_MS } else { BYTES_PER_MS };
-        self.next_send_ms = context.schedule(match self.sent_count == member_count {
-            true => 2 * context.tuning.details_timeout_ms,
-            false => PEER_SPACING_MS.max(get_encoded_size(&self.headers) as u64 / bytes_per_ms),
-        });
-        if self.sent_count == 2 * member_count {
-            let payers = self.headers.iter().map(|signed| signed.header.payer).collect();
-            context.record_lazily(Record::FinishAudit(payers));
-            *self = Self::default();
+        for _ in 0..member_count {
+            self.peer_offset = (self.peer_offset + 1) % member_count;
+            let peer =
+                MemberId(((context.member.index() + self.peer_offset) % member_count) as u16);
+            if context.peers.is_reachable(peer, context.now_ms())
+                && let Some(headers) = self.audits.entry(peer).or_default().take_page(context, peer)
+            {
+                let is_overloaded = context.cadence.is_overloaded();
+                let bytes_per_ms =
+                    if is_overloaded { OVERLOADED_BYTES_PER_MS } else { BYTES_PER_MS };
+                let delay_ms =
+                    PEER_SPACING_MS.max(get_encoded_size(&headers) as u64 / bytes_per_ms);
+                (self.next_send_ms, self.idle_serial) = (context.schedule(delay_ms), None);
+                return context.send(peer, PeerMessage::Audit(Arc::new(headers)));
+            }
+        }
+        self.next_send_ms = context.schedule(context.tuning.gossip_ms);
+        self.idle_serial = Some(next_serial);
+    }
+}
+
+impl PeerAudit {
+    /// Returns the next headers for `peer`, if any are due.
+    fn take_page(&mut self, context: &mut Context, peer: MemberId) -> Option<Vec<SignedHeader>> {
+        let (released, limit) =
+            (context.state().released_headers(), get_page_limit(&context.committee));
+        let audited_serial = released.get_audited_serial(peer);
+        self.sent_serial = self.sent_serial.max(audited_serial);
+        if self.repeated_serials.is_empty() {
+            self.repeated_serials = audited_serial..self.sent_serial;
+            self.repeat_ms = context.now_ms() + 2 * context.tuning.details_timeout_ms;
+        }
+        if self.sent_serial < released.next_serial() {
+            let (headers, next_serial) =
+                released.list_page(self.sent_serial..released.next_serial(), limit);
+            self.sent_serial = next_serial;
+            Some(headers)
+        } else if !self.repeated_serials.is_empty() && self.repeat_ms <= context.now_ms() {
+            let (headers, next_serial) = released.list_page(self.repeated_serials.clone(), limit);
+            self.repeated_serials.start = next_serial;
+            context.record_lazily(Record::FinishPeerAudit { peer, next_serial });
+            Some(headers)
+        } else {
+            None
         }
     }
 }
 
-/// Compares a peer's overtaken locks, whose payers are members, with the certified headers.
-pub(super) fn check_overtaken_locks(
-    context: &mut Context,
-    committed: &mut Committed<'_>,
+/// Returns the most headers in one message.
+fn get_page_limit(committee: &Committee) -> usize {
+    committee.member_count() + MAX_LOCKED_HEADERS
+}
+
+/// Checks the number of a peer's `headers`, and that their payers are members.
+pub(super) fn check_page(
+    committee: &Committee,
     headers: &[SignedHeader],
-) -> io::Result<()> {
-    for signed in headers {
-        let header = &signed.header;
-        let certified = match context.recent.get(header.payer, header.index) {
-            Some(applied) => Some(applied.head.to_signed()),
-            None => find_signed_header(committed.history, header.payer, header.first_sequence)?,
-        };
-        // A header that a seal has executed lacks its payer's signature.
-        let is_evidence = |certified: &SignedHeader| {
-            certified.header.conflicts_with(header) && certified.verify(&context.committee)
-        };
-        if let Some(certified) = certified.filter(is_evidence) {
-            context.check_double_spend(&certified, signed);
+) -> Result<(), InvalidData> {
+    let is_valid = headers.len() <= get_page_limit(committee)
+        && headers.iter().all(|signed| committee.contains(signed.header.payer));
+    is_valid.then_some(()).ok_or(InvalidData("audit with too many headers or an unknown payer"))
+}
+
+/// Keeps those of the `earlier_locks` that a step has released, unless it applied them as the batches
+/// with `applied_digests`. A skip is never evidence.
+pub(super) fn keep_released_locks(
+    context: &mut Context,
+    mut earlier_locks: Vec<Arc<Batch>>,
+    applied_digests: &BTreeSet<Digest>,
+) {
+    earlier_locks.retain(|lock| {
+        let chain = context.state().get_locked_chain(lock.header().payer);
+        !lock.header().is_skip()
+            && !applied_digests.contains(lock.digest())
+            && chain.find_prefix(lock.digest()).is_none()
+    });
+    for lock in &earlier_locks {
+        if lock.payments().iter_payee(context.member).next().is_some() {
+            context.record(Record::AppendHistory(HistoryBody::ReleasedLock(lock.signed().clone())));
         }
     }
-    Ok(())
+    keep_headers(context, earlier_locks.iter().map(|lock| lock.signed().clone()).collect());
+}
+
+fn keep_headers(context: &mut Context, headers: Vec<SignedHeader>) {
+    if !headers.is_empty() {
+        context.record(Record::KeepReleasedHeaders(headers));
+    }
+}
+
+/// Returns whether `batch` must not be locked yet. Its payer could otherwise push evidence out of the
+/// released headers while a partition keeps the member from showing them.
+pub(super) fn awaits_audit(context: &Context, batch: &Batch) -> bool {
+    !context.has_quorum_connected()
+        && context.state().has_audit_backlog(&context.committee, batch.header().payer)
 }

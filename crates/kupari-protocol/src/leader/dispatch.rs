@@ -15,8 +15,9 @@ use kupari_types::{Certificate, MemberId};
 use self::bounds::{Work, get_bound};
 use super::Leader;
 use super::abstention::handle_block_request;
+use super::audit::check_page;
 use super::catch_up::{EarlyBundle, handle_announcement, handle_certified};
-use super::invalid::{InvalidData, check_member_list, check_payer_order};
+use super::invalid::{InvalidData, check_member_list};
 use super::jobs::Job;
 use super::peers::PAIRING_COST_US;
 use crate::message::{Bundle, PeerMessage};
@@ -33,6 +34,7 @@ impl Leader {
             self.resend_link_report(peer);
             self.catch_up.handle_connected(&mut self.context, peer);
             self.context.failure_backup.handle_connected(peer, &mut self.context.effects);
+            self.auditor.handle_connected(peer);
             self.backfill.handle_connected(&mut self.context, peer);
             self.context.send(peer, PeerMessage::Time { unix_ms: self.context.now.unix_ms });
             if let Some(recovery) = &mut self.lock_recovery {
@@ -162,7 +164,7 @@ impl Leader {
                 self.jobs.push(from, Job::CheckReceiptPage(page));
             }
             PeerMessage::Audit(headers) => {
-                check_payer_order(context, headers.iter().map(|signed| signed.header.payer))?;
+                check_page(&context.committee, &headers)?;
                 self.jobs.push(from, Job::Audit(headers));
             }
             PeerMessage::Probe => {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kupari_types::{Batch, Head, Header, MemberId};
 
+use super::audit::awaits_audit;
 use super::context::Context;
 use super::gate::Action;
 pub(super) use crate::safety::{Refusal, Validation};
@@ -35,6 +36,9 @@ pub(super) fn endorse_bundle(
 ) -> Result<(), Refusal> {
     #[cfg(test)]
     VALIDATED_COUNT.set(VALIDATED_COUNT.get() + batches.len());
+    if batches.iter().any(|batch| awaits_audit(context, batch)) {
+        return Err(Refusal::Behind);
+    }
     // The member's own aggregator has verified each signature on arrival.
     let verify_signatures = |batches: &[Arc<Batch>]| {
         aggregator == context.member

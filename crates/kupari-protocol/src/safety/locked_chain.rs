@@ -21,7 +21,8 @@ pub(crate) struct LockedChain {
     /// The released locks with payments at sequence numbers that the head has not used up. No other
     /// payment is locked until it has, so they are at most one window.
     pub voided: Vec<SignedHeader>,
-    /// A lock that a merge moved past before it could be compared with the certified header.
+    /// A lock that a merge moved past before it could be compared with the certified header. The leader
+    /// moves it to the released headers, so it outlasts a log entry only in data of earlier versions.
     pub overtaken: Option<Box<SignedHeader>>,
 }
 

@@ -89,6 +89,10 @@ impl MemberState {
             Record::FinishAudit(payers) => {
                 payers.iter().for_each(|payer| self.locks[payer.index()].overtaken = None);
             }
+            Record::KeepReleasedHeaders(headers) => self.keep_released_headers(headers),
+            &Record::FinishPeerAudit { peer, next_serial } => {
+                self.finish_peer_audit(peer, next_serial)
+            }
             Record::KeepEvidence(proof) => self.keep_evidence(proof.clone()),
             Record::ObserveLedger(view) => self.observe_view(view.migrate().into()),
             Record::ObserveView(view) => self.observe_view(view.clone()),

@@ -61,7 +61,7 @@ pub(crate) enum Record {
     ReportMissing(Direction, MissingRange),
     /// Fills the oldest part of the hole in a payer's feed, up to `next_sequence`.
     DeliverLate { payer: MemberId, receipts: Vec<Receipt>, next_sequence: u64 },
-    /// Drops the overtaken locks on these payers, which every peer has been shown.
+    /// In released logs: drops the overtaken locks on these payers, which every peer has been shown.
     FinishAudit(Vec<MemberId>),
     /// Keeps a fraud proof until the ledger acts on it.
     KeepEvidence(FraudProof),
@@ -105,6 +105,10 @@ pub(crate) enum Record {
     KeepReceipt(Arc<Receipt>),
     /// Drops the imported receipt of this payer and batch index.
     DropReceipt(MemberId, u64),
+    /// Keeps signed headers for the audit.
+    KeepReleasedHeaders(Vec<SignedHeader>),
+    /// Notes that `peer` has been shown the released headers below `next_serial`.
+    FinishPeerAudit { peer: MemberId, next_serial: u64 },
 }
 
 impl Record {

@@ -5,7 +5,7 @@ use std::io;
 use kupari_types::encoding::get_encoded_size;
 
 use super::{Job, JobQueue, PendingUpdate, STEP_BUDGET};
-use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, check_overtaken_locks};
+use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, compare_headers};
 use crate::leader::backfill::create_receipt_page;
 use crate::leader::catch_up::create_update;
 use crate::leader::context::Context;
@@ -75,7 +75,7 @@ impl Leader {
                 }
                 Job::Audit(headers) => {
                     self.jobs.charge_answer(now_ms, peer, headers.len() * AUDIT_BYTES_PER_HEADER);
-                    check_overtaken_locks(context, committed, &headers)?;
+                    compare_headers(context, committed, &headers)?;
                     Ok(())
                 }
                 Job::CheckReceiptPage(page)
