@@ -65,7 +65,7 @@ use rand::rngs::StdRng;
 
 use abstention::Abstainer;
 use aggregator::Aggregator;
-use audit::Auditor;
+use audit::{Auditor, HeadGossip};
 use backfill::Backfill;
 use catch_up::CatchUp;
 use clients::Clients;
@@ -135,6 +135,7 @@ pub(crate) struct Leader {
     statements: StatementKeeper,
     page_checker: PageChecker,
     auditor: Auditor,
+    head_gossip: HeadGossip,
     lock_recovery: Option<LockRecovery>,
     abstainer: Abstainer,
     seals: Seals,
@@ -173,6 +174,7 @@ impl Leader {
             statements: StatementKeeper::new(&context),
             page_checker: PageChecker::new(&context),
             auditor: Auditor::new(&mut context),
+            head_gossip: HeadGossip::default(),
             lock_recovery: needs_locks.then(|| LockRecovery::new(&mut context)),
             clients: Clients::default(),
             jobs: JobQueue::new(member_count),
@@ -301,6 +303,7 @@ impl Leader {
         self.finisher.advance(context, &self.ranking);
         self.catch_up.advance(context);
         self.auditor.advance(context);
+        self.head_gossip.advance(context);
         context.effects.extend(context.clock.poll_broadcast(context.now).map(Effect::Broadcast));
         context.gate.flush(context.now.monotonic_ms, replica);
         Ok(())

@@ -18,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::decode_member_list;
 use kupari_types::{
-    Batch, Certificate, CertifiedHeader, Digest, MemberId, RemittanceProof, SignedHeader,
+    Batch, Certificate, CertifiedHeader, Digest, Head, MemberId, RemittanceProof, SignedHeader,
 };
 
 pub use self::bundle::*;
@@ -143,4 +143,6 @@ pub enum PeerMessage {
     },
     /// Goes to every connected node of the recipient, whether or not it leads.
     Failover(Box<FailoverMessage>),
+    /// Shows a certified header, for comparison with the receiver's.
+    AuditHead(Arc<Head>),
 }

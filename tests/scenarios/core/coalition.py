@@ -36,7 +36,7 @@ class ByzantineCluster(Cluster):
         self.byzantine_members = list(range(member_count - byzantine_count, member_count))
         self.nodes = [node for node in self.nodes if node.member in self.honest_members]
 
-    def __enter__(self):
+    def start_coalition(self):
         config_files = [self.members[member][0].config_file for member in self.byzantine_members]
         self.coalition = subprocess.Popen(
             [self.program, f"http://127.0.0.1:{self.ledger.port}", *config_files],
@@ -44,6 +44,19 @@ class ByzantineCluster(Cluster):
             stdout=subprocess.PIPE,
             text=True,
         )
+
+    def corrupt_last_honest_member(self):
+        """Gives one more member to the coalition. A network with more than f of them would not have started."""
+        member = self.honest_members.pop()
+        self.byzantine_members.insert(0, member)
+        self.nodes = [node for node in self.nodes if node.member != member]
+        for process in [*self.members[member], self.coalition]:
+            process.kill()
+        self.coalition.wait()
+        self.start_coalition()
+
+    def __enter__(self):
+        self.start_coalition()
         return super().__enter__()
 
     def __exit__(self, *_):

@@ -127,6 +127,7 @@ fn shrunk_totals_are_rejected_in_a_checkpoint_and_slash_as_a_proof() {
     );
     assert_eq!(list_slashed_members(&fixture), [0]);
     assert_eq!(fixture.get_account(PAYEE).settled, 1_100);
+    assert!(fixture.ledger.view().is_halted);
 }
 
 #[test]

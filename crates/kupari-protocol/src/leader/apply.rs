@@ -8,7 +8,7 @@ use kupari_types::{
     Batch, Certificate, CertifiedHeader, CutEntry, Head, Header, MemberId, MemberSet, MerkleTree,
 };
 
-use super::audit::keep_released_locks;
+use super::audit::{keep_released_locks, keep_replaced_heads};
 use super::context::Context;
 use super::feed::IncomingBatch;
 use super::invalid::InvalidData;
@@ -160,6 +160,7 @@ pub(super) fn record_advance(
     let payers = MemberSet::from_iter(entries.iter().map(CutEntry::payer).chain(batch_payers));
     let locks = payers.iter().flat_map(|payer| &context.state().get_locked_chain(payer).batches);
     let locks = locks.cloned().collect();
+    keep_replaced_heads(context, &entries);
     context.record(Record::Advance { entries, batches: batches.clone() });
     keep_released_locks(
         context,

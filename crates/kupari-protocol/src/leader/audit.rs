@@ -6,21 +6,29 @@
 //! every peer in turn, however long that peer is away. The list is bounded, so a payee also keeps such a
 //! header in its history for good.
 
+mod certificates;
 mod comparison;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{Batch, Committee, Digest, MAX_LOCKED_HEADERS, MemberId, SignedHeader};
+use kupari_types::{
+    Batch, Committee, CutEntry, Digest, MAX_LOCKED_HEADERS, MemberId, Receipt, SignedHeader,
+};
 
+pub(super) use self::certificates::{HeadGossip, compare_head};
 pub(super) use self::comparison::compare_headers;
+use super::Committed;
 use super::context::Context;
 use super::invalid::InvalidData;
 use crate::history::HistoryBody;
+use crate::history::query::find_certified_header;
+use crate::message::Direction::Incoming;
 use crate::message::PeerMessage;
 use crate::state::Record;
 
@@ -166,6 +174,40 @@ pub(super) fn keep_released_locks(
         }
     }
     keep_headers(context, earlier_locks.iter().map(|lock| lock.signed().clone()).collect());
+}
+
+/// Keeps the heads that pay the member and that `entries` are about to replace, unless an entry is the
+/// child of its head. Nothing else shows that the entry is on the same branch.
+pub(super) fn keep_replaced_heads(context: &mut Context, entries: &[CutEntry]) {
+    let (state, cut) = (context.state(), context.state().cut());
+    let replaced = entries.iter().filter_map(|entry| {
+        let (payer, head) = (entry.payer(), cut.get_head(entry.payer())?);
+        let is_kept = head.header().has_payments()
+            && head.header().next_sequence() == state.get_coverage(Incoming, payer).next_sequence
+            && entry.head.header().previous != *cut.get_head_digest(payer);
+        is_kept.then(|| head.to_signed())
+    });
+    keep_headers(context, replaced.collect());
+}
+
+/// Has the header of an imported, verified `receipt` compared here and by every peer, unless the history
+/// has its batch.
+pub(super) fn audit_receipt(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    receipt: &Receipt,
+) -> io::Result<()> {
+    let head = Arc::new(receipt.to_head());
+    let (signed, payer) = (head.to_signed(), receipt.payer());
+    let known = find_certified_header(committed.history, payer, signed.header.first_sequence)?;
+    if !head.is_from_ledger()
+        && known.is_none_or(|known| *known.header() != signed.header)
+        && context.state().released_headers().iter_headers(payer).all(|kept| *kept != signed)
+        && compare_head(context, committed, context.member, head)?.is_ok()
+    {
+        keep_headers(context, vec![signed]);
+    }
+    Ok(())
 }
 
 fn keep_headers(context: &mut Context, headers: Vec<SignedHeader>) {

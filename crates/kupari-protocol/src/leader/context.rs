@@ -58,6 +58,8 @@ pub(super) struct Context {
     pub incoming_batches: Vec<IncomingBatch>,
     /// Payers whose heads moved without their batches, until the feed takes them.
     pub merged_payers: Vec<MemberId>,
+    /// A payer with a certified header that is not on the chain of its head, until the head gossip takes it.
+    pub diverged_payer: Option<MemberId>,
     /// Set when recovery releases queued payments that it held, until the batch builder takes note.
     pub is_queue_unblocked: bool,
     /// Grows whenever the cut or the ledger view changes.
@@ -90,6 +92,7 @@ impl Context {
             outgoing_bundles: Vec::new(),
             incoming_batches: Vec::new(),
             merged_payers: Vec::new(),
+            diverged_payer: None,
             is_queue_unblocked: false,
             cut_version: 0,
             deadline_ms: 0,

@@ -167,6 +167,10 @@ impl Leader {
                 check_page(&context.committee, &headers)?;
                 self.jobs.push(from, Job::Audit(headers));
             }
+            PeerMessage::AuditHead(head) => {
+                check_page(&context.committee, &[head.to_signed()])?;
+                self.jobs.push(from, Job::AuditHead(head));
+            }
             PeerMessage::Probe => {
                 let is_serving =
                     context.get_endorsement_blocker().is_none() && context.has_quorum_connected();

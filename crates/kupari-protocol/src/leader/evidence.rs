@@ -41,12 +41,19 @@ impl Context {
 
     /// Returns whether the verified `head` conflicts with the member's own, and records the evidence.
     pub fn check_conflicting_head(&mut self, head: &Arc<Head>) -> bool {
+        let (cut, header) = (self.state().cut(), head.header());
+        if header.index.checked_sub(1) == Some(cut.get_index(header.payer))
+            && header.previous != *cut.get_head_digest(header.payer)
+        {
+            self.diverged_payer = Some(header.payer);
+        }
         let own_head = self.state().cut().get_head(head.header().payer);
         let Some(own_head) = own_head.filter(|own| own.header().conflicts_with(head.header()))
         else {
             return false;
         };
         self.record_evidence(FraudProof::ConflictingCertificates([own_head.clone(), head.clone()]));
+        self.diverged_payer = Some(header.payer);
         true
     }
 
@@ -59,10 +66,12 @@ impl Context {
             return false;
         };
         self.record_evidence(FraudProof::ShrunkTotals(Box::new([own_entry, entry.clone()])));
+        self.diverged_payer = Some(entry.payer());
         true
     }
 
-    fn record_evidence(&mut self, proof: FraudProof) {
+    /// Records `proof`, whose halves are verified, if it has a conflict and is new.
+    pub fn record_evidence(&mut self, proof: FraudProof) {
         if proof.has_conflict() && self.state().is_new_evidence(&proof) {
             self.record(Record::KeepEvidence(proof));
         }

@@ -14,6 +14,7 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{HeaderBody, MemberId, Receipt, get_generation};
 
 use super::Committed;
+use super::audit::audit_receipt;
 use super::backfill::import_late_details;
 use super::context::Context;
 use super::feed::Feed;
@@ -56,6 +57,7 @@ pub(super) fn import_receipt(
         return Ok(Err(RequestError::InvalidReceipt(reason)));
     }
     let header = &receipt.certified.header;
+    audit_receipt(context, committed, receipt)?;
     if context.state().has_reported_batch(header)
         && import_late_details(context, committed, receipt)?
     {

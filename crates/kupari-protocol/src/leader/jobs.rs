@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{FairShare, MemberId, ShareLimits, SignedHeader, Usage};
+use kupari_types::{FairShare, Head, MemberId, ShareLimits, SignedHeader, Usage};
 
 use self::update::PendingUpdate;
 use super::page_check::VerifiedPage;
@@ -26,6 +26,7 @@ pub(super) enum Job {
     CheckReceiptPage(ReceiptPage),
     ApplyReceiptPage(VerifiedPage),
     Audit(Arc<Vec<SignedHeader>>),
+    AuditHead(Arc<Head>),
     SendBundle(Arc<Bundle>),
 }
 
@@ -62,6 +63,7 @@ impl Job {
             Self::Audit(_) => (peer, 7, None),
             Self::SendBundle(_) => (peer, 8, None),
             Self::ContinueUpdate(_) => (peer, 9, None),
+            Self::AuditHead(_) => (peer, 10, None),
         }
     }
 
@@ -90,6 +92,7 @@ impl Job {
             Self::CheckReceiptPage(page) => get_encoded_size(page),
             Self::ApplyReceiptPage(page) => get_encoded_size(page.get_page()),
             Self::Audit(headers) => get_encoded_size(headers),
+            Self::AuditHead(head) => get_encoded_size(head),
         }
     }
 
@@ -97,7 +100,7 @@ impl Job {
         match self {
             Self::AnswerLockQuery { .. } | Self::ApplyLockReport(_) => 1,
             Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) | Self::SendBundle(_) => 8,
-            Self::CheckReceiptPage(_) => 2,
+            Self::CheckReceiptPage(_) | Self::AuditHead(_) => 2,
             Self::ApplyReceiptPage(page) => 1 + page.get_page().receipts.len() as u32 / 3,
             Self::ApplyUpdate(_) | Self::ContinueUpdate(_) | Self::Audit(_) => STEP_BUDGET,
         }

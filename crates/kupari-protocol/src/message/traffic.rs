@@ -41,6 +41,7 @@ impl PeerMessage {
             Self::ReceiptPage(_) => ("receipt_page", Repair, LIFETIME_MS),
             Self::NameBlock { .. } => ("name_block", Control, ROUND_LIFETIME_MS),
             Self::Failover(_) => ("failover", Control, LIFETIME_MS),
+            Self::AuditHead(_) => ("audit_head", Repair, LIFETIME_MS),
             Self::Audit(_) => ("audit", Repair, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }

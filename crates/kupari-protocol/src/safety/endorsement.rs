@@ -141,7 +141,9 @@ impl<'a> Voter<'a> {
         else {
             return Validation::Behind;
         };
-        if ancestors.last().is_some_and(|parent| *parent.digest() != header.previous) {
+        // The sender of a child of another head is honest if conflicting certificates exist.
+        let parent = ancestors.last().map_or(self.cut.get_head_digest(payer), |lock| lock.digest());
+        if *parent != header.previous {
             return Validation::Behind;
         }
         let lock = rest.first();

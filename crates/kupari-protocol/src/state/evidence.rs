@@ -1,6 +1,7 @@
 //! The fraud proofs that the member keeps until the ledger acts on them.
 //!
-//! There is at most one of each kind per payer, which bounds their memory.
+//! A further proof of one kind against one payer is kept only if it is the first to implicate the payer or
+//! the first to implicate endorsers, which bounds their memory.
 
 use std::mem::discriminant;
 
@@ -14,10 +15,11 @@ impl MemberState {
     pub(crate) fn is_new_evidence(&self, proof: &FraudProof) -> bool {
         let payer = get_offending_payer(proof);
         let is_equivalent = |other: &FraudProof| {
-            get_offending_payer(other) == payer && discriminant(other) == discriminant(proof)
+            get_offending_payer(other) == payer
+                && discriminant(other) == discriminant(proof)
+                && rank_proof(other) >= rank_proof(proof)
         };
-        let implicates_endorsers = matches!(proof, FraudProof::ConflictingCertificates(_));
-        (implicates_endorsers || !self.ledger.get_account(payer).is_slashed)
+        (proof.halts_payouts() || !self.ledger.get_account(payer).is_slashed)
             && !self.evidence.iter().any(is_equivalent)
     }
 
@@ -40,12 +42,18 @@ impl MemberState {
         }
     }
 
-    /// Drops the proofs against payers that the latest ledger block shows as slashed. A proof of
-    /// conflicting certificates stays, because it also implicates endorsers.
+    /// Drops the proofs against payers that the latest ledger block shows as slashed. A proof that
+    /// halts payouts stays, because slashing its payer is not its only effect.
     pub(super) fn remove_resolved_evidence(&mut self) {
         let evidence = std::mem::take(&mut self.evidence);
         evidence.into_iter().for_each(|proof| self.keep_evidence(proof));
     }
+}
+
+/// Returns whether `proof` slashes an endorser, and whether it slashes the payer.
+fn rank_proof(proof: &FraudProof) -> (bool, bool) {
+    let (offenders, payer) = (proof.get_offenders(), get_offending_payer(proof));
+    (offenders.iter().any(|member| member != payer), offenders.contains(payer))
 }
 
 fn get_offending_payer(proof: &FraudProof) -> MemberId {

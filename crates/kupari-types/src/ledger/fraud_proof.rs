@@ -100,9 +100,10 @@ impl FraudProof {
         }
     }
 
-    /// Returns whether the proof stops maturing and payouts.
+    /// Returns whether the proof stops maturing and payouts, because it shows certified headers that
+    /// are not on one chain.
     pub fn halts_payouts(&self) -> bool {
-        matches!(self, Self::ConflictingCertificates(_))
+        matches!(self, Self::ConflictingCertificates(_) | Self::ShrunkTotals(_))
     }
 
     /// Returns whether `view` already shows every effect of this proof.

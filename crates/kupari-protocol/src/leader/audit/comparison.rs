@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use kupari_types::{Head, Header, SignedHeader};
+use kupari_types::{Head, Header, MemberId, SignedHeader};
 
 use crate::history::query::{find_certified_header, find_released_lock};
 use crate::leader::Committed;
 use crate::leader::context::Context;
+use crate::message::PeerMessage;
 
 /// Returns the headers with a quorum's certificate that the member holds and that conflict with
 /// `header`, whose payer is a member.
@@ -31,17 +32,24 @@ fn list_conflicting_heads(
     Ok(heads)
 }
 
-/// Records the double spends that a peer's unverified `headers` prove. Their payers are members.
+/// Records the double spends that the unverified `headers` from `peer` prove. Their payers are members.
+/// Answers with each certified header that conflicts with one, because `peer` may hold its certificate.
 pub(in crate::leader) fn compare_headers(
     context: &mut Context,
     committed: &mut Committed<'_>,
+    peer: MemberId,
     headers: &[SignedHeader],
 ) -> io::Result<()> {
-    headers.iter().try_for_each(|signed| compare_header(context, committed, signed).map(drop))
+    for signed in headers {
+        if let Some(head) = compare_header(context, committed, signed)? {
+            context.send(peer, PeerMessage::AuditHead(head));
+        }
+    }
+    Ok(())
 }
 
 /// Records any double spend that `signed` proves, and returns a certified header that conflicts with it.
-fn compare_header(
+pub(super) fn compare_header(
     context: &mut Context,
     committed: &mut Committed<'_>,
     signed: &SignedHeader,

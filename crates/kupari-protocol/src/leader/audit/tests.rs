@@ -78,7 +78,7 @@ impl Fixture {
         let (state, history) = (&self.context.state().clone(), &mut self.history);
         let (context, mut committed) =
             (&mut self.context, Committed { state, applied_index: 0, history });
-        compare_headers(context, &mut committed, headers).unwrap();
+        compare_headers(context, &mut committed, PEER, headers).unwrap();
         let proof = context.state().iter_evidence().next().cloned();
         let proof =
             proof.inspect(|proof| proof.verify(&context.committee, &mut context.verifier).unwrap());
@@ -145,4 +145,39 @@ fn released_lock_in_the_history_is_evidence() {
     let (mut fixture, body) = (Fixture::new(), HistoryBody::ReleasedLock(stored));
     fixture.history.append(HistoryEntry { time_ms: 0, body }.into()).unwrap();
     assert!(fixture.finds_double_spend(&[shown]));
+}
+
+/// The branches start with a payment and a skip, so only their first headers slash anybody.
+#[test]
+fn members_on_different_branches_find_the_first_conflicting_certificates() {
+    for lengths in [[1, 1], [3, 3], [1, 4], [4, 2]] {
+        let mut fixtures = [Fixture::new(), Fixture::new()];
+        for (branch, Fixture { network, context, payer_cut, .. }) in fixtures.iter_mut().enumerate()
+        {
+            for position in 0..lengths[branch] {
+                let payment_count = usize::from(branch == 0 || position > 0);
+                let batch = network.pay(payer_cut, PAYER, &[(PEER, 1)][..payment_count]).into();
+                let head = payer_cut.get_head(PAYER).unwrap().clone();
+                apply_certified(context, Vec::new(), vec![(batch, head)]).unwrap();
+            }
+        }
+        let (mut gossips, mut heads) = (<[HeadGossip; 2]>::default(), Vec::new());
+        for branch in [0, 1].repeat(8) {
+            let Fixture { context, history, .. } = &mut fixtures[branch];
+            let mut committed =
+                Committed { state: &context.state().clone(), applied_index: 0, history };
+            for head in heads.drain(..) {
+                compare_head(context, &mut committed, PEER, head).unwrap().unwrap();
+            }
+            context.now.monotonic_ms += context.tuning.gossip_ms;
+            gossips[branch].advance(context);
+            heads.extend(context.effects.drain(..).filter_map(|effect| match effect {
+                Effect::SendPeer { message: PeerMessage::AuditHead(head), .. } => Some(head),
+                _ => None,
+            }));
+        }
+        let mut proofs =
+            fixtures.iter().flat_map(|fixture| fixture.context.state().iter_evidence());
+        assert!(proofs.any(|proof| proof.get_offenders().contains(PEER)), "lengths {lengths:?}");
+    }
 }

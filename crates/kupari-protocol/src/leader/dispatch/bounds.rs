@@ -68,6 +68,8 @@ pub(super) fn get_bound(message: &PeerMessage, member_count: usize) -> Bound {
             (list_bytes, Paced)
         }
         Message::ReceiptQuery(_) | Message::FetchBundle(_) => (0, Paced),
+        // One job per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
+        Message::AuditHead(_) => (0, Paced),
         // Dropped unless asked for. Each header is checked once, and the sender pays for unusable ones.
         Message::CutReply(_) => (MAX_PEER_MESSAGE_BYTES, Verification { base_cost_us: 0 }),
         // Dropped unless asked for. At most 16 pairings, on another thread. A receipt is stored once.

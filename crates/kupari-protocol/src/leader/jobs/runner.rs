@@ -5,7 +5,7 @@ use std::io;
 use kupari_types::encoding::get_encoded_size;
 
 use super::{Job, JobQueue, PendingUpdate, STEP_BUDGET};
-use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, compare_headers};
+use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, compare_head, compare_headers};
 use crate::leader::backfill::create_receipt_page;
 use crate::leader::catch_up::create_update;
 use crate::leader::context::Context;
@@ -75,8 +75,12 @@ impl Leader {
                 }
                 Job::Audit(headers) => {
                     self.jobs.charge_answer(now_ms, peer, headers.len() * AUDIT_BYTES_PER_HEADER);
-                    compare_headers(context, committed, &headers)?;
+                    compare_headers(context, committed, peer, &headers)?;
                     Ok(())
+                }
+                Job::AuditHead(head) => {
+                    self.jobs.charge_answer(now_ms, peer, AUDIT_BYTES_PER_HEADER);
+                    compare_head(context, committed, peer, head)?
                 }
                 Job::CheckReceiptPage(page)
                     if self.backfill.is_expected(context, peer, page.query) =>
