@@ -244,6 +244,10 @@ impl RequestScheduler {
         } else {
             (sources.near.clone(), RequestKind::Regular)
         };
+        // An urgent claimant is the aggregator, whose uplink every payment waits for.
+        if is_first && claims.is_urgent() && candidates.len() > 1 {
+            candidates.retain(|&peer| Some(peer) != claims.front());
+        }
         let is_responsive = |peer: &MemberId| !self.slow_peers.contains(peer);
         // Otherwise the few peers that were not asked during an outage would get every request.
         if candidates.iter().any(is_responsive) && !rng.random_ratio(1, 4) {
