@@ -18,7 +18,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::decode_member_list;
 use kupari_types::{
-    Batch, Certificate, CertifiedHeader, Digest, Head, MemberId, RemittanceProof, SignedHeader,
+    Batch, Certificate, CertifiedHeader, Digest, Head, MemberId, MemberSet, RemittanceProof,
+    SignedHeader,
 };
 
 pub use self::bundle::*;
@@ -145,4 +146,11 @@ pub enum PeerMessage {
     Failover(Box<FailoverMessage>),
     /// Shows a certified header, for comparison with the receiver's.
     AuditHead(Arc<Head>),
+    /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
+    Defer {
+        /// The root of the bundle.
+        root: Digest,
+        /// The payers whose batches need a certificate, a block or funds that the sender lacks.
+        payers: MemberSet,
+    },
 }

@@ -4,6 +4,7 @@
 //! the time, and a payer that collects its own quorum simply submits to itself.
 
 mod round;
+mod suspects;
 #[cfg(test)]
 mod tests;
 
@@ -11,9 +12,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{Batch, Digest, FairShare, MemberId, ShareLimits};
+use kupari_types::{Batch, Digest, FairShare, MemberId, MemberSet, ShareLimits};
 
 use self::round::Round;
+use self::suspects::Suspects;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
 use super::invalid::{InvalidData, check_payees};
@@ -52,6 +54,11 @@ pub(super) struct Aggregator {
     stalled_at_version: Option<u64>,
     rounds: Vec<Round>,
     isolated_until_ms: Vec<u64>,
+    suspects: Suspects,
+    /// The shared rounds that were late since any round was certified.
+    failed_round_count: u64,
+    /// A batch of this member that is bundled apart, so that no other member's claim can hold it up.
+    isolated_own_digest: Option<Digest>,
     /// By payer.
     bundle_bytes: FairShare,
     next_bundle_ms: u64,
@@ -71,6 +78,9 @@ impl Aggregator {
             stalled_at_version: None,
             rounds: Vec::new(),
             isolated_until_ms: vec![0; member_count],
+            suspects: Suspects::default(),
+            failed_round_count: 0,
+            isolated_own_digest: None,
             bundle_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
             next_bundle_ms: 0,
             next_isolated_bundle_ms: 0,
@@ -161,10 +171,16 @@ impl Aggregator {
         round.handle_refusal(context, from, objections, &mut self.isolated_until_ms)
     }
 
+    pub fn handle_deferral(&mut self, from: MemberId, root: &Digest, payers: &MemberSet) {
+        if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
+            round.note_objection(from, payers.iter());
+        }
+    }
+
     pub fn advance(&mut self, context: &mut Context, ranking: &Ranking, relay: &Relay) {
         self.collect_shares(context, ranking, relay);
         self.verify_submissions(context);
-        self.expire_rounds(context);
+        self.expire_rounds(context, relay);
         self.launch_deadline_ms.take_if(|_| self.queue.is_empty());
         if !self.queue.is_empty()
             && self.stalled_at_version != Some(context.cut_version())
@@ -223,6 +239,8 @@ impl Aggregator {
                 Step::Certified(certificate) => {
                     index -= 1;
                     let round = self.rounds.remove(index);
+                    self.suspects.release_payers(&round.suspected_payers);
+                    self.failed_round_count = 0;
                     tracing::debug!(
                         batch_count = round.bundle.batches.len(),
                         duration_ms = context.now_ms() - round.started_ms,
@@ -237,9 +255,9 @@ impl Aggregator {
         }
     }
 
-    /// Lets the next bundle go ahead of rounds that are late. The batches of a refused round are
-    /// bundled again at once. Those of a round that timed out come back if their payers retry here.
-    fn expire_rounds(&mut self, context: &mut Context) {
+    /// Lets the next bundle go ahead of rounds that are late. If a payer has been isolated, the
+    /// batches are bundled again at once. Otherwise they come back if their payers retry here.
+    fn expire_rounds(&mut self, context: &mut Context, relay: &Relay) {
         for round in &mut self.rounds {
             if round.blocks_until_ms.take_if(|until_ms| context.poll_deadline(*until_ms)).is_none()
             {
@@ -251,10 +269,24 @@ impl Aggregator {
                 "a round is late"
             );
             self.stalled_at_version = None;
-            if !round.is_refused {
-                continue;
-            }
-            for batch in round.bundle.batches.iter().cloned() {
+            self.failed_round_count += 1;
+            // One slow round must not let members that never endorse have payers isolated.
+            let is_repeated = self.failed_round_count > 1;
+            let objections = round
+                .iter_objections()
+                .filter(|&(member, _)| is_repeated || relay.is_recent_signer(member));
+            round.suspected_payers = self.suspects.isolate_payers(context, objections.collect());
+            let own_batch = round
+                .bundle
+                .find_batch(context.member)
+                .filter(|_| is_repeated && round.bundle.batches.len() > 1);
+            self.isolated_own_digest =
+                own_batch.map(|batch| *batch.digest()).or(self.isolated_own_digest);
+            let batches = match round.is_refused || !round.suspected_payers.is_empty() {
+                true => round.bundle.batches.clone(),
+                false => Vec::from_iter(own_batch.cloned()),
+            };
+            for batch in batches {
                 let submission =
                     Submission { batch, received_ms: context.now_ms(), may_forward: false };
                 self.queue.entry(submission.batch.header().payer).or_insert(submission);
@@ -285,6 +317,8 @@ impl Aggregator {
     fn is_isolated(&self, context: &Context, payer: MemberId) -> bool {
         // Until the ledger slashes a proven double spender, any of its batches may have a conflicting header.
         context.now_ms() < self.isolated_until_ms[payer.index()]
+            || self.suspects.is_isolated(payer, context.now_ms())
+            || self.isolated_own_digest == Some(*self.queue[&payer].batch.digest())
             || context.state().has_evidence_against(payer)
             || context.conflicts.is_suspect(self.queue[&payer].batch.header(), context.now_ms())
     }
@@ -322,7 +356,9 @@ impl Aggregator {
             self.stalled_at_version = Some(context.cut_version());
         }
         ready.retain(|&(_, payer)| self.is_isolated(context, payer) == is_isolated);
-        ready.sort_unstable();
+        ready.sort_unstable_by_key(|&(received_ms, payer)| {
+            (is_isolated && payer != context.member, received_ms, payer)
+        });
         let (mut batches, mut byte_count, mut retry_ms) = (Vec::new(), 0, u64::MAX);
         for (_, payer) in ready {
             let batch_bytes = self.queue[&payer].batch.estimate_size();
@@ -359,7 +395,10 @@ impl Aggregator {
             self.rounds.extract_if(.., |round| round.blocks_until_ms.is_none()).next();
         }
         context.outgoing_bundles.push(bundle.clone());
-        let shares = earlier.map(|round| round.shares).unwrap_or_default();
-        self.rounds.push(Round::new(context, bundle, root, blocks_until_ms, shares));
+        let (shares, suspected_payers) =
+            earlier.map(|round| (round.shares, round.suspected_payers)).unwrap_or_default();
+        let mut round = Round::new(context, bundle, root, blocks_until_ms, shares);
+        round.suspected_payers = suspected_payers;
+        self.rounds.push(round);
     }
 }

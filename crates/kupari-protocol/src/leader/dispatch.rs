@@ -129,6 +129,9 @@ impl Leader {
             PeerMessage::Refuse { root, objections } => {
                 self.aggregator.handle_refusal(context, from, &root, objections)?;
             }
+            PeerMessage::Defer { root, payers } => {
+                self.aggregator.handle_deferral(from, &root, &payers)
+            }
             PeerMessage::Certificate { certificate, time_ms } => {
                 self.handle_certificate(from, &certificate, time_ms)?;
             }

@@ -47,6 +47,8 @@ struct HeldBundle {
     byte_count: usize,
     received_ms: u64,
     progress: Progress,
+    /// When the aggregator is told which batches are still ahead of the cut. `None` afterwards.
+    deferral_ms: Option<u64>,
 }
 
 pub(super) struct Endorser {
@@ -97,6 +99,7 @@ impl Endorser {
             byte_count,
             received_ms,
             progress: Progress::start_waiting(context),
+            deferral_ms: Some(received_ms + context.cadence.get_deferral_delay_ms()),
         });
         if self.iter_from(aggregator).count() > MAX_BUNDLES_PER_AGGREGATOR {
             self.evict_oldest(aggregator);
@@ -231,6 +234,11 @@ impl HeldBundle {
         *reached_count += unreached.take_while(|batch| !is_ahead_of_cut(context, batch)).count();
         if *reached_count == self.bundle.batches.len() {
             return true;
+        }
+        if self.deferral_ms.take_if(|due_ms| context.poll_deadline(*due_ms)).is_some() {
+            let ahead = self.bundle.batches.iter().filter(|batch| is_ahead_of_cut(context, batch));
+            let payers = ahead.map(|batch| batch.header().payer).collect();
+            context.send(self.aggregator, PeerMessage::Defer { root: self.tree.root(), payers });
         }
         if context.poll_deadline(*fetch_ms) {
             // Anybody can send a bundle that is ahead, so only an expected aggregator goes first.

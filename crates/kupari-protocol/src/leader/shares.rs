@@ -43,6 +43,10 @@ impl ShareCollector {
         }
     }
 
+    pub fn has_share(&self, member: MemberId) -> bool {
+        self.senders.contains(member)
+    }
+
     /// Does at most one pairing check, so that bad shares cannot stall the node's other work.
     ///
     /// Finding f bad shares takes hundreds of checks, which every new aggregator would need before

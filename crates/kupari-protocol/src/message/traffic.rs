@@ -22,6 +22,7 @@ impl PeerMessage {
             Self::Certificate { .. } => ("certificate", Bundles, LIFETIME_MS),
             Self::Endorse { .. } => ("endorse", Control, LIFETIME_MS),
             Self::Refuse { .. } => ("refuse", Control, LIFETIME_MS),
+            Self::Defer { .. } => ("defer", Control, ROUND_LIFETIME_MS),
             Self::Certified(_) => ("certified", Control, LIFETIME_MS),
             Self::Announce(_) => ("announce", Control, LIFETIME_MS),
             Self::FailedIds { .. } => ("failed_ids", Bundles, LIFETIME_MS),

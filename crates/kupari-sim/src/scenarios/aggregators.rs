@@ -226,6 +226,52 @@ fn assert_batch_with_conflicting_header_is_bundled_apart(
     Ok(())
 }
 
+/// Every honest member is needed for a quorum, and one of them never gets the parent of a valid batch.
+#[test]
+fn batch_that_one_needed_member_cannot_endorse_is_bundled_apart() -> Outcome {
+    // Without any objection, only the payers' own bundles get through.
+    for (max_direct_bytes, has_deferrals, timeout_ms) in
+        [(1 << 20, true, 2_000), (0, true, 2_000), (1 << 20, false, 10_000)]
+    {
+        let mut config = create_config(16, 5);
+        (config.tuning.rotation_ms, config.tuning.max_direct_bytes) =
+            (2 * START_UNIX_MS, max_direct_bytes);
+        config.parameters.settlement_interval_ms = 2 * START_UNIX_MS;
+        config.members.iter_mut().for_each(|member| member.node_count = 1);
+        let mut simulation = start_network(config)?;
+        let mut payers = rank_aggregators(&simulation.committee);
+        payers.retain(|&payer| simulation.iter_honest_members().any(|member| member == payer));
+        let opening = simulation.propose_next_batch(&[], &payers)?;
+        simulation.reveal_certificate(&opening, &payers)?;
+        let laggard = payers.pop().expect("there are honest members");
+        simulation.set_filter(move |_, to, message| match message {
+            PeerMessage::CutReply(_) | PeerMessage::Submit(_) => to != laggard,
+            PeerMessage::Defer { .. } => has_deferrals,
+            _ => true,
+        });
+        let parent = simulation.propose_next_batch(&[], &payers)?;
+        simulation.reveal_certificate(&parent, &payers)?;
+        let batch =
+            simulation.create_batch(&simulation.checker.chains.cut().clone(), BYZANTINE, &[]);
+        for step in 0..timeout_ms / 10 {
+            simulation.send_as_member(BYZANTINE, &payers, PeerMessage::Submit(batch.clone()));
+            simulation.run_for(10)?;
+            if step == 10 {
+                simulation.submit_payment_from_each(&payers);
+            }
+        }
+        let payments =
+            payers.iter().flat_map(|payer| &simulation.groups[payer.index()].client.payments);
+        let saved_count = payments.filter_map(|payment| payment.get_saved_sequence()).count();
+        assert_eq!(
+            saved_count,
+            payers.len(),
+            "max_direct_bytes {max_direct_bytes}, has_deferrals {has_deferrals}"
+        );
+    }
+    Ok(())
+}
+
 /// The first aggregator ignores one payer, and takes its batches when the next one passes them back.
 #[test]
 fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {

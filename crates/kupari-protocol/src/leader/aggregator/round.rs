@@ -12,7 +12,7 @@ use crate::leader::shares::ShareCollector;
 use crate::message::{Bundle, Objection};
 
 /// How long a payer whose batch aborted a bundle is bundled apart.
-const ISOLATION_MS: u64 = 60_000;
+pub(super) const ISOLATION_MS: u64 = 60_000;
 
 pub(super) struct Round {
     pub bundle: Arc<Bundle>,
@@ -23,6 +23,10 @@ pub(super) struct Round {
     pub shares: ShareCollector,
     refusers: MemberSet,
     objection_counts: BTreeMap<MemberId, usize>,
+    /// By member, the payers whose batches it last said that it cannot endorse.
+    objected_payers: BTreeMap<MemberId, MemberSet>,
+    /// The payers that became suspects when the round was late.
+    pub suspected_payers: MemberSet,
     /// Whether a payer in the bundle has been isolated since it was sent.
     pub is_refused: bool,
 }
@@ -43,8 +47,22 @@ impl Round {
             shares,
             refusers: MemberSet::default(),
             objection_counts: BTreeMap::new(),
+            objected_payers: BTreeMap::new(),
+            suspected_payers: MemberSet::default(),
             is_refused: false,
         }
+    }
+
+    /// Notes that `from` cannot endorse the batches of `payers`, whatever the reason.
+    pub fn note_objection(&mut self, from: MemberId, payers: impl Iterator<Item = MemberId>) {
+        let payers = payers.filter(|&payer| self.bundle.find_batch(payer).is_some());
+        self.objected_payers.insert(from, payers.collect());
+    }
+
+    /// Iterates over the members that have objected and not endorsed, with the payers that they named.
+    pub fn iter_objections(&self) -> impl Iterator<Item = (MemberId, &MemberSet)> {
+        let objections = self.objected_payers.iter().map(|(&member, payers)| (member, payers));
+        objections.filter(|&(member, _)| !self.shares.has_share(member))
     }
 
     /// Counts the `objections` of one member, and isolates the payers at fault in
@@ -60,6 +78,7 @@ impl Round {
         if !self.refusers.insert(from) {
             return Ok(());
         }
+        self.note_objection(from, objections.iter().map(|objection| objection.payer));
         for Objection { payer, conflict } in objections {
             let batch =
                 self.bundle.find_batch(payer).ok_or(InvalidData("objection to no batch"))?;

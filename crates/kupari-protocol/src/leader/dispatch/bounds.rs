@@ -63,6 +63,8 @@ pub(super) fn get_bound(message: &PeerMessage, member_count: usize) -> Bound {
         Message::Endorse { .. } => (0, Paced),
         // One per sender and round. A checked signature isolates its payer, or bans the sender.
         Message::Refuse { .. } => (list_bytes, Linear),
+        // One is kept per sender and round.
+        Message::Defer { .. } => (0, Linear),
         // One job of each type per sender, which waits for the sender's share of answer bytes.
         Message::CutRequest(_) | Message::LockQuery { .. } | Message::Audit(_) => {
             (list_bytes, Paced)
