@@ -12,6 +12,7 @@ mod lag_flag;
 mod log;
 mod quarantine;
 mod recovery;
+mod relocation;
 mod restore_marker;
 #[cfg(test)]
 mod tests;
@@ -39,6 +40,7 @@ pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
 pub use lag_flag::LagFlag;
 use log::LogScan;
 pub use log::{LogQueue, LogWriter};
+pub use relocation::confirm_move;
 pub use verification::{BackupSummary, check_directory_owner, verify_directory};
 pub use witness_file::{read_witness_table, write_witness_table};
 
@@ -63,7 +65,7 @@ pub struct Storage {
     pub log: LogWriter,
     /// Set if the directory was damaged, in which case `stored` may be older than it was.
     pub repair: Option<Repair>,
-    /// Whether `stored` is still as a restore or a repair left it.
+    /// Whether `stored` may lack committed writes: it is still as a restore, a copy or a repair left it.
     pub is_restored: bool,
 }
 
@@ -96,6 +98,8 @@ pub enum StorageError {
     NotInSync { path: PathBuf },
     #[error("{cause}; starting the node on a damaged data directory repairs it")]
     Damaged { cause: String },
+    #[error("{path} lacks the latest writes of the original; copy it while its node is stopped")]
+    IncompleteCopy { path: PathBuf },
     #[error("{path} already exists")]
     AlreadyExists { path: PathBuf },
     #[error("data directory {path} already holds data")]

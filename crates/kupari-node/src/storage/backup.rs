@@ -14,12 +14,12 @@ use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
 use super::directory::{
-    self, CATALOG_FILE, FORMAT_FILE, HISTORY_FILE, INDEX_DIRECTORY, LOG_FILES, LockedDirectory,
-    RESTORE_MARKER_FILE,
+    self, CATALOG_FILE, END_RECORD_FILE, FORMAT_FILE, HISTORY_FILE, INDEX_DIRECTORY, LOG_FILES,
+    LockedDirectory, RESTORE_MARKER_FILE,
 };
 use super::file::{create_directory, describe_error, get_parent, rename_path};
 use super::history::HistoryFile;
-use super::log::{LogFiles, LogScan};
+use super::log::{EndRecordFile, LogFiles, LogScan};
 use super::restore_marker::{is_restored_log, write_restore_marker};
 use super::verification::{read_history, read_newest_log, scan_intact_log, scan_log};
 use super::{BackupSummary, Identity, LagFlag, StorageError};
@@ -97,6 +97,7 @@ pub fn restore_backup(
         INDEX_DIRECTORY,
         HISTORY_FILE,
         CATALOG_FILE,
+        END_RECORD_FILE,
         LOG_FILES[0],
         LOG_FILES[1],
     ];
@@ -154,8 +155,10 @@ pub fn read_complete_log(
         check_cancellation(cancellation)?;
         thread::sleep(SYNC_POLL_INTERVAL);
     }
-    let stored = read_own_log(directory, scan_intact_log(directory)?, identity)?;
-    if is_restored_log(directory, &stored)? { Err(not_in_sync) } else { Ok(stored) }
+    let scan = scan_intact_log(directory)?;
+    let is_copy = scan.is_copy();
+    let stored = read_own_log(directory, scan, identity)?;
+    if is_copy || is_restored_log(directory, &stored)? { Err(not_in_sync) } else { Ok(stored) }
 }
 
 /// Writes `stored` and its history in `source` to the empty directory `destination`, checking every
@@ -177,7 +180,9 @@ fn copy_verified(
     directory::write_format_version(destination)?;
     write_restore_marker(destination, stored)?;
     for file_index in 0..LOG_FILES.len() {
-        LogFiles::create(destination, file_index, file_index as u64 + 1, identity, stored)?;
+        let number = file_index as u64 + 1;
+        let files = LogFiles::create(destination, file_index, number, identity, stored)?;
+        EndRecordFile::create(destination, files.get_end())?;
     }
     check_cancellation(cancellation)?;
     Ok(summary)

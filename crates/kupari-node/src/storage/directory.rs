@@ -17,6 +17,7 @@ pub(super) const FORMAT_VERSION: u32 = 4;
 pub(super) const READABLE_VERSIONS: [u32; 3] = [2, 3, FORMAT_VERSION];
 
 pub(super) const LOG_FILES: [&str; 2] = ["log-0", "log-1"];
+pub(super) const END_RECORD_FILE: &str = "durable-end";
 pub(super) const HISTORY_FILE: &str = "history";
 pub(super) const CATALOG_FILE: &str = "archive.json";
 pub(super) const RESTORE_MARKER_FILE: &str = "restored";

@@ -85,6 +85,15 @@ impl DataFile {
         Ok(())
     }
 
+    /// Durably allocates blocks for the first `length` bytes without changing the file's length, where
+    /// the file system can do that.
+    pub fn reserve_blocks(&self, length: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, length) {
+            Ok(()) => self.file.sync_all().map_err(describe_error("sync", &self.path)),
+            Err(_) => Ok(()),
+        }
+    }
+
     /// Frees the disk blocks of the first `length` bytes, which then read as zeros.
     pub fn punch_hole(&self, length: u64) -> io::Result<()> {
         #[cfg(test)]
@@ -195,9 +204,21 @@ pub(super) fn inspect_required_file(path: &Path) -> io::Result<Metadata> {
     })
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{path} was {change} by another process")]
+struct ExternalChangeError {
+    path: PathBuf,
+    change: &'static str,
+}
+
 /// Returns the error for a file in use to which another process has made `change`.
-pub(super) fn create_external_change_error(path: &Path, change: &str) -> io::Error {
-    io::Error::other(format!("{} was {change} by another process", path.display()))
+pub(super) fn create_external_change_error(path: &Path, change: &'static str) -> io::Error {
+    io::Error::other(ExternalChangeError { path: path.to_owned(), change })
+}
+
+/// Returns whether `error` comes from [`create_external_change_error`].
+pub(super) fn is_external_change(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<ExternalChangeError>())
 }
 
 /// Removes `directory` with its contents, if it exists.

@@ -14,12 +14,16 @@
 //! 3. A generation is never reopened for writing: recovery copies what it read into a new one. So
 //!    a frame beyond a damaged one never becomes reachable again, and the state that recovery
 //!    returns is durable even if the previous run's last sync failed.
+//!
+//! Damage that looks like a crash, and a copy of the files, show in the [`end_record`].
 
+mod end_record;
 mod files;
 mod frame;
 mod reader;
 mod writer;
 
+pub(super) use end_record::{EndRecordFile, LogEnd};
 pub(super) use files::LogFiles;
 pub(super) use reader::{Generation, LogScan};
 pub use writer::{LogQueue, LogWriter};

@@ -2,7 +2,8 @@
 //!
 //! A damaged disk is turned into an older one: a prefix of the newest generation, else the
 //! previous generation, else nothing. That is safe because replication treats every restarted
-//! node as possibly old, and brings it up to date before it counts.
+//! node as possibly old, and brings it up to date before it counts. If the result may lack an
+//! acknowledged write, the restore marker says so before anything else changes.
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use kupari_replication::StoredLog;
 use super::directory::{self, HISTORY_FILE, LOG_FILES, LockedDirectory};
 use super::file::{DataFile, is_corruption};
 use super::history::{DiskHistory, IndexOptions};
-use super::log::{Generation, LogFiles, LogScan, LogWriter};
+use super::log::{EndRecordFile, Generation, LogEnd, LogFiles, LogScan, LogWriter};
 use super::quarantine::Quarantine;
 use super::restore_marker::{is_restored_log, write_restore_marker};
 use super::{Identity, Repair, Storage, StorageError, get_history_position};
@@ -25,6 +26,7 @@ struct Selection {
     history: DiskHistory,
     /// The log file that holds `stored`. It must stay intact until a copy is durable.
     source_index: usize,
+    source_end: LogEnd,
 }
 
 pub(super) fn recover_storage(
@@ -36,21 +38,35 @@ pub(super) fn recover_storage(
     directory::check_format_version(path)?;
     let scan = LogScan::read(path)?;
     scan.check_owner(identity, path)?;
-    let LogScan { generations, invalid_files } = scan;
+    let (is_copy, has_current_generation) = (scan.is_copy(), scan.has_current_generation());
+    let LogScan { generations, invalid_files, end_error, .. } = scan;
     // Nothing has been written up to here, so a refusal leaves the directory as it was.
     directory::write_format_version(path)?;
     remove_abandoned_files(path);
     directory.remove_unused_indexes()?;
 
-    let number = generations.first().map_or(1, |newest| newest.number + 1);
+    let number = generations.first().map_or(1, |newest| newest.end.generation_number + 1);
     let has_both_files = generations.len() == LOG_FILES.len();
     let mut causes: Vec<_> = invalid_files.iter().map(ToString::to_string).collect();
     let has_history = path.join(HISTORY_FILE).metadata().is_ok_and(|metadata| metadata.len() > 0);
-    if has_history && !has_both_files && causes.is_empty() {
+    // The first start creates both files before it writes an entry.
+    let mut logs = generations.iter().flat_map(|generation| &generation.stored);
+    let has_entries = logs.any(|stored| *stored != StoredLog::default());
+    if (has_history || has_entries) && !has_both_files && causes.is_empty() {
         causes.push(format!("a log file in {} is missing or empty", path.display()));
     }
-    let Selection { stored, mut history, source_index } =
-        select_generation(&directory, generations, options, &mut causes)?;
+    let has_incomplete_end = generations.iter().any(|log| log.incomplete_end.is_some());
+    let mut losses = Vec::new();
+    let Selection { stored, mut history, source_index, source_end } =
+        select_generation(&directory, generations, options, &mut losses)?;
+    losses.extend(end_error.map(|error| error.to_string()));
+    if is_copy {
+        tracing::warn!("{} is a copy, so it may lack committed writes", path.display());
+    }
+    if is_copy || !losses.is_empty() || (!causes.is_empty() && !has_current_generation) {
+        write_restore_marker(path, &stored)?;
+    }
+    causes.extend(losses);
 
     let quarantine = Quarantine::new(path);
     if quarantine.is_pending() {
@@ -60,26 +76,27 @@ pub(super) fn recover_storage(
     let end = history.get_end();
     if is_damaged {
         drop(history);
-        write_restore_marker(path, &stored)?;
         quarantine.save_history(end.offset)?;
         history = DiskHistory::open(directory.clone(), end, options)?;
     }
     history.get_file().truncate(end)?;
-    if stored != StoredLog::default() {
+    if source_end != LogEnd::default() {
         // What was read may not be durable: the last run may have stopped before its sync, or the
         // directory may be a fresh copy. It has to be before the other generation is overwritten.
         history.get_file().sync()?;
         DataFile::open(&path.join(LOG_FILES[source_index]))?.sync()?;
     }
 
-    let rewrite_log = |file_index: usize, number| {
+    let mut end_record = EndRecordFile::create(path, source_end)?;
+    let mut rewrite_log = |file_index: usize, number| {
         if is_damaged {
             quarantine.move_file(LOG_FILES[file_index])?;
         }
-        LogFiles::create(path, file_index, number, identity, &stored)
+        let files = LogFiles::create(path, file_index, number, identity, &stored)?;
+        end_record.write_end(files.get_end()).map(|()| files)
     };
     let mut files = rewrite_log(1 - source_index, number)?;
-    if is_damaged || !has_both_files {
+    if is_damaged || !has_both_files || has_incomplete_end {
         files = rewrite_log(source_index, number + 1)?;
     }
 
@@ -89,7 +106,7 @@ pub(super) fn recover_storage(
         tracing::error!("{report}");
         repair = Some(report);
     }
-    let log = LogWriter::new(files, history.get_file().clone(), directory.clone());
+    let log = LogWriter::new(files, end_record, history.get_file().clone(), directory.clone());
     let is_restored = is_restored_log(path, &stored)?;
     Ok(Storage { stored, history, log, repair, is_restored })
 }
@@ -111,14 +128,16 @@ fn select_generation(
         fallback_end.map_or(Ok(()), |start| history.verify_from(start))?;
         Ok(history)
     };
-    for Generation { file_index, stored, corruption, incomplete_end, .. } in generations {
+    for Generation { file_index, end, stored, corruption, incomplete_end, .. } in generations {
         if let Some(error) = incomplete_end.filter(|_| corruption.is_none()) {
             tracing::info!(%error, "ignoring an incomplete last log frame");
         }
         causes.extend(corruption.map(|error| error.to_string()));
         let Some(stored) = stored else { continue };
         match open_history(&stored) {
-            Ok(history) => return Ok(Selection { stored, history, source_index: file_index }),
+            Ok(history) => {
+                return Ok(Selection { stored, history, source_index: file_index, source_end: end });
+            }
             Err(error) if is_corruption(&error) => causes.push(error.to_string()),
             Err(error) => return Err(error),
         }
@@ -127,5 +146,10 @@ fn select_generation(
         causes.push(format!("no log file in {} is complete", directory.get_path().display()));
     }
     let history = DiskHistory::open(directory.clone(), HistoryPosition::default(), options)?;
-    Ok(Selection { stored: StoredLog::default(), history, source_index: 1 })
+    Ok(Selection {
+        stored: StoredLog::default(),
+        history,
+        source_index: 1,
+        source_end: LogEnd::default(),
+    })
 }

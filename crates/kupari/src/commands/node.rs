@@ -2,6 +2,9 @@
 
 use std::path::PathBuf;
 
+use kupari_node::Setup;
+use kupari_node::storage::{Identity, confirm_move};
+
 #[derive(clap::Subcommand)]
 pub enum Args {
     /// Run one node until SIGTERM. SIGHUP reloads the address book and the deny file.
@@ -10,8 +13,25 @@ pub enum Args {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Declare that a copied data directory is the node's latest data, so that its start is no rollback.
+    ///
+    /// Only for a copy that was taken after the node stopped for the last time. With an older copy,
+    /// the member may endorse a double spend or pay a cancelled payment.
+    ConfirmMove {
+        /// The node's configuration file, with the new data directory.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
-pub fn run(Args::Run { config }: Args) -> anyhow::Result<()> {
-    kupari_node::run_node(&config)
+pub fn run(args: Args) -> anyhow::Result<()> {
+    match args {
+        Args::Run { config } => kupari_node::run_node(&config),
+        Args::ConfirmMove { config } => {
+            let setup = Setup::load(&config)?;
+            confirm_move(&setup.config.data_directory, Identity::from(&setup))?;
+            println!("confirmed the move to {}", setup.config.data_directory.display());
+            Ok(())
+        }
+    }
 }

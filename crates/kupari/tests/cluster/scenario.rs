@@ -212,10 +212,15 @@ impl Cluster {
     }
 
     /// Kills `nodes`, and replaces their data directories by those from [`Cluster::copy_disks`].
+    /// As after a reverted volume snapshot, a node cannot tell that its files are a copy.
     pub fn roll_back_disks(&self, nodes: &[NodeId]) {
         self.wipe(nodes).unwrap();
-        for directory in nodes.iter().map(|&node| self.get_process(node).get_data_directory()) {
-            std::fs::rename(directory.with_extension("old"), &directory).unwrap();
+        for &node in nodes {
+            let setup =
+                kupari_node::Setup::load(&self.get_process(node).get_config_file()).unwrap();
+            let directory = &setup.config.data_directory;
+            std::fs::rename(directory.with_extension("old"), directory).unwrap();
+            kupari_node::storage::confirm_move(directory, (&setup).into()).unwrap();
         }
     }
 

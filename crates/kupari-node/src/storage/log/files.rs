@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use kupari_replication::{StoredLog, Write};
 use kupari_types::encoding::get_encoded_size;
 
+use super::LogEnd;
 use super::frame::{FrameHeader, GenerationId, get_frame_length};
 use crate::storage::Identity;
 use crate::storage::directory::LOG_FILES;
@@ -68,9 +69,10 @@ impl LogFiles {
         identity: Identity,
     ) -> io::Result<Self> {
         let file = DataFile::open(&directory.join(LOG_FILES[file_index]))?.with_direct_io();
-        let mut file_length = file.get_length()?;
-        if file_length > MAX_RETAINED_FILE_BYTES {
-            file_length = MAX_RETAINED_FILE_BYTES;
+        let previous_length = file.get_length()?;
+        let file_length =
+            previous_length.next_multiple_of(GROWTH_BYTES).min(MAX_RETAINED_FILE_BYTES);
+        if file_length != previous_length {
             file.set_length(file_length)?;
         }
         let generation = GenerationId { number, salt: rand::random(), identity };
@@ -124,6 +126,11 @@ impl LogFiles {
         self.partial_block = blocks.chunks_exact(BLOCK_BYTES).remainder().to_vec();
         self.offset = frame_end;
         Ok(())
+    }
+
+    /// Returns the end of the durable frames.
+    pub fn get_end(&self) -> LogEnd {
+        self.generation.get_end_at(self.offset)
     }
 
     /// Fails if the next start would not find every frame, because another process has removed,

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::encode;
 
+use super::LogEnd;
 use crate::storage::Identity;
 use crate::storage::directory::{FORMAT_VERSION, READABLE_VERSIONS};
 
@@ -18,6 +19,13 @@ pub(super) struct GenerationId {
     pub salt: u64,
     /// The node that wrote the generation.
     pub identity: Identity,
+}
+
+impl GenerationId {
+    /// Returns the end of this generation's frames before `offset`.
+    pub fn get_end_at(self, offset: u64) -> LogEnd {
+        LogEnd { generation_number: self.number, salt: self.salt, offset }
+    }
 }
 
 /// A frame is this header, the header's checksum, the payload, and padding to a whole sector.
@@ -49,9 +57,14 @@ impl FrameHeader {
 
     /// Returns the header at `offset` of the file `contents`, if there is a valid one.
     pub fn decode(contents: &[u8], offset: usize) -> Option<Self> {
+        Some(Self::decode_with_version(contents, offset)?.0)
+    }
+
+    /// Like [`Self::decode`], with the format version of the program that wrote the header.
+    pub fn decode_with_version(contents: &[u8], offset: usize) -> Option<(Self, u32)> {
         let (header, checksum) = <(Self, u32)>::deserialize(&mut contents.get(offset..)?).ok()?;
-        let is_valid = |&version| checksum == header.compute_checksum(version, offset as u64);
-        READABLE_VERSIONS.iter().any(is_valid).then_some(header)
+        let is_valid = |&version: &u32| checksum == header.compute_checksum(version, offset as u64);
+        Some((header, READABLE_VERSIONS.into_iter().find(is_valid)?))
     }
 
     /// Returns whether a header of `generation` was written at `offset` of the file `contents`, even

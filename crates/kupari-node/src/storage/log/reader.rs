@@ -7,19 +7,25 @@ use std::path::Path;
 use kupari_replication::{StoredLog, Write};
 use kupari_types::encoding::decode;
 
+use super::end_record::{EndRecord, LogEnd};
 use super::files::GROWTH_BYTES;
 use super::frame::{FrameHeader, GenerationId, SECTOR_BYTES, get_frame_length};
-use crate::storage::directory::LOG_FILES;
+use crate::storage::directory::{END_RECORD_FILE, LOG_FILES};
 use crate::storage::file::{
     AlignedBuffer, BLOCK_BYTES, DataFile, create_corruption_error, is_corruption,
 };
 use crate::storage::{Identity, StorageError};
 
+/// From this format version on, the end record exists before the first frame.
+const END_RECORD_VERSION: u32 = 4;
+
 /// The valid prefix of one log file.
 pub(in crate::storage) struct Generation {
     /// The index into `LOG_FILES`.
     pub file_index: usize,
-    pub number: u64,
+    /// The end of the valid frames.
+    pub end: LogEnd,
+    format_version: u32,
     pub identity: Identity,
     /// The result of the valid frames, or `None` if the first frame is incomplete.
     pub stored: Option<StoredLog>,
@@ -37,12 +43,16 @@ pub(in crate::storage) struct LogScan {
     pub generations: Vec<Generation>,
     /// One error for each file that has contents but no valid header.
     pub invalid_files: Vec<io::Error>,
+    pub end_record: Option<EndRecord>,
+    /// Set if the end record is damaged, or shows that the log has lost durable frames.
+    pub end_error: Option<io::Error>,
 }
 
 impl LogScan {
     /// Reads the log files of `directory`. Missing and empty files yield nothing.
     pub fn read(directory: &Path) -> io::Result<Self> {
-        let mut scan = Self::default();
+        // The record is read first, so that a concurrent commit cannot put it ahead of the log.
+        let mut scan = Self { end_record: EndRecord::read(directory)?, ..Self::default() };
         for (file_index, name) in LOG_FILES.iter().enumerate() {
             match read_generation(&directory.join(name), file_index) {
                 Ok(generation) => scan.generations.extend(generation),
@@ -51,8 +61,49 @@ impl LogScan {
                 Err(error) => return Err(error),
             }
         }
-        scan.generations.sort_by_key(|generation| Reverse(generation.number));
+        scan.generations.sort_by_key(|generation| Reverse(generation.end.generation_number));
+        scan.end_error = scan.find_end_error(directory);
         Ok(scan)
+    }
+
+    fn find_end_error(&self, directory: &Path) -> Option<io::Error> {
+        let mut generations = self.generations.iter();
+        let record_path = directory.join(END_RECORD_FILE);
+        let Some(EndRecord { end, is_copy }) = self.end_record else {
+            let is_required = generations.any(|log| log.format_version >= END_RECORD_VERSION);
+            let reason = "it is missing or has an invalid checksum";
+            return is_required.then(|| create_corruption_error(&record_path, reason));
+        };
+        let recorded = generations.find(|log| log.end.salt == end.salt);
+        // A copy of a running node may have read the log before the record.
+        let may_be_earlier = is_copy && recorded.is_none_or(|log| log.incomplete_end.is_none());
+        if self.get_end().includes(end) || may_be_earlier {
+            return None;
+        }
+        let other_index = self.generations.first().map_or(0, |log| 1 - log.file_index);
+        let path = directory.join(LOG_FILES[recorded.map_or(other_index, |log| log.file_index)]);
+        let LogEnd { generation_number, offset, .. } = end;
+        let reason = format_args!(
+            "it lacks frames of generation {generation_number}, which was durable up to offset {offset}"
+        );
+        Some(create_corruption_error(&path, reason))
+    }
+
+    /// Returns the end of the newest log that can be read.
+    pub fn get_end(&self) -> LogEnd {
+        let newest = self.generations.iter().find(|log| log.stored.is_some());
+        newest.map(|log| log.end).unwrap_or_default()
+    }
+
+    /// Returns whether the files are a copy, whose original may have later writes.
+    pub fn is_copy(&self) -> bool {
+        self.end_record.is_some_and(|record| record.is_copy)
+    }
+
+    /// Returns whether the end record shows that the other file has no newer acknowledged write than
+    /// the newest log that can be read.
+    pub fn has_current_generation(&self) -> bool {
+        self.end_record.is_some_and(|record| self.get_end().includes(record.end))
     }
 
     /// Like [`Self::read`], while a node may be writing. The newest generation of the result
@@ -80,7 +131,8 @@ impl LogScan {
 
     /// Returns why the newest state of the log cannot be read, if it cannot.
     pub fn find_corruption(&self) -> Option<&io::Error> {
-        self.invalid_files.first().or_else(|| self.generations.first()?.corruption.as_ref())
+        let frame_error = self.generations.first().and_then(|log| log.corruption.as_ref());
+        self.invalid_files.first().or(frame_error).or(self.end_error.as_ref())
     }
 
     /// Describes everything that is wrong with either file, even if the newest state is readable.
@@ -98,6 +150,7 @@ impl LogScan {
             .chain(errors)
             .map(ToString::to_string)
             .chain(missing_files)
+            .chain(self.end_error.iter().map(ToString::to_string))
             .collect()
     }
 
@@ -124,14 +177,15 @@ fn read_generation_id(path: &Path) -> Option<GenerationId> {
 fn read_generation(path: &Path, file_index: usize) -> io::Result<Option<Generation>> {
     // Cached pages can differ from the disk after a failed or concurrent direct write.
     let file = DataFile::open_read_only(path)?.with_direct_io();
-    let mut buffer = AlignedBuffer::default();
-    let contents = buffer.allocate_zeroed(file.get_length()? as usize / BLOCK_BYTES * BLOCK_BYTES);
+    let (mut buffer, file_length) = (AlignedBuffer::default(), file.get_length()?);
+    let contents = buffer.allocate_zeroed(file_length as usize / BLOCK_BYTES * BLOCK_BYTES);
     file.read_at(contents, 0)?;
-    let Some(FrameHeader { generation: id, .. }) = FrameHeader::decode(contents, 0) else {
+    let Some((header, format_version)) = FrameHeader::decode_with_version(contents, 0) else {
         let is_blank = contents.iter().all(|&byte| byte == 0);
         return if is_blank { Ok(None) } else { Err(create_corruption_error(path, "no header")) };
     };
 
+    let id = header.generation;
     let find_header =
         |offset| FrameHeader::decode(contents, offset).filter(|header| header.generation == id);
     let mut stored = None;
@@ -146,15 +200,19 @@ fn read_generation(path: &Path, file_index: usize) -> io::Result<Option<Generati
     }
 
     let mut later_offsets = (offset + SECTOR_BYTES..contents.len()).step_by(SECTOR_BYTES);
-    let corruption = later_offsets
-        .any(|later| find_header(later).is_some())
+    // The length changes atomically, so no crash leaves any other length.
+    let is_truncated = !file_length.is_multiple_of(GROWTH_BYTES);
+    let has_partial_frame = FrameHeader::was_written_at(contents, offset, id);
+    let was_durable = later_offsets.any(|later| find_header(later).is_some())
+        || (is_truncated && (has_partial_frame || offset >= contents.len()));
+    let corruption = was_durable
         .then(|| create_corruption_error(path, format_args!("invalid frame at offset {offset}")));
-    let is_truncated = !file.get_length()?.is_multiple_of(GROWTH_BYTES);
-    let incomplete_end = (is_truncated || FrameHeader::was_written_at(contents, offset, id))
+    let incomplete_end = (is_truncated || has_partial_frame)
         .then(|| create_corruption_error(path, format_args!("incomplete from offset {offset}")));
     Ok(Some(Generation {
         file_index,
-        number: id.number,
+        end: id.get_end_at(offset as u64),
+        format_version,
         identity: id.identity,
         stored,
         corruption,

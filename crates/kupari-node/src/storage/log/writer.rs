@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use kupari_replication::Write;
 
-use super::LogFiles;
+use super::{EndRecordFile, LogFiles};
 use crate::metrics::CoreMetrics;
 use crate::storage::directory::LockedDirectory;
+use crate::storage::file::is_external_change;
 use crate::storage::history::HistoryFile;
 
 /// The number of [`LogQueue::submit`] calls that can wait for the disk before the next blocks.
@@ -21,6 +22,7 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The writing end of the log, before its thread is started.
 pub struct LogWriter {
     files: LogFiles,
+    end_record: EndRecordFile,
     history_file: Arc<HistoryFile>,
     metrics: Option<CoreMetrics>,
     _directory: Arc<LockedDirectory>,
@@ -35,10 +37,11 @@ pub struct LogQueue {
 impl LogWriter {
     pub(in crate::storage) fn new(
         files: LogFiles,
+        end_record: EndRecordFile,
         history_file: Arc<HistoryFile>,
         directory: Arc<LockedDirectory>,
     ) -> Self {
-        Self { files, history_file, metrics: None, _directory: directory }
+        Self { files, end_record, history_file, metrics: None, _directory: directory }
     }
 
     /// Records the duration of each commit in `metrics`.
@@ -71,13 +74,13 @@ impl LogWriter {
                 Err(RecvTimeoutError::Disconnected) => return,
                 Err(RecvTimeoutError::Timeout) => match self.check_files() {
                     Ok(()) => continue,
-                    Err(error) => return report(Err(error)),
+                    Err(error) => return report(Err(self.handle_error(error))),
                 },
             };
             group.extend(receiver.try_iter().take(QUEUE_CAPACITY).flatten());
             let start_time = Instant::now();
             if let Err(error) = self.commit_group(&group).and_then(|()| self.check_files()) {
-                return report(Err(error));
+                return report(Err(self.handle_error(error)));
             }
             if let Some(metrics) = &self.metrics {
                 metrics.record_sync(start_time.elapsed());
@@ -90,19 +93,36 @@ impl LogWriter {
     /// A synced write is durable only if the next start opens the same files.
     fn check_files(&mut self) -> io::Result<()> {
         self.files.check_in_place()?;
-        self.history_file.check_in_place()
+        self.history_file.check_in_place()?;
+        self.end_record.check_in_place()
+    }
+
+    /// The process that has changed a file may have reverted the end record too. Writing that again
+    /// shows the next start what is missing.
+    fn handle_error(&mut self, error: io::Error) -> io::Error {
+        if is_external_change(&error)
+            && let Err(error) = self.end_record.write_end(self.files.get_end())
+        {
+            tracing::warn!(%error, "cannot record the end of the log");
+        }
+        error
+    }
+
+    fn append_frame(&mut self, writes: &[Write]) -> io::Result<()> {
+        self.files.append_frame(writes)?;
+        self.end_record.write_end(self.files.get_end())
     }
 
     fn commit_group(&mut self, group: &[Write]) -> io::Result<()> {
         let Some(start) = group.iter().rposition(|write| matches!(write, Write::Replace { .. }))
         else {
-            return self.files.append_frame(group);
+            return self.append_frame(group);
         };
         // The snapshot discards the records from which the history could be recreated.
         self.history_file.sync()?;
         self.check_files()?;
         self.files.start_generation()?;
-        self.files.append_frame(&group[start..])
+        self.append_frame(&group[start..])
     }
 }
 

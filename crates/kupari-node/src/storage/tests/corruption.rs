@@ -14,13 +14,13 @@ use super::model::{Model, TestNode, create_batch_entry, create_random};
 use crate::storage::file::{BLOCK_BYTES, is_corruption};
 use crate::storage::get_history_position;
 
-type Files = BTreeMap<PathBuf, Vec<u8>>;
+pub type Files = BTreeMap<PathBuf, Vec<u8>>;
 
 /// The workload's last generation is in this file, and has this many frames.
-const NEWEST_LOG: &str = "log-0";
+pub const NEWEST_LOG: &str = "log-0";
 const FRAME_COUNT: usize = 5;
 
-fn create_files() -> (Files, Model) {
+pub fn create_files() -> (Files, Model) {
     let (disk, mut model) = (TestDisk::new(), Model::new());
     let mut node = TestNode::open(disk.get_path()).unwrap();
     model.run_workload(&mut node, &mut create_random(0), 3).unwrap();
@@ -28,14 +28,18 @@ fn create_files() -> (Files, Model) {
     (disk.read_files(), model)
 }
 
-fn damage_file(files: &Files, name: impl AsRef<Path>, damage: impl FnOnce(&mut Vec<u8>)) -> Files {
+pub fn damage_file(
+    files: &Files,
+    name: impl AsRef<Path>,
+    damage: impl FnOnce(&mut Vec<u8>),
+) -> Files {
     let mut files = files.clone();
     damage(files.get_mut(name.as_ref()).unwrap());
     files
 }
 
 /// Frames are recognized by their first bytes, which are the generation's number and salt.
-fn find_frame_offsets(contents: &[u8]) -> impl Iterator<Item = usize> {
+pub fn find_frame_offsets(contents: &[u8]) -> impl Iterator<Item = usize> {
     (0..contents.len()).filter(|&offset| contents[offset..].starts_with(&contents[..16]))
 }
 
@@ -69,7 +73,7 @@ fn assert_quarantined(node: &TestNode, damaged: &Files) {
 }
 
 #[test]
-fn bit_flip_in_the_log_loses_only_the_frames_from_there_on() {
+fn bit_flip_in_the_log_loses_the_frames_from_there_on_and_marks_the_log() {
     let ((files, model), random) = (create_files(), &mut create_random(1));
     let used_length = get_used_length(&files[Path::new(NEWEST_LOG)]);
     let header_offsets = find_frame_offsets(&files[Path::new(NEWEST_LOG)])
@@ -82,8 +86,8 @@ fn bit_flip_in_the_log_loses_only_the_frames_from_there_on() {
         });
         let disk = TestDisk::from_files(&damaged);
         let (node, lost_count) = recover_node(&disk, &model);
-        // A damaged last frame is indistinguishable from a torn one.
-        if lost_count > 1 {
+        assert_eq!(node.is_restored, lost_count > 0, "offset {offset}");
+        if lost_count > 0 {
             assert_quarantined(&node, &damaged);
         } else {
             assert_eq!(node.repair, None);
@@ -101,7 +105,8 @@ fn truncated_log_yields_its_valid_prefix() {
     {
         let disk =
             TestDisk::from_files(&damage_file(&files, NEWEST_LOG, |bytes| bytes.truncate(length)));
-        let (_, lost_count) = recover_node(&disk, &model);
+        let (node, lost_count) = recover_node(&disk, &model);
+        assert!(node.is_restored || lost_count == 0, "length {length}");
         assert!(lost_count <= previous_lost_count, "length {length}");
         previous_lost_count = lost_count;
     }

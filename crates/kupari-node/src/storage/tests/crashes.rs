@@ -36,6 +36,7 @@ fn no_durable_write_is_lost_at_any_failure_or_during_its_recovery() {
         };
         let mut node = (0..100).find_map(recover_after_failure).unwrap();
         disk.clear_failure();
+        assert!(!node.is_restored, "{failing_operation}");
         let durable_index = model.durable_index;
         assert!(model.adopt_recovered_state(&node) >= durable_index, "{failing_operation}");
         model.compare_history(&mut node.history).unwrap();
@@ -54,7 +55,7 @@ fn no_durable_write_is_lost_at_any_failure_or_during_its_recovery() {
 fn repeated_failures_of_one_recovery_step_leave_a_durable_generation() {
     let (disk, random, mut model) = (TestDisk::new(), &mut create_random(2), Model::new());
     let mut node = TestNode::open(disk.get_path()).unwrap();
-    for failing_operation in (0..6).cycle().take(120) {
+    for failing_operation in (0..12).cycle().take(120) {
         model.run_workload(&mut node, random, 1).unwrap();
         drop(node);
         for _ in 0..2 {
@@ -74,7 +75,7 @@ fn power_loss_during_a_commit_is_not_reported_as_damage() {
     let (disk, random, mut model) = (TestDisk::new(), &mut create_random(1), Model::new());
     for _ in 0..60 {
         let mut node = TestNode::open(disk.get_path()).unwrap();
-        assert_eq!(node.repair, None);
+        assert_eq!((&node.repair, node.is_restored), (&None, false));
         let durable_index = model.durable_index;
         assert!(model.adopt_recovered_state(&node) >= durable_index);
         model.compare_history(&mut node.history).unwrap();
@@ -87,7 +88,7 @@ fn power_loss_during_a_commit_is_not_reported_as_damage() {
 
 #[test]
 fn nothing_is_written_or_reported_after_a_failed_write_or_sync() {
-    for failing_operation in [0, 1] {
+    for failing_operation in [0, 1, 2] {
         let disk = TestDisk::new();
         let mut node = TestNode::open(disk.get_path()).unwrap();
         disk.fail_after(failing_operation);
@@ -116,5 +117,5 @@ fn writes_that_arrive_during_a_commit_share_the_next_sync() {
     (0..10).for_each(|_| log.submit(vec![EMPTY_APPEND; 2]));
     drop(resume_sender);
     assert_eq!(reports.recv().unwrap(), 21);
-    assert_eq!(disk.get_operation_count() - operation_count, 2, "one write and one sync");
+    assert_eq!(disk.get_operation_count() - operation_count, 3, "frame, sync and end record");
 }

@@ -10,6 +10,8 @@ use std::sync::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use crate::storage::log::{EndRecordFile, LogScan};
+
 /// The state of each registered directory. Tests run in parallel, each in its own directory.
 static DISKS: Mutex<BTreeMap<PathBuf, DiskState>> = Mutex::new(BTreeMap::new());
 
@@ -94,7 +96,7 @@ impl TestDisk {
                     sector.copy_from_slice(old);
                 }
             }
-            fs::write(path, contents).unwrap();
+            overwrite_file(&path, &contents);
         }
     }
 
@@ -115,8 +117,17 @@ impl TestDisk {
         files
     }
 
-    /// Creates a disk that holds `files`.
+    /// Creates a disk that holds `files` as if its node had written them.
     pub fn from_files(files: &BTreeMap<PathBuf, Vec<u8>>) -> Self {
+        let disk = Self::from_copied_files(files);
+        if let Some(record) = LogScan::read(disk.get_path()).unwrap().end_record {
+            EndRecordFile::create(disk.get_path(), record.end).unwrap();
+        }
+        disk
+    }
+
+    /// Creates a disk that holds a plain copy of `files`.
+    pub fn from_copied_files(files: &BTreeMap<PathBuf, Vec<u8>>) -> Self {
         let disk = Self::new();
         for (name, contents) in files {
             let path = disk.get_path().join(name);
@@ -131,6 +142,11 @@ impl Drop for TestDisk {
     fn drop(&mut self) {
         DISKS.lock().unwrap().remove(self.0.path());
     }
+}
+
+/// Writes `contents` over the start of the file at `path`, without truncating it.
+pub fn overwrite_file(path: &Path, contents: &[u8]) {
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(contents, 0).unwrap();
 }
 
 pub fn intercept_change(path: &Path) -> io::Result<()> {

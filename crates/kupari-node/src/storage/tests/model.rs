@@ -46,6 +46,7 @@ pub struct TestNode {
     pub stored: StoredLog,
     pub history: DiskHistory,
     pub repair: Option<Repair>,
+    pub is_restored: bool,
     pub log: LogQueue,
     pub reports: Receiver<io::Result<u64>>,
     submitted_count: u64,
@@ -58,7 +59,8 @@ impl TestNode {
         let (sender, reports) = channel();
         let log = storage.log.start(move |report| sender.send(report).unwrap_or_default())?;
         let (stored, history, repair) = (storage.stored, storage.history, storage.repair);
-        Ok(Self { stored, history, repair, log, reports, submitted_count: 0 })
+        let is_restored = storage.is_restored;
+        Ok(Self { stored, history, repair, is_restored, log, reports, submitted_count: 0 })
     }
 
     /// Submits `writes` as one group and waits until they are durable.
