@@ -110,6 +110,9 @@ impl DataFile {
     }
 
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        #[cfg(test)]
+        test_disk::intercept_read(&self.path, buffer)
+            .map_err(describe_error("read", &self.path))?;
         self.file.read_exact_at(buffer, offset).map_err(describe_error("read", &self.path))
     }
 
@@ -229,16 +232,27 @@ pub(super) fn remove_directory(directory: &Path) -> io::Result<()> {
     }
 }
 
-/// Returns a function that adds `operation` and `path` to an error's message. A media error
-/// while reading becomes `InvalidData`, because it calls for the same repair as a bad checksum.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct MediaError(String);
+
+/// Returns a function that adds `operation` and `path` to an error's message.
 pub(super) fn describe_error(operation: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| {
-        let is_media_error =
-            rustix::io::Errno::from_io_error(&error) == Some(rustix::io::Errno::IO);
-        let is_unreadable = is_media_error && operation == "read";
-        let kind = if is_unreadable { io::ErrorKind::InvalidData } else { error.kind() };
-        io::Error::new(kind, format!("cannot {operation} {}: {error}", path.display()))
+        let message = format!("cannot {operation} {}: {error}", path.display());
+        match rustix::io::Errno::from_io_error(&error) {
+            Some(rustix::io::Errno::IO) if operation == "read" => {
+                io::Error::other(MediaError(message))
+            }
+            _ => io::Error::new(error.kind(), message),
+        }
     }
+}
+
+/// Returns whether `error` is a read that failed with `EIO`. A bad sector and an outage of the volume
+/// look alike, so that justifies replacing only data that exists elsewhere too.
+pub(super) fn is_media_error(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<MediaError>())
 }
 
 /// Returns the error for stored data that fails a check.

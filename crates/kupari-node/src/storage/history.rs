@@ -58,7 +58,7 @@ pub struct DiskHistory {
 
 impl DiskHistory {
     /// Opens the history as it was at `end`, without changing its file. Returns an error for
-    /// which `is_corruption` holds if the file does not reach `end` intact, as far as that is
+    /// which `is_corruption` holds only if the file does not reach `end` intact, as far as that is
     /// checked: only entries that the index lacks are read.
     pub(super) fn open(
         directory: Arc<LockedDirectory>,
@@ -79,7 +79,7 @@ impl DiskHistory {
             directory,
         };
         if !history.is_index_compatible()? {
-            history.index.clear()?;
+            history.index.clear().map_err(|error| history.index.isolate_error(error))?;
         }
         history.extend_index()?;
         Ok(history)
@@ -175,7 +175,8 @@ impl DiskHistory {
     fn extend_index(&mut self) -> io::Result<()> {
         while self.index.get_end().offset < self.end.offset {
             let (entry, next) = self.read_from_file(self.index.get_end())?;
-            self.index.append(entry.get_index_keys(), next)?;
+            let result = self.index.append(entry.get_index_keys(), next);
+            result.map_err(|error| self.index.isolate_error(error))?;
         }
         Ok(())
     }

@@ -4,7 +4,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use super::directory::{CATALOG_FILE, HISTORY_FILE};
-use super::file::{DataFile, create_directory, is_corruption, remove_directory, rename_path};
+use super::file::{
+    DataFile, create_directory, is_corruption, is_media_error, remove_directory, rename_path,
+};
 
 const QUARANTINE_DIRECTORY: &str = "damaged";
 const PENDING_DIRECTORY: &str = "pending";
@@ -58,7 +60,9 @@ impl Quarantine {
         for start in (offset..length).step_by(CHUNK_BYTES as usize) {
             let mut chunk = vec![0; CHUNK_BYTES.min(length - start) as usize];
             match source.read_at(&mut chunk, start) {
-                Err(error) if !is_corruption(&error) => return Err(error),
+                Err(error) if !is_corruption(&error) && !is_media_error(&error) => {
+                    return Err(error);
+                }
                 _ => destination.write_at(&chunk, start - offset)?,
             }
         }

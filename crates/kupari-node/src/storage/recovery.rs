@@ -136,7 +136,12 @@ fn select_generation(
         let Some(stored) = stored else { continue };
         match open_history(&stored) {
             Ok(history) => {
-                return Ok(Selection { stored, history, source_index: file_index, source_end: end });
+                return Ok(Selection {
+                    stored,
+                    history,
+                    source_index: file_index,
+                    source_end: end,
+                });
             }
             Err(error) if is_corruption(&error) => causes.push(error.to_string()),
             Err(error) => return Err(error),

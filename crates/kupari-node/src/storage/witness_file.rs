@@ -1,19 +1,30 @@
 //! The file in which a node keeps the other members' registers: a CRC-32, then the table.
 
-use std::io;
 use std::path::Path;
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use kupari_files::replace_file;
 use kupari_protocol::WitnessTable;
 use kupari_types::encoding::{decode, encode};
 
+use super::file::{describe_error, is_media_error};
+
 const WITNESS_FILE: &str = "witness";
+
+/// A media error counts as damage once it has recurred in this many further reads.
+const READ_RETRY_COUNT: usize = 3;
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Reads the table in `data_directory`. A missing or damaged file is an old disk to the protocol,
 /// which refills the table from the node's siblings and from the registers' owners.
 pub fn read_witness_table(data_directory: &Path) -> io::Result<WitnessTable> {
     let path = data_directory.join(WITNESS_FILE);
-    let bytes = match std::fs::read(&path) {
+    let bytes = match read_with_retries(&path) {
+        Err(error) if is_media_error(&error) => {
+            tracing::warn!(%error, "ignoring an unreadable witness file");
+            return Ok(WitnessTable::default());
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(WitnessTable::default()),
         result => result?,
     };
@@ -28,9 +39,21 @@ pub fn read_witness_table(data_directory: &Path) -> io::Result<WitnessTable> {
     }
 }
 
+fn read_with_retries(path: &Path) -> io::Result<Vec<u8>> {
+    let read_file = || fs::read(path).map_err(describe_error("read", path));
+    for _ in 0..READ_RETRY_COUNT {
+        match read_file() {
+            Err(error) if is_media_error(&error) => thread::sleep(READ_RETRY_INTERVAL),
+            result => return result,
+        }
+    }
+    read_file()
+}
+
 /// Atomically and durably replaces the table in `data_directory`.
 pub fn write_witness_table(data_directory: &Path, table: &WitnessTable) -> io::Result<()> {
     let table = encode(table);
     let bytes = [&crc32fast::hash(&table).to_le_bytes()[..], &table].concat();
-    replace_file(&data_directory.join(WITNESS_FILE), &bytes, 0o600)
+    let path = data_directory.join(WITNESS_FILE);
+    replace_file(&path, &bytes, 0o600).map_err(describe_error("replace", &path))
 }

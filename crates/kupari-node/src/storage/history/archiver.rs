@@ -186,11 +186,15 @@ impl ArchiveTask {
         let is_abandoned = |entry: &DirEntry| {
             let get_age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
             entry.file_name().to_string_lossy().starts_with(PARTIAL_FILE_PREFIX)
+                && entry.file_type().is_ok_and(|file_type| file_type.is_file())
                 && get_age().is_some_and(|age| age > PARTIAL_FILE_LIFETIME)
         };
         let entries = self.directory.read_dir().map_err(describe_error("list", &self.directory))?;
         for path in entries.flatten().filter(is_abandoned).map(|entry| entry.path()) {
-            std::fs::remove_file(&path).map_err(describe_error("remove", &path))?;
+            // It only wastes space, so it must not stop the archiving.
+            if let Err(error) = std::fs::remove_file(&path) {
+                tracing::warn!(path = %path.display(), %error, "cannot remove a partial segment");
+            }
         }
         Ok(())
     }

@@ -24,6 +24,9 @@ const COPY_BYTES: u64 = 1 << 20;
 /// Several times the largest entry. It bounds the allocation that a corrupt length can cause.
 const MAX_ENTRY_BYTES: usize = 64 << 20;
 
+/// An end that no frame reaches.
+const UNKNOWN_END: HistoryPosition = HistoryPosition { offset: u64::MAX, checksum: 0 };
+
 /// The history file, shared between the core, which appends, and the log's thread, which syncs.
 ///
 /// The bytes that the catalog covers are read from the archive, and are a hole in the file. A
@@ -62,10 +65,19 @@ impl HistoryFile {
         segments.try_for_each(Segment::check_length)?;
         let file = Self { file, buffer, catalog: RwLock::new(catalog), catalog_path };
         if !file.has_checksum_at(end)? {
+            file.verify_segment_before(end.offset)?;
             let reason = format_args!("it does not contain the snapshot's {end:?}");
             return Err(create_corruption_error(file.file.get_path(), reason));
         }
         Ok(file)
+    }
+
+    /// Returns an error of the archive if the byte before `offset` is in a corrupt segment.
+    fn verify_segment_before(&self, offset: u64) -> io::Result<()> {
+        let segment = self.lock_catalog().find_segment(offset.saturating_sub(1)).cloned();
+        let Some(Segment { start_offset, .. }) = segment else { return Ok(()) };
+        let start = self.read_position(start_offset)?;
+        self.verify_frames(start, UNKNOWN_END, offset - start_offset).map(drop)
     }
 
     fn lock_buffer(&self) -> MutexGuard<'_, WriteBuffer> {
@@ -319,7 +331,7 @@ pub(super) fn parse_frame(
     start: HistoryPosition,
     end: Option<HistoryPosition>,
 ) -> io::Result<(Vec<u8>, HistoryPosition)> {
-    let end = end.unwrap_or(HistoryPosition { offset: u64::MAX, checksum: 0 });
+    let end = end.unwrap_or(UNKNOWN_END);
     let create_error = |field| {
         let reason = format_args!("invalid {field} in the frame at offset {}", start.offset);
         create_corruption_error(path, reason)

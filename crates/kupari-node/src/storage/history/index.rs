@@ -14,7 +14,7 @@ use lsm_tree::Slice;
 
 use super::tables::Tables;
 use crate::storage::file::{
-    create_private_leaf_directory, is_corruption, remove_directory, rename_path,
+    create_private_leaf_directory, is_corruption, is_media_error, remove_directory, rename_path,
 };
 
 /// The presence of this file in the index's directory makes `open` discard the index.
@@ -77,9 +77,9 @@ impl Index {
         let mut index = Self::new(directory, options);
         match index.load_tables() {
             Ok(()) => {}
-            Err(error) if is_corruption(&error) => {
+            Err(error) if is_corruption(&error) || is_media_error(&error) => {
                 tracing::warn!(%error, "rebuilding the history index");
-                index.clear()?;
+                index.clear().map_err(|error| index.isolate_error(error))?;
             }
             Err(error) => return Err(error),
         }
@@ -151,6 +151,15 @@ impl Index {
             rename_path(&self.directory, &discarded)?;
         }
         remove_directory(&discarded)
+    }
+
+    /// Converts an `error` of the index into one that does not count as corruption of the history.
+    pub fn isolate_error(&self, error: io::Error) -> io::Error {
+        if !is_corruption(&error) {
+            return error;
+        }
+        self.invalidate();
+        io::Error::other(error)
     }
 
     /// Makes the next `open` discard the index. If this fails, the corruption is found again.

@@ -81,6 +81,7 @@ impl Tables {
     pub fn load(&mut self) -> io::Result<()> {
         if self.shared.directory.exists() {
             verify_manifest(&self.shared.directory)?;
+            check_table_files(&self.shared.directory)?;
             self.shared.publish_runs(&self.shared.open_tree()?);
         }
         Ok(())
@@ -259,6 +260,16 @@ fn iter_overlapping_tables<'a>(
 ) -> impl Iterator<Item = &'a Table> + use<'a> {
     let start = run.partition_point(|table| **table.metadata.key_range.max() < *first);
     run[start..].iter().take_while(move |table| **table.metadata.key_range.min() <= *last)
+}
+
+/// Refuses a directory among the tables, on which the library panics.
+fn check_table_files(directory: &Path) -> io::Result<()> {
+    let path = directory.join(lsm_tree::file::TABLES_FOLDER);
+    let entries = fs::read_dir(&path).map_err(describe_error("list", &path))?;
+    match entries.flatten().map(|entry| entry.path()).find(|path| path.is_dir()) {
+        Some(path) => Err(create_corruption_error(&path, "it is a directory")),
+        None => Ok(()),
+    }
 }
 
 /// Checks the manifest against the checksum in the file `current`. The library writes that

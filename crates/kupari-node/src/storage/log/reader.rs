@@ -12,7 +12,7 @@ use super::files::GROWTH_BYTES;
 use super::frame::{FrameHeader, GenerationId, SECTOR_BYTES, get_frame_length};
 use crate::storage::directory::{END_RECORD_FILE, LOG_FILES};
 use crate::storage::file::{
-    AlignedBuffer, BLOCK_BYTES, DataFile, create_corruption_error, is_corruption,
+    AlignedBuffer, BLOCK_BYTES, DataFile, create_corruption_error, is_corruption, is_media_error,
 };
 use crate::storage::{Identity, StorageError};
 
@@ -53,15 +53,23 @@ impl LogScan {
     pub fn read(directory: &Path) -> io::Result<Self> {
         // The record is read first, so that a concurrent commit cannot put it ahead of the log.
         let mut scan = Self { end_record: EndRecord::read(directory)?, ..Self::default() };
+        let mut media_errors = Vec::new();
         for (file_index, name) in LOG_FILES.iter().enumerate() {
             match read_generation(&directory.join(name), file_index) {
                 Ok(generation) => scan.generations.extend(generation),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 Err(error) if is_corruption(&error) => scan.invalid_files.push(error),
+                Err(error) if is_media_error(&error) => media_errors.push(error),
                 Err(error) => return Err(error),
             }
         }
         scan.generations.sort_by_key(|generation| Reverse(generation.end.generation_number));
+        for error in media_errors {
+            if scan.generations.is_empty() || !scan.has_current_generation() {
+                return Err(error);
+            }
+            scan.invalid_files.push(error);
+        }
         scan.end_error = scan.find_end_error(directory);
         Ok(scan)
     }

@@ -151,6 +151,25 @@ fn missing_or_corrupt_archive_is_an_error_that_discards_nothing() {
 }
 
 #[test]
+fn corrupt_segment_with_the_position_of_the_snapshot_discards_nothing() {
+    let (disks, random) = (Disks::new(), &mut create_random(0));
+    let (mut node, mut model) = (disks.open_node(), Model::new());
+    model.run_workload(&mut node, random, 1).unwrap();
+    model.append_history(&mut node, random, 200).unwrap();
+    disks.archive_history(&node).unwrap();
+    drop(node);
+    for entry in disks.get_archive_path().read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        fs::write(&path, Vec::from_iter(fs::read(&path).unwrap().iter().map(|byte| !byte)))
+            .unwrap();
+    }
+    let files = disks.0.read_files();
+    let error = TestNode::open(&disks.get_data_path()).err().unwrap().to_string();
+    assert!(error.contains("archive/history-"), "{error}");
+    assert!(disks.0.read_files() == files);
+}
+
+#[test]
 fn backup_includes_the_archived_history() {
     let disks = Disks::new();
     let mut model = disks.create_archived_history();

@@ -20,6 +20,8 @@ struct DiskState {
     operation_count: u64,
     /// The index of the one operation that fails.
     failing_operation: Option<u64>,
+    /// The file whose reads fail.
+    unreadable_path: Option<PathBuf>,
     /// For each file with unsynced writes, its contents before the first of them.
     durable_contents: BTreeMap<PathBuf, Vec<u8>>,
 }
@@ -74,6 +76,11 @@ impl TestDisk {
     /// Lets `count` operations succeed and fails the next one. Later ones succeed again.
     pub fn fail_after(&self, count: u64) {
         self.with_state(|disk| disk.failing_operation = Some(disk.operation_count + count));
+    }
+
+    /// Makes every read of the file `name` fail with `EIO`, and no other read.
+    pub fn set_unreadable_file(&self, name: Option<&str>) {
+        self.with_state(|disk| disk.unreadable_path = name.map(|name| self.get_path().join(name)));
     }
 
     /// Cancels the failure. If it occurred, returns how many operations were attempted after it.
@@ -147,6 +154,13 @@ impl Drop for TestDisk {
 /// Writes `contents` over the start of the file at `path`, without truncating it.
 pub fn overwrite_file(path: &Path, contents: &[u8]) {
     OpenOptions::new().write(true).open(path).unwrap().write_all_at(contents, 0).unwrap();
+}
+
+pub fn intercept_read(path: &Path, buffer: &[u8]) -> io::Result<()> {
+    update_disk(path, |disk| match disk.unreadable_path.as_deref() == Some(path) {
+        true if !buffer.is_empty() => Err(rustix::io::Errno::IO.into()),
+        _ => Ok(()),
+    })
 }
 
 pub fn intercept_change(path: &Path) -> io::Result<()> {
