@@ -253,6 +253,11 @@ impl Storage {
 }
 
 fn check_format_version(directory: &Path) -> Result<()> {
+    ensure!(
+        directory.join(STATE_FILE_NAME).exists() || !directory.join("log-0").exists(),
+        "{} is the data directory of a node, not of a ledger",
+        directory.display()
+    );
     let version = read_format_version(directory).unwrap_or(FORMAT_VERSION);
     ensure!(
         [1, FORMAT_VERSION].contains(&version),

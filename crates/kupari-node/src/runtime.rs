@@ -25,7 +25,7 @@ use crate::backoff::Backoff;
 use crate::descriptors::fit_api_connections;
 use crate::handle::{HandleBackend, LocalStatus, NodeHandle};
 use crate::http::{ApiConfig, Environment, Volume};
-use crate::storage::{Identity, LagFlag, Storage, StorageError};
+use crate::storage::{Identity, LagFlag, LockedDirectory, Storage, StorageError};
 use crate::transport::{DuplicateNodeError, bind_listener};
 use crate::{Config, Setup, http};
 
@@ -109,6 +109,8 @@ async fn serve_until_signal(
         routes,
         backend,
         check_runtime,
+        directory_lock: None,
+        lag_reporter: None,
     };
     let handle_signals = async {
         tokio::select! {
@@ -139,6 +141,10 @@ struct Host {
     backend: HandleBackend,
     /// Runs the core's page checks.
     check_runtime: Handle,
+    /// Keeps `kupari restore` out during a fault too.
+    directory_lock: Option<LockedDirectory>,
+    /// A node with a fault lags too.
+    lag_reporter: Option<AbortOnDropHandle<()>>,
 }
 
 impl Host {
@@ -149,11 +155,9 @@ impl Host {
             Err(error) => return error,
         };
         let mut backoff = RESTART_BACKOFF;
-        // Outlives a core, because a node with a fault lags too.
-        let mut _lag_reporter = None;
         loop {
             let start = Instant::now();
-            let storage = match open_storage(&self.setup).await {
+            let storage = match self.open_storage().await {
                 Ok(storage) => Ok(storage),
                 Err(StorageError::Io(error)) => Err(Error::new(error)),
                 Err(error) => return error.into(),
@@ -161,9 +165,6 @@ impl Host {
             let result = storage.and_then(|storage| {
                 let data_directory = &self.setup.config.data_directory;
                 stamp.iter().try_for_each(|stamp| stamp.write_to(data_directory))?;
-                let reporter =
-                    report_lag(LagFlag::raise(data_directory)?, self.backend.status.subscribe());
-                _lag_reporter = Some(AbortOnDropHandle::new(tokio::spawn(reporter)));
                 Ok(Driver::start(&mut self, storage)?)
             });
             let (error, driver) = match result {
@@ -198,20 +199,38 @@ impl Host {
             }
         }
     }
-}
 
-async fn open_storage(setup: &Setup) -> Result<Storage, StorageError> {
-    let (data_directory, identity) = (setup.config.data_directory.clone(), Identity::from(setup));
-    let has_siblings = setup.list_replicas().len() > 1;
-    let archive = setup.config.archive.clone();
-    let opening = spawn_blocking(move || {
-        let mut storage = Storage::open_with_archive(&data_directory, identity, archive.as_ref())?;
-        if has_siblings {
-            storage.history.enable_scrubbing()?;
+    async fn open_storage(&mut self) -> Result<Storage, StorageError> {
+        let setup = self.setup.clone();
+        let directory = match &mut self.directory_lock {
+            Some(lock) => lock,
+            unlocked => unlocked.insert(LockedDirectory::lock(&setup.config.data_directory)?),
         }
+        .share_lock()?;
+        // The flag's file is missing in a new directory, and a migration replaces it. So the flag is
+        // raised again afterwards, and only that has to succeed.
+        let _ = self.start_lag_reporter();
+        let opening = spawn_blocking(move || {
+            let (identity, archive) = (Identity::from(&*setup), setup.config.archive.as_ref());
+            let mut storage = Storage::open_with_archive(directory, identity, archive)?;
+            if setup.list_replicas().len() > 1 {
+                storage.history.enable_scrubbing()?;
+            }
+            Ok::<_, StorageError>(storage)
+        });
+        let result = opening.await.map_err(std::io::Error::from)?;
+        let flag_result = self.start_lag_reporter();
+        let storage = result?;
+        flag_result?;
         Ok(storage)
-    });
-    opening.await.map_err(std::io::Error::from)?
+    }
+
+    fn start_lag_reporter(&mut self) -> std::io::Result<()> {
+        let flag = LagFlag::raise(&self.setup.config.data_directory)?;
+        let reporter = report_lag(flag, self.backend.status.subscribe());
+        self.lag_reporter = Some(AbortOnDropHandle::new(tokio::spawn(reporter)));
+        Ok(())
+    }
 }
 
 async fn report_lag(mut flag: LagFlag, status: watch::Receiver<LocalStatus>) {

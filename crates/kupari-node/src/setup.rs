@@ -11,6 +11,7 @@ use kupari_types::{Committee, Digest, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::Config;
+use crate::storage::read_stored_log;
 
 /// A node's identity and network.
 pub struct Setup {
@@ -38,6 +39,17 @@ pub struct NetworkStamp {
 
 impl NetworkStamp {
     const FILE_NAME: &str = "network.json";
+
+    /// Fails if `data_directory` has a stamp that is unreadable or does not name `network_id`.
+    pub fn verify_file(data_directory: &Path, network_id: Digest) -> Result<()> {
+        let path = data_directory.join(Self::FILE_NAME);
+        ensure!(
+            !path.exists() || read_json::<Self>(&path)?.network_id == network_id,
+            "{} is corrupt: the log has network id {network_id}; starting the node repairs it",
+            path.display()
+        );
+        Ok(())
+    }
 
     /// Stores the stamp in `data_directory`, which must exist.
     pub fn write_to(&self, data_directory: &Path) -> Result<()> {
@@ -113,29 +125,35 @@ impl Setup {
         Ok(Routes { addresses, deny_list })
     }
 
-    /// Compares the network with the data directory's stamp. If there is no readable stamp,
+    /// Compares the network with the data directory's stamp. If that is missing or damaged,
     /// verifies the genesis keys and returns the stamp to store.
     pub fn verify_network(&self) -> Result<Option<NetworkStamp>> {
         let (network_id, replica_count) = (*self.committee.network_id(), self.replica_count);
-        let path = self.config.data_directory.join(NetworkStamp::FILE_NAME);
-        let Ok(stamp) = read_json::<NetworkStamp>(&path) else {
-            let create_context =
-                || format!("invalid genesis file {}", self.config.genesis_file.display());
-            self.committee.genesis().verify_keys().with_context(create_context)?;
-            return Ok(Some(NetworkStamp { network_id, replica_count }));
-        };
-        ensure!(
-            stamp.network_id == network_id,
-            "the genesis file has network id {network_id}, but {} records {}",
-            path.display(),
-            stamp.network_id
-        );
-        ensure!(
-            stamp.replica_count == replica_count,
-            "the address book lists {replica_count} nodes for this member, but {} records {}",
-            path.display(),
-            stamp.replica_count
-        );
-        Ok(None)
+        let directory = &self.config.data_directory;
+        let path = directory.join(NetworkStamp::FILE_NAME);
+        if let Ok(stamp) = read_json::<NetworkStamp>(&path) {
+            // The log has checksums, and the stamp has none.
+            ensure!(
+                stamp.network_id == network_id
+                    || read_stored_log(directory)
+                        .is_ok_and(|(owner, _)| owner.network_id == network_id),
+                "the genesis file has network id {network_id}, but {} records {}",
+                path.display(),
+                stamp.network_id
+            );
+            ensure!(
+                stamp.replica_count == replica_count,
+                "the address book lists {replica_count} nodes for this member, but {} records {}",
+                path.display(),
+                stamp.replica_count
+            );
+            if stamp.network_id == network_id {
+                return Ok(None);
+            }
+        }
+        let create_context =
+            || format!("invalid genesis file {}", self.config.genesis_file.display());
+        self.committee.genesis().verify_keys().with_context(create_context)?;
+        Ok(Some(NetworkStamp { network_id, replica_count }))
     }
 }

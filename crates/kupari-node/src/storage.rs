@@ -33,11 +33,12 @@ use crate::Setup;
 pub use backup::{
     BackupOptions, ExistingData, RestoreSummary, create_backup, read_complete_log, restore_backup,
 };
+pub(crate) use directory::LockedDirectory;
+use directory::READABLE_VERSIONS;
 pub use directory::SEARCH_INDEX_FILE;
-use directory::{LockedDirectory, READABLE_VERSIONS};
 use history::IndexOptions;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
-pub use lag_flag::LagFlag;
+pub use lag_flag::{LagFlag, is_node_running};
 use log::LogScan;
 pub use log::{LogQueue, LogWriter};
 pub use relocation::confirm_move;
@@ -90,6 +91,8 @@ pub enum StorageError {
     WrongNetwork { path: PathBuf, expected: Digest, found: Digest },
     #[error("{path} belongs to member {}, not to member {}", .found.0, .expected.0)]
     WrongMember { path: PathBuf, expected: MemberId, found: MemberId },
+    #[error("{path} is the data directory of a ledger, not of a node")]
+    LedgerDirectory { path: PathBuf },
     #[error("{path} contains no readable log")]
     NoLog { path: PathBuf },
     #[error("{path} holds no data: its node had not copied its member's state")]
@@ -112,16 +115,15 @@ impl Storage {
     /// Locks and recovers `data_directory`, which is created if it is missing. Data of another
     /// format version, network or member is refused and left unchanged.
     pub fn open(data_directory: &Path, identity: Identity) -> Result<Self, StorageError> {
-        Self::open_with_archive(data_directory, identity, None)
+        Self::open_with_archive(LockedDirectory::lock(data_directory)?, identity, None)
     }
 
     /// Like [`Self::open`]. With `archive`, it keeps the indexes and all but the newest history there.
-    pub fn open_with_archive(
-        data_directory: &Path,
+    pub(crate) fn open_with_archive(
+        mut directory: LockedDirectory,
         identity: Identity,
         archive: Option<&ArchiveConfig>,
     ) -> Result<Self, StorageError> {
-        let mut directory = LockedDirectory::lock(data_directory)?;
         if let Some(archive) = archive {
             // Nodes may share an archive, but not an index.
             let name = format!("indexes-{}-{}", identity.member.0, identity.replica);

@@ -10,6 +10,7 @@ mod interruption;
 mod ledger_session;
 mod logging;
 mod payment_run;
+mod sibling_probe;
 
 use std::process::ExitCode;
 

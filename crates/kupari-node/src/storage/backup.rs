@@ -89,6 +89,7 @@ pub fn restore_backup(
     existing_data: ExistingData,
     cancellation: &CancellationToken,
 ) -> Result<RestoreSummary, StorageError> {
+    directory::check_node_directory(data_directory)?;
     let _lock = LockedDirectory::lock(data_directory)?;
     // The log files come last, so an interrupted restore never has a log without its history.
     let names = [
@@ -106,9 +107,7 @@ pub fn restore_backup(
         return Err(StorageError::NotEmpty { path: data_directory.to_owned() });
     }
     let scan = scan_log(backup_directory)?;
-    if let Some(error) = scan.find_corruption() {
-        return Err(StorageError::Damaged { cause: error.to_string() });
-    }
+    scan.check_newest_state(backup_directory)?;
     let stored = read_own_log(backup_directory, scan, identity)?;
     let staging = create_staging_directory(data_directory)?;
     let backup = copy_verified(backup_directory, &stored, identity, staging.path(), cancellation)?;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 pub(super) use kupari_files::FORMAT_FILE;
@@ -25,11 +26,14 @@ pub(super) const INDEX_DIRECTORY: &str = "index";
 /// The name of the search index, which is beside the history's index.
 pub const SEARCH_INDEX_FILE: &str = "search-index";
 
+/// What every version of the ledger creates in its data directory.
+const LEDGER_ENTRIES: [&str; 2] = ["blocks", "lock"];
+
 /// A data directory that no other process or `Storage` can open until this value is dropped.
-pub(super) struct LockedDirectory {
+pub(crate) struct LockedDirectory {
     path: PathBuf,
     /// The lock is on the directory itself, so there is no lock file to delete by mistake.
-    _lock: File,
+    lock: File,
     /// Where the indexes are, unless that is `path`.
     index_parent: Option<Box<LockedDirectory>>,
 }
@@ -40,10 +44,23 @@ impl LockedDirectory {
         create_directory(path)?;
         let lock = File::open(path).map_err(describe_error("open", path))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), _lock: lock, index_parent: None }),
+            Ok(()) => Ok(Self { path: path.to_owned(), lock, index_parent: None }),
             Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: path.to_owned() }),
             Err(TryLockError::Error(error)) => Err(describe_error("lock", path)(error).into()),
         }
+    }
+
+    /// Returns another owner of the lock. If the path names another directory by now, as after a
+    /// mount, this value locks that one first.
+    pub fn share_lock(&mut self) -> Result<Self, StorageError> {
+        let locked = self.lock.metadata();
+        let [locked_id, named_id] = [locked, fs::metadata(&self.path)]
+            .map(|result| result.ok().map(|metadata| (metadata.dev(), metadata.ino())));
+        if locked_id.is_none() || locked_id != named_id {
+            *self = Self::lock(&self.path)?;
+        }
+        let lock = self.lock.try_clone().map_err(describe_error("lock", &self.path))?;
+        Ok(Self { path: self.path.clone(), lock, index_parent: None })
     }
 
     /// Keeps the indexes in `path`, which is created and locked. Its parent must exist, so that a
@@ -78,9 +95,19 @@ impl LockedDirectory {
     }
 }
 
-/// Refuses a directory that declares an unknown format version. A missing or unreadable declaration
-/// is harmless: the log's checksums cover the version too.
+/// Refuses the ledger's data directory, whose [`FORMAT_FILE`] has the same name as a node's.
+pub(super) fn check_node_directory(directory: &Path) -> Result<(), StorageError> {
+    let has_entry = |name: &&str| directory.join(name).exists();
+    match LEDGER_ENTRIES.iter().all(has_entry) {
+        true => Err(StorageError::LedgerDirectory { path: directory.to_owned() }),
+        false => Ok(()),
+    }
+}
+
+/// Refuses the ledger's directory, and one that declares an unknown format version. A missing or
+/// unreadable declaration is harmless: the log's checksums cover the version too.
 pub(super) fn check_format_version(directory: &Path) -> Result<(), StorageError> {
+    check_node_directory(directory)?;
     match read_format_version(directory) {
         None => Ok(()),
         Some(found) if READABLE_VERSIONS.contains(&found) => Ok(()),

@@ -1,6 +1,6 @@
 //! The file operations that change the data directory. Tests inject their faults here.
 
-use std::fs::{self, DirBuilder, File, Metadata, OpenOptions};
+use std::fs::{self, DirBuilder, File, Metadata, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -48,6 +48,11 @@ impl DataFile {
 
     pub fn get_path(&self) -> &Path {
         &self.path
+    }
+
+    /// Holds a shared lock until the file is closed.
+    pub fn lock_shared(&self) -> io::Result<()> {
+        self.file.lock_shared().map_err(describe_error("lock", &self.path))
     }
 
     pub fn get_length(&self) -> io::Result<u64> {
@@ -152,6 +157,11 @@ pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)
         .and_then(|file| file.sync_all())
         .map_err(describe_error("sync", directory))
+}
+
+/// Returns whether an open file holds a lock on `path`.
+pub(super) fn is_locked(path: &Path) -> bool {
+    File::open(path).is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
 /// Returns the directory that contains `path`.

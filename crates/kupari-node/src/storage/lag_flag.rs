@@ -3,12 +3,12 @@
 //! The flag is a lock on the format file. So it needs no token and no write to the disk, and it ends
 //! with the process.
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use super::directory::FORMAT_FILE;
-use super::file::describe_error;
+use super::directory::{END_RECORD_FILE, FORMAT_FILE};
+use super::file::{describe_error, is_locked};
 
 /// Raised while the node is not known to be in sync with its member's leader.
 pub struct LagFlag {
@@ -28,8 +28,7 @@ impl LagFlag {
 
     /// Returns whether a running node has raised the flag of `directory`.
     pub(super) fn is_raised_in(directory: &Path) -> bool {
-        let file = File::open(directory.join(FORMAT_FILE));
-        file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+        is_locked(&directory.join(FORMAT_FILE))
     }
 
     /// Never blocks. If a backup is testing the flag at this instant, the next call raises it.
@@ -41,4 +40,10 @@ impl LagFlag {
             };
         }
     }
+}
+
+/// Returns whether a node has the log of `directory` open, or else has raised its flag. A test of the
+/// directory's own lock could make a starting node exit.
+pub fn is_node_running(directory: &Path) -> bool {
+    is_locked(&directory.join(END_RECORD_FILE)) || LagFlag::is_raised_in(directory)
 }

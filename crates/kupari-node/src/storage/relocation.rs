@@ -16,14 +16,9 @@ pub fn confirm_move(data_directory: &Path, identity: Identity) -> Result<(), Sto
     let _lock = path.is_dir().then(|| LockedDirectory::lock(&path)).transpose()?;
     let scan = scan_log(&path)?;
     scan.check_owner(identity, &path)?;
-    if let Some(error) = scan.find_corruption() {
-        return Err(StorageError::Damaged { cause: error.to_string() });
-    }
+    scan.check_newest_state(&path)?;
     match scan.end_record {
-        _ if scan.generations.is_empty() => Err(StorageError::NoLog { path }),
-        Some(record) if !scan.get_end().includes(record.end) => {
-            Err(StorageError::IncompleteCopy { path })
-        }
+        Some(_) if !scan.has_current_generation() => Err(StorageError::IncompleteCopy { path }),
         Some(record) => Ok(EndRecordFile::create(&path, record.end).map(drop)?),
         // An earlier format version, whose copies are not recognized.
         None => Ok(()),

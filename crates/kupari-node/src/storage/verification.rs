@@ -49,7 +49,12 @@ pub fn check_directory_owner(directory: &Path, identity: Identity) -> Result<(),
 pub(super) fn scan_log(directory: &Path) -> Result<LogScan, StorageError> {
     fs::metadata(directory).map_err(describe_error("open", directory))?;
     directory::check_format_version(directory)?;
-    Ok(LogScan::read_concurrently(directory)?)
+    let scan = LogScan::read_concurrently(directory)?;
+    if scan.is_copy() && !scan.has_current_generation() {
+        let name = directory.display();
+        tracing::warn!("{name} lacks writes that its original had by the end of the copy");
+    }
+    Ok(scan)
 }
 
 /// Fails if either log file has any damage. A write in progress looks like damage, so only damage

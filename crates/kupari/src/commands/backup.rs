@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use kupari_node::Setup;
-use kupari_node::storage::{BackupOptions, Identity, StorageError, create_backup};
+use kupari_node::storage::{BackupOptions, Identity, StorageError, create_backup, is_node_running};
 
 use crate::interruption::run_interruptible;
+use crate::sibling_probe::find_running_sibling;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,6 +27,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let setup = Setup::load(&args.config)?;
+    if !args.allow_incomplete
+        && !is_node_running(&setup.config.data_directory)
+        && let Some(sibling) = find_running_sibling(&setup)?
+    {
+        bail!(
+            "this node is stopped while node {sibling} runs, so it is not in sync with its member; \
+             back up another node, or pass --allow-incomplete"
+        );
+    }
     let (identity, output_directory) = (Identity::from(&setup), args.output_directory.clone());
     let summary = run_interruptible(move |cancellation| {
         let options = BackupOptions {

@@ -7,6 +7,7 @@ use kupari_node::Setup;
 use kupari_node::storage::{ExistingData, Identity, StorageError, restore_backup};
 
 use crate::interruption::run_interruptible;
+use crate::sibling_probe::find_running_sibling;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,6 +27,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let setup = Setup::load(&args.config)?;
+    // The restore keeps `network.json`, so the node would refuse to start afterwards.
+    setup.verify_network()?;
+    let running_sibling = find_running_sibling(&setup)?;
     let (identity, data_directory) = (Identity::from(&setup), setup.config.data_directory.clone());
     let existing_data = if args.replace { ExistingData::MoveAside } else { ExistingData::Refuse };
     let summary = run_interruptible(move |cancellation| {
@@ -37,6 +41,12 @@ pub fn run(args: Args) -> Result<()> {
             result => Ok(result?),
         }
     })?;
+    if let Some(sibling) = running_sibling {
+        eprintln!(
+            "warning: node {sibling} is running, and its data replaces this backup; to go back to \
+             the backup, stop all of the member's nodes and restore it on each"
+        );
+    }
     if args.json {
         println!("{}", serde_json::to_string(&summary)?);
         return Ok(());

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use kupari_node::Setup;
 use kupari_node::storage::{Identity, verify_directory};
+use kupari_node::{NetworkStamp, Setup};
 use serde_json::json;
 
 #[derive(clap::Args)]
@@ -27,7 +27,11 @@ pub fn run(args: Args) -> Result<()> {
     let (owner, summary) = verify_directory(directory)?;
     if let Some(setup) = &setup {
         Identity::from(setup).check_owner(&owner, directory)?;
+        if Some(directory) == data_directory {
+            setup.verify_network()?;
+        }
     }
+    NetworkStamp::verify_file(directory, owner.network_id)?;
     let (network_id, member_index) = (owner.network_id, owner.member.0);
     if args.json {
         let result = json!({

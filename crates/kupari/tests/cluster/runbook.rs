@@ -175,7 +175,9 @@ async fn every_command_works_as_written() {
     operator.complete_block("Back up").await;
     operator.complete_block("Verify a backup or the data directory").await;
     operator.cluster.pay("after-backup", MEMBER, PAYEE, 200).await;
-    operator.complete_block("Restore a backup").await;
+    for _ in 0..3 {
+        operator.complete_block("Restore a backup").await;
+    }
 
     let replaced_directory =
         operator.cluster.get_process(NODE).get_data_directory().join("replaced-1");

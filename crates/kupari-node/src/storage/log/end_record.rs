@@ -107,6 +107,8 @@ impl EndRecordFile {
     /// Durably records `end` in `directory`, which no longer counts as a copy afterwards.
     pub fn create(directory: &Path, end: LogEnd) -> io::Result<Self> {
         let file = DataFile::open(&directory.join(END_RECORD_FILE))?;
+        // For `is_node_running`.
+        file.lock_shared()?;
         if !FileIdentity::read(&file)?.has_reserved_blocks {
             // The reservation must be durable before a record that mentions it.
             file.reserve_blocks(RESERVED_BYTES)?;

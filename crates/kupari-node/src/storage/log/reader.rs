@@ -98,7 +98,7 @@ impl LogScan {
     }
 
     /// Returns the end of the newest log that can be read.
-    pub fn get_end(&self) -> LogEnd {
+    fn get_end(&self) -> LogEnd {
         let newest = self.generations.iter().find(|log| log.stored.is_some());
         newest.map(|log| log.end).unwrap_or_default()
     }
@@ -146,20 +146,35 @@ impl LogScan {
     /// Describes everything that is wrong with either file, even if the newest state is readable.
     pub fn list_damage(&self, directory: &Path) -> Vec<String> {
         let generations = self.generations.iter();
-        let errors =
-            generations.clone().flat_map(|log| log.corruption.iter().chain(&log.incomplete_end));
-        let missing_files = (0..LOG_FILES.len())
-            .filter(|&index| generations.clone().all(|log| log.file_index != index))
-            .map(|index| {
-                format!("{} is missing or blank", directory.join(LOG_FILES[index]).display())
-            });
+        let errors = generations.flat_map(|log| log.corruption.iter().chain(&log.incomplete_end));
         self.invalid_files
             .iter()
             .chain(errors)
             .map(ToString::to_string)
-            .chain(missing_files)
+            .chain(self.list_missing_files(directory))
             .chain(self.end_error.iter().map(ToString::to_string))
             .collect()
+    }
+
+    /// Describes each file without a generation.
+    fn list_missing_files(&self, directory: &Path) -> impl Iterator<Item = String> {
+        (0..LOG_FILES.len())
+            .filter(|&index| self.generations.iter().all(|log| log.file_index != index))
+            .map(|index| {
+                format!("{} is missing or blank", directory.join(LOG_FILES[index]).display())
+            })
+    }
+
+    /// Fails if damage may hide the newest state of the log. It accepts what a power loss or a copy of
+    /// a running node leaves.
+    pub fn check_newest_state(&self, directory: &Path) -> Result<(), StorageError> {
+        match self.find_corruption().map(ToString::to_string) {
+            None if self.generations.is_empty() => {
+                Err(StorageError::NoLog { path: directory.into() })
+            }
+            cause => (cause.or_else(|| self.list_missing_files(directory).next()))
+                .map_or(Ok(()), |cause| Err(StorageError::Damaged { cause })),
+        }
     }
 
     /// Refuses the files of `directory` if one is of another network or member than `identity`.

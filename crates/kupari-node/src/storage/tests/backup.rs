@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use kupari_types::MemberId;
 use tokio_util::sync::CancellationToken;
 
+use super::corruption::{NEWEST_LOG, create_files, damage_file, find_frame_offsets};
 use super::disk::TestDisk;
 use super::model::{IDENTITY, Model, TestNode, create_random};
 use crate::storage::{
@@ -222,5 +223,24 @@ fn verify_and_backup_find_damage_to_any_frame_of_either_log_file() {
             fs::write(&path, intact).unwrap();
             verify_directory(directory).unwrap();
         }
+    }
+}
+
+#[test]
+fn restore_refuses_a_copy_that_lacks_the_newest_state() {
+    let (files, _) = create_files();
+    let last_frame = find_frame_offsets(&files[Path::new(NEWEST_LOG)]).last().unwrap();
+    let mut missing = files.clone();
+    missing.remove(Path::new(NEWEST_LOG));
+    for damaged in [
+        missing,
+        damage_file(&files, NEWEST_LOG, |bytes| bytes.fill(0)),
+        damage_file(&files, NEWEST_LOG, |bytes| bytes.truncate(last_frame)),
+        damage_file(&files, NEWEST_LOG, |bytes| bytes[last_frame + 70] ^= 1),
+    ] {
+        let (copy, disk) = (TestDisk::from_copied_files(&damaged), TestDisk::new());
+        let result =
+            restore_backup(copy.get_path(), IDENTITY, disk.get_path(), ExistingData::Refuse);
+        assert!(matches!(result, Err(StorageError::Damaged { .. })), "{result:?}");
     }
 }

@@ -8,6 +8,7 @@ use rand::RngExt;
 use super::disk::TestDisk;
 use super::model::{IDENTITY, Model, TestNode, create_random};
 use crate::storage::Storage;
+use crate::storage::log::LogScan;
 
 const EMPTY_APPEND: Write =
     Write::Append { first_index: 1, entries: Vec::new(), committed_index: 0 };
@@ -76,6 +77,8 @@ fn power_loss_during_a_commit_is_not_reported_as_damage() {
     for _ in 0..60 {
         let mut node = TestNode::open(disk.get_path()).unwrap();
         assert_eq!((&node.repair, node.is_restored), (&None, false));
+        let damage = LogScan::read(disk.get_path()).unwrap().list_damage(disk.get_path());
+        assert!(damage.is_empty(), "{damage:?}");
         let durable_index = model.durable_index;
         assert!(model.adopt_recovered_state(&node) >= durable_index);
         model.compare_history(&mut node.history).unwrap();

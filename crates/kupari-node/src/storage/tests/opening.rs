@@ -7,7 +7,7 @@ use kupari_types::{Digest, MemberId};
 
 use super::disk::TestDisk;
 use super::model::{IDENTITY, Model, TestNode, create_random};
-use crate::storage::{Identity, Storage, StorageError, read_stored_log};
+use crate::storage::{Identity, LockedDirectory, Storage, StorageError, read_stored_log};
 
 fn create_disk() -> (TestDisk, Model) {
     let (disk, mut model) = (TestDisk::new(), Model::new());
@@ -78,4 +78,16 @@ fn unreadable_format_version_is_rewritten() {
     fs::write(&path, [0xff, 0]).unwrap();
     assert_eq!(&Storage::open(disk.get_path(), IDENTITY).unwrap().stored, model.get_log());
     assert_eq!(fs::read_to_string(path).unwrap(), "3\n");
+}
+
+#[test]
+fn shared_lock_outlives_the_storage_and_follows_a_replaced_directory() {
+    let disk = TestDisk::new();
+    let path = disk.get_path().join("data");
+    let mut lock = LockedDirectory::lock(&path).unwrap();
+    for _ in 0..2 {
+        drop(Storage::open_with_archive(lock.share_lock().unwrap(), IDENTITY, None).unwrap());
+        assert!(matches!(LockedDirectory::lock(&path), Err(StorageError::Locked { .. })));
+        fs::remove_dir_all(&path).unwrap();
+    }
 }

@@ -79,6 +79,7 @@ async fn backup_and_restore_name_the_cause_of_each_refusal() {
     assert_refused(node, BACKUP, backup, "already exists").await;
     assert_refused(node, REPLACE, backup, "in use by a running node").await;
     cluster.kill(&[node, other_node]).unwrap();
+    assert_refused(node, BACKUP, missing, "stopped while node 1 runs").await;
     assert_refused(node, RESTORE, backup, "--replace").await;
     assert_refused(node, REPLACE, missing, "No such file").await;
     assert_refused(other_node, REPLACE, backup, "belongs to member 0").await;

@@ -42,6 +42,8 @@ async fn config_check_refuses_what_would_not_run() {
     let other_member = cluster.get_process(NodeId::new(1, 0)).get_data_directory();
     for (config_file, directory, expected) in [
         (node_config, other_member.as_path(), "belongs to member 1"),
+        (node_config, other_ledger.path(), "directory of a ledger"),
+        (ledger_config, other_member.as_path(), "directory of a node"),
         (ledger_config, other_ledger.path(), "another genesis file"),
         (node_config, &cluster.genesis_file().join("data"), "is not a directory"),
         (ledger_config, cluster.genesis_file(), "is not a directory"),
