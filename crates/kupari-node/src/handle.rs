@@ -31,6 +31,8 @@ pub struct LocalStatus {
     pub fault: Option<String>,
     /// What was damaged in the data directory when the current core started.
     pub repair: Option<String>,
+    /// Why an entry of the history cannot be read.
+    pub history_damage: Option<String>,
     /// The core's own status, while there is a core.
     pub node: Option<NodeStatus>,
     /// Whether there is a link to each of the member's other nodes that are not declared lost.

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{Digest, Domain};
 
+use crate::api::RequestError;
 pub(crate) use entry::split_payments;
 pub use entry::{
     AcceptedPayment, HistoryBody, HistoryEntry, ID_KEY_BOUNDS, IdState, SentBatch,
@@ -47,10 +48,37 @@ impl HistoryPosition {
     }
 }
 
+/// The cause of an [`io::Error`] that affects one entry, and leaves the store usable.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{cause}")]
+pub struct DamagedEntryError {
+    /// Where the entry starts.
+    pub start: HistoryPosition,
+    /// Names the file and what is wrong with it.
+    pub cause: String,
+}
+
+impl DamagedEntryError {
+    /// Returns the cause of `error`, if it has this type.
+    pub fn find_in(error: &io::Error) -> Option<&Self> {
+        error.get_ref()?.downcast_ref()
+    }
+}
+
+/// Separates a damaged entry, which fails only the work that reads it, from errors that stop the node.
+pub(crate) fn catch_damage<T>(result: io::Result<T>) -> io::Result<Result<T, RequestError>> {
+    match result {
+        Err(error) if DamagedEntryError::find_in(&error).is_some() => {
+            Ok(Err(RequestError::NotReady("the repair of a damaged history entry".to_owned())))
+        }
+        result => result.map(Ok),
+    }
+}
+
 /// Storage for the history, with an ordered index over [`HistoryEntry::get_index_keys`].
 ///
 /// Appends need to be durable only before the next snapshot, because the log can recreate them.
-/// Any error stops the node.
+/// Any error stops the node, unless the caller handles a [`DamagedEntryError`].
 pub trait HistoryStore {
     /// Returns the position after the last entry.
     fn get_end(&self) -> HistoryPosition;
@@ -78,4 +106,14 @@ pub trait HistoryStore {
 
     /// Removes the entries after the boundary `end`, and their keys.
     fn truncate(&mut self, end: HistoryPosition) -> io::Result<()>;
+
+    /// Returns the start of an entry that is known to be damaged.
+    fn get_damaged_position(&self) -> Option<HistoryPosition> {
+        None
+    }
+
+    /// Overwrites that entry with `entry`, if the chained checksums show that it is the original.
+    fn repair_entry(&mut self, _entry: &HistoryEntry) -> io::Result<()> {
+        Ok(())
+    }
 }

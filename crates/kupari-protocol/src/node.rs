@@ -3,6 +3,7 @@
 mod committed;
 mod failover;
 mod forwarder;
+mod history_repair;
 mod ledger;
 mod transfer;
 
@@ -104,6 +105,7 @@ pub struct Node<H> {
     /// While there is no leader, the last index of the log and the state after it, for the watcher.
     leaderless_state: Option<(u64, MemberState)>,
     page_request: Option<PageRequest>,
+    repair_request: Option<history_repair::RepairRequest>,
     write_count: u64,
     /// After a reset, the history stays as it is until this many writes are durable, because the
     /// snapshot on disk still refers to it.
@@ -156,6 +158,7 @@ impl<H: HistoryStore> Node<H> {
             snapshot_threshold: 0,
             leader: None,
             page_request: None,
+            repair_request: None,
             write_count: 0,
             reset_write_count: None,
             ledger_view: None,
@@ -282,6 +285,7 @@ impl<H: HistoryStore> Node<H> {
         self.watch_ledger()?;
         self.take_snapshot_if_due();
         self.advance_transfer(now.monotonic_ms);
+        self.advance_history_repair(now.monotonic_ms);
         self.forwarder.advance(now.monotonic_ms, &mut self.effects);
         self.drain_replica();
         self.drain_leader();
@@ -304,6 +308,7 @@ impl<H: HistoryStore> Node<H> {
             self.uplink.get_deadline_ms(),
             self.ledger_view.as_ref().map_or(u64::MAX, |_| self.watcher.get_deadline_ms()),
             self.leader.as_ref().map_or(u64::MAX, Leader::get_deadline_ms),
+            self.repair_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
             self.page_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
         ];
         if self.can_apply() { 0 } else { deadlines.into_iter().min().unwrap_or(u64::MAX) }
@@ -402,6 +407,8 @@ impl<H: HistoryStore> Node<H> {
                 self.witness.set_exclusion(self.replica.get_exclusion());
                 self.witness.handle_sibling_message(from, *message, &mut self.effects);
             }
+            SiblingMessage::FetchIntactEntry { start } => self.send_intact_entry(from, start)?,
+            SiblingMessage::IntactEntry(entry) => self.history.repair_entry(&entry)?,
             SiblingMessage::HistoryDiverged { nonce } => self.handle_history_diverged(nonce)?,
         }
         Ok(())

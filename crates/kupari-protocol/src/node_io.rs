@@ -103,6 +103,10 @@ pub enum SiblingMessage {
     Witness(Box<WitnessMessage>),
     /// Passes on an [`Input::RequestsAbandoned`].
     RequestsAbandoned(Vec<ForwardToken>),
+    /// Asks for the history entry at `start`, which is damaged on the sender's disk.
+    FetchIntactEntry { start: HistoryPosition },
+    /// The answer of a node that has it.
+    IntactEntry(Arc<HistoryEntry>),
 }
 
 /// Identifies a forwarded request, even across restarts of the node that forwarded it.

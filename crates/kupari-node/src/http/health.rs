@@ -87,6 +87,9 @@ async fn collect_status(api: &Api) -> Status {
     let settlement_stall = local_stall.map(ToString::to_string).or(leader_stall);
     warnings
         .extend(settlement_stall.iter().map(|cause| format!("settlement has stopped: {cause}")));
+    warnings.extend(
+        local.history_damage.map(|cause| format!("a history entry awaits repair: {cause}")),
+    );
     warnings.extend(local.repair.map(|damage| format!("repaired at start-up: {damage}")));
     let impairments = local.node.iter().flat_map(|node| &node.replication.impairments);
     warnings

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use kupari_files::{StagingDirectory, remove_abandoned_files};
 use kupari_protocol::history::HistoryPosition;
 use kupari_replication::StoredLog;
 use serde::Serialize;
@@ -17,7 +16,7 @@ use super::directory::{
     self, CATALOG_FILE, END_RECORD_FILE, FORMAT_FILE, HISTORY_FILE, INDEX_DIRECTORY, LOG_FILES,
     LockedDirectory, RESTORE_MARKER_FILE,
 };
-use super::file::{create_directory, describe_error, get_parent, rename_path};
+use super::file::{create_directory, create_staging_directory, get_parent, rename_path};
 use super::history::HistoryFile;
 use super::log::{EndRecordFile, LogFiles, LogScan};
 use super::restore_marker::{is_restored_log, write_restore_marker};
@@ -124,11 +123,6 @@ pub fn restore_backup(
     }
     move_files(staging.path(), data_directory)?;
     Ok(RestoreSummary { backup, replaced_directory })
-}
-
-fn create_staging_directory(parent: &Path) -> io::Result<StagingDirectory> {
-    remove_abandoned_files(parent);
-    StagingDirectory::create(parent).map_err(describe_error("create a directory in", parent))
 }
 
 fn read_own_log(

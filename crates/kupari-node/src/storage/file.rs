@@ -5,6 +5,8 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use kupari_files::{StagingDirectory, remove_abandoned_files};
+
 #[cfg(test)]
 use super::tests::disk as test_disk;
 
@@ -187,6 +189,11 @@ pub(super) fn create_private_leaf_directory(directory: &Path) -> io::Result<()> 
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
         result => result.map_err(describe_error("create", directory)),
     }
+}
+
+pub(super) fn create_staging_directory(parent: &Path) -> io::Result<StagingDirectory> {
+    remove_abandoned_files(parent);
+    StagingDirectory::create(parent).map_err(describe_error("create a directory in", parent))
 }
 
 /// Durably renames `source` to `destination`.

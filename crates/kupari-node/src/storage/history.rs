@@ -3,6 +3,7 @@
 mod archive;
 mod archiver;
 mod cache;
+mod damage;
 mod file;
 mod index;
 mod job;
@@ -14,7 +15,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use kupari_protocol::history::{HistoryEntry, HistoryPosition, HistoryStore};
+use kupari_protocol::history::{DamagedEntryError, HistoryEntry, HistoryPosition, HistoryStore};
 use kupari_types::encoding::encode;
 
 use super::directory::{HISTORY_FILE, INDEX_DIRECTORY, LockedDirectory};
@@ -28,13 +29,10 @@ pub(super) use index::IndexOptions;
 pub use reader::{EntryScanner, HistoryReader};
 use scrub::Scrub;
 
-/// How much [`DiskHistory::enable_scrubbing`] verifies before it returns.
-const FOREGROUND_SCRUB_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 64 << 20 };
-
 type Observer = Box<dyn Fn(&HistoryEntry) + Send>;
 
-/// The [`HistoryStore`] of a real node. After an error it must be dropped, and the storage opened
-/// again.
+/// The [`HistoryStore`] of a real node. After any error but a [`DamagedEntryError`] it must be dropped,
+/// and the storage opened again.
 ///
 /// The index may be *ahead* of the history: it can cover entries that a truncation or a restart
 /// removed. Lookups ignore those, and appending the same entries again leaves the index as it is.
@@ -50,6 +48,10 @@ pub struct DiskHistory {
     last_read_end: HistoryPosition,
     end: HistoryPosition,
     scrub: Option<Scrub>,
+    /// The damaged entry at which the scrub has stopped.
+    scrub_resume_position: Option<HistoryPosition>,
+    /// The damaged entry that was found last.
+    damage: Option<DamagedEntryError>,
     archiver: Option<Archiver>,
     observer: Option<Observer>,
     /// Declared last, so that all threads have stopped when the lock is released.
@@ -74,6 +76,8 @@ impl DiskHistory {
             last_read_end: HistoryPosition::default(),
             end,
             scrub: None,
+            scrub_resume_position: None,
+            damage: None,
             archiver: None,
             observer: None,
             directory,
@@ -91,22 +95,6 @@ impl DiskHistory {
             self.file.verify_frames(start, self.end, u64::MAX)?;
         }
         Ok(())
-    }
-
-    /// Verifies the whole history now and once a day: the first 64 MiB before returning, and the
-    /// rest in the background, where corruption makes a later append fail.
-    ///
-    /// Only for a node with siblings. A repair discards the whole state, so a node that cannot
-    /// copy it back is better off running until it needs the corrupt entry.
-    pub fn enable_scrubbing(&mut self) -> io::Result<()> {
-        self.record_corruption(|history| {
-            let start = history.file.verify_frames(
-                HistoryPosition::default(),
-                history.end,
-                FOREGROUND_SCRUB_BYTES,
-            )?;
-            history.start_scrub(start)
-        })
     }
 
     /// From now on, moves all but the newest history to the archive. History that is archived
@@ -141,6 +129,7 @@ impl DiskHistory {
     }
 
     fn start_scrub(&mut self, start: HistoryPosition) -> io::Result<()> {
+        self.scrub_resume_position = None;
         self.scrub = Some(Scrub::start(self.file.clone(), start, self.end)?);
         Ok(())
     }
@@ -189,14 +178,16 @@ impl DiskHistory {
         Ok((self.file.decode_entry(&encoded, start.offset)?, next))
     }
 
-    /// Runs `operation`. If it finds corruption, makes the next `open` rebuild the index. That
-    /// reads every entry, so it either repairs the index or finds the damage in the file.
+    /// Runs `operation`. Notes a damaged entry, whose keys only the index still has. Any other
+    /// corruption makes the next `open` rebuild the index.
     fn record_corruption<T>(
         &mut self,
         operation: impl FnOnce(&mut Self) -> io::Result<T>,
     ) -> io::Result<T> {
         operation(self).inspect_err(|error| {
-            if is_corruption(error) {
+            if let Some(damage) = DamagedEntryError::find_in(error) {
+                self.note_damage(damage);
+            } else if is_corruption(error) {
                 self.index.invalidate();
             }
         })
@@ -221,9 +212,6 @@ impl HistoryStore for DiskHistory {
 
     fn append(&mut self, entry: Arc<HistoryEntry>) -> io::Result<()> {
         self.record_corruption(|history| {
-            if history.scrub.as_mut().map_or(Ok(false), Scrub::poll_is_due)? {
-                history.start_scrub(HistoryPosition::default())?;
-            }
             let (start, encoded) = (history.end, encode(&entry));
             let next = start.advance(&encoded);
             if history.index.get_end() != start && !history.index.has_boundary(next)? {
@@ -275,6 +263,20 @@ impl HistoryStore for DiskHistory {
         self.record_corruption(|history| history.index.find_range(first, last, limit, history.end))
     }
 
+    fn get_damaged_position(&self) -> Option<HistoryPosition> {
+        self.damage.as_ref().map(|damage| damage.start)
+    }
+
+    fn repair_entry(&mut self, entry: &HistoryEntry) -> io::Result<()> {
+        let Some(start) = self.get_damaged_position() else { return Ok(()) };
+        let encoded = encode(entry);
+        if self.contains(start.advance(&encoded))? {
+            self.file.rewrite_frame(start, &encoded)?;
+            self.recheck_damage()?;
+        }
+        Ok(())
+    }
+
     fn truncate(&mut self, end: HistoryPosition) -> io::Result<()> {
         if end == self.end {
             return Ok(());
@@ -284,7 +286,9 @@ impl HistoryStore for DiskHistory {
                 let reason = format_args!("it does not contain {end:?}");
                 return Err(create_corruption_error(history.file.get_path(), reason));
             }
-            let is_scrubbing = history.scrub.take().is_some();
+            let is_scrubbing =
+                history.scrub.take().is_some() || history.scrub_resume_position.is_some();
+            history.damage.take_if(|damage| damage.start.offset >= end.offset);
             let archive_task = history.archiver.take().map(Archiver::into_task);
             history.file.truncate(end)?;
             (history.cache, history.last_read_end) = Default::default();

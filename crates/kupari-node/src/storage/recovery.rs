@@ -13,7 +13,7 @@ use kupari_protocol::history::{HistoryPosition, HistoryStore};
 use kupari_replication::StoredLog;
 
 use super::directory::{self, HISTORY_FILE, LOG_FILES, LockedDirectory};
-use super::file::{DataFile, is_corruption};
+use super::file::{DataFile, create_staging_directory, is_corruption, rename_path};
 use super::history::{DiskHistory, IndexOptions};
 use super::log::{EndRecordFile, Generation, LogEnd, LogFiles, LogScan, LogWriter};
 use super::quarantine::Quarantine;
@@ -45,7 +45,7 @@ pub(super) fn recover_storage(
     remove_abandoned_files(path);
     directory.remove_unused_indexes()?;
 
-    let number = generations.first().map_or(1, |newest| newest.end.generation_number + 1);
+    let mut number = generations.first().map_or(1, |newest| newest.end.generation_number + 1);
     let has_both_files = generations.len() == LOG_FILES.len();
     let mut causes: Vec<_> = invalid_files.iter().map(ToString::to_string).collect();
     let has_history = path.join(HISTORY_FILE).metadata().is_ok_and(|metadata| metadata.len() > 0);
@@ -57,8 +57,8 @@ pub(super) fn recover_storage(
     }
     let has_incomplete_end = generations.iter().any(|log| log.incomplete_end.is_some());
     let mut losses = Vec::new();
-    let Selection { stored, mut history, source_index, source_end } =
-        select_generation(&directory, generations, options, &mut losses)?;
+    let Selection { stored, mut history, mut source_index, mut source_end } =
+        select_generation(&directory, &generations, options, &mut losses)?;
     losses.extend(end_error.map(|error| error.to_string()));
     if is_copy {
         tracing::warn!("{} is a copy, so it may lack committed writes", path.display());
@@ -67,6 +67,18 @@ pub(super) fn recover_storage(
         write_restore_marker(path, &stored)?;
     }
     causes.extend(losses);
+
+    let source = generations.iter().find(|generation| generation.end == source_end);
+    if source.is_some_and(|source| source.stored.as_ref() != Some(&stored)) {
+        // A joined log needs both files, so neither may be overwritten in place.
+        let staging = create_staging_directory(path)?;
+        source_index = 1 - source_index;
+        source_end =
+            LogFiles::create(staging.path(), source_index, number, identity, &stored)?.get_end();
+        let name = LOG_FILES[source_index];
+        rename_path(&staging.path().join(name), &path.join(name))?;
+        number += 1;
+    }
 
     let quarantine = Quarantine::new(path);
     if quarantine.is_pending() {
@@ -115,33 +127,23 @@ pub(super) fn recover_storage(
 /// newer ones. An older generation may be partly overwritten, so its state is not an error.
 fn select_generation(
     directory: &Arc<LockedDirectory>,
-    generations: Vec<Generation>,
+    generations: &[Generation],
     options: IndexOptions,
     causes: &mut Vec<String>,
 ) -> io::Result<Selection> {
     let has_two_generations = generations.len() == LOG_FILES.len();
-    let oldest_log = generations.last().and_then(|generation| generation.stored.as_ref());
-    let fallback_end = oldest_log.and_then(|stored| get_history_position(stored).ok());
-    let open_history = |stored: &StoredLog| {
-        let history = DiskHistory::open(directory.clone(), get_history_position(stored)?, options)?;
-        // Recovery overwrites the previous generation, so this is the last chance to use it.
-        fallback_end.map_or(Ok(()), |start| history.verify_from(start))?;
-        Ok(history)
-    };
-    for Generation { file_index, end, stored, corruption, incomplete_end, .. } in generations {
-        if let Some(error) = incomplete_end.filter(|_| corruption.is_none()) {
+    for (index, generation) in generations.iter().enumerate() {
+        let Generation { stored, corruption, incomplete_end, .. } = generation;
+        if let Some(error) = incomplete_end.as_ref().filter(|_| corruption.is_none()) {
             tracing::info!(%error, "ignoring an incomplete last log frame");
         }
-        causes.extend(corruption.map(|error| error.to_string()));
+        causes.extend(corruption.iter().map(ToString::to_string));
         let Some(stored) = stored else { continue };
-        match open_history(&stored) {
-            Ok(history) => {
-                return Ok(Selection {
-                    stored,
-                    history,
-                    source_index: file_index,
-                    source_end: end,
-                });
+        let previous = generations.get(index + 1).and_then(|previous| previous.stored.as_ref());
+        match open_history(directory, stored, previous, options) {
+            Ok((stored, history)) => {
+                let (source_index, source_end) = (generation.file_index, generation.end);
+                return Ok(Selection { stored, history, source_index, source_end });
             }
             Err(error) if is_corruption(&error) => causes.push(error.to_string()),
             Err(error) => return Err(error),
@@ -156,5 +158,42 @@ fn select_generation(
         history,
         source_index: 1,
         source_end: LogEnd::default(),
+    })
+}
+
+/// Opens the history of `stored`. If that is damaged after the snapshot of the `previous` generation,
+/// returns a log with the same end that starts at that snapshot, so that its replay repairs the damage.
+fn open_history(
+    directory: &Arc<LockedDirectory>,
+    stored: &StoredLog,
+    previous: Option<&StoredLog>,
+    options: IndexOptions,
+) -> io::Result<(StoredLog, DiskHistory)> {
+    let open_for =
+        |log: &StoredLog| DiskHistory::open(directory.clone(), get_history_position(log)?, options);
+    let Some(joined) = previous.and_then(|previous| join_logs(previous, stored)) else {
+        return Ok((stored.clone(), open_for(stored)?));
+    };
+    // Recovery overwrites the previous generation, so this is the last chance to use it.
+    let start = get_history_position(&joined)?;
+    match open_for(stored).and_then(|history| history.verify_from(start).map(|()| history)) {
+        Err(error) if is_corruption(&error) => {
+            let history = open_for(&joined)?;
+            tracing::warn!(%error, "recreating the end of the history from the previous log");
+            Ok((joined, history))
+        }
+        result => Ok((stored.clone(), result?)),
+    }
+}
+
+/// Replaces the snapshot of `newest` by the snapshot and entries of `previous`, if they lead to it.
+fn join_logs(previous: &StoredLog, newest: &StoredLog) -> Option<StoredLog> {
+    let position = newest.snapshot.as_ref()?.position;
+    let entry_count = position.index.checked_sub(previous.get_snapshot_index())?;
+    let entries = previous.entries.get(..usize::try_from(entry_count).ok()?)?;
+    (entries.last()?.term == position.term).then(|| StoredLog {
+        snapshot: previous.snapshot.clone(),
+        entries: [entries, &newest.entries].concat(),
+        committed_index: newest.committed_index,
     })
 }

@@ -29,8 +29,8 @@ use crate::api::{
     COMMIT_TIMEOUT_MS, Cursor, EventStart, MAX_EVENT_LIMIT, MemberStatus, Request, RequestError,
     Response,
 };
-use crate::history::HistoryPosition;
 use crate::history::query::{contains_cursor, read_events};
+use crate::history::{HistoryPosition, catch_damage};
 use crate::node_io::Origin;
 use crate::state::{Record, Recovery};
 
@@ -183,7 +183,7 @@ impl Clients {
         let call = Call { origin, work, wait_until_ms, is_confirmed: false };
         self.payment_count += call.get_payment_count();
         if let Work::Events { after: EventStart::Cursor(cursor), .. } = call.work
-            && contains_cursor(committed.history, cursor)?
+            && catch_damage(contains_cursor(committed.history, cursor))? == Ok(true)
         {
             return self.answer_or_wait(context, committed, call);
         }
@@ -216,18 +216,23 @@ impl Clients {
         call.is_confirmed = true;
         let result = match &mut call.work {
             Work::Events { after: EventStart::Cursor(cursor), .. }
-                if !contains_cursor(committed.history, *cursor)? =>
+                if let result = catch_damage(contains_cursor(committed.history, *cursor))?
+                    && result != Ok(true) =>
             {
-                Err(RequestError::UnknownCursor)
+                result.and(Err(RequestError::UnknownCursor))
             }
             Work::Submit(_) | Work::Events { .. } => {
                 return self.answer_or_wait(context, committed, call);
             }
             Work::Other(
                 Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
-            ) => get_payment(context, committed, id)?.map(Response::Payment),
+            ) => {
+                catch_damage(get_payment(context, committed, id))?.flatten().map(Response::Payment)
+            }
             Work::Other(Request::GetReceipt { payer, sequence }) => {
-                get_receipt(context, committed, *payer, *sequence)?.map(Response::Receipt)
+                catch_damage(get_receipt(context, committed, *payer, *sequence))?
+                    .flatten()
+                    .map(Response::Receipt)
             }
             Work::Other(Request::List(query)) => {
                 Ok(Response::Listing(create_listing(context, committed, backfill, *query)))
@@ -256,7 +261,7 @@ impl Clients {
         let is_due = context.poll_deadline(call.wait_until_ms);
         let response = match &mut call.work {
             Work::Submit(submit) => (is_due || submit.is_finished(committed.state))
-                .then(|| submit.create_response(context, committed))
+                .then(|| catch_damage(submit.create_response(context, committed)))
                 .transpose()?,
             Work::Events { after, limit } => {
                 let cursor = match *after {
@@ -265,20 +270,27 @@ impl Clients {
                         Cursor { position: committed.history.get_end(), ..Cursor::default() }
                     }
                 };
-                let (events, next_cursor) =
-                    read_events(committed.history, cursor, *limit as usize)?;
+                let page = read_events(committed.history, cursor, *limit as usize);
+                let (events, next_cursor) = match catch_damage(page)? {
+                    Ok(page) => page,
+                    Err(error) => {
+                        context.respond(call.origin, Err(error));
+                        return Ok(());
+                    }
+                };
                 *after = EventStart::Cursor(next_cursor);
                 if is_due && events.is_empty() && !call.is_confirmed {
                     self.wait_at_gate(context, call);
                     return Ok(());
                 }
-                (is_due || !events.is_empty()).then_some(Response::Events { events, next_cursor })
+                (is_due || !events.is_empty())
+                    .then_some(Ok(Response::Events { events, next_cursor }))
             }
             Work::Other(_) => None,
         };
         if let Some(response) = response {
             self.payment_count -= call.get_payment_count();
-            self.held_answers.send_answer(context, committed.state, call.origin, Ok(response));
+            self.held_answers.send_answer(context, committed.state, call.origin, response);
         } else {
             self.next_deadline_ms = self.next_deadline_ms.min(call.wait_until_ms);
             self.waiting.push(call);

@@ -8,7 +8,7 @@ use kupari_types::ledger::ReplicaId;
 use rand::RngExt;
 
 use super::Node;
-use crate::history::{HistoryEntry, HistoryPosition, HistoryStore};
+use crate::history::{HistoryEntry, HistoryPosition, HistoryStore, catch_damage};
 use crate::node_io::{Effect, SiblingMessage};
 use crate::state::MemberState;
 
@@ -62,7 +62,10 @@ impl<H: HistoryStore> Node<H> {
             while position != self.history_end
                 && position.offset - start.offset < self.options.tuning.history_page_bytes
             {
-                let (entry, next_position) = self.history.read(position)?;
+                let Ok((entry, next_position)) = catch_damage(self.history.read(position))? else {
+                    // The follower asks again.
+                    return Ok(());
+                };
                 entries.push(entry);
                 position = next_position;
             }

@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
-use kupari_protocol::history::{HistoryEntry, HistoryPosition};
+use kupari_protocol::history::{DamagedEntryError, HistoryEntry, HistoryPosition};
 use kupari_types::encoding::decode;
 
 use super::archive::{Catalog, Segment};
 use crate::storage::directory::CATALOG_FILE;
-use crate::storage::file::{DataFile, create_corruption_error};
+use crate::storage::file::{DataFile, create_corruption_error, is_corruption, is_media_error};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const CHECKSUM_BYTES: usize = size_of::<u64>();
@@ -43,6 +43,8 @@ pub(in crate::storage) struct HistoryFile {
 struct WriteBuffer {
     offset: u64,
     bytes: Vec<u8>,
+    /// The values of `offset` at the last two syncs, each of which precedes a snapshot.
+    sync_offsets: [u64; 2],
 }
 
 impl HistoryFile {
@@ -58,7 +60,11 @@ impl HistoryFile {
     }
 
     fn new(file: DataFile, end: HistoryPosition) -> io::Result<Self> {
-        let buffer = Mutex::new(WriteBuffer { offset: end.offset, bytes: Vec::new() });
+        let buffer = Mutex::new(WriteBuffer {
+            offset: end.offset,
+            bytes: Vec::new(),
+            sync_offsets: [end.offset; 2],
+        });
         let catalog_path = file.get_path().with_file_name(CATALOG_FILE);
         let catalog = Catalog::load(&catalog_path)?;
         let mut segments = catalog.0.iter().filter(|segment| segment.start_offset < end.offset);
@@ -165,7 +171,27 @@ impl HistoryFile {
             self.flush_buffer(&mut buffer)?;
         }
         drop(buffer);
-        self.read_with(start.offset, |file, range| read_frame(file, range.start, start, end))
+        match self.read_with(start.offset, |file, range| read_frame(file, range.start, start, end))
+        {
+            Err(error) if is_corruption(&error) || is_media_error(&error) => Err(io::Error::new(
+                error.kind(),
+                DamagedEntryError { start, cause: error.to_string() },
+            )),
+            result => result,
+        }
+    }
+
+    /// Writes the frame of the entry `encoded` again, over its damaged bytes at `start`.
+    pub(super) fn rewrite_frame(&self, start: HistoryPosition, encoded: &[u8]) -> io::Result<()> {
+        let mut frame = Vec::new();
+        write_frame(&mut frame, encoded, start.advance(encoded));
+        self.check_in_place()?;
+        self.file.write_at(&frame, start.offset)
+    }
+
+    /// Returns an offset after which the two generations of the log can recreate the history.
+    pub(super) fn get_replayable_offset(&self) -> u64 {
+        self.lock_buffer().sync_offsets[0]
     }
 
     pub(super) fn get_path(&self) -> &Path {
@@ -233,6 +259,7 @@ impl HistoryFile {
         self.flush_buffer(&mut buffer)?;
         self.truncate_catalog(end.offset)?;
         buffer.offset = end.offset;
+        buffer.sync_offsets = buffer.sync_offsets.map(|offset| offset.min(end.offset));
         self.file.set_length(end.offset)
     }
 
@@ -285,7 +312,10 @@ impl HistoryFile {
 
     /// Makes every appended frame durable. Appends continue during the sync.
     pub fn sync(&self) -> io::Result<()> {
-        self.flush_buffer(&mut self.lock_buffer())?;
+        let mut buffer = self.lock_buffer();
+        self.flush_buffer(&mut buffer)?;
+        buffer.sync_offsets = [buffer.sync_offsets[1], buffer.offset];
+        drop(buffer);
         self.file.sync()
     }
 }

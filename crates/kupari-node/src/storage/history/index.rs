@@ -183,12 +183,20 @@ impl Index {
         if self.memtable.len() >= self.options.max_memtable_keys
             || next.offset - self.memtable_offset >= self.options.max_unflushed_history_bytes
         {
+            self.flush_before(next.offset)?;
+        }
+        Ok(())
+    }
+
+    /// Starts to flush the memtable, if it has an entry before `offset`.
+    pub fn flush_before(&mut self, offset: u64) -> io::Result<()> {
+        if self.memtable_offset < offset.min(self.end.offset) {
             let mut memtable = std::mem::take(&mut self.memtable);
             if self.memtable_offset == 0 {
                 memtable.insert((HAS_SPELLINGS_KEY.into(), Reverse::default()));
             }
             self.start_flush(memtable)?;
-            self.memtable_offset = next.offset;
+            self.memtable_offset = self.end.offset;
         }
         Ok(())
     }

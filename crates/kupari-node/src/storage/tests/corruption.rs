@@ -123,8 +123,9 @@ fn damage_to_the_previous_generation_loses_nothing() {
 }
 
 #[test]
-fn damaged_history_falls_back_to_the_newest_snapshot_before_the_damage() {
-    let (files, model) = create_files();
+fn damaged_history_without_an_index_falls_back_to_the_newest_snapshot_before_the_damage() {
+    let (mut files, model) = create_files();
+    files.retain(|name, _| !name.starts_with("index"));
     let get_end = |lost_count| {
         get_history_position(&model.logs[model.durable_index - lost_count]).unwrap().offset as usize
     };
@@ -152,16 +153,20 @@ fn scrubbing_finds_corruption_that_nothing_reads() {
             TestDisk::from_files(&damage_file(&files, "history", |bytes| bytes[offset] ^= 1));
         let (mut node, start) = (TestNode::open(disk.get_path()).unwrap(), Instant::now());
         assert_eq!(node.repair, None);
-        let mut result = node.history.enable_scrubbing();
-        assert_eq!(result.is_err(), offset == 10);
-        while result.is_ok() {
+        node.history.enable_scrubbing().unwrap();
+        assert_eq!(node.history.get_damaged_position().is_some(), offset == 10);
+        while node.history.poll_damage().unwrap().is_none() {
             assert!(start.elapsed() < Duration::from_secs(60), "the scrub found nothing");
             std::thread::sleep(Duration::from_millis(5));
-            result = node.history.append(create_batch_entry(1, Vec::new()));
         }
-        drop(node);
-        let node = TestNode::open(disk.get_path()).unwrap();
-        assert!(node.repair.is_some() && node.stored == model.logs[0]);
+        let (position, mut model) = (node.history.get_damaged_position().unwrap(), model.clone());
+        node.history.repair_entry(&create_batch_entry(1, Vec::new())).unwrap();
+        assert_eq!(node.history.get_damaged_position(), Some(position));
+        node.history.repair_entry(&model.history.read(position).unwrap().0).unwrap();
+        assert_eq!(node.history.poll_damage().unwrap(), None);
+        assert!(node.stored == *model.get_log());
+        model.adopt_recovered_state(&node);
+        model.compare_history(&mut node.history).unwrap();
     }
 }
 

@@ -2,10 +2,14 @@
 
 use std::fs;
 
-use super::corruption::{NEWEST_LOG, create_files};
+use kupari_protocol::history::{DamagedEntryError, HistoryStore};
+use kupari_replication::{StoredLog, Term};
+
+use super::corruption::{NEWEST_LOG, create_files, damage_file};
 use super::disk::TestDisk;
-use super::model::{Model, TestNode};
+use super::model::{Model, TestNode, create_random, read_entries};
 use crate::storage::directory::END_RECORD_FILE;
+use crate::storage::get_history_position;
 
 fn assert_no_loss(disk: &TestDisk, model: &Model) {
     let (mut node, mut model) = (TestNode::open(disk.get_path()).unwrap(), model.clone());
@@ -48,5 +52,60 @@ fn index_with_a_foreign_directory_or_file_is_rebuilt() {
         let mut files = files.clone();
         files.insert(format!("index/{name}").into(), Vec::new());
         assert_no_loss(&TestDisk::from_files(&files), &model);
+    }
+}
+
+#[test]
+fn corrupt_entry_of_a_small_history_keeps_the_log_and_every_key() {
+    let (disk, mut model, random) = (TestDisk::new(), Model::new(), &mut create_random(0));
+    let mut node = TestNode::open(disk.get_path()).unwrap();
+    // These are too few keys to fill the memtable.
+    for _ in 0..2 {
+        model.append_history(&mut node, random, 1).unwrap();
+        model.commit_snapshot(&mut node, random, model.history.get_end()).unwrap();
+        node.history.poll_damage().unwrap();
+    }
+    drop(node);
+    let files = damage_file(&disk.read_files(), "history", |bytes| bytes[10] ^= 1);
+    let disk = TestDisk::from_files(&files);
+    for _ in 0..2 {
+        let mut node = TestNode::open(disk.get_path()).unwrap();
+        assert!(node.stored == *model.get_log() && !node.is_restored);
+        for (start, entry) in read_entries(&mut model.history).unwrap() {
+            let error = node.history.read(start).err();
+            let damage = error.map(|error| error.downcast::<DamagedEntryError>().unwrap());
+            assert_eq!(damage.is_some(), start.offset == 0);
+            for key in entry.get_index_keys() {
+                assert_eq!(node.history.find(&key).unwrap(), model.history.find(&key).unwrap());
+            }
+        }
+    }
+}
+
+#[test]
+fn history_since_the_previous_snapshot_is_recreated_without_losing_a_log_entry() {
+    let (disk, mut model) =
+        (TestDisk::new(), Model { snapshot_term: Term::default(), ..Model::new() });
+    let mut node = TestNode::open(disk.get_path()).unwrap();
+    model.run_workload(&mut node, &mut create_random(0), 1).unwrap();
+    let previous = model.get_log().clone();
+    model.run_workload(&mut node, &mut create_random(1), 1).unwrap();
+    drop(node);
+    let (files, newest) = (disk.read_files(), model.get_log());
+    let offset = get_history_position(&previous).unwrap().offset as usize + 10;
+    let flipped = damage_file(&files, "history", |bytes| bytes[offset] ^= 1);
+    let get_last_index = |log: &StoredLog| log.get_snapshot_index() + log.entries.len() as u64;
+    for damaged in [flipped, damage_file(&files, "history", |bytes| bytes.truncate(offset))] {
+        for failing_operation in 0..30 {
+            let disk = TestDisk::from_files(&damaged);
+            disk.fail_after(failing_operation);
+            drop(TestNode::open(disk.get_path()));
+            disk.clear_failure();
+            disk.lose_power(&mut create_random(failing_operation));
+            let TestNode { stored, is_restored, .. } = TestNode::open(disk.get_path()).unwrap();
+            assert!(!is_restored && stored.snapshot == previous.snapshot);
+            assert!(stored.entries.ends_with(&newest.entries));
+            assert_eq!(get_last_index(&stored), get_last_index(newest));
+        }
     }
 }

@@ -80,6 +80,8 @@ pub struct Model {
     pub logs: Vec<StoredLog>,
     /// The index into `logs` of the last group that was reported durable.
     pub durable_index: usize,
+    /// Entries have the default term. With any other, snapshots look as if a leader had sent them.
+    pub snapshot_term: Term,
 }
 
 pub fn create_random(seed: u64) -> StdRng {
@@ -155,6 +157,7 @@ impl Model {
             history: MemoryHistory::default(),
             logs: vec![StoredLog::default()],
             durable_index: 0,
+            snapshot_term: Term { number: 1, ..Term::default() },
         }
     }
 
@@ -194,7 +197,7 @@ impl Model {
         let index = self.get_log().committed_index;
         let state = [encode(&history_end), create_bytes(random)].concat().into();
         let snapshot =
-            Some(Snapshot { position: Position { term: Term::default(), index }, state });
+            Some(Snapshot { position: Position { term: self.snapshot_term, index }, state });
         let mut writes = vec![Write::Replace { snapshot, entries: create_log_entries(random) }];
         for position in [1, 0] {
             if random.random() {

@@ -5,6 +5,7 @@ use std::io;
 use kupari_types::encoding::get_encoded_size;
 
 use super::{Job, JobQueue, PendingUpdate, STEP_BUDGET};
+use crate::history::catch_damage;
 use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, compare_head, compare_headers};
 use crate::leader::backfill::create_receipt_page;
 use crate::leader::catch_up::create_update;
@@ -68,19 +69,23 @@ impl Leader {
                     None => Ok(()),
                 },
                 Job::AnswerReceiptQuery(query) => {
-                    let page = create_receipt_page(committed, peer, query)?;
+                    let Ok(page) = catch_damage(create_receipt_page(committed, peer, query))?
+                    else {
+                        continue;
+                    };
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&page));
                     context.send(peer, PeerMessage::ReceiptPage(page));
                     Ok(())
                 }
                 Job::Audit(headers) => {
                     self.jobs.charge_answer(now_ms, peer, headers.len() * AUDIT_BYTES_PER_HEADER);
-                    compare_headers(context, committed, peer, &headers)?;
+                    catch_damage(compare_headers(context, committed, peer, &headers))?
+                        .unwrap_or_default();
                     Ok(())
                 }
                 Job::AuditHead(head) => {
                     self.jobs.charge_answer(now_ms, peer, AUDIT_BYTES_PER_HEADER);
-                    compare_head(context, committed, peer, head)?
+                    catch_damage(compare_head(context, committed, peer, head))?.unwrap_or(Ok(()))
                 }
                 Job::CheckReceiptPage(page)
                     if self.backfill.is_expected(context, peer, page.query) =>

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kupari_devnet::{DevnetOptions, NodeId};
 
 use super::{Scenario, THREE_NODE_MEMBER, TWO_NODE_MEMBER};
-use crate::harness::{Cluster, TIMEOUT, create_options, wait_until};
+use crate::harness::{Cluster, create_options, wait_until};
 
 fn damage_files(data_directory: &Path, names: &[&str], damage: impl Fn(&mut Vec<u8>)) {
     for path in names.iter().map(|name| data_directory.join(name)) {
@@ -42,9 +42,19 @@ fn truncate_history(data_directory: &Path) {
     damage_files(data_directory, &["history"], |contents| contents.truncate(1_000));
 }
 
-/// Damages the oldest entry, which neither a start nor the load reads.
-fn corrupt_history(data_directory: &Path) {
-    damage_files(data_directory, &["history"], |contents| contents[100] ^= 1);
+/// Damages the oldest entries, which neither a start nor the load reads. Returns a future that waits
+/// until the file has the original bytes again.
+fn corrupt_history(data_directory: &Path) -> impl Future<Output = ()> + use<> {
+    let path = data_directory.join("history");
+    let history = fs::File::options().read(true).write(true).open(&path).unwrap();
+    let mut original = vec![0; 100_000];
+    history.read_exact_at(&mut original, 0).unwrap();
+    history.write_all_at(&vec![0; original.len() - 100], 100).unwrap();
+    async move {
+        let is_repaired = async || fs::read(&path).ok()?.starts_with(&original).then_some(());
+        wait_until("the history is repaired", is_repaired).await;
+        assert!(!path.with_file_name("damaged").exists(), "the node discarded its state");
+    }
 }
 
 async fn assert_damage_is_repaired(member: u16, damage: fn(&Path), expected_cause: Option<&str>) {
@@ -89,7 +99,19 @@ async fn truncated_history_is_repaired_from_siblings() {
 #[tokio::test]
 async fn corrupt_history_is_repaired_from_siblings() {
     for member in [THREE_NODE_MEMBER, TWO_NODE_MEMBER] {
-        assert_damage_is_repaired(member, corrupt_history, Some("history is corrupt")).await;
+        let scenario = Scenario::start(member).await;
+        let cluster = &scenario.cluster;
+        let faults = async {
+            for node in scenario.list_nodes() {
+                let process = cluster.get_process(node);
+                cluster.kill(&[node]).unwrap();
+                let repair = corrupt_history(&process.get_data_directory());
+                cluster.restart_and_wait(&[node]).await;
+                repair.await;
+                assert!(process.read_log_tail(usize::MAX).contains("history is corrupt"), "{node}");
+            }
+        };
+        scenario.run_under_load(faults).await;
     }
 }
 
@@ -117,32 +139,13 @@ async fn corruption_that_a_running_leader_finds_is_repaired_from_siblings() {
         let scenario = Scenario::start(member).await;
         let (cluster, first_id) = (&scenario.cluster, &scenario.early_payments[0].id);
         let faults = async {
-            // Only the leader reads the history, so the damage on a follower is undone again.
-            for node in scenario.list_nodes() {
-                let data_directory = cluster.get_process(node).get_data_directory();
-                let mut options = fs::File::options();
-                let history =
-                    options.read(true).write(true).open(data_directory.join("history")).unwrap();
-                let mut original = [0; 8];
-                history.read_exact_at(&mut original, 100).unwrap();
-                history.write_all_at(&original.map(|byte| !byte), 100).unwrap();
-
-                let client = cluster.create_client(member);
-                let payment = client.call(|node| node.get_payment(first_id)).await.unwrap();
-                assert_eq!(payment.sequence, Some(1));
-                if cluster
-                    .get_process(node)
-                    .read_log_tail(usize::MAX)
-                    .contains("history is corrupt")
-                {
-                    let is_quarantined =
-                        async || data_directory.join("damaged/1").is_dir().then_some(());
-                    wait_until("the node has moved its files aside", is_quarantined).await;
-                    return cluster.wait_until_ready(&[node], TIMEOUT).await.unwrap();
-                }
-                history.write_all_at(&original, 100).unwrap();
-            }
-            panic!("no node noticed the corruption");
+            let leader =
+                wait_until("a node leads", async || cluster.find_leader(member).await).await;
+            let repair = corrupt_history(&cluster.get_process(leader).get_data_directory());
+            let client = cluster.create_client(member);
+            let payment = client.call(|node| node.get_payment(first_id)).await.unwrap();
+            assert_eq!(payment.sequence, Some(1));
+            repair.await;
         };
         scenario.run_under_load(faults).await;
     }

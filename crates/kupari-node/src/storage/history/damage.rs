@@ -1,0 +1,73 @@
+//! Tracks damaged entries of an open history.
+//!
+//! The index still has such an entry's keys, so no id is forgotten, and only reads of it fail. The
+//! core asks the siblings for a copy.
+
+use std::io;
+
+use kupari_protocol::history::{DamagedEntryError, HistoryPosition, HistoryStore};
+
+use super::DiskHistory;
+use super::scrub::Scrub;
+
+/// How much [`DiskHistory::enable_scrubbing`] verifies before it returns.
+const FOREGROUND_SCRUB_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 64 << 20 };
+
+impl DiskHistory {
+    /// Verifies the whole history now and once a day: the first 64 MiB before returning, and the
+    /// rest in the background.
+    pub fn enable_scrubbing(&mut self) -> io::Result<()> {
+        match self.file.verify_frames(HistoryPosition::default(), self.end, FOREGROUND_SCRUB_BYTES)
+        {
+            Ok(start) => self.start_scrub(start),
+            Err(error) => self.suspend_scrub(error),
+        }
+    }
+
+    /// Continues the scrub and notices a repair by the operator. Call it periodically. Returns what
+    /// is damaged.
+    pub fn poll_damage(&mut self) -> io::Result<Option<String>> {
+        // A start cannot index a damaged entry, so the tables must cover what the log cannot recreate.
+        self.record_corruption(|history| {
+            history.index.flush_before(history.file.get_replayable_offset())
+        })?;
+        self.recheck_damage()?;
+        match self.scrub_resume_position {
+            Some(start) if self.damage.is_none() => self.start_scrub(start)?,
+            Some(_) => {}
+            None => match self.scrub.as_mut().map_or(Ok(false), Scrub::poll_is_due) {
+                Ok(true) => self.start_scrub(HistoryPosition::default())?,
+                Ok(false) => {}
+                Err(error) => self.suspend_scrub(error)?,
+            },
+        }
+        Ok(self.damage.as_ref().map(ToString::to_string))
+    }
+
+    fn suspend_scrub(&mut self, error: io::Error) -> io::Result<()> {
+        let Some(damage) = DamagedEntryError::find_in(&error) else { return Err(error) };
+        self.scrub_resume_position = Some(damage.start);
+        self.note_damage(damage);
+        Ok(())
+    }
+
+    pub(super) fn note_damage(&mut self, damage: &DamagedEntryError) {
+        if self.damage.replace(damage.clone()).is_none() {
+            tracing::error!(error = %damage, "reads of a history entry fail until it is repaired");
+        }
+    }
+
+    /// Reads the damaged entry again, and then the next one, because damage often spans several.
+    pub(super) fn recheck_damage(&mut self) -> io::Result<()> {
+        let Some(start) = self.get_damaged_position() else { return Ok(()) };
+        let verify_frame = |start| self.file.verify_frames(start, self.end, 1);
+        self.damage = match verify_frame(start).and_then(verify_frame) {
+            Ok(_) => None,
+            Err(error) => Some(error.downcast()?),
+        };
+        if self.damage.is_none() {
+            tracing::info!(offset = start.offset, "the history entry is repaired");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,22 @@
+# One corrupt history entry erased the queue
+
+**Found by** a model that reproduced the documented limits.
+
+**How it showed.** One byte of an old history entry changed on a member's only node. The next read of the feed made the node start from an empty state, so an
+acknowledged payment in its intact log became 404. A pair's sole writer would do the same, although its sibling had the entry.
+
+**Cause.** A failed read invalidated the index. The rebuild failed at the same entry, which rejected both generations of the log.
+
+**Fix.** The index is kept, because it is what still knows the entry's ids, and only the requests that read the entry fail. The node asks its siblings for the
+entry, accepts one whose chained checksum leads to a boundary in its index, and overwrites the frame. Two more changes make that cover a start:
+
+- Damage since the previous snapshot is repaired by joining both generations into one log, whose replay writes those entries again.
+- The index is flushed once it lacks an entry from before the previous snapshot.
+
+**Cost.** Two new messages between siblings, and up to one more flush of the index per two snapshots and per start. Without a sibling or a backup, the entry stays unreadable.
+
+**What remains.** The node still falls back to an older or empty state, and reports a rollback unless a sibling is intact, if its history before the previous snapshot
+is missing or truncated, if the checksum at the end of the snapshot or the index is wrong, or if it has lost the index as well. Without the index, keeping the queue would
+forget ids and so pay retries twice. It would need a way to mark the ids of a part of the history as unrecovered.
+
+**Tests.** `storage::tests::intact_data`, `scrubbing_finds_corruption_that_nothing_reads`, and the cluster tests of corrupt history, which now require that the node discards nothing.
