@@ -46,7 +46,7 @@ def reproduce_bug():
         queued_minor = require_value(
             node.call_api("GET", "/v1/balance").body.get("queued_minor"), "the balance is readable"
         )
-        summary = f"{statuses} queued_minor={queued_minor} metadata={get_payment(node, 'tagged').get('metadata')} rollback_count={len(list_events(node, 'member.rolled_back'))}"
+        summary = f"{statuses} queued_minor={queued_minor} metadata={get_payment(node, 'tagged').get('metadata')} warnings={node.get_status().get('warnings')}"
         print_log(summary)
         if queued_minor != "700":
             return f"an acknowledged payment in the intact log is lost: {summary}"

@@ -4,6 +4,7 @@ Member 3 is dishonest: it runs its unchanged node from two copies of one directo
 The honest member 2 then restarts from a plain copy, and member 3 pays member 1 while member 0 is cut off.
 `--control` installs the copy of member 2 with `kupari restore`. `--replicas N` sets the nodes per member.
 `--corrupt-frame` gives member 2 no copy, but one corrupt byte in its last log frame.
+`--volume-snapshot` hides from member 2 that its files are a copy.
 """
 
 from support import *
@@ -29,7 +30,7 @@ def reproduce_bug():
             elif "--corrupt-frame" in sys.argv:
                 corrupt_last_frame(node.data_directory)
             else:
-                node.replace_disk(copy)
+                node.replace_disk(copy, is_volume_snapshot="--volume-snapshot" in sys.argv)
         for node, copy in zip(cluster.members[3], payer_copies):
             node.replace_disk(copy)
         for node in cluster.members[2] + cluster.members[3]:

@@ -27,7 +27,7 @@ def reproduce_bug():
         kill_member(cluster, 0)
         for sibling, copy in zip(cluster.members[0], copies):
             restore_node(cluster, sibling, copy) if IS_CONTROL else sibling.replace_disk(
-                None if "--wipe" in sys.argv else copy
+                None if "--wipe" in sys.argv else copy, is_volume_snapshot=False
             )
         cluster.partition_members()
         start_member(cluster, 0)

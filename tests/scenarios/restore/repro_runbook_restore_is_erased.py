@@ -1,11 +1,16 @@
-""" "Restore a backup" of docs/runbook.md, done "one node at a time", brings back the backup's queue and metadata.
+"""The runbook's procedure "Restore a backup" brings back the backup's queue and metadata.
 
 Every node of member 0 loses its disk, and is started again with an empty directory, as its service unit would. The operator
-then restores each node in turn, and waits until it is ready. --stopped leaves the nodes stopped until their turn.
+then runs each block of that procedure on every node in turn. --stopped leaves the nodes stopped until then.
 With --control, all nodes are stopped, restored and started together.
 """
 
 from restore_support import *
+
+
+def list_runbook_blocks():
+    runbook = pathlib.Path(os.environ["KUPARI_SOURCE"], "docs", "runbook.md").read_text()
+    return runbook.split("### Restore a backup")[1].split("###")[0].split("```")[1::2]
 
 
 def reproduce_bug():
@@ -30,11 +35,16 @@ def reproduce_bug():
             start_member(network, 0)
         if IS_CONTROL:
             restore_member(network, 0, backup_directory)
-        for node in [] if IS_CONTROL else nodes:
-            restore_node(network, node, backup_directory)
-            node.start()
-            if not network.wait_until_ready([node], 40):
-                return f"the last step does not end for node {node.name}: {node.call_api('GET', '/readyz').body.get('detail')}"
+        for block in [] if IS_CONTROL else list_runbook_blocks():
+            for node in nodes:
+                if "systemctl stop" in block:
+                    node.kill()
+                if "kupari restore" in block:
+                    restore_node(network, node, backup_directory)
+                if "systemctl start" in block:
+                    node.start()
+                if "until kupari status" in block and not network.wait_until_ready([node], 40):
+                    return f"the last step does not end for node {node.name}"
         time.sleep(3)
         status, metadata = (
             nodes[0].get_payment_status("scheduled"),

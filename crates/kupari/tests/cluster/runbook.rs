@@ -175,7 +175,7 @@ async fn every_command_works_as_written() {
     operator.complete_block("Back up").await;
     operator.complete_block("Verify a backup or the data directory").await;
     operator.cluster.pay("after-backup", MEMBER, PAYEE, 200).await;
-    for _ in 0..3 {
+    for _ in 0..4 {
         operator.complete_block("Restore a backup").await;
     }
 

@@ -22,6 +22,9 @@ async fn assert_copy_is_refused(cluster: &Cluster, node: NodeId) {
     cluster.resume(&[node]).unwrap();
     let config_file = process.get_config_file().with_file_name("copy.toml");
     kupari_files::write_toml(&config_file, &config).unwrap();
+    // As on a cloned machine. A sole writer's recognized copy would only wait for its sibling.
+    let setup = kupari_node::Setup::new(config).unwrap();
+    kupari_node::storage::confirm_move(&setup.config.data_directory, (&setup).into()).unwrap();
 
     let run = run_kupari(["node", "run", "--config", config_file.to_str().unwrap()]);
     let output = tokio::time::timeout(TIMEOUT, run).await.expect("the copy keeps running");

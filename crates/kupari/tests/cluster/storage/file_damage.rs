@@ -63,6 +63,10 @@ async fn assert_damage_is_repaired(member: u16, damage: fn(&Path), expected_caus
     let faults = async {
         for node in scenario.list_nodes() {
             let process = cluster.get_process(node);
+            if expected_cause.is_some() {
+                // Otherwise the previous generation may recreate the damaged data without a sibling.
+                cluster.restart_and_wait(&[node]).await;
+            }
             cluster.kill(&[node]).unwrap();
             damage(&process.get_data_directory());
             cluster.restart_and_wait(&[node]).await;
