@@ -44,7 +44,7 @@ def reproduce():
             network.get_json((0, 0), "/v1/status")["member_status"]["queued_count"],
             network.get_health((0, 0)),
         )
-        payment, answers, start = build_payment(2), set(), time.time()
+        payment, answers = build_payment(2), set()
 
         def submit_payment():
             for key in network.list_nodes(0):
