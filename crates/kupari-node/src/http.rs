@@ -26,6 +26,7 @@ mod readiness;
 mod receipts;
 mod reports;
 mod request_log;
+mod revocation;
 mod search;
 mod server;
 mod slots;
@@ -56,7 +57,7 @@ use self::metrics::RequestMetrics;
 use self::quota::Quota;
 use self::request_log::RequestLog;
 use self::slots::count_anonymous_connections;
-pub use self::token::{Scope, TokenRecord, create_token};
+pub use self::token::{Scope, TokenRecord, TokenSettings, create_token};
 pub use self::volumes::Volume;
 use crate::handle::{NodeHandle, create_stopping_error};
 
@@ -191,7 +192,7 @@ pub async fn serve_listener(
         listener,
         tls_acceptor,
         config.max_connections.get().into(),
-        create_router(),
+        create_router(api.clone()),
     )];
     if let Some(address) = config.monitoring_listen_address {
         let listener = bind_configured_address("api.monitoring_listen_address", address)?;
@@ -209,7 +210,7 @@ fn create_monitoring_router() -> Router<Arc<Api>> {
         .route("/metrics", get(metrics::get_metrics))
 }
 
-fn create_router() -> Router<Arc<Api>> {
+fn create_router(api: Arc<Api>) -> Router<Arc<Api>> {
     Router::new()
         .route("/v1/payments", post(payments::submit_payment).get(search::list_payments))
         .route(
@@ -239,6 +240,7 @@ fn create_router() -> Router<Arc<Api>> {
         .route("/v1/settlements", post(account::request_settlement))
         .route("/v1/status", get(health::get_status))
         .route("/v1/token", get(token_info::get_token_info))
+        .layer(axum::middleware::from_fn_with_state(api, revocation::enforce_revocation))
         .layer(axum::middleware::from_fn(compression::compress_response))
         .route("/openapi.json", get(openapi::get_openapi))
         .merge(console::create_router())

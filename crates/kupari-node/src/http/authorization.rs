@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
@@ -10,10 +10,10 @@ use axum::http::request::Parts;
 use kupari_client::api::ErrorCode;
 
 use super::error::ApiError;
+use super::revocation::register_caller;
 use super::slots::assign_token;
 use super::token::hash_token;
-use super::{Api, Scope, TokenRecord};
-use crate::Config;
+use super::{Api, Scope, TokenRecord, TokenSettings};
 
 /// The longest time for which a revoked token still works.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,22 +24,20 @@ pub(super) struct TokenSet(Mutex<TokenCache>);
 struct TokenCache {
     records: Vec<TokenRecord>,
     source_file: Option<PathBuf>,
-    /// The file's modification time when it was last read.
-    modified_at: Option<SystemTime>,
     checked_at: Instant,
 }
 
 impl TokenSet {
     pub(super) fn new(records: Vec<TokenRecord>, source_file: Option<PathBuf>) -> Self {
         let checked_at = Instant::now();
-        Self(Mutex::new(TokenCache { records, source_file, modified_at: None, checked_at }))
+        Self(Mutex::new(TokenCache { records, source_file, checked_at }))
     }
 
     fn authenticate(&self, token_hash: [u8; 32]) -> Result<Caller, ApiError> {
         let mut cache = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         if cache.checked_at.elapsed() >= RELOAD_INTERVAL {
             cache.checked_at = Instant::now();
-            if let Err(error) = cache.reload_if_modified() {
+            if let Err(error) = cache.reload_records() {
                 tracing::error!(
                     "cannot reload api.tokens; the previous ones stay valid: {error:#}"
                 );
@@ -52,12 +50,10 @@ impl TokenSet {
 }
 
 impl TokenCache {
-    fn reload_if_modified(&mut self) -> anyhow::Result<()> {
-        let Some(path) = &self.source_file else { return Ok(()) };
-        let modified_at = Some(path.metadata()?.modified()?);
-        if modified_at != self.modified_at {
-            self.records = Config::load(path)?.api.tokens;
-            self.modified_at = modified_at;
+    /// Always reads the file, because a copy or a deployment tool can keep its modification time.
+    fn reload_records(&mut self) -> anyhow::Result<()> {
+        if let Some(path) = &self.source_file {
+            self.records = kupari_files::read_config::<TokenSettings>(path)?.into_records();
         }
         Ok(())
     }
@@ -77,6 +73,7 @@ pub(super) struct Caller {
 impl Caller {
     fn authenticate(api: &Api, token: &str) -> Result<Self, ApiError> {
         let caller = api.tokens.authenticate(hash_token(token))?;
+        register_caller(caller);
         assign_token(caller.token_hash)?;
         api.request_quota.charge_units(caller.token_hash, 1)?;
         Ok(caller)
@@ -105,9 +102,9 @@ impl Caller {
         api.row_quota.charge_units(self.token_hash, row_count as u64)
     }
 
-    /// Fails if the token has been revoked since the request began.
+    /// Fails if the token has been revoked, or has lost scope, since the request began.
     pub(super) fn reauthenticate(&self, tokens: &TokenSet) -> Result<(), ApiError> {
-        tokens.authenticate(self.token_hash).map(drop)
+        tokens.authenticate(self.token_hash)?.require_scope(self.scope)
     }
 }
 

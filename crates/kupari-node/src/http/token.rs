@@ -21,6 +21,26 @@ pub enum Scope {
 serde_plain::derive_display_from_serialize!(Scope);
 serde_plain::derive_fromstr_from_deserialize!(Scope);
 
+/// The tokens of a configuration file, which parse even if another setting is invalid.
+#[derive(Deserialize)]
+pub struct TokenSettings {
+    #[serde(default)]
+    api: TokenTable,
+}
+
+#[derive(Default, Deserialize)]
+struct TokenTable {
+    #[serde(default)]
+    tokens: Vec<TokenRecord>,
+}
+
+impl TokenSettings {
+    /// Returns `api.tokens`.
+    pub fn into_records(self) -> Vec<TokenRecord> {
+        self.api.tokens
+    }
+}
+
 /// One `[[api.tokens]]` table. Removing it revokes the token.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

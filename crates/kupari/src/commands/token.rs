@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use kupari_files::{PRIVATE_MODE, StagedFile};
-use kupari_node::http::{ApiConfig, Scope, TokenRecord, create_token};
+use kupari_node::http::{Scope, TokenRecord, TokenSettings, create_token};
 use serde_json::json;
 use toml_edit::{DocumentMut, Item};
 
@@ -109,13 +109,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Reads only the file, whose other settings may come from the node's environment.
 fn read_records(path: &Path) -> Result<Vec<TokenRecord>> {
-    #[derive(serde::Deserialize)]
-    struct PartialConfig {
-        #[serde(default)]
-        api: ApiConfig,
-    }
-
-    Ok(kupari_files::read_toml::<PartialConfig>(path)?.api.tokens)
+    Ok(kupari_files::read_toml::<TokenSettings>(path)?.into_records())
 }
 
 fn contains_token(path: &Path, name: &str) -> Result<bool> {
@@ -137,6 +131,8 @@ fn add_record(target: &Target, record: &TokenRecord) -> Result<()> {
 }
 
 fn edit_records(path: &Path, edit: impl FnOnce(&mut Vec<TokenRecord>)) -> Result<()> {
+    let _lock =
+        lock_config_file(path).with_context(|| format!("cannot lock {}", path.display()))?;
     let mut records = read_records(path)?;
     edit(&mut records);
     let tables = records.iter().map(|record| Ok(toml_edit::ser::to_document(record)?.into_table()));
@@ -148,6 +144,18 @@ fn edit_records(path: &Path, edit: impl FnOnce(&mut Vec<TokenRecord>)) -> Result
     document.insert("api", section.into());
     rewrite_config_file(path, &document.to_string())
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Waits for the other commands that edit `path`, one of which would write a revoked token back.
+fn lock_config_file(path: &Path) -> Result<fs::File> {
+    loop {
+        let file = fs::File::open(path)?;
+        file.lock()?;
+        // The previous holder may have replaced the file.
+        if file.metadata()?.ino() == path.metadata()?.ino() {
+            return Ok(file);
+        }
+    }
 }
 
 /// Replaces the file atomically and durably. Keeps its owner and mode, so the node can read it.
