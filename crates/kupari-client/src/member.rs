@@ -53,8 +53,9 @@ impl MemberClient {
     /// Runs `operation` on each node in turn until it succeeds, fails with an error that is not
     /// retryable, or the retry timeout passes. For example, `call(|node| node.get_balance())`.
     ///
-    /// After a timeout, the error is the latest one that a node sent, if any did: it says what the
-    /// member waits for, which a refused connection to a stopped node does not.
+    /// After a timeout or a rejected token, the error is one with an unknown outcome if any attempt
+    /// had that. Of those, it is the latest one that a node sent, if any did: it says what the member
+    /// waits for, which a refused connection to a stopped node does not.
     pub async fn call<'a, T, F>(
         &'a self,
         operation: impl FnMut(&'a NodeClient) -> F,
@@ -74,16 +75,25 @@ impl MemberClient {
         F: Future<Output = Result<T, NodeError>>,
     {
         let (start, mut earlier) = (Instant::now(), EarlierAttempts::NotExecuted);
+        let mut reported_error: Option<NodeError> = None;
+        let rank_error = |error: &NodeError| (error.is_outcome_unknown(), error.code().is_some());
         loop {
             let first_index = self.preferred_index.load(Ordering::Relaxed);
-            let mut errors = Vec::new();
+            let mut is_token_rejected = false;
             for index in (first_index..self.nodes.len()).chain(0..first_index) {
                 match operation(&self.nodes[index]).await {
-                    Err(error) if error.is_retryable() => {
+                    Err(error)
+                        if error.is_retryable() || matches!(error.status(), Some(401 | 403)) =>
+                    {
                         if error.is_outcome_unknown() {
                             earlier = EarlierAttempts::PossiblyExecuted;
                         }
-                        errors.push(error);
+                        is_token_rejected = !error.is_retryable();
+                        reported_error =
+                            reported_error.into_iter().chain([error]).max_by_key(rank_error);
+                        if is_token_rejected {
+                            break;
+                        }
                     }
                     result => {
                         self.preferred_index.store(index, Ordering::Relaxed);
@@ -91,11 +101,32 @@ impl MemberClient {
                     }
                 }
             }
-            if start.elapsed() >= self.retry_timeout {
-                let error = errors.into_iter().max_by_key(|error| error.code().is_some());
-                return (Err(error.expect("nodes is not empty")), earlier);
+            if is_token_rejected || start.elapsed() >= self.retry_timeout {
+                return (Err(reported_error.expect("nodes is not empty")), earlier);
             }
             tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::{ErrorCode, Problem};
+
+    #[tokio::test]
+    async fn later_error_does_not_hide_an_unknown_outcome() {
+        let node = NodeClient::new("http://127.0.0.1:1", "token").unwrap();
+        for (codes, expected) in [
+            ([ErrorCode::NotReady, ErrorCode::QueueFull], true),
+            ([ErrorCode::NotReady, ErrorCode::Unauthenticated], true),
+            ([ErrorCode::QueueFull, ErrorCode::Unauthenticated], false),
+        ] {
+            let client = MemberClient::new(vec![node.clone(); 2], Duration::ZERO);
+            let mut results =
+                codes.map(|code| Err::<(), _>(Problem::new(code, "").into())).into_iter();
+            let result = client.call(|_| std::future::ready(results.next().unwrap())).await;
+            assert_eq!(result.unwrap_err().is_outcome_unknown(), expected, "{codes:?}");
         }
     }
 }

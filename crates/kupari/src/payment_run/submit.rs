@@ -68,7 +68,15 @@ pub async fn submit_rows(
                 .await;
             let results = match results {
                 Ok(results) => results,
-                Err(error) => return (outcomes, Err(error)),
+                Err(error) => {
+                    if error.is_outcome_unknown() {
+                        // The request may have got the rows accepted that an earlier one could not.
+                        indexes.iter().for_each(|&index| {
+                            drop(outcomes[index].take_if(|result| result.is_err()))
+                        });
+                    }
+                    return (outcomes, Err(error));
+                }
             };
             let held_ids = if should_confirm { list_held_ids(&results) } else { Vec::new() };
             for (&index, result) in indexes.iter().zip(results) {
