@@ -50,7 +50,13 @@ pub struct Record<'a> {
     pub line: u64,
     /// The row's text, with the first character of its line break.
     pub source: &'a str,
+    /// The character between its fields.
+    pub delimiter: char,
     fields: StringRecord,
+    /// The indexes of the fields that are quoted as RFC 4180 says, in ascending order.
+    quoted_indexes: Vec<usize>,
+    /// Whether the text ends inside a quoted field.
+    is_unterminated: bool,
 }
 
 impl Record<'_> {
@@ -64,11 +70,18 @@ impl Record<'_> {
         self.fields.get(index).unwrap_or_default()
     }
 
+    /// Returns whether quotes enclose all of field `index`. After a malformed field, none is quoted.
+    pub fn is_quoted(&self, index: usize) -> bool {
+        self.quoted_indexes.binary_search(&index).is_ok()
+    }
+
     /// Fails if a quote is not closed, in which case the row has consumed the following ones.
     pub fn check_quotes(&self) -> Result<()> {
-        let is_multiline = self.iter_fields().any(|field| field.contains(LINE_BREAKS));
+        let mut fields = self.fields.iter().enumerate();
         ensure!(
-            !is_multiline || self.source.matches('"').count().is_multiple_of(2),
+            !self.is_unterminated
+                && fields
+                    .all(|(index, field)| !field.contains(LINE_BREAKS) || self.is_quoted(index)),
             "a quoted field is not closed"
         );
         Ok(())
@@ -88,6 +101,7 @@ impl Record<'_> {
 /// Iterates over the rows of a text, and skips the blank ones.
 pub struct Records<'a> {
     text: &'a str,
+    delimiter: u8,
     reader: Reader<&'a [u8]>,
     /// The byte offset of the previous row.
     offset: usize,
@@ -100,7 +114,12 @@ impl<'a> Records<'a> {
     pub fn new(text: &'a str, delimiter: u8) -> Self {
         let mut builder = ReaderBuilder::new();
         builder.delimiter(delimiter).has_headers(false).flexible(true);
-        Self { text, reader: builder.from_reader(text.as_bytes()), offset: 0, line: 1 }
+        Self { text, delimiter, reader: builder.from_reader(text.as_bytes()), offset: 0, line: 1 }
+    }
+
+    /// Returns another iterator over the remaining rows, whose lines count from 1 again.
+    pub fn iter_remaining(&self) -> Self {
+        Self::new(&self.text[self.reader.position().byte() as usize..], self.delimiter)
     }
 }
 
@@ -122,10 +141,38 @@ impl<'a> Iterator for Records<'a> {
                 let offset = end - source.len();
                 self.line += count_line_breaks(&self.text[self.offset..offset]);
                 self.offset = offset;
-                return Some(Record { line: self.line, source, fields });
+                let (line, delimiter) = (self.line, self.delimiter.into());
+                let (quoted_indexes, is_unterminated) = list_quoted_indexes(source, &fields);
+                return Some(Record {
+                    line,
+                    source,
+                    delimiter,
+                    fields,
+                    quoted_indexes,
+                    is_unterminated,
+                });
             }
         }
     }
+}
+
+/// The reader removes quotes without reporting them, so each field is compared with `source`.
+/// Also returns whether a field lacks its closing quote.
+fn list_quoted_indexes(mut source: &str, fields: &StringRecord) -> (Vec<usize>, bool) {
+    let mut indexes = Vec::new();
+    for (index, field) in fields.iter().enumerate() {
+        let mut length = field.len();
+        if source.starts_with('"') {
+            let quoted = format!("\"{}\"", field.replace('"', "\"\""));
+            if !source.starts_with(&quoted) {
+                return (indexes, quoted.starts_with(source));
+            }
+            indexes.push(index);
+            length = quoted.len();
+        }
+        source = source.get(length + 1..).unwrap_or_default();
+    }
+    (indexes, false)
 }
 
 fn count_line_breaks(text: &str) -> u64 {

@@ -2,11 +2,13 @@
 
 mod amount;
 mod csv_file;
+mod duplicates;
 mod pain_file;
 mod preview;
 mod results;
 mod rollback;
 mod submit;
+mod time_zone;
 mod validate;
 
 use std::io::{self, IsTerminal};
@@ -15,7 +17,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
-use jiff::tz::TimeZone;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{NewPayment, PaymentCheck, Status};
 use kupari_client::{MemberClient, NodeClient};
@@ -47,6 +48,9 @@ pub struct RunArgs {
     /// Pay without asking for confirmation.
     #[arg(long, requires = "file", conflicts_with = "payee")]
     yes: bool,
+    /// With --yes, also pay the rows that seem to pay an invoice a second time.
+    #[arg(long, requires = "file", conflicts_with = "payee")]
+    allow_duplicates: bool,
     /// Refuse the file unless its amounts add up to this decimal amount.
     #[arg(long, value_name = "AMOUNT", value_parser = parse_decimal)]
     #[arg(requires = "file", conflicts_with = "payee")]
@@ -88,13 +92,14 @@ pub async fn execute_run(
     let mut validator =
         Validator::new(&payer, currency, client.call(NodeClient::list_members).await?, template);
     let is_xml = pain_file::is_xml(&text);
+    let zone = time_zone::find_system_zone();
     let result = if is_xml {
-        pain_file::read_rows(&text, &mut validator, &TimeZone::system())
+        pain_file::read_rows(&text, &mut validator, &zone)
     } else {
-        csv_file::read_rows(&text, &mut validator)
+        csv_file::read_rows(&text, &mut validator, &zone)
     };
     result.with_context(|| path.display().to_string())?;
-    let Validator { mut rows, errors, warnings, template, .. } = validator;
+    let Validator { mut rows, errors, warnings, suspect_lines, template, .. } = validator;
     print_messages("error", &errors);
     ensure!(
         errors.is_empty(),
@@ -140,6 +145,15 @@ pub async fn execute_run(
     eprintln!("{preview}");
     if !args.yes {
         confirm_run()?;
+    } else if !args.allow_duplicates {
+        let lines = duplicates::list_duplicate_lines(&rows, &checks, &suspect_lines);
+        ensure!(
+            lines.is_empty(),
+            "{} rows, from line {} on, may pay an invoice twice; nothing was submitted. Delete them, or pass \
+             --allow-duplicates",
+            lines.len(),
+            lines[0]
+        );
     }
 
     let result_file = ResultFile::create(&result_path, path)?;
@@ -164,6 +178,12 @@ fn read_file(path: &Path, encoding: Option<&'static Encoding>) -> Result<String>
         Some(encoding) => encoding,
         None => pain_file::find_declared_encoding(&bytes)?.unwrap_or(UTF_8),
     };
+    // Text in another encoding is practically never valid UTF-8, and a misread id is a new id.
+    let is_misdeclared = encoding.output_encoding() != UTF_8
+        && Encoding::for_bom(&bytes).is_none()
+        && !bytes.is_ascii()
+        && str::from_utf8(&bytes).is_ok();
+    ensure!(!is_misdeclared, "the file is UTF-8, not {}; pass --encoding utf-8", encoding.name());
     decode_text(&bytes, encoding)
         .map_err(|error| anyhow!("{error}, or pass its --encoding, such as windows-1252"))
 }

@@ -2,19 +2,27 @@
 
 mod ambiguity;
 mod constraints;
+mod currencies;
+mod dates;
+mod readings;
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use jiff::tz::TimeZone;
 use kupari_files::table::{
     DELIMITERS, MAX_TITLE_ROW_COUNT, Record, Records, normalize_column_name,
 };
 
-use self::ambiguity::{check_amount_boundaries, check_id, check_text_before_amount};
+use self::ambiguity::check_id;
 use self::constraints::Constraints;
+use self::currencies::{check_caption, find_currency_columns};
+use self::readings::Layout;
 use super::validate::{Cells, Validator};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
+/// Bounds the work per row.
+const MAX_COLUMN_COUNT: usize = 1_024;
 /// Bounds the work per row. Rows may fill different ones.
 const MAX_METADATA_COLUMNS: usize = 64;
 
@@ -42,15 +50,17 @@ const METADATA_PREFIX: &str = "metadata.";
 const REQUIRED_COLUMN_COUNT: usize = 3;
 const PAYEE_COLUMN: usize = 1;
 const AMOUNT_COLUMN: usize = 2;
+const CURRENCY_COLUMN: usize = 3;
 
 /// The field index of each of [`COLUMNS`].
 type ColumnIndexes = [Option<usize>; COLUMNS.len()];
 
 /// Passes each data row of `text` to `validator`. Fails only if the file as a whole is unusable.
-pub fn read_rows(text: &str, validator: &mut Validator) -> Result<()> {
-    let (header, records) = find_header(text, validator)?;
+/// Dates without an offset are in `zone`.
+pub fn read_rows(text: &str, validator: &mut Validator, zone: &TimeZone) -> Result<()> {
+    let (titles, header, records) = find_header(text, validator)?;
     let indexes = find_columns(&header)?;
-    let mut metadata_indexes = BTreeMap::new();
+    let (mut metadata_indexes, mut other_indexes) = (BTreeMap::new(), Vec::new());
     for (index, name) in header.iter_fields().enumerate() {
         if let Some((prefix, key)) = name.split_at_checked(METADATA_PREFIX.len())
             && prefix.eq_ignore_ascii_case(METADATA_PREFIX)
@@ -63,31 +73,53 @@ pub fn read_rows(text: &str, validator: &mut Validator) -> Result<()> {
                 header.line
             );
         } else if !name.is_empty() && !indexes.contains(&Some(index)) {
-            validator.warnings.push(format!("column {name:?} is ignored"));
+            other_indexes.push(index);
         }
     }
-    let amount_index = indexes[AMOUNT_COLUMN].expect("find_columns requires the amount");
-    // A payee next to the amount would be shifted with it, and then be no member.
-    let is_next_to_payee =
-        indexes[PAYEE_COLUMN].is_some_and(|index| index.abs_diff(amount_index) == 1);
-    let constraints = Constraints::new(&header);
+    ensure!(
+        other_indexes.len() <= MAX_COLUMN_COUNT,
+        "line {}: there are more than {MAX_COLUMN_COUNT} columns",
+        header.line
+    );
+    let [payee_index, amount_index] = [PAYEE_COLUMN, AMOUNT_COLUMN]
+        .map(|column| indexes[column].expect("find_columns requires the payee and the amount"));
+    check_caption(header.get_field(amount_index), validator.currency)
+        .with_context(|| format!("line {}", header.line))?;
+    for title in titles.iter().filter(|_| indexes[CURRENCY_COLUMN].is_none()) {
+        check_caption(title.source.trim_end(), validator.currency)
+            .with_context(|| format!("line {}", title.line))?;
+    }
+    let constraints = Constraints::new(&header, &other_indexes, zone, validator);
+    let currency_indexes = find_currency_columns(other_indexes, records.iter_remaining());
+    let layout = Layout::new(
+        &header,
+        records.iter_remaining(),
+        [payee_index, amount_index],
+        validator.currency,
+    );
     let mut row_count = 0;
     for record in records {
         row_count += 1;
         ensure!(row_count <= MAX_ROW_COUNT, "the file exceeds {MAX_ROW_COUNT} rows; split it");
         if let Err(error) = check_structure(&record, &header, amount_index)
-            .and_then(|()| check_amount_boundaries(&record, amount_index, validator.currency))
+            .and_then(|()| check_enclosed_rows(&record, payee_index, validator))
+            .and_then(|()| layout.check_row(&record))
         {
             validator.add_error(record.line, error);
             continue;
         }
         let [id, payee, amount, currency, priority, process_after, expires_at, texts @ ..] =
             indexes.map(|index| index.map_or("", |index| record.get_field(index)));
-        let results = [
-            check_id(id),
-            if is_next_to_payee { Ok(()) } else { check_text_before_amount(&record, amount_index) },
-            constraints.check_row(&record, process_after, validator),
-        ];
+        let mut currencies = currency_indexes.iter().map(|&index| record.get_field(index));
+        let is_other = |code: &&str| {
+            !code.is_empty() && !code.eq_ignore_ascii_case(validator.currency.as_str())
+        };
+        let currency = if currency.is_empty() {
+            currencies.find(is_other).unwrap_or_default()
+        } else {
+            currency
+        };
+        let results = [check_id(id), constraints.check_row(&record, process_after, validator)];
         for error in results.into_iter().filter_map(Result::err) {
             validator.add_error(record.line, error);
         }
@@ -117,22 +149,30 @@ fn find_column(name: &str) -> Option<usize> {
     COLUMNS.iter().position(|aliases| aliases.contains(&name.as_str()))
 }
 
-/// Returns the first row that names two required columns, and the rows after it.
-fn find_header<'a>(text: &'a str, validator: &mut Validator) -> Result<(Record<'a>, Records<'a>)> {
+/// Returns the title rows, the first row that names two required columns, and the rows after it.
+fn find_header<'a>(
+    text: &'a str,
+    validator: &mut Validator,
+) -> Result<(Vec<Record<'a>>, Record<'a>, Records<'a>)> {
     for delimiter in DELIMITERS {
         let mut records = Records::new(text, delimiter);
-        let mut title_warnings = Vec::new();
+        let mut titles: Vec<Record> = Vec::new();
         for record in records.by_ref().take(MAX_TITLE_ROW_COUNT) {
             let columns = record.iter_fields().filter_map(find_column);
-            if columns.filter(|&column| column < REQUIRED_COLUMN_COUNT).count() >= 2 {
-                validator.warnings.append(&mut title_warnings);
-                return Ok((record, records));
+            if columns.filter(|&column| column < REQUIRED_COLUMN_COUNT).count() < 2 {
+                titles.push(record);
+                continue;
             }
-            // It may be a payment that sorting moved above the header.
-            if record.iter_fields().any(|field| validator.find_payee(field).is_ok()) {
-                title_warnings
-                    .push(format!("line {} is above the header and is ignored", record.line));
+            for title in &titles {
+                // It may be a payment that sorting moved above the header.
+                if title.iter_fields().any(|field| validator.find_payee(field).is_ok()) {
+                    validator
+                        .warnings
+                        .push(format!("line {} is above the header and is ignored", title.line));
+                }
             }
+            record.check_quotes().with_context(|| format!("line {}", record.line))?;
+            return Ok((titles, record, records));
         }
     }
     bail!("the file has no header row with the columns id, payee and amount")
@@ -197,6 +237,27 @@ fn check_structure(record: &Record, header: &Record, amount_index: usize) -> Res
     Ok(())
 }
 
+/// Rejects a field between two stray quotes, which has consumed the rows between them.
+fn check_enclosed_rows(record: &Record, payee_index: usize, validator: &Validator) -> Result<()> {
+    for (index, field) in record.iter_fields().enumerate().filter(|(_, field)| field.contains('\n'))
+    {
+        // The field's first line starts at its own column.
+        let payee_offsets = [payee_index.checked_sub(index)]
+            .into_iter()
+            .chain(std::iter::repeat(Some(payee_index)));
+        for (line, offset) in
+            field.lines().zip(payee_offsets).filter(|(line, _)| line.contains(record.delimiter))
+        {
+            let payee = offset.and_then(|offset| line.split(record.delimiter).nth(offset));
+            ensure!(
+                payee.is_none_or(|payee| validator.find_member(payee.trim()).is_none()),
+                "a quoted field is not closed, and includes the row {line:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use kupari_client::api::{Currency, Member, NewPayment, Priority};
@@ -209,7 +270,7 @@ mod tests {
         let members = ["payer", "Acme", "beta"].map(|name| Member { name: name.to_owned() });
         let mut validator =
             Validator::new("payer", Currency::DEFAULT, members.into(), NewPayment::default());
-        read_rows(text, &mut validator).map(|()| validator)
+        read_rows(text, &mut validator, &TimeZone::UTC).map(|()| validator)
     }
 
     #[test]
@@ -305,6 +366,20 @@ mod tests {
     }
 
     #[test]
+    fn rows_between_stray_quotes_are_not_dropped() {
+        for end in ["12\" pipes", "pipes 12\""] {
+            let text =
+                format!("{HEADER}a,Acme,1,\"Star\nb,beta,2,toll\nc,Acme,3,{end}\nd,Acme,4,\n");
+            let errors = validate_text(&text).unwrap().errors;
+            assert!(errors[0].starts_with("line 2: a quoted field is not closed"), "{errors:?}");
+        }
+        let text =
+            format!("{HEADER}a,Acme,1.00,\"12\"\" pipes,\nOulu, Pori\"\nb,Acme,2.00,12\" pipes\n");
+        let file = validate_text(&text).unwrap();
+        assert_eq!((file.errors.len(), file.rows.len()), (0, 2));
+    }
+
+    #[test]
     fn ids_in_two_normal_forms_are_one_id() {
         let text = format!("{HEADER}\u{e4},Acme,1,\na\u{308},Acme,1,\n");
         let errors = validate_text(&text).unwrap().errors;
@@ -315,6 +390,8 @@ mod tests {
     fn truncated_file_and_other_currency_are_rejected() {
         let errors = validate_text(&format!("{HEADER}a,Acme,12")).unwrap().errors;
         assert!(errors[0].contains("may be truncated"), "{errors:?}");
+        let errors = validate_text("id,payee,amount\na,Acme,\"1,25").unwrap().errors;
+        assert!(errors[0].contains("not closed"), "{errors:?}");
         let text =
             "id,payee,amount,currency\na,Acme,1,EUR\nb,Acme,2,eur\nc,Acme,3,SEK\nd,Acme,4,\n";
         let expected = "line 4: currency is \"SEK\", but the network's currency is EUR";

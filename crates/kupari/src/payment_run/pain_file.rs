@@ -6,7 +6,7 @@ mod remittance;
 mod tests;
 mod xml;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use jiff::tz::TimeZone;
 use kupari_client::amount::format_decimal;
 use kupari_client::api::Timestamp;
@@ -155,9 +155,9 @@ impl Reader<'_> {
         let texts = list_texts(element, &["ReqdExctnDt", "ReqdExctnDt/Dt", "ReqdExctnDt/DtTm"])?;
         let due_time = match (find_element(element, "ReqdExctnDt")?, &texts[..]) {
             (None, _) => defaults.due_time,
-            (_, [text]) => Some(parse_xml_time(text, self.zone).ok().with_context(|| {
-                format!("ReqdExctnDt {text:?} is not a date like 2027-01-08, or a time on one")
-            })?),
+            (_, [text]) => Some(
+                parse_xml_time(text, self.zone).map_err(|error| anyhow!("ReqdExctnDt {error}"))?,
+            ),
             _ => bail!("ReqdExctnDt must have one Dt or DtTm"),
         };
         let is_high_priority = find_high_priority(element)?.unwrap_or(defaults.is_high_priority);
@@ -172,13 +172,14 @@ impl Reader<'_> {
         group_options: Options,
     ) -> Result<u64> {
         let amount_element = find_element(transaction, "Amt/InstdAmt")?;
-        let currency =
-            amount_element.and_then(|element| element.attribute("Ccy")).unwrap_or_default();
         let text = require_text(transaction, "Amt/InstdAmt")?;
         let amount = parse_xml_amount(&text).with_context(|| format!("InstdAmt {text:?}"))?;
-        let id = find_text(transaction, "PmtId/EndToEndId")?
-            .filter(|id| !id.replace(' ', "").eq_ignore_ascii_case(PLACEHOLDER_ID))
-            .unwrap_or_else(|| format!("{}/{position}", self.message_id));
+        let currency = amount_element.and_then(|element| element.attribute("Ccy"));
+        let currency = currency.filter(|code| !code.is_empty()).context("InstdAmt has no Ccy")?;
+        let own_id = find_text(transaction, "PmtId/EndToEndId")?
+            .filter(|id| !id.replace(' ', "").eq_ignore_ascii_case(PLACEHOLDER_ID));
+        let has_own_id = own_id.is_some();
+        let id = own_id.unwrap_or_else(|| format!("{}/{position}", self.message_id));
         let payee = find_creditor(transaction, self.validator)?;
         let options = self.read_options(transaction, group_options)?;
         // A past time is kept, so that a row is the same whenever its file is sent, and an id that
@@ -191,6 +192,12 @@ impl Reader<'_> {
                 "the payee will not receive {count} remittance items from {first:?} on, which exceed the memo"
             );
             self.validator.add_warning(self.get_line(transaction), warning);
+        }
+        let [reference, _, invoice, ..] = &texts;
+        if !has_own_id && reference.is_empty() && invoice.is_empty() {
+            let cause =
+                "has no EndToEndId, reference or invoice, so another MsgId may have paid it";
+            self.validator.add_suspect_line(self.get_line(transaction), cause);
         }
         let cells = Cells {
             id: &id,

@@ -26,7 +26,8 @@ pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<Payme
 
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
 /// the file said. Restores those in the rows that it submitted, so that they repeat without a
-/// conflict. Returns whether any row has changed.
+/// conflict. A row whose date is later than the earlier payment is another payment, and keeps it.
+/// Returns whether any row has changed.
 pub fn restore_submitted_options(
     rows: &mut [Row],
     checks: &[PaymentCheck],
@@ -34,8 +35,9 @@ pub fn restore_submitted_options(
 ) -> bool {
     let (options, mut has_changed) = ((template.priority, template.process_after), false);
     for (Row { payment, .. }, check) in rows.iter_mut().zip(checks) {
-        if let Some(ListedPayment { private, .. }) = check.existing.as_deref()
+        if let Some(ListedPayment { private, timestamp, .. }) = check.existing.as_deref()
             && (private.priority, private.process_after) == options
+            && payment.process_after <= private.process_after.max(Some(*timestamp))
         {
             has_changed |= (payment.priority, payment.process_after) != options;
             (payment.priority, payment.process_after) = options;

@@ -1,6 +1,6 @@
 //! The rules for the rows of a payment file, whatever its format.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -34,6 +34,8 @@ pub struct Validator {
     pub rows: Vec<Row>,
     pub errors: Vec<String>,
     pub warnings: Vec<String>,
+    /// The rows that the file itself shows to be possible duplicates. Each has a warning.
+    pub suspect_lines: BTreeSet<u64>,
     pub payer: String,
     pub currency: Currency,
     /// The command's options, for the fields that a file does not have.
@@ -41,7 +43,7 @@ pub struct Validator {
     /// Names are unique in lower case, so a file may spell them in any case.
     names_by_lowercase: HashMap<String, String>,
     lines_by_id: HashMap<String, u64>,
-    lines_by_purpose: HashMap<(&'static str, String, [String; 3]), u64>,
+    lines_by_purpose: HashMap<(&'static str, String, Option<u64>, [String; 3]), u64>,
 }
 
 impl Validator {
@@ -57,6 +59,7 @@ impl Validator {
             rows: Vec::new(),
             errors: Vec::new(),
             warnings: Vec::new(),
+            suspect_lines: BTreeSet::new(),
             payer: payer.to_owned(),
             currency,
             names_by_lowercase: names.collect(),
@@ -68,6 +71,11 @@ impl Validator {
 
     pub fn add_warning(&mut self, line: u64, warning: impl fmt::Display) {
         self.warnings.push(format!("line {line}: {warning}"));
+    }
+
+    pub fn add_suspect_line(&mut self, line: u64, cause: impl fmt::Display) {
+        self.suspect_lines.insert(line);
+        self.warnings.push(format!("line {line} {cause}"));
     }
 
     pub fn add_error(&mut self, line: u64, error: impl fmt::Display) {
@@ -97,19 +105,29 @@ impl Validator {
         self.rows.push(Row { line, payment });
     }
 
-    /// Warns if an earlier row pays the same invoice or, without one, the same reference.
+    /// Warns if an earlier row pays the same invoice or, without one, the same amount with the same
+    /// reference, or with an id that differs only in leading zeros.
     fn warn_if_repeated(&mut self, line: u64, payment: &NewPayment) {
-        let (column, text) = match payment.invoice.as_str() {
-            "" => ("reference", &payment.reference),
-            _ => ("invoice", &payment.invoice),
+        let amount = Some(payment.amount_minor);
+        let purpose = match payment.invoice.as_str() {
+            "" => ("reference", simplify_text(&payment.reference), amount),
+            invoice => ("invoice", simplify_text(invoice), None),
         };
-        let texts = [text, &payment.shipment, &payment.leg].map(|text| simplify_text(text));
-        if !text.is_empty()
-            && let Some(previous) =
-                self.lines_by_purpose.insert((column, payment.payee.clone(), texts), line)
-        {
-            self.warnings
-                .push(format!("line {line} has the same payee and {column} as line {previous}"));
+        let number =
+            payment.id.parse::<u128>().map(|number| number.to_string()).unwrap_or_default();
+        for (column, text, amount) in [purpose, ("id", number, amount)] {
+            if text.is_empty() {
+                continue;
+            }
+            let texts = [text, simplify_text(&payment.shipment), simplify_text(&payment.leg)];
+            if let Some(previous) =
+                self.lines_by_purpose.insert((column, payment.payee.clone(), amount, texts), line)
+            {
+                self.add_suspect_line(
+                    line,
+                    format!("has the same payee and {column} as line {previous}"),
+                );
+            }
         }
     }
 

@@ -1,37 +1,66 @@
 //! Columns that set no field of a payment, but may forbid that this member pays the row now.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use jiff::Timestamp;
-use jiff::civil::Date;
-use jiff::tz::TimeZone;
+use jiff::tz::{TimeZone, offset};
 use kupari_client::time::parse_timestamp;
 use kupari_files::table::{Record, normalize_column_name};
 
+use super::dates::{list_date_readings, parse_serial_date};
+use crate::payment_run::time_zone::convert_local_time;
 use crate::payment_run::validate::Validator;
 
 const PAYER_COLUMNS: [&str; 3] = ["payer", "debtor", "from"];
-/// An invoice's date and due date are not among these, because they do not forbid paying earlier.
+/// Each value of these columns must be a date.
 const DATE_COLUMNS: [&str; 5] =
     ["executiondate", "requestedexecutiondate", "paymentdate", "paydate", "valuedate"];
+/// A column with one of these in its name is about something else than the time of payment. A
+/// future date in any other column may forbid paying now.
+const UNRELATED_NAME_PARTS: [&str; 21] = [
+    "due", "invoice", "deliver", "ship", "load", "pickup", "arriv", "depart", "eta", "etd",
+    "period", "valid", "expir", "contract", "service", "discount", "maturity", "number", "account",
+    "order", "booking",
+];
+/// Where each day starts first. A row that is scheduled for a date may mean it in any time zone.
+const EARLIEST_ZONE: TimeZone = TimeZone::fixed(offset(14));
 
 /// The field indexes of these columns.
-pub struct Constraints {
+pub struct Constraints<'a> {
+    header: &'a Record<'a>,
     payer_indexes: Vec<usize>,
-    date_indexes: Vec<usize>,
+    /// With whether the column is one of [`DATE_COLUMNS`].
+    date_indexes: Vec<(usize, bool)>,
+    zone: &'a TimeZone,
+    now: Timestamp,
 }
 
-impl Constraints {
-    pub fn new(header: &Record) -> Self {
-        let names = Vec::from_iter(header.iter_fields().map(normalize_column_name));
-        let find_index = |column: &&str| names.iter().position(|name| name == column);
-        Self {
-            payer_indexes: PAYER_COLUMNS.iter().filter_map(find_index).collect(),
-            date_indexes: DATE_COLUMNS.iter().filter_map(find_index).collect(),
+impl<'a> Constraints<'a> {
+    /// Classifies the columns at `indexes`, and warns of those that have no meaning.
+    pub fn new(
+        header: &'a Record<'a>,
+        indexes: &[usize],
+        zone: &'a TimeZone,
+        validator: &mut Validator,
+    ) -> Self {
+        let (mut payer_indexes, mut date_indexes) = (Vec::new(), Vec::new());
+        for &index in indexes {
+            let name = normalize_column_name(header.get_field(index));
+            if PAYER_COLUMNS.contains(&&*name) {
+                payer_indexes.push(index);
+            } else if DATE_COLUMNS.contains(&&*name) {
+                date_indexes.push((index, true));
+            } else {
+                validator.warnings.push(format!("column {:?} is ignored", header.get_field(index)));
+                if !UNRELATED_NAME_PARTS.iter().any(|part| name.contains(part)) {
+                    date_indexes.push((index, false));
+                }
+            }
         }
+        Self { header, payer_indexes, date_indexes, zone, now: Timestamp::now() }
     }
 
-    /// Fails if `record` names another member as its payer, or has a future date and is not
-    /// scheduled. `process_after` is its cell in that column.
+    /// Fails if `record` names another member as its payer, or would be paid before one of its
+    /// dates. `process_after` is its cell in that column.
     pub fn check_row(
         &self,
         record: &Record,
@@ -43,33 +72,54 @@ impl Constraints {
             let name = validator.find_member(record.get_field(index)).unwrap_or(payer);
             ensure!(name == payer, "the payer is {name:?}, but the paying member is {payer:?}");
         }
-        let is_scheduled = !process_after.is_empty() || validator.template.process_after.is_some();
-        for text in self.date_indexes.iter().map(|&index| record.get_field(index)) {
+        let due_time = parse_timestamp(process_after).ok().or(validator.template.process_after);
+        for &(index, is_date_column) in &self.date_indexes {
+            let (name, text) = (self.header.get_field(index), record.get_field(index));
             ensure!(
-                is_scheduled || !is_future(text, Timestamp::now(), TimeZone::system()),
-                "the date {text:?} is in the future, but the row would be paid now; schedule it with \
-                 a process_after column or --process-after, or delete the date"
+                text.is_empty() || !self.is_paid_early(text, is_date_column, due_time)?,
+                "the date {text:?} in the column {name:?} may be later than the row would be paid; schedule the row \
+                 with a process_after column or --process-after, write the date like 2027-01-08, or delete it"
             );
         }
         Ok(())
     }
-}
 
-/// Returns whether `text` is a time after `now`, or a later day in `zone` in each of its readings.
-fn is_future(text: &str, now: Timestamp, zone: TimeZone) -> bool {
-    if let Ok(time) = parse_timestamp(text) {
-        return time > now;
+    /// Returns whether a reading of `text` is later than both now and `due_time`.
+    fn is_paid_early(
+        &self,
+        text: &str,
+        is_date_column: bool,
+        due_time: Option<Timestamp>,
+    ) -> Result<bool> {
+        let (payment_time, zone) = match due_time.filter(|&time| time > self.now) {
+            Some(time) => (time, &EARLIEST_ZONE),
+            None => (self.now, self.zone),
+        };
+        if let Ok(time) = parse_timestamp(text) {
+            return Ok(time > payment_time);
+        }
+        // In another column, digits alone are an identifier unless they are a day within a year.
+        let is_plausible = |year: i16| {
+            is_date_column
+                || text.parse::<u64>().is_err()
+                || year <= TimeZone::UTC.to_datetime(self.now).year() + 1
+        };
+        let mut readings = list_date_readings(text);
+        readings.retain(|reading| is_plausible(reading.year()));
+        if is_date_column && readings.is_empty() {
+            let Some(reading) = parse_serial_date(text) else {
+                bail!("the date {text:?} is unreadable; write it like 2027-01-08, or delete it")
+            };
+            readings.push(reading);
+        }
+        let Some(latest) = readings.into_iter().max() else { return Ok(false) };
+        Ok(convert_local_time(latest, zone)? > payment_time)
     }
-    let text = text.split([' ', 'T']).next().unwrap_or_default();
-    let formats = ["%Y-%m-%d", "%Y/%m/%d", "%d.%m.%Y", "%d-%m-%Y", "%d/%m/%Y", "%m/%d/%Y"];
-    let dates = formats.iter().filter_map(|format| Date::strptime(format, text).ok());
-    dates.min().is_some_and(|date| date > zone.to_datetime(now).date())
 }
 
 #[cfg(test)]
 mod tests {
     use super::super::tests::validate_text;
-    use super::*;
 
     #[test]
     fn row_of_another_payer_is_rejected() {
@@ -89,14 +139,28 @@ mod tests {
     }
 
     #[test]
-    fn date_is_future_only_in_all_of_its_readings() {
-        let now = "2027-03-05T12:00:00Z".parse().unwrap();
-        for text in ["2027-03-06", "6.3.2027 09:00", "3/13/2027", "13/3/2027", "2027-03-05T13:00Z"]
-        {
-            assert!(is_future(text, now, TimeZone::UTC), "{text}");
-        }
-        for text in ["2027-03-05", "5.3.2027", "3/5/2027", "5/3/2027", "2027-03-05T11:00Z", ""] {
-            assert!(!is_future(text, now, TimeZone::UTC), "{text}");
+    fn row_is_never_paid_before_a_reading_of_its_date() {
+        for (column, cells, is_valid) in [
+            ("execution date", "03/15/67,", false),
+            ("execution date", "15-Mar-2067,", false),
+            ("execution date", "61000,", false),
+            ("execution date", "next week,", false),
+            ("execution date", "2067-03-15T09:00Z,", false),
+            ("execution date", "2067-03-15,2020-01-01T00:00Z", false),
+            ("execution date", "2067-03-15,2067-03-13T00:00Z", false),
+            ("execution date", "03/05/2067,2067-03-05T00:00Z", false),
+            ("date", "2067-03-15,", false),
+            ("Maksupäivä", "15.3.2067,", false),
+            ("execution date", "2067-03-15,2067-03-15T00:00+02:00", true),
+            ("execution date", "03/05/20,", true),
+            ("execution date", ",", true),
+            ("delivery date", "2067-03-15,", true),
+            ("customer", "40671015,", true),
+        ] {
+            let text = format!("id,payee,amount,{column},process_after\na,Acme,1.00,{cells}\n");
+            let errors = validate_text(&text).unwrap().errors;
+            assert_eq!(errors.is_empty(), is_valid, "{text}: {errors:?}");
+            assert!(errors.iter().all(|error| error.starts_with("line 2: the date")), "{errors:?}");
         }
     }
 }

@@ -9,6 +9,8 @@ use kupari_client::amount::parse_decimal;
 use quick_xml::events::Event;
 use roxmltree::Node;
 
+use crate::payment_run::time_zone::convert_local_time;
+
 /// Returns the encoding that the XML declaration at the start of `bytes` names.
 pub fn find_declared_encoding(bytes: &[u8]) -> Result<Option<&'static Encoding>> {
     let Ok(Event::Decl(declaration)) = quick_xml::Reader::from_reader(bytes).read_event() else {
@@ -29,9 +31,11 @@ pub fn parse_xml_time(text: &str, zone: &TimeZone) -> Result<Timestamp> {
         }
         _ => text,
     };
-    let pieces = Pieces::parse(text)?;
+    let pieces = Pieces::parse(text)
+        .ok()
+        .with_context(|| format!("{text:?} is not a date like 2027-01-08, or a time on one"))?;
     let zone = pieces.to_numeric_offset().map_or_else(|| zone.clone(), TimeZone::fixed);
-    Ok(zone.to_timestamp(pieces.date().to_datetime(pieces.time().unwrap_or_default()))?)
+    convert_local_time(pieces.date().to_datetime(pieces.time().unwrap_or_default()), &zone)
 }
 
 /// Converts an `xs:decimal`, in which `1.250` has one meaning, to minor units.

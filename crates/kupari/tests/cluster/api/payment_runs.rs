@@ -106,7 +106,8 @@ async fn pain_file_is_paid_on_its_dates_and_a_reused_id_is_announced() {
     let due_time = Timestamp::from_second(Timestamp::now().as_second() + 3_600).unwrap();
     let later = (text.replace("<EndToEndId>", "<EndToEndId>\u{e4}").replace("UTF-8", "ISO-8859-1"))
         .replace("<Dt>2024-01-05</Dt>", &format!("<DtTm>{due_time}</DtTm>"));
-    let (is_success, output) = pay_file(&cluster, WINDOWS_1252.encode(&later).0, "--yes").await;
+    let (is_success, output) =
+        pay_file(&cluster, WINDOWS_1252.encode(&later).0, "--yes --allow-duplicates").await;
     assert!(is_success && output.contains("0 saved (total 0.00), 2 scheduled"), "{output}");
     let client = cluster.create_client(0);
     let payment = client.call(|node| node.get_payment("\u{e4}RENT")).await.unwrap();
@@ -142,6 +143,27 @@ async fn run_warns_of_each_invoice_that_an_earlier_payment_pays() {
         let id = warning.and_then(|(_, rest)| rest.split('"').next());
         assert!(is_success && id == expected_id, "{row}: {output}");
     }
+}
+
+#[tokio::test]
+async fn likely_duplicate_stops_an_unattended_run() {
+    let cluster = Cluster::start(4).await;
+    let header = "id;payee;amount;invoice;leg\n";
+    let first_leg = "00123;member-1;1;A;1\n";
+    for (rows, options, expected) in [
+        (first_leg, "", true),
+        ("123;member-1;1;;\n", "", false),
+        ("b;member-2;2;B;\nc;member-2;2;B;\n", "", false),
+        (&format!("{first_leg}d;member-1;4;A;2\n"), "", true),
+        ("e;member-1;8;A;1\n", " --allow-duplicates", true),
+        ("e;member-1;8;A;1\n", "", true),
+    ] {
+        let (is_success, output) =
+            pay_file(&cluster, format!("{header}{rows}"), &format!("--yes{options}")).await;
+        assert_eq!(is_success, expected, "{rows}: {output}");
+        assert_eq!(output.contains("--allow-duplicates"), !expected, "{output}");
+    }
+    assert_eq!(get_spent_amount(&cluster).await, 1_300);
 }
 
 /// Relays connections to `node_address` until the node begins its first response to a submission, and

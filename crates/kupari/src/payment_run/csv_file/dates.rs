@@ -1,0 +1,96 @@
+//! Dates as spreadsheets and accounting systems write them.
+
+use jiff::civil::{Date, DateTime, Time, date};
+use jiff::fmt::strtime::BrokenDownTime;
+use jiff::{Span, ToSpan};
+
+const DATE_FORMATS: [&str; 17] = [
+    "%Y-%m-%d",
+    "%Y/%m/%d",
+    "%Y.%m.%d",
+    "%Y%m%d",
+    "%d. %m. %Y",
+    "%d-%m-%Y",
+    "%m-%d-%Y",
+    "%d/%m/%Y",
+    "%m/%d/%Y",
+    "%d-%b-%Y",
+    "%d/%b/%Y",
+    "%d %b %Y",
+    "%d %B %Y",
+    "%d. %b %Y",
+    "%d. %B %Y",
+    "%b %d %Y",
+    "%B %d %Y",
+];
+const TIME_FORMATS: [&str; 5] = ["%H:%M", "%H.%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
+/// Day 0 of a spreadsheet's serial numbers.
+const SERIAL_EPOCH: Date = date(1899, 12, 30);
+/// `%Y` also reads a short year, as one of the first century.
+const MIN_YEAR: i16 = 1900;
+
+/// Returns each reading of a date with an optional weekday before it and time of day after it.
+pub fn list_date_readings(text: &str) -> Vec<DateTime> {
+    if text.bytes().filter(u8::is_ascii_digit).count() < 3 {
+        return Vec::new();
+    }
+    let text = text.replace(',', " ");
+    let weekday =
+        ["%A ", "%a "].iter().find_map(|format| BrokenDownTime::parse_prefix(format, &text).ok());
+    let text = &text[weekday.map_or(0, |(_, length)| length)..];
+    let parse_as = |format: &str| {
+        let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
+        let time = match &text[length..] {
+            "" => Time::midnight(),
+            rest => {
+                let rest = rest.strip_prefix([' ', 'T'])?.trim();
+                TIME_FORMATS.iter().find_map(|format| Time::strptime(format, rest).ok())?
+            }
+        };
+        Some(fields.to_date().ok().filter(|date| date.year() >= MIN_YEAR)?.to_datetime(time))
+    };
+    let parse_with_any_year = |format: &&str| {
+        parse_as(format).or_else(|| parse_as(&format!("{}%y", format.strip_suffix("%Y")?)))
+    };
+    DATE_FORMATS.iter().filter_map(parse_with_any_year).collect()
+}
+
+/// Reads a date that has lost its format, and is a spreadsheet's count of days.
+pub fn parse_serial_date(text: &str) -> Option<DateTime> {
+    let days: Span = i32::from(text.parse::<u16>().ok().filter(|_| text.len() == 5)?).days();
+    Some(SERIAL_EPOCH.checked_add(days).ok()?.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_spelling_of_a_day_has_one_reading() {
+        let expected = DateTime::from(date(2027, 3, 15));
+        for text in [
+            "2027-03-15",
+            "2027.03.15",
+            "20270315",
+            "15.3.2027",
+            "15. 3. 2027",
+            "15.03.27",
+            "03/15/27",
+            "15/03/27",
+            "15-Mar-27",
+            "15 March 2027",
+            "15MAR2027",
+            "Mar 15, 2027",
+            "Monday, March 15, 2027",
+            "3/15/2027 12:00:00 AM",
+            "2027-03-15T00:00:00.000",
+        ] {
+            assert_eq!(list_date_readings(text), [expected], "{text}");
+        }
+        assert_eq!(parse_serial_date("46461"), Some(expected));
+        assert_eq!(list_date_readings("01/02/2027").len(), 2);
+        for text in ["", "soon", "1250.50", "2027-03-15-7", "INV 2027"] {
+            assert_eq!(list_date_readings(text), [], "{text}");
+        }
+    }
+}

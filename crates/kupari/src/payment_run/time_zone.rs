@@ -1,0 +1,26 @@
+//! The time zone of a file's dates and times that have no offset.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::tz::TimeZone;
+
+/// Returns the machine's time zone. It is UTC if none is configured, and unknown if the configured
+/// one cannot be loaded.
+pub fn find_system_zone() -> TimeZone {
+    let is_configured = std::env::var_os("TZ").is_some() || Path::new("/etc/localtime").exists();
+    if is_configured { TimeZone::system() } else { TimeZone::UTC }
+}
+
+/// Fails if `zone` is unknown. The last day of the year 9999 becomes [`Timestamp::MAX`].
+pub fn convert_local_time(time: DateTime, zone: &TimeZone) -> Result<Timestamp> {
+    ensure!(
+        !zone.is_unknown(),
+        "{time} is in an unknown time zone; set TZ to a name such as Europe/Helsinki"
+    );
+    Ok(zone
+        .to_timestamp(time)
+        .or_else(|error| if time.year() == 9999 { Ok(Timestamp::MAX) } else { Err(error) })?)
+}

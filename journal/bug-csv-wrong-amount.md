@@ -1,0 +1,19 @@
+# A CSV row paid its invoice number, or a part of its amount
+
+Found by a model that tested the clients.
+
+**How it showed.** `270088, 270089,1250.00` paid 270,089.00. `1250,50 kr` paid 1,250.00, and `1,250k` paid 1.00. A file with semicolons had no guard at all.
+
+**Cause.** The guards listed bad shapes: a text with a letter, an amount without a currency, a comma.
+
+**Fix.** `readings.rs` considers each other way to divide the row at its unquoted delimiters, and refuses the row if one gives another amount.
+Refusing every whole amount before a digit would also refuse what a spreadsheet saves, such as `Freight,1250,88123`. So the file is evidence: if every row has all
+fields and the later column holds numbers elsewhere, that number is no amount.
+
+What remains is a file that is byte for byte a clean one: every row has the same mistake, without a space, and omits exactly as many fields.
+`--control-total` catches that.
+
+**Cost.** A file with one row, or with omitted fields, needs decimals in an amount that stands between a text and a number. A file is read three times.
+
+**Tests.** `no_unquoted_text_changes_the_amount` tries 432 rows. It replaces `amount_that_may_be_the_end_of_an_unquoted_text_is_rejected`, which accepted
+`Invoice 88,89,1250`. `clients/invoice_number_paid_as_amount`, `clients/split_amount_with_currency`, `known/csv_pays_wrong_amount`.

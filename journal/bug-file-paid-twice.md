@@ -1,0 +1,14 @@
+# An unattended run paid a file twice
+
+Found by models that tested payment files.
+
+**How it showed.** The ids changed between two runs: `00123` became `123`, a UTF-8 file was read as windows-1252, or a pain.001 file without `EndToEndId` got a new `MsgId`.
+
+**Cause.** A duplicate was only a warning, which `--yes` passed. The other two cases had no warning.
+
+**Fix.** A likely duplicate stops `--yes` unless `--allow-duplicates` is given. So does a transaction that has nothing to recognize it by.
+Earlier payments of the same file do not count, so an interrupted run resumes. Valid UTF-8 is refused under another encoding.
+
+**Cost.** A recurring payment with one amount and one reference needs the option, or a reference that names its period.
+
+**Tests.** `likely_duplicate_stops_an_unattended_run`, `known/payment_file_misreadings`.
