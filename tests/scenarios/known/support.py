@@ -10,7 +10,7 @@ import traceback
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "harness"))
 
-from cluster import Cluster, Server, SetupError, format_time, require_value, wait_until
+from cluster import Cluster, Server, SetupError, find_example, format_time, require_value, wait_until
 from common import preload_faketime, set_clock_offset
 from network import Proxy, print_log
 from operations import allocate_address, set_config_values

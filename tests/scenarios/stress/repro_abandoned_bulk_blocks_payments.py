@@ -6,7 +6,6 @@ seconds, and it has one request open at a time. Another token then submits one f
 """
 
 import json
-import time
 
 from support import *
 

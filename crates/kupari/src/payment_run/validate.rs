@@ -29,6 +29,9 @@ pub struct Cells<'a> {
     pub metadata: Vec<(&'a str, &'a str)>,
 }
 
+/// A column, the payee, the amount if it counts, and the column's text with the shipment and leg.
+type Purpose = (&'static str, String, Option<u64>, [String; 3]);
+
 /// Collects the valid rows of a file and the messages about the others.
 pub struct Validator {
     pub rows: Vec<Row>,
@@ -43,7 +46,7 @@ pub struct Validator {
     /// Names are unique in lower case, so a file may spell them in any case.
     names_by_lowercase: HashMap<String, String>,
     lines_by_id: HashMap<String, u64>,
-    lines_by_purpose: HashMap<(&'static str, String, Option<u64>, [String; 3]), u64>,
+    lines_by_purpose: HashMap<Purpose, u64>,
 }
 
 impl Validator {
