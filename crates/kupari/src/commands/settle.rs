@@ -115,11 +115,9 @@ pub async fn settle_state(
         bail!(stall);
     }
     for payer in committee.members() {
-        let index =
-            state.find_unapplied_receipt(payer).map(|receipt| receipt.certified.header.index);
         ensure!(
-            index <= Some(view.get_account(payer).accepted_index),
-            "the ledger lacks a payment of {} whose receipt was imported; start the member, so that \
+            state.find_unapplied_receipt(payer).is_none(),
+            "this node lacks a payment of {} whose receipt was imported; start the member, so that \
              it fetches the batch from its endorsers",
             committee.get_name(payer)
         );
