@@ -237,7 +237,7 @@ impl Leader {
     }
 
     pub fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
-        self.abstainer.handle_height(&mut self.context, answer);
+        self.abstainer.handle_height(answer);
     }
 
     /// Sets what the member's status says. It is this node that submits a client's checkpoint.

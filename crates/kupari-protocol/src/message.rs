@@ -153,4 +153,16 @@ pub enum PeerMessage {
         /// The payers whose batches need a certificate, a block or funds that the sender lacks.
         payers: MemberSet,
     },
+    /// Asks for the latest block that the receiver has observed, to check the ledger's answer.
+    HeightQuery {
+        /// Drawn after the sender's rollback.
+        nonce: u64,
+    },
+    /// Answers a `HeightQuery`.
+    HeightReport {
+        /// The value in the query.
+        nonce: u64,
+        /// The sender has endorsed no header that names a later block.
+        height: u64,
+    },
 }

@@ -1,10 +1,16 @@
 //! Ends abstentions: the member's own, and those of others on the member's chain.
 //!
 //! A member abstains on a payer until that payer's head names a block after the rollback. It asks
-//! the ledger which block that is, and then every payer to name it. Nothing here affects safety.
+//! the ledger which block that is, and then every payer to name it.
+//!
+//! A ledger that has lost blocks answers with too low a height. So the answer counts only if q other
+//! members have observed no later block. They include an honest endorser of every certified header,
+//! which had observed the block that the header names. Certifying any header without this member
+//! takes q others too.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
+use kupari_types::MemberId;
 use kupari_types::ledger::HeightAnswer;
 use rand::RngExt;
 
@@ -12,7 +18,7 @@ use super::context::Context;
 use crate::Effect;
 use crate::message::PeerMessage;
 use crate::safety::Abstention;
-use crate::state::Record;
+use crate::state::{Record, Recovery};
 
 /// The gossip intervals within which a running honest payer names a block that a quorum names.
 const GRACE_INTERVAL_COUNT: usize = 10;
@@ -20,18 +26,61 @@ const GRACE_INTERVAL_COUNT: usize = 10;
 /// Asks for what the member's own abstention waits for.
 #[derive(Default)]
 pub(super) struct Abstainer {
-    /// The nonce of the outstanding query, which was drawn after the rollback.
-    nonce: Option<u64>,
+    query: Option<HeightQuery>,
     next_request_ms: u64,
 }
 
-impl Abstainer {
-    pub fn handle_height(&mut self, context: &mut Context, answer: &HeightAnswer) {
-        if self.nonce.take_if(|nonce| *nonce == answer.nonce).is_some()
-            && context.state().abstention() == Some(Abstention::AwaitingHeight)
-        {
-            context.record(Record::SetAbstention(Some(Abstention::Through(answer.height))));
+/// The answers so far to the question which block was the latest at the rollback.
+#[derive(Default)]
+struct HeightQuery {
+    /// Drawn after the rollback.
+    nonce: u64,
+    ledger_height: Option<u64>,
+    /// The first answer of each other member.
+    observed_heights: BTreeMap<MemberId, u64>,
+}
+
+impl HeightQuery {
+    /// Returns the ledger's answer, once this member and q others know of no later block.
+    fn find_confirmed_height(&self, context: &Context) -> Option<u64> {
+        let (height, state) = (self.ledger_height?, context.state());
+        let confirmed_count =
+            self.observed_heights.values().filter(|&&observed| observed <= height).count();
+        let is_confirmed = confirmed_count >= context.committee.quorum_size()
+            && state.ledger().height <= height
+            && context
+                .committee
+                .members()
+                .all(|payer| state.cut().get_block_height(payer) <= height);
+        is_confirmed.then_some(height)
+    }
+
+    fn send_requests(&self, context: &mut Context) {
+        let nonce = self.nonce;
+        context.effects.push(Effect::QueryLedgerHeight { nonce });
+        for peer in context.committee.members() {
+            if peer != context.member && !self.observed_heights.contains_key(&peer) {
+                context.send(peer, PeerMessage::HeightQuery { nonce });
+            }
         }
+    }
+}
+
+impl Abstainer {
+    pub fn handle_height(&mut self, answer: &HeightAnswer) {
+        if let Some(query) = self.find_query(answer.nonce) {
+            query.ledger_height = query.ledger_height.max(Some(answer.height));
+        }
+    }
+
+    pub fn handle_height_report(&mut self, from: MemberId, nonce: u64, height: u64) {
+        if let Some(query) = self.find_query(nonce) {
+            query.observed_heights.entry(from).or_insert(height);
+        }
+    }
+
+    fn find_query(&mut self, nonce: u64) -> Option<&mut HeightQuery> {
+        self.query.as_mut().filter(|query| query.nonce == nonce)
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -41,14 +90,23 @@ impl Abstainer {
             // other members' locks are enough.
             return context.record(Record::SetAbstention(None));
         }
+        self.query.take_if(|_| abstention != Abstention::AwaitingHeight);
+        if let Some(height) =
+            self.query.as_ref().and_then(|query| query.find_confirmed_height(context))
+        {
+            self.query = None;
+            context.wake_at(self.next_request_ms);
+            return context.record(Record::SetAbstention(Some(Abstention::Through(height))));
+        }
         if !context.poll_deadline(self.next_request_ms) {
             return;
         }
         self.next_request_ms = context.schedule(context.tuning.gossip_ms);
         match abstention {
             Abstention::AwaitingHeight => {
-                let nonce = *self.nonce.get_or_insert_with(|| context.rng.random());
-                context.effects.push(Effect::QueryLedgerHeight { nonce });
+                let create_query =
+                    || HeightQuery { nonce: context.rng.random(), ..HeightQuery::default() };
+                self.query.get_or_insert_with(create_query).send_requests(context);
             }
             Abstention::Through(height) if height < get_nameable_height(context) => {
                 for payer in context.state().iter_abstained_payers().collect::<Vec<_>>() {
@@ -57,6 +115,17 @@ impl Abstainer {
             }
             Abstention::Through(_) => {}
         }
+    }
+}
+
+/// Tells `peer` the latest observed block, unless this member may have forgotten a later one.
+pub(super) fn answer_height_query(context: &mut Context, peer: MemberId, nonce: u64) {
+    let state = context.state();
+    if state.recovery() != Some(Recovery::Locks)
+        && state.abstention() != Some(Abstention::AwaitingHeight)
+    {
+        let height = state.ledger().height.max(state.get_abstention_height().unwrap_or(0));
+        context.send(peer, PeerMessage::HeightReport { nonce, height });
     }
 }
 
@@ -111,4 +180,29 @@ pub(super) fn sample_named_blocks(context: &mut Context) {
 /// The ledger may fail before a quorum has seen its latest block, so that one is never named.
 fn get_nameable_height(context: &Context) -> u64 {
     context.state().ledger().height.saturating_sub(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn ledger_height_counts_only_if_a_quorum_of_others_observed_no_later_block() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
+        let mut abstainer = Abstainer::default();
+        context.record(Record::ReportRollback);
+        abstainer.advance(&mut context);
+        let nonce = abstainer.query.as_ref().unwrap().nonce;
+        abstainer.handle_height_report(MemberId(3), nonce ^ 1, 0);
+        for (peer, height) in [(1, 0), (2, 5), (3, 20)] {
+            abstainer.handle_height_report(MemberId(peer), nonce, height);
+        }
+        for (height, expected) in [(5, Abstention::AwaitingHeight), (21, Abstention::Through(21))] {
+            abstainer.handle_height(&HeightAnswer { nonce, height });
+            abstainer.advance(&mut context);
+            assert_eq!(context.state().abstention(), Some(expected));
+        }
+    }
 }

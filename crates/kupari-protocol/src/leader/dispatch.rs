@@ -14,7 +14,7 @@ use kupari_types::{Certificate, MemberId};
 
 use self::bounds::{Work, get_bound};
 use super::Leader;
-use super::abstention::handle_block_request;
+use super::abstention::{answer_height_query, handle_block_request};
 use super::audit::check_page;
 use super::catch_up::{EarlyBundle, handle_announcement, handle_certified};
 use super::invalid::{InvalidData, check_member_list};
@@ -151,6 +151,10 @@ impl Leader {
                 }
             }
             PeerMessage::NameBlock { height } => handle_block_request(context, height),
+            PeerMessage::HeightQuery { nonce } => answer_height_query(context, from, nonce),
+            PeerMessage::HeightReport { nonce, height } => {
+                self.abstainer.handle_height_report(from, nonce, height)
+            }
             PeerMessage::LockQuery { nonce, indexes } => {
                 check_member_list(context, &indexes)?;
                 self.jobs.push(from, Job::AnswerLockQuery { nonce, indexes });

@@ -41,6 +41,8 @@ impl PeerMessage {
             Self::ReceiptQuery(_) => ("receipt_query", Control, LIFETIME_MS),
             Self::ReceiptPage(_) => ("receipt_page", Repair, LIFETIME_MS),
             Self::NameBlock { .. } => ("name_block", Control, ROUND_LIFETIME_MS),
+            Self::HeightQuery { .. } => ("height_query", Control, ROUND_LIFETIME_MS),
+            Self::HeightReport { .. } => ("height_report", Control, LIFETIME_MS),
             Self::Failover(_) => ("failover", Control, LIFETIME_MS),
             Self::AuditHead(_) => ("audit_head", Repair, LIFETIME_MS),
             Self::Audit(_) => ("audit", Repair, LIFETIME_MS),

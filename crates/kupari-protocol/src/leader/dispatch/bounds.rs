@@ -89,6 +89,8 @@ pub(super) fn get_bound(message: &PeerMessage, member_count: usize) -> Bound {
         Message::Probe => (0, Linear),
         // Any number of them cause one header per block.
         Message::NameBlock { .. } => (0, Linear),
+        // A query gets one report, and one report is kept per sender.
+        Message::HeightQuery { .. } | Message::HeightReport { .. } => (0, Linear),
         // Has a fixed size, and is handled by the node. Ten requests per second are verified for each
         // sender, and replace its one register. A reply counts once per round.
         Message::Failover(_) => (0, Paced),
