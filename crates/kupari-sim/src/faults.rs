@@ -278,7 +278,13 @@ impl Simulation {
     fn is_disk_redundant(&self, host_id: HostId) -> bool {
         let host = &self.hosts[host_id];
         let mut siblings = self.groups[host.group].hosts.iter().filter(|&&other| other != host_id);
+        // Until the first start has promoted a trio's third node, its empty disk looks like a lost one.
+        let was_voter = |host: HostId| self.hosts[host].voter_ballot > 0;
+        let voter_count = siblings.clone().filter(|&&sibling| was_voter(sibling)).count();
+        let is_second_loss =
+            was_voter(host_id) && (voter_count, siblings.clone().count()) == (1, 2);
         siblings.clone().count() > 0
+            && !is_second_loss
             && siblings.all(|&sibling| !self.hosts[sibling].has_lost_writes)
             && self.is_register_shared(host_id)
     }
