@@ -94,6 +94,8 @@ pub struct MemberState {
     balance_alert: Option<(BalanceAlert, bool)>,
     imported_receipts: ImportedReceipts,
     released_headers: ReleasedHeaders,
+    /// Whether the latest recovery interrupted one that had reported a rollback and signed nothing.
+    is_rollback_interrupted: bool,
 }
 
 impl MemberState {
@@ -123,6 +125,7 @@ impl MemberState {
             balance_alert: None,
             imported_receipts: ImportedReceipts::new(),
             released_headers: ReleasedHeaders::default(),
+            is_rollback_interrupted: false,
         }
     }
 
@@ -148,7 +151,7 @@ impl MemberState {
         match payload {
             &Payload::BeginTerm { is_recovery, is_restored } => {
                 if is_recovery {
-                    (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
+                    self.begin_recovery();
                 }
                 self.is_rollback_due |= is_restored && self.recovery.is_some();
             }

@@ -140,10 +140,12 @@ impl LockRecovery {
     }
 }
 
-/// Reports a rollback that replication or a certificate has revealed.
+/// Reports a rollback that replication or a certificate has revealed, or resumes a reported one.
 pub(super) fn report_due_rollback(context: &mut Context) {
     if context.state().is_rollback_due() {
         context.record(Record::ReportRollback);
+    } else if context.state().is_rollback_interrupted() {
+        context.record(Record::ResumeRollback);
     }
 }
 

@@ -109,6 +109,8 @@ pub(crate) enum Record {
     KeepReleasedHeaders(Vec<SignedHeader>),
     /// Notes that `peer` has been shown the released headers below `next_serial`.
     FinishPeerAudit { peer: MemberId, next_serial: u64 },
+    /// Notes that an interrupted recovery has reported the rollback that this one may find.
+    ResumeRollback,
 }
 
 impl Record {

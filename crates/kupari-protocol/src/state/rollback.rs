@@ -2,16 +2,33 @@
 
 use std::sync::Arc;
 
-use super::{HistorySink, MemberState};
+use super::{HistorySink, MemberState, Recovery};
 use crate::api::{Failure, Rollback};
 use crate::history::HistoryBody;
 use crate::safety::Abstention;
 
 impl MemberState {
+    pub(super) fn begin_recovery(&mut self) {
+        self.is_rollback_interrupted = self.recovery == Some(Recovery::Locks)
+            && (self.is_rollback_reported || self.is_rollback_interrupted);
+        (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
+    }
+
+    pub(crate) fn is_rollback_interrupted(&self) -> bool {
+        self.is_rollback_interrupted
+    }
+
+    /// Lets the interrupted recovery's report stand for this one. The queue is still held. The
+    /// abstention starts again, because the disks may be a copy from that time.
+    pub(super) fn resume_rollback(&mut self) {
+        (self.is_rollback_interrupted, self.is_rollback_reported) = (false, true);
+        self.abstention = Some(Abstention::AwaitingHeight);
+    }
+
     /// Starts abstaining, holds the restored payments, and tells the clients that later ones are lost. It runs only
     /// during a recovery, before a client can submit or cancel, so once per recovery is enough.
     pub(super) fn report_rollback(&mut self, history: &mut HistorySink<'_>) {
-        self.is_rollback_due = false;
+        (self.is_rollback_due, self.is_rollback_interrupted) = (false, false);
         if !std::mem::replace(&mut self.is_rollback_reported, true) {
             self.abstention = Some(Abstention::AwaitingHeight);
             self.outbox.require_confirmation();
@@ -52,6 +69,28 @@ mod tests {
     use crate::history::AcceptedPayment;
     use crate::message::Direction;
     use crate::state::Record;
+
+    #[test]
+    fn restart_resumes_a_rollback_only_if_the_member_has_signed_nothing_since() {
+        for (has_finished_locks, expected_event_count) in [(false, 1), (true, 2)] {
+            let mut state = MemberState::new(&TestNetwork::new(4, 100).committee, MemberId(0));
+            let mut entries = Vec::new();
+            let history = &mut HistorySink::Collect(&mut entries);
+            state.begin_recovery();
+            state.apply(&Record::ReportRollback, history);
+            if has_finished_locks {
+                state.apply(&Record::FinishLockRecovery, history);
+            }
+            state.apply(&Record::SetAbstention(Some(Abstention::Through(7))), history);
+            (0..2).for_each(|_| state.begin_recovery());
+            if state.is_rollback_interrupted() {
+                state.apply(&Record::ResumeRollback, history);
+            }
+            state.apply(&Record::ReportRollback, history);
+            assert_eq!(state.abstention(), Some(Abstention::AwaitingHeight));
+            assert_eq!(entries.len(), expected_event_count);
+        }
+    }
 
     #[test]
     fn possible_duplicate_is_never_reported_as_expired_or_cancelled() {
