@@ -15,8 +15,8 @@ entry, accepts one whose chained checksum leads to a boundary in its index, and 
 
 **Cost.** Two new messages between siblings, and up to one more flush of the index per two snapshots and per start. Without a sibling or a backup, the entry stays unreadable.
 
-**What remains.** The node still falls back to an older or empty state, and reports a rollback unless a sibling is intact, if its history before the previous snapshot
-is missing or truncated, if the checksum at the end of the snapshot or the index is wrong, or if it has lost the index as well. Without the index, keeping the queue would
-forget ids and so pay retries twice. It would need a way to mark the ids of a part of the history as unrecovered.
+**What remains.** If neither the index nor the log covers a damaged entry, the node still falls back to an older or empty state, and reports a rollback unless a
+sibling is intact. That takes the loss of the index as well, or damage to entries that it has not flushed yet and that the previous generation lacks, as after a
+copy from a sibling. Keeping the queue would then forget ids and so pay retries twice. It would need a way to mark the ids of a part of the history as unrecovered.
 
 **Tests.** `storage::tests::intact_data`, `scrubbing_finds_corruption_that_nothing_reads`, and the cluster tests of corrupt history, which now require that the node discards nothing.

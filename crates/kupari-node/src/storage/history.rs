@@ -60,14 +60,17 @@ pub struct DiskHistory {
 
 impl DiskHistory {
     /// Opens the history as it was at `end`, without changing its file. Returns an error for
-    /// which `is_corruption` holds only if the file does not reach `end` intact, as far as that is
-    /// checked: only entries that the index lacks are read.
+    /// which `is_corruption` holds only if the file is damaged where the index does not cover it.
     pub(super) fn open(
         directory: Arc<LockedDirectory>,
         end: HistoryPosition,
         options: IndexOptions,
     ) -> io::Result<Self> {
         let file = Arc::new(HistoryFile::open(&directory.get_path().join(HISTORY_FILE), end)?);
+        let end_error = match file.check_end(end) {
+            Err(error) if !is_corruption(&error) => return Err(error),
+            result => result.err(),
+        };
         let index = Index::open(&directory.get_index_parent().join(INDEX_DIRECTORY), options)?;
         let mut history = Self {
             file,
@@ -82,19 +85,25 @@ impl DiskHistory {
             observer: None,
             directory,
         };
+        if history.is_fully_indexed()? {
+            if let Some(error) = end_error {
+                tracing::error!(%error, "keeping the log, because the index covers the history");
+            }
+            return Ok(history);
+        }
+        end_error.map_or(Ok(()), Err)?;
         if !history.is_index_compatible()? {
+            // If the file is what is damaged, an earlier snapshot may still need the index.
+            history.verify_from(HistoryPosition::default())?;
             history.index.clear().map_err(|error| history.index.isolate_error(error))?;
         }
         history.extend_index()?;
         Ok(history)
     }
 
-    /// Checks every frame after `start`, if that is a boundary of this history.
+    /// Checks every frame after the boundary `start`.
     pub(super) fn verify_from(&self, start: HistoryPosition) -> io::Result<()> {
-        if self.file.has_checksum_at(start)? {
-            self.file.verify_frames(start, self.end, u64::MAX)?;
-        }
-        Ok(())
+        self.file.verify_frames(start, self.end, u64::MAX).map(drop)
     }
 
     /// From now on, moves all but the newest history to the archive. History that is archived
@@ -148,12 +157,15 @@ impl DiskHistory {
         &self.file
     }
 
-    /// Returns whether one of the index and the history is a prefix of the other. Equal chained
-    /// checksums at one boundary imply equal entries before it.
+    /// Returns whether the index covers a prefix of the history. Equal chained checksums at one
+    /// boundary imply equal entries before it.
     fn is_index_compatible(&self) -> io::Result<bool> {
-        if self.index.get_end().offset <= self.end.offset {
-            return self.file.has_checksum_at(self.index.get_end());
-        }
+        let index_end = self.index.get_end();
+        Ok(index_end.offset <= self.end.offset && self.file.has_checksum_at(index_end)?)
+    }
+
+    /// Returns whether the history is a prefix of what the index covers.
+    fn is_fully_indexed(&self) -> io::Result<bool> {
         match self.index.has_boundary(self.end) {
             Err(error) if is_corruption(&error) => Ok(false),
             result => result,

@@ -56,7 +56,8 @@ impl HistoryFile {
 
     /// Opens the file for reading up to `end`, while another process may append and archive.
     pub fn open_read_only(path: &Path, end: HistoryPosition) -> io::Result<Self> {
-        Self::new(DataFile::open_read_only(path)?, end)
+        let file = Self::new(DataFile::open_read_only(path)?, end)?;
+        file.check_end(end).map(|()| file)
     }
 
     fn new(file: DataFile, end: HistoryPosition) -> io::Result<Self> {
@@ -69,13 +70,17 @@ impl HistoryFile {
         let catalog = Catalog::load(&catalog_path)?;
         let mut segments = catalog.0.iter().filter(|segment| segment.start_offset < end.offset);
         segments.try_for_each(Segment::check_length)?;
-        let file = Self { file, buffer, catalog: RwLock::new(catalog), catalog_path };
-        if !file.has_checksum_at(end)? {
-            file.verify_segment_before(end.offset)?;
+        Ok(Self { file, buffer, catalog: RwLock::new(catalog), catalog_path })
+    }
+
+    /// Fails unless a frame ends with the checksum of `end` at its offset.
+    pub(super) fn check_end(&self, end: HistoryPosition) -> io::Result<()> {
+        if !self.has_checksum_at(end)? {
+            self.verify_segment_before(end.offset)?;
             let reason = format_args!("it does not contain the snapshot's {end:?}");
-            return Err(create_corruption_error(file.file.get_path(), reason));
+            return Err(create_corruption_error(self.get_path(), reason));
         }
-        Ok(file)
+        Ok(())
     }
 
     /// Returns an error of the archive if the byte before `offset` is in a corrupt segment.

@@ -212,7 +212,9 @@ fn missing_log_files_leave_the_history_in_quarantine() {
 
 #[test]
 fn interrupted_repair_has_the_same_result_and_keeps_the_same_files() {
-    let (files, model) = create_files();
+    let (mut files, model) = create_files();
+    // With its index, a truncated history would need no fallback.
+    files.retain(|name, _| !name.starts_with("index"));
     let damaged_header = damage_file(&files, NEWEST_LOG, |bytes| bytes[3] ^= 1);
     let damaged_snapshot = damage_file(&files, NEWEST_LOG, |bytes| bytes[80] ^= 1);
     let truncated_history = damage_file(&files, "history", |bytes| bytes.truncate(100));

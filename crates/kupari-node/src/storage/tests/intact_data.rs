@@ -109,3 +109,22 @@ fn history_since_the_previous_snapshot_is_recreated_without_losing_a_log_entry()
         }
     }
 }
+
+#[test]
+fn truncated_history_that_the_index_covers_is_refilled_without_losing_the_log() {
+    let (files, mut model) = create_files();
+    let disk = TestDisk::from_files(&files);
+    TestNode::open(disk.get_path()).unwrap().history.poll_damage().unwrap();
+    for length in [0, 1_000] {
+        let files = damage_file(&disk.read_files(), "history", |bytes| bytes.truncate(length));
+        let disk = TestDisk::from_files(&files);
+        let mut node = TestNode::open(disk.get_path()).unwrap();
+        node.history.enable_scrubbing().unwrap();
+        while let Some(start) = node.history.get_damaged_position() {
+            node.history.repair_entry(&model.history.read(start).unwrap().0).unwrap();
+            assert_ne!(node.history.get_damaged_position(), Some(start));
+        }
+        drop(node);
+        assert_no_loss(&disk, &model);
+    }
+}

@@ -38,7 +38,12 @@ fn corrupt_logs(data_directory: &Path) {
     damage_files(data_directory, &["log-0", "log-1"], |contents| contents[100] ^= 1);
 }
 
+/// Without its index, the node has to copy its whole state.
 fn truncate_history(data_directory: &Path) {
+    let index_directory = data_directory.join("index");
+    if index_directory.exists() {
+        fs::remove_dir_all(index_directory).unwrap();
+    }
     damage_files(data_directory, &["history"], |contents| contents.truncate(1_000));
 }
 
