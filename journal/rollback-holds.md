@@ -37,6 +37,7 @@ A payment that was accepted and cancelled after the copy leaves no trace in the 
 | Back up keyed hashes of failed ids at eight other members (chosen) | It is best effort: 4,096 ids, in memory. |
 
 A custodian cannot forge a hash, so the backup can only prevent a payment that had already failed. It costs nothing while no payment fails.
+Best effort was not enough: [a quorum now stores the hashes](bug-cancelled-id-paid-after-restore.md).
 
 ## The feed
 

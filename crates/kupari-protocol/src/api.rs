@@ -96,7 +96,7 @@ pub enum Request {
     /// Stops the forgotten payments to `payee` from causing [`HoldReason::Confirmation`] and
     /// [`Failure::PossibleDuplicate`]. Answered with [`Response::Done`].
     Reconcile {
-        /// A member, or the ledger.
+        /// A member, or the ledger. The member itself stands for its forgotten failed ids.
         payee: MemberId,
     },
     /// Replaces or removes the low-balance alert. Answered with [`Response::Balance`].

@@ -186,7 +186,6 @@ impl Leader {
     /// Takes an entry that the history has appended.
     pub fn note_history_entry(&mut self, entry: &HistoryEntry) {
         self.context.ids.note_indexed(entry);
-        self.context.failure_backup.note_history_entry(entry);
     }
 
     pub fn term(&self) -> Term {
@@ -294,7 +293,7 @@ impl Leader {
         self.importer.advance(context, committed, &mut self.feed)?;
         self.feed.advance(context, &mut self.backfill);
         self.backfill.advance(context);
-        context.failure_backup.advance(&mut context.effects);
+        failure_backup::advance(context, committed.state);
         self.statements.advance(context);
         self.payer.advance(context, &mut self.ranking);
         self.seals.advance(context, self.payer.get_outstanding(context.now_ms()));

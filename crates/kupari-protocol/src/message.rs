@@ -6,6 +6,7 @@
 mod bundle;
 mod catch_up;
 mod failover;
+mod failures;
 mod links;
 mod receipts;
 mod recovery;
@@ -24,6 +25,7 @@ use kupari_types::{
 
 pub use self::bundle::*;
 pub use self::catch_up::*;
+pub use self::failures::*;
 pub use self::links::*;
 pub use self::receipts::*;
 pub use self::recovery::*;
@@ -85,6 +87,8 @@ pub enum PeerMessage {
         nonce: u64,
         /// The index of each payer's head in the sender's cut, in member order.
         indexes: Vec<u64>,
+        /// The end of the sender's log of failed ids.
+        failure_end: FailurePosition,
     },
     /// Answers a `LockQuery`.
     LockReport(LockReport),
@@ -135,12 +139,12 @@ pub enum PeerMessage {
         /// The first block after the sender's rollback.
         height: u64,
     },
-    /// Gives a custodian the sender's latest failed ids, or returns the receiver's.
+    /// Asks the receiver to store the sender's latest failed ids.
     FailedIds {
-        /// The member whose payments failed.
-        owner: MemberId,
-        /// Oldest first.
-        ids: Vec<FailedId>,
+        /// The entries that the receiver lacks, or none if the sender does not know which it has.
+        suffix: FailureLog,
+        /// Whether a cancellation may be waiting for the answer.
+        is_urgent: bool,
     },
     /// Goes to every connected node of the recipient, whether or not it leads.
     Failover(Box<FailoverMessage>),
@@ -164,5 +168,12 @@ pub enum PeerMessage {
         nonce: u64,
         /// The sender has endorsed no header that names a later block.
         height: u64,
+    },
+    /// Answers `FailedIds`.
+    FailedIdsAck {
+        /// The end of the sender's committed copy.
+        end: FailurePosition,
+        /// That copy, if the receiver may have forgotten some of it.
+        copy: Option<FailureLog>,
     },
 }

@@ -6,6 +6,7 @@ mod chain;
 mod coverage;
 mod delivery;
 mod evidence;
+mod failures;
 mod history_sink;
 mod holds;
 mod imports;
@@ -32,6 +33,7 @@ use kupari_types::ledger::{FraudProof, LedgerView};
 use kupari_types::{Committee, Cut, MemberId, RemittanceProof};
 
 pub(crate) use coverage::Coverage;
+use failures::Failures;
 pub(crate) use history_sink::HistorySink;
 pub(crate) use holds::Holds;
 use imports::ImportedReceipts;
@@ -96,6 +98,7 @@ pub struct MemberState {
     released_headers: ReleasedHeaders,
     /// Whether the latest recovery interrupted one that had reported a rollback and signed nothing.
     is_rollback_interrupted: bool,
+    failures: Failures,
 }
 
 impl MemberState {
@@ -126,6 +129,7 @@ impl MemberState {
             imported_receipts: ImportedReceipts::new(),
             released_headers: ReleasedHeaders::default(),
             is_rollback_interrupted: false,
+            failures: Failures::default(),
         }
     }
 

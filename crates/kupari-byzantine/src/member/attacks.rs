@@ -198,9 +198,11 @@ impl Attacker {
                 indexes: vec![0; member_count],
                 scope: CutScope::Full,
             }),
-            1 => {
-                PeerMessage::LockQuery { nonce: links.rng.random(), indexes: vec![0; member_count] }
-            }
+            1 => PeerMessage::LockQuery {
+                nonce: links.rng.random(),
+                indexes: vec![0; member_count],
+                failure_end: Default::default(),
+            },
             2 => PeerMessage::ReceiptQuery(query),
             3 => PeerMessage::Probe,
             _ => batch.map_or(PeerMessage::Probe, PeerMessage::Submit),

@@ -191,8 +191,12 @@ pub struct MemberStatus {
     pub abstained_payer_count: u16,
     /// Outgoing payments whose details the member lost with its disks and has not recovered.
     pub unrecovered: Vec<MissingRange>,
-    /// Whether every payment waits on `confirmation`, because `unrecovered` is not reconciled.
+    /// Whether every payment waits on `confirmation`, because `unrecovered` is not reconciled, or
+    /// because of `failed_ids_lost`.
     pub holding_payments: bool,
+    /// Whether a rollback lost more failed ids than other members keep, and that is not reconciled.
+    #[serde(default)]
+    pub failed_ids_lost: bool,
     /// Whether a payment is due, but not funded.
     pub waiting_for_funds: bool,
     /// How far the leading node's clock is ahead of the network's, or 0 if they are within 10 s.

@@ -146,7 +146,9 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
         Some(LinkQuality::LowBandwidth) => warnings.push("the link to the other members has much less bandwidth than theirs, so payments may be late under load".to_owned()),
         _ => {}
     }
-    if member.is_some_and(|member| member.holding_payments) {
+    if member.is_some_and(|member| member.failed_ids_lost) {
+        warnings.push("every payment needs kupari confirm, because a rollback lost more cancelled, refused and expired ids than other members keep; once no client will repeat one, run kupari reconcile with this member's own name as --payee".to_owned());
+    } else if member.is_some_and(|member| member.holding_payments) {
         warnings.push("every payment needs kupari confirm until the ids that a rollback lost are back; have the payees in unrecovered start their nodes, or else run kupari reconcile".to_owned());
     } else if member.is_some_and(|member| !member.unrecovered.is_empty()) {
         warnings.push("the details of some outgoing payments are lost; see unrecovered".to_owned());
@@ -227,7 +229,8 @@ fn convert_member_status(node: &NodeHandle, status: &core::MemberStatus) -> Memb
         abstained_payer_count: status.abstained_payer_count,
         incomplete_feed_count: status.incomplete_feed_count,
         waiting_for_funds: status.is_waiting_for_funds,
-        holding_payments: status.has_forgotten_ids,
+        holding_payments: status.has_forgotten_ids || status.has_forgotten_failures,
+        failed_ids_lost: status.has_forgotten_failures,
         clock_error_ms: status.clock_error_ms,
         unrecovered: unrecovered
             .map(|range| convert_range(node, node.member(), range.counterparty, range))

@@ -301,7 +301,7 @@ async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiErr
 /// no client will repeat an id from that range, which could then be paid again. Requires the `admin` scope.
 #[utoipa::path(
     post, path = "/v1/unrecovered/{payee}/reconcile", tag = "payments",
-    params(("payee" = String, Path, description = "A member's name, or `ledger` for withdrawals.")),
+    params(("payee" = String, Path, description = "A member's name, or `ledger` for withdrawals. The member's own name clears `failed_ids_lost`.")),
     responses((status = 202, description = "The range holds no other payee's payments.", body = Acknowledgement)),
 )]
 pub(super) async fn reconcile_payee(

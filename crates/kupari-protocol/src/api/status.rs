@@ -43,6 +43,8 @@ pub struct MemberStatus {
     pub unrecovered: Vec<MissingRange>,
     /// Whether some of those are not reconciled, so that every payment needs a confirmation.
     pub has_forgotten_ids: bool,
+    /// Whether every payment needs a confirmation because a rollback lost failed ids for good.
+    pub has_forgotten_failures: bool,
     /// Whether a payment is due, but not funded.
     pub is_waiting_for_funds: bool,
     /// How far the leader's clock is ahead of the ledger's and the other members', or 0 if it is about right.

@@ -194,6 +194,9 @@ impl BatchBuilder {
                 failures.push((queue_index, failure));
             } else if holds.find_reason(queue_index, request).is_some() {
                 continue;
+            } else if let Some(failure) = context.failure_key.find_failure(state, payment.id()) {
+                // No confirmation overrides a failure from before a rollback.
+                failures.push((queue_index, failure));
             } else if payment.get_expiry_ms() <= time.latest_ms {
                 // The clocks disagree on whether it has expired.
                 self.scheduled.push(0, queue_index);

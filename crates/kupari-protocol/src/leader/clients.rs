@@ -8,6 +8,7 @@
 //! are none, which asserts the end of the feed. The status must be available while a write is stuck.
 
 mod anchoring;
+mod cancellations;
 mod queue_changes;
 mod submit;
 mod views;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::io;
 
 use anchoring::HeldAnswers;
+use cancellations::{Cancellations, needs_backup};
 use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
 use submit::Submit;
 use views::{create_listing, get_balance, get_payment, get_receipt};
@@ -75,6 +77,7 @@ pub(super) struct Clients {
     /// The earliest `wait_until_ms` in `waiting`.
     next_deadline_ms: u64,
     payment_count: usize,
+    cancellations: Cancellations,
     pub held_answers: HeldAnswers,
     pub is_settlement_requested: bool,
 }
@@ -105,8 +108,10 @@ fn create_recovery_error() -> RequestError {
 
 impl Clients {
     fn is_overloaded(&self, request: &Request) -> bool {
-        let call_count =
-            self.gated.len() + self.waiting.len() + self.held_answers.get_answer_count();
+        let call_count = self.gated.len()
+            + self.waiting.len()
+            + self.cancellations.get_answer_count()
+            + self.held_answers.get_answer_count();
         match request {
             _ if self.held_answers.get_row_count() >= MAX_CALL_PAYMENTS => {
                 *request != Request::GetMemberStatus
@@ -248,7 +253,13 @@ impl Clients {
                 Ok(Response::Done)
             }
         };
-        self.held_answers.send_answer(context, committed.state, call.origin, result);
+        if matches!(call.work, Work::Other(Request::Cancel { .. }))
+            && needs_backup(context, committed.state, &result)
+        {
+            self.cancellations.hold_answer(context, committed.state, call.origin, result);
+        } else {
+            self.held_answers.send_answer(context, committed.state, call.origin, result);
+        }
         Ok(())
     }
 
@@ -303,6 +314,9 @@ impl Clients {
         context: &mut Context,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
+        while let Some((origin, answer)) = self.cancellations.pop_answer(context) {
+            self.held_answers.send_answer(context, committed.state, origin, answer);
+        }
         self.held_answers.advance(context, committed.state);
         while let Some(oldest) = self.gated.first_entry()
             && context.poll_deadline(oldest.get().1)
@@ -339,7 +353,9 @@ impl Clients {
     /// Fails every open call, because this node no longer leads.
     pub fn abort(self, context: &mut Context) {
         let calls = self.gated.into_values().map(|(call, _)| call).chain(self.waiting);
-        for origin in calls.map(|call| call.origin).chain(self.held_answers.into_origins()) {
+        let held_origins =
+            self.cancellations.into_origins().chain(self.held_answers.into_origins());
+        for origin in calls.map(|call| call.origin).chain(held_origins) {
             context.respond(origin, Err(RequestError::create_leader_change()));
         }
     }

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use super::abstention::NamedBlocks;
 use super::cadence::Cadence;
 use super::conflicts::Conflicts;
-use super::failure_backup::FailureBackup;
+use super::failure_backup::{FailureBackup, FailureKey};
 use super::feed::IncomingBatch;
 use super::fetch_queue::FetchQueue;
 use super::gate::{Action, Gate};
@@ -40,6 +40,7 @@ pub(super) struct Context {
     pub gate: Gate,
     pub ids: IdRegistry,
     pub failure_backup: FailureBackup,
+    pub failure_key: FailureKey,
     pub cadence: Cadence,
     pub peers: Peers,
     pub topology: Topology,
@@ -82,11 +83,8 @@ impl Context {
             // Enough for the certificates of every head, and of the bundles of several minutes.
             verifier: CertificateVerifier::new(committee.clone(), 3_500),
             ids,
-            failure_backup: FailureBackup::new(
-                member,
-                committee.member_count(),
-                gate.derive_secret(),
-            ),
+            failure_backup: FailureBackup::new(&committee, state.get_failure_log(member)),
+            failure_key: FailureKey(gate.derive_secret()),
             effects: Vec::new(),
             loopback: VecDeque::new(),
             outgoing_bundles: Vec::new(),
@@ -170,8 +168,17 @@ impl Context {
         }
         let time_ms = self.get_timestamp_ms();
         let time = Some(Record::SetTime(time_ms));
-        for record in time.filter(|_| self.state.time_ms() != time_ms).into_iter().chain([record]) {
-            let mut note_entry = |entry: &_| self.ids.note_recorded(entry);
+        let mut failed_ids = Vec::new();
+        let mut records =
+            time.filter(|_| self.state.time_ms() != time_ms).into_iter().chain([record]);
+        // A failure and its fingerprint are in one log entry.
+        while let Some(record) =
+            records.next().or_else(|| failed_ids.pop().map(Record::LogFailedId))
+        {
+            let mut note_entry = |entry: &_| {
+                self.ids.note_recorded(entry);
+                failed_ids.extend(self.failure_key.find_failed_id(entry));
+            };
             self.state.apply(&record, &mut HistorySink::Preview(&mut note_entry));
             self.gate.push_record(record.shorten(&self.state), deadline_ms);
         }

@@ -17,6 +17,7 @@ use super::Leader;
 use super::abstention::{answer_height_query, handle_block_request};
 use super::audit::check_page;
 use super::catch_up::{EarlyBundle, handle_announcement, handle_certified};
+use super::failure_backup;
 use super::invalid::{InvalidData, check_member_list};
 use super::jobs::Job;
 use super::peers::PAIRING_COST_US;
@@ -33,8 +34,8 @@ impl Leader {
         if is_connected {
             self.resend_link_report(peer);
             self.catch_up.handle_connected(&mut self.context, peer);
-            self.context.failure_backup.handle_connected(peer, &mut self.context.effects);
             self.auditor.handle_connected(peer);
+            self.context.failure_backup.handle_connected(peer);
             self.backfill.handle_connected(&mut self.context, peer);
             self.context.send(peer, PeerMessage::Time { unix_ms: self.context.now.unix_ms });
             if let Some(recovery) = &mut self.lock_recovery {
@@ -155,9 +156,9 @@ impl Leader {
             PeerMessage::HeightReport { nonce, height } => {
                 self.abstainer.handle_height_report(from, nonce, height)
             }
-            PeerMessage::LockQuery { nonce, indexes } => {
+            PeerMessage::LockQuery { nonce, indexes, failure_end } => {
                 check_member_list(context, &indexes)?;
-                self.jobs.push(from, Job::AnswerLockQuery { nonce, indexes });
+                self.jobs.push(from, Job::AnswerLockQuery { nonce, indexes, failure_end });
             }
             PeerMessage::LockReport(report) if self.lock_recovery.is_some() => {
                 self.jobs.push(from, Job::ApplyLockReport(report));
@@ -186,8 +187,11 @@ impl Leader {
             PeerMessage::ProbeReply { is_serving } => {
                 self.ranking.handle_probe_reply(from, is_serving);
             }
-            PeerMessage::FailedIds { owner, ids } => {
-                context.failure_backup.handle_ids(from, owner, ids)?
+            PeerMessage::FailedIds { suffix, is_urgent } => {
+                self.jobs.push(from, Job::StoreFailedIds { suffix, is_urgent });
+            }
+            PeerMessage::FailedIdsAck { end, copy } => {
+                failure_backup::handle_ack(context, from, end, copy)?;
             }
             PeerMessage::Time { unix_ms } => {
                 context.clock.handle_peer_time(context.now, from, unix_ms)

@@ -3,212 +3,213 @@
 //! The chain reveals every forgotten payment, but not a forgotten cancellation. Without this backup, a
 //! delayed retry of a payment that was both accepted and cancelled after the restored copy looks new.
 //!
-//! A few custodians hold keyed fingerprints in memory, and return them whenever a link opens. They
-//! cannot read an id, make one fail or change its failure, because they lack the key. They can only
-//! omit entries, and one that keeps running is enough.
+//! # The argument
+//!
+//! Every other member is a custodian, which keeps a copy of the member's [`FailureLog`] in its
+//! replicated state. A cancellation is answered only once q - 1 custodians have committed its entry,
+//! and a recovery takes the copies of q - 1 before the member accepts a payment. The two sets share f
+//! members. A member that has lost writes counts toward f itself, so one of those is honest.
+//!
+//! A custodian lacks the key, so it cannot read, add, change or remove an entry. It can only return
+//! an older copy. If a copy has dropped entries that the member lacks, the member holds its payments.
+//!
+//! Other failures wait for nothing. They go to a few successors at once, and to the other custodians
+//! with the next cancellation.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::sync::LazyLock;
+mod custodian;
+mod key;
+#[cfg(test)]
+mod tests;
 
-use kupari_types::encoding::{decode, encode};
-use kupari_types::text::normalize_text;
-use kupari_types::{Digest, Domain, MemberId};
+use std::collections::BTreeMap;
 
+use kupari_types::{Committee, Digest, MemberId};
+
+pub(super) use self::custodian::{find_copy_for_recovery, store_suffix};
+pub(super) use self::key::FailureKey;
+use super::context::Context;
 use super::invalid::InvalidData;
-use crate::Effect;
-use crate::api::Failure;
-use crate::history::{HistoryBody, HistoryEntry};
-use crate::message::{FailedId, PeerMessage};
+use crate::message::{FailureLog, FailurePosition, PeerMessage};
+use crate::state::{MemberState, Record, Recovery};
 
-/// The custodians of a member are this many members after it.
-const CUSTODIAN_COUNT: usize = 8;
-/// The number of failed ids that each keeps.
-const CAPACITY: usize = 4_096;
+/// The successors of a member are this many members after it.
+const SUCCESSOR_COUNT: usize = 8;
+const ACK_TIMEOUT_MS: u64 = 2_000;
+/// The timeout doubles this often for a custodian that stores nothing.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
 
-/// Every failure, in the order of their encodings.
-static FAILURES: LazyLock<Vec<Failure>> =
-    LazyLock::new(|| (0..).map_while(|code| decode(&[code]).ok()).collect());
-
-/// The latest [`CAPACITY`] distinct entries.
-#[derive(Default)]
-struct RecentIds {
-    order: VecDeque<FailedId>,
-    entries: HashSet<FailedId>,
-}
-
-impl RecentIds {
-    fn insert(&mut self, id: FailedId) {
-        if self.entries.insert(id) {
-            if self.order.len() == CAPACITY
-                && let Some(oldest) = self.order.pop_front()
-            {
-                self.entries.remove(&oldest);
-            }
-            self.order.push_back(id);
-        }
-    }
+/// What this leader knows about one custodian.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// The end of its copy, once it has answered on the present link.
+    end: Option<FailurePosition>,
+    /// The length of the prefix of the member's log that it has committed.
+    stored_count: u64,
+    /// The length of the log in the request that it has yet to answer.
+    sent_count: Option<u64>,
+    attempt_count: u32,
+    next_send_ms: u64,
 }
 
 pub(super) struct FailureBackup {
-    member: MemberId,
-    member_count: usize,
-    key: Digest,
-    /// By owner. For this member, the ids that failed under this leader.
-    held: BTreeMap<MemberId, RecentIds>,
-    /// How many of the latter are not sent yet.
-    unsent_count: usize,
-    /// What custodians returned.
-    returned: HashSet<FailedId>,
-    /// By custodian, how many of those came from it.
-    returned_counts: BTreeMap<MemberId, usize>,
+    /// By member.
+    progress: Vec<Progress>,
+    /// The length of the prefix that goes to every custodian.
+    required_count: u64,
+    /// The length of the prefix that a quorum has.
+    replicated_count: u64,
+    /// The log's length after the latest union, which may have moved any entry up to there.
+    union_count: u64,
+    /// The tag of the log that was sent last, by that log's end.
+    cached_tag: Option<(FailurePosition, Digest)>,
+    /// The end of the committed log when `progress` was last scanned.
+    scanned_end: FailurePosition,
+    next_scan_ms: u64,
+    /// The owners that wait for this member's commit, each with the copy to return.
+    pending_acks: BTreeMap<MemberId, Option<FailureLog>>,
 }
 
 impl FailureBackup {
-    pub fn new(member: MemberId, member_count: usize, key: Digest) -> Self {
-        let (held, returned, returned_counts) = Default::default();
-        Self { member, member_count, key, held, unsent_count: 0, returned, returned_counts }
-    }
-
-    fn is_custodian(&self, custodian: MemberId, owner: MemberId) -> bool {
-        let distance = (custodian.index() + self.member_count - owner.index()) % self.member_count;
-        (1..=CUSTODIAN_COUNT).contains(&distance)
-    }
-
-    /// Returns the function from an encoded failure to the entry for `id`. It is linear with secret
-    /// coefficients, so it takes one hash, and one of its values reveals no other.
-    fn hash_id(&self, id: &str) -> impl Fn(u8) -> FailedId + use<> {
-        let Digest(bytes) =
-            Digest::compute(Domain::MemberSecret, &(self.key, &*normalize_text(id)));
-        let [offset, factor] = [0, 1].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
-        move |code| FailedId { fingerprint: factor.wrapping_mul(code.into()).wrapping_add(offset) }
-    }
-
-    /// Returns how `id` failed, if a custodian remembers that.
-    pub fn find_failure(&self, id: &str) -> Option<Failure> {
-        let create_entry = (!self.returned.is_empty()).then(|| self.hash_id(id))?;
-        let mut failures = (0..).zip(&*FAILURES);
-        Some(*failures.find(|&(code, _)| self.returned.contains(&create_entry(code)))?.1)
-    }
-
-    /// Takes an entry that is committed, so that its failure is final.
-    pub fn note_history_entry(&mut self, entry: &HistoryEntry) {
-        let (id, failure) = match &entry.body {
-            HistoryBody::Failed(payment, failure) => (payment.id(), *failure),
-            HistoryBody::CancelledId(id) => (id.as_str(), Failure::Cancelled),
-            _ => return,
+    /// An earlier leader may have left any entry of the member's `log` unsent.
+    pub fn new(committee: &Committee, log: &FailureLog) -> Self {
+        let mut backup = Self {
+            progress: vec![Progress::default(); committee.member_count()],
+            required_count: log.end.count,
+            replicated_count: 0,
+            union_count: 0,
+            cached_tag: None,
+            scanned_end: log.end,
+            next_scan_ms: 0,
+            pending_acks: BTreeMap::new(),
         };
-        let failed_id = self.hash_id(id)(encode(&failure)[0]);
-        self.held.entry(self.member).or_default().insert(failed_id);
-        self.unsent_count += 1;
+        backup.update_replicated_count(committee);
+        backup
     }
 
-    /// Sends the new failures to the custodians.
-    pub fn advance(&mut self, effects: &mut Vec<Effect>) {
-        let count = std::mem::take(&mut self.unsent_count);
-        if let Some(message) = self.create_message(self.member, count) {
-            let members = (0..).map(MemberId).take(self.member_count);
-            let custodians = members.filter(|&peer| self.is_custodian(peer, self.member));
-            effects.extend(custodians.map(|to| Effect::SendPeer { to, message: message.clone() }));
-        }
+    /// `peer` may have lost its copy while the link was down.
+    pub fn handle_connected(&mut self, peer: MemberId) {
+        (self.progress[peer.index()], self.next_scan_ms) = (Progress::default(), 0);
     }
 
-    /// Returns the ids of `peer` to it, and gives it the member's if it is a custodian.
-    pub fn handle_connected(&self, peer: MemberId, effects: &mut Vec<Effect>) {
-        let owners =
-            [peer].into_iter().chain(self.is_custodian(peer, self.member).then_some(self.member));
-        let messages = owners.filter_map(|owner| self.create_message(owner, CAPACITY));
-        effects.extend(messages.map(|message| Effect::SendPeer { to: peer, message }));
+    /// Sends the first `count` entries of the log to every custodian.
+    pub fn request_replication(&mut self, count: u64) {
+        (self.required_count, self.next_scan_ms) = (self.required_count.max(count), 0);
     }
 
-    /// Returns a message with up to `count` of the latest ids of `owner`, unless there are none.
-    fn create_message(&self, owner: MemberId, count: usize) -> Option<PeerMessage> {
-        let order = &self.held.get(&owner)?.order;
-        let ids = Vec::from_iter(order.range(order.len().saturating_sub(count)..).copied());
-        (!ids.is_empty()).then_some(PeerMessage::FailedIds { owner, ids })
+    /// Returns whether a quorum has what were the first `count` entries under this leader.
+    pub fn is_replicated(&self, count: u64) -> bool {
+        self.replicated_count >= count.max(self.union_count)
     }
 
-    pub fn handle_ids(
-        &mut self,
-        peer: MemberId,
-        owner: MemberId,
-        ids: Vec<FailedId>,
-    ) -> Result<(), InvalidData> {
-        if ids.len() > CAPACITY {
-            return Err(InvalidData("too many failed ids"));
-        } else if owner == peer && self.is_custodian(self.member, owner) {
-            let held = self.held.entry(owner).or_default();
-            ids.into_iter().for_each(|id| held.insert(id));
-        } else if owner == self.member && self.is_custodian(peer, owner) {
-            let count = self.returned_counts.entry(peer).or_default();
-            for id in ids {
-                if *count < CAPACITY && self.returned.insert(id) {
-                    *count += 1;
-                }
-            }
-        } else {
-            return Err(InvalidData("failed ids that are not between an owner and its custodian"));
-        }
-        Ok(())
+    fn update_replicated_count(&mut self, committee: &Committee) {
+        let mut counts = Vec::from_iter(self.progress.iter().map(|progress| progress.stored_count));
+        counts.sort_unstable();
+        let quorum_counts = counts.into_iter().rev().take(committee.quorum_size() - 1);
+        self.replicated_count = quorum_counts.min().unwrap_or(u64::MAX);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use kupari_types::testing::iter_mutations;
+fn is_successor(committee: &Committee, custodian: MemberId, owner: MemberId) -> bool {
+    let member_count = committee.member_count();
+    let distance = (custodian.index() + member_count - owner.index()) % member_count;
+    (1..=SUCCESSOR_COUNT).contains(&distance)
+}
 
-    use super::*;
-
-    const OWNER: MemberId = MemberId(0);
-
-    fn create_backup(member: u16) -> FailureBackup {
-        FailureBackup::new(MemberId(member), 300, Digest([member as u8; 32]))
+/// Sends only what is `committed`, and so final.
+pub(super) fn advance(context: &mut Context, committed: &MemberState) {
+    custodian::send_acks(context, committed);
+    let (log, now_ms) = (committed.get_failure_log(context.member), context.now_ms());
+    let FailureBackup { scanned_end, next_scan_ms, required_count, .. } = context.failure_backup;
+    // A restored log must not replace a copy before the recovery has read it.
+    if committed.recovery() == Some(Recovery::Locks)
+        || context.state().recovery() == Some(Recovery::Locks)
+        || scanned_end == log.end && !context.poll_deadline(next_scan_ms)
+    {
+        return;
     }
-
-    /// Delivers what `sender` sends when its link to `receiver` opens.
-    fn connect_link(sender: &FailureBackup, receiver: &mut FailureBackup) {
-        let mut effects = Vec::new();
-        sender.handle_connected(receiver.member, &mut effects);
-        for effect in effects {
-            let Effect::SendPeer { message: PeerMessage::FailedIds { owner, ids }, .. } = effect
-            else {
-                panic!("unexpected {effect:?}");
-            };
-            receiver.handle_ids(sender.member, owner, ids).unwrap();
+    // After a rollback, a successor that the recovery did not hear may have the only copy.
+    let may_have_failures = log.end.count > 0 || committed.may_repeat_events();
+    let mut next_scan_ms = u64::MAX;
+    for peer in (0..).map(MemberId).take(context.committee.member_count()) {
+        let mut progress = context.failure_backup.progress[peer.index()];
+        let is_urgent = progress.stored_count < required_count.min(log.end.count);
+        let is_due = is_urgent
+            || may_have_failures
+                && progress.end != Some(log.end)
+                && is_successor(&context.committee, peer, context.member);
+        if !is_due || peer == context.member || !context.peers.is_connected(peer) {
+            continue;
         }
+        if progress.next_send_ms <= now_ms {
+            let suffix = create_suffix(context, log, progress.end);
+            context.send(peer, PeerMessage::FailedIds { suffix, is_urgent });
+            progress.sent_count = Some(log.end.count);
+            progress.next_send_ms = now_ms + (ACK_TIMEOUT_MS << progress.attempt_count);
+            progress.attempt_count = MAX_BACKOFF_EXPONENT.min(progress.attempt_count + 1);
+            context.failure_backup.progress[peer.index()] = progress;
+        }
+        next_scan_ms = next_scan_ms.min(progress.next_send_ms);
     }
+    let backup = &mut context.failure_backup;
+    (backup.scanned_end, backup.next_scan_ms) = (log.end, next_scan_ms);
+    context.wake_at(next_scan_ms);
+}
 
-    #[test]
-    fn custodian_cannot_change_a_failure() {
-        let (mut owner, mut custodian) = (create_backup(0), create_backup(1));
-        let body = HistoryBody::CancelledId("id".to_owned());
-        owner.note_history_entry(&HistoryEntry { time_ms: 0, body });
-        connect_link(&owner, &mut custodian);
-        for bytes in iter_mutations(&encode(&custodian.held[&OWNER].order[0])) {
-            let mut restored = create_backup(0);
-            restored.handle_ids(MemberId(2), OWNER, Vec::from_iter(decode(&bytes))).unwrap();
-            connect_link(&custodian, &mut restored);
-            assert_eq!(restored.find_failure("id"), Some(Failure::Cancelled));
-        }
-    }
+/// Returns what a copy that ends at `copy_end` lacks of `log`.
+fn create_suffix(
+    context: &mut Context,
+    log: &FailureLog,
+    copy_end: Option<FailurePosition>,
+) -> FailureLog {
+    let copy_end = copy_end.unwrap_or(log.end);
+    let shared_count = if log.contains(copy_end) { copy_end.count } else { 0 };
+    let cached_tag = &mut context.failure_backup.cached_tag;
+    cached_tag.take_if(|(end, _)| *end != log.end);
+    let (end, tag) =
+        *cached_tag.get_or_insert_with(|| (log.end, context.failure_key.compute_tag(log)));
+    FailureLog { end, ids: log.iter_ids_after(shared_count).collect(), tag }
+}
 
-    #[test]
-    fn latest_failures_return_although_another_custodian_floods() {
-        let (mut owner, mut custodian) = (create_backup(0), create_backup(1));
-        for index in 0..=CAPACITY {
-            let body = HistoryBody::CancelledId(index.to_string());
-            owner.note_history_entry(&HistoryEntry { time_ms: 0, body });
-        }
-        connect_link(&owner, &mut custodian);
-        let mut restored = create_backup(0);
-        for fingerprint in 0..2 * CAPACITY as u64 {
-            let ids = vec![FailedId { fingerprint }];
-            restored.handle_ids(MemberId(2), OWNER, ids.clone()).unwrap();
-            restored.handle_ids(MemberId(9), OWNER, ids).unwrap_err();
-        }
-        connect_link(&custodian, &mut restored);
-        assert_eq!(restored.returned.len(), 2 * CAPACITY);
-        let failures =
-            ["0", "1", &CAPACITY.to_string(), "other"].map(|id| restored.find_failure(id));
-        assert_eq!(failures, [None, Some(Failure::Cancelled), Some(Failure::Cancelled), None]);
+pub(super) fn handle_ack(
+    context: &mut Context,
+    custodian: MemberId,
+    end: FailurePosition,
+    copy: Option<FailureLog>,
+) -> Result<(), InvalidData> {
+    let Some(sent_count) = context.failure_backup.progress[custodian.index()].sent_count.take()
+    else {
+        return Ok(());
+    };
+    copy.map_or(Ok(()), |copy| recover_failed_ids(context, copy))?;
+    let is_prefix = context.state().get_failure_log(context.member).contains(end);
+    let backup = &mut context.failure_backup;
+    let progress = &mut backup.progress[custodian.index()];
+    progress.stored_count = if is_prefix { end.count } else { 0 };
+    // A custodian that stores less than it got is not sent the same entries again before the timeout.
+    if progress.end.replace(end).is_none() || progress.stored_count >= sent_count.max(1) {
+        (progress.attempt_count, progress.next_send_ms, backup.next_scan_ms) = (0, 0, 0);
     }
+    backup.update_replicated_count(&context.committee);
+    Ok(())
+}
+
+/// Adds what the member has forgotten of a custodian's `copy` to its state.
+pub(super) fn recover_failed_ids(
+    context: &mut Context,
+    copy: FailureLog,
+) -> Result<(), InvalidData> {
+    let state = context.state();
+    let (log, capacity) = (state.get_failure_log(context.member), state.get_failure_capacity());
+    if copy.end.count == 0 || log.contains(copy.end) {
+        return Ok(());
+    } else if copy.tag != context.failure_key.compute_tag(&copy) {
+        return Err(InvalidData("returned failed ids have an invalid tag"));
+    }
+    if log.compute_union(&copy, capacity).is_some() {
+        context.record(Record::RecoverFailedIds(copy));
+        let count = context.state().get_failure_log(context.member).end.count;
+        context.failure_backup.union_count = count;
+        context.failure_backup.request_replication(count);
+    }
+    Ok(())
 }

@@ -12,15 +12,15 @@ use kupari_types::{FairShare, Head, MemberId, ShareLimits, SignedHeader, Usage};
 use self::update::PendingUpdate;
 use super::page_check::VerifiedPage;
 use crate::message::{
-    Bundle, CutRequest, CutUpdate, Direction, LockReport, MAX_PEER_MESSAGE_BYTES, ReceiptPage,
-    ReceiptQuery,
+    Bundle, CutRequest, CutUpdate, Direction, FailureLog, FailurePosition, LockReport,
+    MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery,
 };
 
 pub(super) enum Job {
     AnswerCutRequest(CutRequest),
     ApplyUpdate(CutUpdate),
     ContinueUpdate(PendingUpdate),
-    AnswerLockQuery { nonce: u64, indexes: Vec<u64> },
+    AnswerLockQuery { nonce: u64, indexes: Vec<u64>, failure_end: FailurePosition },
     ApplyLockReport(LockReport),
     AnswerReceiptQuery(ReceiptQuery),
     CheckReceiptPage(ReceiptPage),
@@ -28,6 +28,7 @@ pub(super) enum Job {
     Audit(Arc<Vec<SignedHeader>>),
     AuditHead(Arc<Head>),
     SendBundle(Arc<Bundle>),
+    StoreFailedIds { suffix: FailureLog, is_urgent: bool },
 }
 
 /// The share of one step of the leader that each kind of job takes, out of this total.
@@ -64,6 +65,7 @@ impl Job {
             Self::SendBundle(_) => (peer, 8, None),
             Self::ContinueUpdate(_) => (peer, 9, None),
             Self::AuditHead(_) => (peer, 10, None),
+            Self::StoreFailedIds { .. } => (peer, 11, None),
         }
     }
 
@@ -93,6 +95,7 @@ impl Job {
             Self::ApplyReceiptPage(page) => get_encoded_size(page.get_page()),
             Self::Audit(headers) => get_encoded_size(headers),
             Self::AuditHead(head) => get_encoded_size(head),
+            Self::StoreFailedIds { suffix, .. } => get_encoded_size(suffix),
         }
     }
 
@@ -100,7 +103,7 @@ impl Job {
         match self {
             Self::AnswerLockQuery { .. } | Self::ApplyLockReport(_) => 1,
             Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) | Self::SendBundle(_) => 8,
-            Self::CheckReceiptPage(_) | Self::AuditHead(_) => 2,
+            Self::CheckReceiptPage(_) | Self::AuditHead(_) | Self::StoreFailedIds { .. } => 2,
             Self::ApplyReceiptPage(page) => 1 + page.get_page().receipts.len() as u32 / 3,
             Self::ApplyUpdate(_) | Self::ContinueUpdate(_) | Self::Audit(_) => STEP_BUDGET,
         }
@@ -272,7 +275,7 @@ mod tests {
         let mut queue = JobQueue::new(300);
         for (peer, head_count) in (0..).map(MemberId).zip([1_500_000, 1_400_000, 1, 1_300_000]) {
             let later_heads = vec![(peer, 0); head_count];
-            let report = LockReport { nonce: 0, later_heads, lock: None };
+            let report = LockReport { nonce: 0, later_heads, lock: None, failed_ids: None };
             queue.push(peer, Job::ApplyLockReport(report));
         }
         let peers = std::iter::from_fn(|| queue.pop_job(0)).map(|(peer, _)| peer.0);

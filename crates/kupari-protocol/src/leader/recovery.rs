@@ -16,8 +16,9 @@ use rand::RngExt;
 
 use super::catch_up::{handle_announcement, list_head_indexes};
 use super::context::Context;
+use super::failure_backup::{find_copy_for_recovery, recover_failed_ids};
 use super::invalid::InvalidData;
-use crate::message::{LockReport, PeerMessage};
+use crate::message::{FailurePosition, LockReport, PeerMessage};
 use crate::state::Record;
 
 /// How long the member waits for the remaining reports once it has enough.
@@ -64,6 +65,7 @@ impl LockRecovery {
         if report.nonce != self.nonce || self.reporters.contains(from) {
             return Ok(());
         }
+        report.failed_ids.map_or(Ok(()), |copy| recover_failed_ids(context, *copy))?;
         if handle_announcement(context, from, report.later_heads)? {
             self.schedule_query(from, context.now_ms() + REQUERY_MS);
             return Ok(());
@@ -122,6 +124,7 @@ impl LockRecovery {
 
     fn send_queries(&mut self, context: &mut Context) {
         let (now_ms, indexes) = (context.now_ms(), list_head_indexes(context));
+        let failure_end = context.state().get_failure_log(context.member).end;
         self.next_query_ms = now_ms + QUERY_TIMEOUT_MS;
         for (peer, query_ms) in context.committee.members().zip(&mut self.query_ms) {
             if self.reporters.contains(peer) || !context.peers.is_reachable(peer, now_ms) {
@@ -131,7 +134,11 @@ impl LockRecovery {
                 *query_ms = now_ms + QUERY_TIMEOUT_MS;
                 context.send(
                     peer,
-                    PeerMessage::LockQuery { nonce: self.nonce, indexes: indexes.clone() },
+                    PeerMessage::LockQuery {
+                        nonce: self.nonce,
+                        indexes: indexes.clone(),
+                        failure_end,
+                    },
                 );
             }
             self.next_query_ms = self.next_query_ms.min(*query_ms);
@@ -156,6 +163,7 @@ pub(super) fn create_lock_report(
     peer: MemberId,
     nonce: u64,
     indexes: &[u64],
+    failure_end: FailurePosition,
 ) -> LockReport {
     let state = context.state();
     let heads = context.committee.members().map(|payer| (payer, state.cut().get_index(payer)));
@@ -164,5 +172,6 @@ pub(super) fn create_lock_report(
         nonce,
         later_heads: heads.filter(|&(payer, index)| index > indexes[payer.index()]).collect(),
         lock: locks.find(|lock| lock.header().index > indexes[peer.index()]).cloned(),
+        failed_ids: find_copy_for_recovery(context, peer, failure_end).map(Box::new),
     }
 }

@@ -58,6 +58,7 @@ pub(super) fn get_member_status(
         unrecovered: state.unrecovered().iter().copied().chain(unanswered).collect(),
         is_waiting_for_funds: payer.batch_builder.has_unfunded_payment(state.outbox()),
         has_forgotten_ids: state.has_forgotten_ids(),
+        has_forgotten_failures: state.has_forgotten_failures(),
         clock_error_ms: context.now.unix_ms.wrapping_sub(context.get_timestamp_ms()).cast_signed(),
     }
 }

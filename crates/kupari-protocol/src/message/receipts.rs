@@ -44,10 +44,3 @@ pub struct ReceiptGap {
     /// The sum of all of the pair's payments below `next_sequence`.
     pub total: u64,
 }
-
-/// A payment that will never be paid, in a form that only its payer can recognize.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct FailedId {
-    /// A keyed hash of the id and its [`Failure`](crate::api::Failure).
-    pub fingerprint: u64,
-}

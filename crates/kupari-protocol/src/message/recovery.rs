@@ -5,6 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{Batch, MemberId};
 
+use super::FailureLog;
+
 /// What a member knows that a recovering member may have forgotten.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LockReport {
@@ -14,4 +16,6 @@ pub struct LockReport {
     pub later_heads: Vec<(MemberId, u64)>,
     /// The sender's first lock on the recovering member, above that member's own head.
     pub lock: Option<Arc<Batch>>,
+    /// The sender's copy of the recovering member's failed ids, if that member may lack some.
+    pub failed_ids: Option<Box<FailureLog>>,
 }

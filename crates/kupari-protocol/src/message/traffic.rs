@@ -26,6 +26,7 @@ impl PeerMessage {
             Self::Certified(_) => ("certified", Control, LIFETIME_MS),
             Self::Announce(_) => ("announce", Control, LIFETIME_MS),
             Self::FailedIds { .. } => ("failed_ids", Bundles, LIFETIME_MS),
+            Self::FailedIdsAck { .. } => ("failed_ids_ack", Bundles, LIFETIME_MS),
             Self::Time { .. } => ("time", Control, ROUND_LIFETIME_MS),
             Self::Probe => ("probe", Control, ROUND_LIFETIME_MS),
             Self::ProbeReply { .. } => ("probe_reply", Control, ROUND_LIFETIME_MS),

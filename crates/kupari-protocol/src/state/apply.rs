@@ -22,6 +22,9 @@ impl MemberState {
                 self.outbox.note_change();
                 history.push(self.time_ms, || HistoryBody::CancelledId(id.clone()));
             }
+            Record::LogFailedId(id) => self.log_failed_id(*id),
+            Record::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
+            Record::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
             Record::RequeueBatch => self.outbox.requeue_batch(),
             Record::Lock(batches) => {
                 for logged in batches {

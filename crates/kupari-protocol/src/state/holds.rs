@@ -33,7 +33,10 @@ impl Holds<'_> {
     ) -> Option<HoldReason> {
         if self.state.is_held_for_recovery(request) {
             Some(HoldReason::Recovery)
-        } else if self.state.outbox.is_unconfirmed(queue_index) || self.may_reuse_id(queue_index) {
+        } else if self.state.outbox.is_unconfirmed(queue_index)
+            || self.may_reuse_id(queue_index)
+            || self.state.has_forgotten_failures() && !self.state.confirmed.contains(&queue_index)
+        {
             Some(HoldReason::Confirmation)
         } else {
             None
@@ -93,7 +96,9 @@ impl MemberState {
         self.unrecovered.retain(|range| range.counterparty != payee);
     }
 
+    /// The member itself is no payee, and stands for its forgotten failures.
     pub(super) fn reconcile_payee(&mut self, payee: MemberId) {
+        self.failures.has_gap &= payee != self.member;
         self.remove_unrecovered(payee);
         self.reconciled_payees.insert(payee);
     }

@@ -13,7 +13,7 @@ use super::logged_batch::LoggedBatch;
 use super::{MemberState, QueueIndex};
 use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::history::{AcceptedPayment, HistoryBody};
-use crate::message::Direction;
+use crate::message::{Direction, FailedId, FailureLog};
 use crate::safety::Abstention;
 
 /// One change to a [`MemberState`]. The leader verifies everything in a record
@@ -111,6 +111,12 @@ pub(crate) enum Record {
     FinishPeerAudit { peer: MemberId, next_serial: u64 },
     /// Notes that an interrupted recovery has reported the rollback that this one may find.
     ResumeRollback,
+    /// Appends to the member's own log of failed ids.
+    LogFailedId(FailedId),
+    /// Continues or replaces the copy of another member's log of failed ids.
+    StoreFailedIds(MemberId, FailureLog),
+    /// Merges another member's copy of this member's log of failed ids.
+    RecoverFailedIds(FailureLog),
 }
 
 impl Record {

@@ -6,7 +6,8 @@ use crate::connection::ConnectionArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A payee that `kupari status` lists as unrecovered, or `ledger` for withdrawals.
+    /// A payee that `kupari status` lists as unrecovered, or `ledger` for withdrawals. The member's own
+    /// name stands for the cancelled, refused and expired ids that a rollback lost.
     #[arg(long, value_name = "NAME")]
     payee: String,
     /// Confirm that no client will repeat the id of an unrecovered payment to this payee.

@@ -41,6 +41,19 @@ async fn cancel_payment(cluster: &Cluster, id: &str) {
     assert_eq!(payment.status, PaymentStatus::Cancelled);
 }
 
+/// The cancellation takes effect, but is not confirmed, because no other member has a backup of it.
+async fn cancel_without_quorum(cluster: &Cluster, id: &str) {
+    let client = cluster.create_client(MEMBER);
+    wait_until("the payment is cancelled", async || {
+        for node in client.nodes() {
+            assert!(node.cancel_payment(id).await.unwrap_err().is_retryable());
+        }
+        let payment = client.call(|node| node.get_payment(id)).await.ok()?;
+        (payment.status == PaymentStatus::Cancelled).then_some(())
+    })
+    .await;
+}
+
 /// Waits until the member has no uncertified header, and every node has its whole log.
 async fn wait_until_idle(cluster: &Cluster) {
     wait_until_chain_is_current(cluster, cluster.wait_until_in_sync(MEMBER).await).await;
@@ -134,7 +147,7 @@ async fn payment_cancelled_without_a_quorum_is_not_paid_after_a_restore(replica_
     cluster
         .wait_for_member_status(MEMBER, "is isolated", |status| status.connected_member_count == 1)
         .await;
-    cancel_payment(&cluster, "cancelled").await;
+    cancel_without_quorum(&cluster, "cancelled").await;
     cluster.wipe(&nodes).unwrap();
     cluster.heal().unwrap();
     restore_backup(&cluster, nodes[0], &backup_directory).await;
@@ -182,6 +195,28 @@ async fn repeated_payment_run_pays_no_row_that_was_cancelled_before_a_rollback()
     assert_eq!(get_waiting_on("kept").await, Some(WaitingOn::ProcessAfter));
     assert_eq!(get_waiting_on("held").await, Some(WaitingOn::Confirmation));
     assert_eq!(get_waiting_on("forgotten").await, None);
+}
+
+#[tokio::test]
+async fn cancellation_survives_a_restore_a_network_restart_and_a_confirmation() {
+    let cluster = Cluster::start_uniform(1).await;
+    let (client, node) = (cluster.create_client(MEMBER), NodeId::new(MEMBER, 0));
+    let restored = queue_payment(&cluster, "restored").await;
+    let backup_directory = create_backup(&cluster, node).await;
+    let forgotten = queue_payment(&cluster, "forgotten").await;
+    cancel_payment(&cluster, "restored").await;
+    cancel_payment(&cluster, "forgotten").await;
+    cluster.kill(&cluster.list_nodes()).unwrap();
+    cluster.wipe(&[node]).unwrap();
+    restore_backup(&cluster, node, &backup_directory).await;
+    cluster.restart_and_wait(&cluster.list_nodes()).await;
+
+    cluster.pay("funds", 2, MEMBER, 10).await;
+    client.call(|node| node.confirm_payment("restored")).await.unwrap();
+    for request in [restored, forgotten] {
+        let payment = submit_payment(&client, &request, TIMEOUT).await;
+        assert_eq!(payment.status, PaymentStatus::Cancelled, "{payment:?}");
+    }
 }
 
 async fn restart_of_every_node_holds_no_payment(replica_count: u8) {

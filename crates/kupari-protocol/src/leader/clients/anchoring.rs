@@ -18,7 +18,7 @@ use crate::api::{
 use crate::node_io::Origin;
 use crate::state::MemberState;
 
-type Answer = Result<Response, RequestError>;
+pub(super) type Answer = Result<Response, RequestError>;
 
 struct HeldAnswer {
     origin: Origin,

@@ -120,7 +120,7 @@ fn find_failure(
     committed: &mut Committed<'_>,
     id: &str,
 ) -> io::Result<Option<Failure>> {
-    let find_recovered_failure = |id| context.failure_backup.find_failure(id);
+    let find_recovered_failure = |id| context.failure_key.find_failure(context.state(), id);
     if let Some(segment) = find_path_segment(id)
         && (find_recovered_failure(segment) == Some(Failure::Cancelled)
             || context.ids.resolve_id(committed.history, &mut segment.into())?

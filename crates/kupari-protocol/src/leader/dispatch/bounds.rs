@@ -9,13 +9,16 @@
 use kupari_types::{MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES};
 
 use crate::leader::peers::BATCH_COST_US;
-use crate::message::{MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES, MAX_SHARD_BYTES, PeerMessage};
+use crate::message::{
+    MAX_BUNDLE_BYTES, MAX_FAILURE_CAPACITY, MAX_PEER_MESSAGE_BYTES, MAX_SHARD_BYTES, PeerMessage,
+};
 
 /// Enough for a header with its certificate and path.
 const FIXED_BYTES: usize = 4 << 10;
 /// Enough for a signed header.
 const LIST_ITEM_BYTES: usize = 512;
 const BATCH_BYTES: usize = 12 * MAX_BATCH_PAYMENTS;
+const FAILURE_LOG_BYTES: usize = 8 * MAX_FAILURE_CAPACITY;
 /// The texts of one batch, and their lengths.
 const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 32 * MAX_BATCH_PAYMENTS;
 
@@ -77,7 +80,7 @@ pub(super) fn get_bound(message: &PeerMessage, member_count: usize) -> Bound {
         // Dropped unless asked for. At most 16 pairings, on another thread. A receipt is stored once.
         Message::ReceiptPage(_) => (MAX_PEER_MESSAGE_BYTES, Paced),
         // Dropped unless asked for. One signature is checked per sender and recovery.
-        Message::LockReport(_) => (BATCH_BYTES + list_bytes, Paced),
+        Message::LockReport(_) => (BATCH_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
         // Each replaces the sender's previous one.
         Message::Announce(_) | Message::LinkReport { .. } => (list_bytes, Linear),
         Message::Time { .. } | Message::ProbeReply { .. } | Message::LinkReportAck(_) => {
@@ -94,8 +97,10 @@ pub(super) fn get_bound(message: &PeerMessage, member_count: usize) -> Bound {
         // Has a fixed size, and is handled by the node. Ten requests per second are verified for each
         // sender, and replace its one register. A reply counts once per round.
         Message::Failover(_) => (0, Paced),
-        // A few thousand ids each are kept for eight owners, and from eight custodians.
-        Message::FailedIds { .. } => (64 << 10, Linear),
+        // One job per sender, which waits for the sender's share of answer bytes. One log each is kept.
+        Message::FailedIds { .. } => (FAILURE_LOG_BYTES, Paced),
+        // Dropped unless asked for.
+        Message::FailedIdsAck { .. } => (FAILURE_LOG_BYTES, Paced),
     };
     Bound { max_bytes: FIXED_BYTES + variable_bytes, work }
 }

@@ -127,7 +127,7 @@ impl Fixture {
                 self.network.committee.members().map(|payer| (payer, 9)).collect(),
             ),
             PeerMessage::CutRequest(CutRequest { indexes: indexes.clone(), scope: CutScope::Full }),
-            PeerMessage::LockQuery { nonce: 0, indexes },
+            PeerMessage::LockQuery { nonce: 0, indexes, failure_end: Default::default() },
             PeerMessage::Audit(Arc::new(
                 batches.iter().map(|batch| batch.signed().clone()).collect(),
             )),

@@ -10,6 +10,7 @@ use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, compare_head, compare_headers
 use crate::leader::backfill::create_receipt_page;
 use crate::leader::catch_up::create_update;
 use crate::leader::context::Context;
+use crate::leader::failure_backup::store_suffix;
 use crate::leader::invalid::InvalidData;
 use crate::leader::recovery::create_lock_report;
 use crate::leader::{CheckedPage, Committed, Leader};
@@ -58,8 +59,8 @@ impl Leader {
                     context.send(peer, PeerMessage::RelayedBundle(bundle));
                     Ok(())
                 }
-                Job::AnswerLockQuery { nonce, indexes } => {
-                    let report = create_lock_report(context, peer, nonce, &indexes);
+                Job::AnswerLockQuery { nonce, indexes, failure_end } => {
+                    let report = create_lock_report(context, peer, nonce, &indexes, failure_end);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&report));
                     context.send(peer, PeerMessage::LockReport(report));
                     Ok(())
@@ -76,6 +77,10 @@ impl Leader {
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&page));
                     context.send(peer, PeerMessage::ReceiptPage(page));
                     Ok(())
+                }
+                Job::StoreFailedIds { suffix, is_urgent } => {
+                    store_suffix(context, peer, suffix, is_urgent)
+                        .map(|byte_count| self.jobs.charge_answer(now_ms, peer, byte_count))
                 }
                 Job::Audit(headers) => {
                     self.jobs.charge_answer(now_ms, peer, headers.len() * AUDIT_BYTES_PER_HEADER);

@@ -1,0 +1,76 @@
+//! Holds back the answer to a cancellation until no rollback can undo it.
+//!
+//! The cancellation itself has taken effect by then. `failure_backup` has the argument.
+
+use std::collections::VecDeque;
+
+use kupari_types::ledger::AccountStatus;
+
+use super::anchoring::Answer;
+use crate::api::{COMMIT_TIMEOUT_MS, Failure, PaymentStatus, RequestError, Response};
+use crate::leader::context::Context;
+use crate::node_io::Origin;
+use crate::state::MemberState;
+
+struct Cancellation {
+    origin: Origin,
+    answer: Answer,
+    /// The length of the member's log of failed ids after the cancellation.
+    failure_count: u64,
+    deadline_ms: u64,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub(super) struct Cancellations(VecDeque<Cancellation>);
+
+/// Returns whether `answer` to a cancellation says that the id is never paid, and a rollback of the
+/// `committed` state could change that.
+pub(super) fn needs_backup(context: &Context, committed: &MemberState, answer: &Answer) -> bool {
+    let is_cancelled = match answer {
+        Ok(Response::Payment(payment)) => {
+            payment.status == PaymentStatus::Failed(Failure::Cancelled)
+        }
+        answer => *answer == Err(RequestError::NotFound),
+    };
+    is_cancelled && committed.ledger().get_account(context.member).status == AccountStatus::Active
+}
+
+impl Cancellations {
+    pub fn get_answer_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Takes an `answer` that was built from the `committed` state.
+    pub fn hold_answer(
+        &mut self,
+        context: &mut Context,
+        committed: &MemberState,
+        origin: Origin,
+        answer: Answer,
+    ) {
+        let failure_count = committed.get_failure_log(context.member).end.count;
+        context.failure_backup.request_replication(failure_count);
+        context.wake_at(0);
+        let deadline_ms = context.now_ms() + COMMIT_TIMEOUT_MS;
+        self.0.push_back(Cancellation { origin, answer, failure_count, deadline_ms });
+    }
+
+    /// Removes the oldest answer if it is safe. If it cannot become safe in time, an error replaces it.
+    pub fn pop_answer(&mut self, context: &mut Context) -> Option<(Origin, Answer)> {
+        let is_safe = context.failure_backup.is_replicated(self.0.front()?.failure_count);
+        let Cancellation { origin, answer, .. } = self.0.pop_front_if(|oldest| {
+            is_safe || !context.has_quorum_connected() || context.poll_deadline(oldest.deadline_ms)
+        })?;
+        let reason = "a quorum of members to back up the cancellation, which has taken effect but \
+                      would be lost with this member's disks";
+        Some((
+            origin,
+            if is_safe { answer } else { Err(RequestError::NotReady(reason.to_owned())) },
+        ))
+    }
+
+    pub fn into_origins(self) -> impl Iterator<Item = Origin> {
+        self.0.into_iter().map(|cancellation| cancellation.origin)
+    }
+}
