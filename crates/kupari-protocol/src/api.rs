@@ -163,6 +163,13 @@ impl RequestError {
         Self::NotReady("a change of its leader to complete".to_owned())
     }
 
+    /// Returns the answer to a request whose result may be a payment that the member has forgotten.
+    pub(crate) fn create_forgotten_payments() -> Self {
+        let reason = "the recovery or reconciliation of the payments that it forgot in a rollback, \
+                      which this request may be about";
+        Self::NotReady(reason.to_owned())
+    }
+
     /// Returns the answer to a request that the leader has not answered in time.
     pub fn create_leader_timeout() -> Self {
         Self::NotReady("a response from its leader".to_owned())

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{BulkRequest, Direction, Order, PaymentCheck, PaymentCheckList};
-use kupari_protocol::api::{Failure, PaymentError, PaymentRequest, PaymentStatus, is_path_safe};
+use kupari_protocol::api::{
+    Failure, ListQuery, PaymentError, PaymentRequest, PaymentStatus, is_path_safe,
+};
 
 use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Query, read_body};
 use super::json::{parse_object, split_rows};
 use super::payments::convert_request;
+use super::reports::fetch_listing;
 use super::search::{ROW_BYTES, convert_row, fetch_page};
 use super::{Api, ApiState};
 use crate::reports::{Filter, Fingerprint, FingerprintSet, Row, Search, SearchCursor};
@@ -27,7 +30,8 @@ type Matches = HashMap<Fingerprint, Arc<Row<'static>>>;
 ///
 /// Takes the body of a bulk submission, and pays nothing. Each result says whether the row's id is
 /// in use, and whether its invoice has been paid under another id. A payment that is submitted
-/// during the call may not be considered.
+/// during the call may not be considered. While a row may repeat a payment that the member forgot in a
+/// rollback, the call gets `not_ready`.
 #[utoipa::path(
     post, path = "/v1/payment-checks", tag = "payments", request_body = BulkRequest,
     responses((status = 200, description = "One result for each row.", body = PaymentCheckList)),
@@ -45,14 +49,24 @@ pub(super) async fn check_payments(
         .map(|row| convert_request(&api, &caller, parse_object(row.get().as_bytes())?))
         .collect();
     let fingerprints = requests.iter().flatten().flat_map(list_fingerprints).collect();
+    // It precedes the search, so the search finds every payment that it shows as recovered.
+    let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
     let matches = find_matches(&api, Arc::new(fingerprints)).await?;
     let checks = requests.into_iter().map(|request| match request {
-        Ok(request) => check_request(&api, &request, &matches),
+        Ok(request) => {
+            let check = check_request(&api, &request, &matches);
+            if check.existing.is_none() {
+                listing.check_recovered(None)?;
+                listing.check_recovered(Some(request.payee))?;
+            }
+            Ok(check)
+        }
         Err(ApiError(problem)) => {
-            PaymentCheck { error: Some(problem.into()), ..PaymentCheck::default() }
+            Ok(PaymentCheck { error: Some(problem.into()), ..PaymentCheck::default() })
         }
     });
-    api.read_budget.create_json_response(&PaymentCheckList { data: checks.collect() })
+    let data = checks.collect::<Result<_, ApiError>>()?;
+    api.read_budget.create_json_response(&PaymentCheckList { data })
 }
 
 fn list_fingerprints(request: &PaymentRequest) -> Vec<Fingerprint> {
@@ -98,10 +112,12 @@ fn check_request(api: &Api, request: &PaymentRequest, matches: &Matches) -> Paym
     let payment = Some(Box::new(convert_row(&api.node, Row::clone(row))));
     if let Fingerprint::Id(_) = fingerprint {
         check.existing = payment;
-        check.error = request.find_different_field(&Row::clone(row).into(), true).map(|field| {
-            let (id, field) = (request.remittance.id.clone(), field.to_owned());
-            ApiError::from(PaymentError::IdConflict { id, field }).0.into()
-        });
+        check.error = request
+            .find_different_field(&Row::clone(row).into(), row.options.is_some())
+            .map(|field| {
+                let (id, field) = (request.remittance.id.clone(), field.to_owned());
+                ApiError::from(PaymentError::IdConflict { id, field }).0.into()
+            });
     } else {
         check.duplicate_of = payment;
     }

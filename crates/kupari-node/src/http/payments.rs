@@ -60,7 +60,7 @@ pub(super) struct SubmitParameters {
         (status = 201, description = "Saved or settled: final.", body = Payment,
             headers(("Idempotent-Replayed" = bool, description = "Whether `id` was known."))),
         (status = 202, description = "Accepted, and still queued or pending.", body = Payment),
-        (status = 200, description = "Refused, cancelled or expired: never paid.", body = Payment),
+        (status = 200, description = "Refused, cancelled or expired: never paid, unless it is a `possible_duplicate`.", body = Payment),
     ),
 )]
 pub(super) async fn submit_payment(

@@ -2,9 +2,9 @@
 
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{
-    Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, Timestamp,
+    Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, TextMatch, Timestamp,
 };
-use kupari_protocol::api::RequestError;
+use kupari_protocol::api::ListQuery;
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::fold_text;
@@ -30,7 +30,7 @@ pub(super) const ROW_BYTES: usize = 4_096;
 ///
 /// Lists incoming and outgoing payments in every status. Follow `next_cursor` until it is null. A
 /// payment that changes during that time may be listed twice, but is never left out. Like a lookup,
-/// a search for an `id` that the member may have paid and forgotten in a rollback gets `not_ready`.
+/// a search that may match a saved payment that the member forgot in a rollback gets `not_ready`.
 #[utoipa::path(
     get, path = "/v1/payments", tag = "payments", params(PaymentQuery),
     responses((status = 200, description = "One page of payments.", body = PaymentPage)),
@@ -44,7 +44,7 @@ pub(super) async fn list_payments(
     let cursor = parse_cursor(&query)?;
     let filter = create_filter(&api.node, query)?;
     let _reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
-    check_id_is_not_forgotten(&api, &filter).await?;
+    check_no_match_is_forgotten(&api, &filter).await?;
     let (rows, next_cursor) = fetch_page(&api, Search::new(filter, cursor, limit)).await?;
     api.read_budget.create_json_response(&PaymentPage {
         data: rows.into_iter().map(|row| convert_row(&api.node, row)).collect(),
@@ -52,13 +52,22 @@ pub(super) async fn list_payments(
     })
 }
 
-/// Fails if `filter` selects an outgoing id that the member may have forgotten, for which an empty
-/// result would mean "never paid". It precedes the search, which then finds an id recovered meanwhile.
-async fn check_id_is_not_forgotten(api: &Api, filter: &Filter) -> Result<(), RequestError> {
-    let (Some(id), None | Some(Direction::Outgoing)) = (filter.id.clone(), filter.direction) else {
+/// Fails if `filter` may select a saved payment that the member has forgotten, whose absence would mean
+/// "never paid". It precedes the search, which then finds a payment that is recovered meanwhile.
+async fn check_no_match_is_forgotten(api: &Api, filter: &Filter) -> Result<(), ApiError> {
+    if filter.direction == Some(Direction::Incoming)
+        || filter.status.is_some_and(|status| !status.is_saved())
+    {
         return Ok(());
-    };
-    has_payment(api, &id).await.map(drop)
+    }
+    match (&filter.id, filter.text_match, filter.status) {
+        (Some(id), TextMatch::Exact, None) => has_payment(api, id).await.map(drop)?,
+        _ => fetch_listing(api, ListQuery::default())
+            .await?
+            .1
+            .check_recovered(filter.counterparty)?,
+    }
+    Ok(())
 }
 
 /// Returns the payments of one page, and the cursor of the next unless it is the last.

@@ -19,7 +19,7 @@ pub struct Row<'a> {
     /// The id and reference, if known.
     pub remittance: Option<Cow<'a, Remittance>>,
     /// The options of an outgoing payment, if known.
-    pub options: SparseOptions,
+    pub options: Option<SparseOptions>,
     /// The progress of the payment. The history itself never says `Settled`.
     pub status: PaymentStatus,
     /// When the member recorded the status.
@@ -55,7 +55,7 @@ impl From<PaymentView> for Row<'static> {
             counterparty: view.payee,
             amount: view.amount,
             remittance: Some(Cow::Owned(view.remittance)),
-            options: view.options,
+            options: Some(view.options),
             status: view.status,
             time_ms: view.accepted_at_ms,
         }
@@ -69,7 +69,7 @@ impl From<Row<'_>> for PaymentView {
             remittance: row.remittance.map(Cow::into_owned).unwrap_or_default(),
             payee: row.counterparty,
             amount: row.amount,
-            options: row.options,
+            options: row.options.unwrap_or_default(),
             accepted_at_ms: row.time_ms,
             status: row.status,
         }
@@ -89,7 +89,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
         counterparty: payment.request.payee,
         amount: payment.request.amount,
         remittance: Some(Cow::Borrowed(&payment.request.remittance)),
-        options: payment.request.options.clone(),
+        options: Some(payment.request.options.clone()),
         status,
         time_ms,
     };
@@ -100,7 +100,7 @@ pub(super) fn list_rows<'a>(entry: &'a HistoryEntry) -> Vec<(Option<&'a Header>,
                 counterparty,
                 amount: transfer.amount,
                 remittance: transfer.remittance.map(Cow::Borrowed),
-                options: SparseOptions::default(),
+                options: None,
                 status: PaymentStatus::Saved { sequence: transfer.sequence },
                 time_ms,
             };

@@ -1,8 +1,9 @@
 //! The part of the state that searches and statements need.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::MemberId;
 
-use super::PaymentView;
+use super::{PaymentView, RequestError};
 use crate::history::HistoryPosition;
 
 /// Selects queued and pending payments by their queue indexes, which count acceptances.
@@ -36,4 +37,21 @@ pub struct Listing {
     pub received_totals: Vec<u64>,
     /// The same for each payee, the ledger last.
     pub sent_totals: Vec<u64>,
+    /// The payees of the saved payments that the history may lack since a rollback, each with whether
+    /// an operator has reconciled them.
+    pub unrecovered_payees: Vec<(MemberId, bool)>,
+}
+
+impl Listing {
+    /// Fails if the history may lack a saved payment to `payee`. With `None`, it considers every payee
+    /// that is not reconciled.
+    pub fn check_recovered(&self, payee: Option<MemberId>) -> Result<(), RequestError> {
+        let is_selected = |&(other, is_reconciled): &(MemberId, bool)| {
+            payee.map_or(!is_reconciled, |payee| payee == other)
+        };
+        match self.unrecovered_payees.iter().any(is_selected) {
+            true => Err(RequestError::create_forgotten_payments()),
+            false => Ok(()),
+        }
+    }
 }

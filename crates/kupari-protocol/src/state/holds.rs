@@ -64,11 +64,27 @@ impl MemberState {
     /// Returns whether the member may have paid an id that it does not know, apart from the payments
     /// that an operator has reconciled.
     pub(crate) fn has_forgotten_ids(&self) -> bool {
-        let payees = (0..).map(MemberId).take(self.outgoing.len());
-        let unanswered = payees.filter(|&payee| self.get_uncovered_amount(Outgoing, payee) > 0);
-        unanswered
-            .chain(self.unrecovered.iter().map(|range| range.counterparty))
-            .any(|payee| !self.reconciled_payees.contains(&payee))
+        self.iter_unrecovered_payees().any(|payee| !self.reconciled_payees.contains(&payee))
+    }
+
+    fn iter_payees(&self) -> impl Iterator<Item = MemberId> {
+        (0..).map(MemberId).take(self.outgoing.len())
+    }
+
+    fn iter_unrecovered_payees(&self) -> impl Iterator<Item = MemberId> {
+        let unanswered =
+            self.iter_payees().filter(|&payee| self.get_uncovered_amount(Outgoing, payee) > 0);
+        unanswered.chain(self.unrecovered.iter().map(|range| range.counterparty))
+    }
+
+    /// Returns the payees that may have forgotten payments, each with whether it is reconciled. Until
+    /// the recovery from a rollback ends, the cut may lack a saved batch too.
+    pub(crate) fn list_unrecovered_payees(&self) -> Vec<(MemberId, bool)> {
+        let create_entry = |payee| (payee, self.reconciled_payees.contains(&payee));
+        match self.recovery.is_some() && self.is_rollback_reported {
+            true => self.iter_payees().map(create_entry).collect(),
+            false => self.iter_unrecovered_payees().map(create_entry).collect(),
+        }
     }
 
     /// Returns whether `request` may be a retry of one of the [`MemberState::unrecovered`] payments.

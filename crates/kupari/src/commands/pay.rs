@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail};
 use kupari_client::EarlierAttempts;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{
-    Currency, FundsPolicy, NewPayment, Payment, Priority, Submission, Timestamp, WaitingOn,
+    Currency, FundsPolicy, NewPayment, Payment, Priority, RefusalReason, Submission, Timestamp,
+    WaitingOn,
 };
 use kupari_client::time::parse_timestamp;
 
@@ -178,7 +179,12 @@ pub async fn submit_single_payment(
 
     print_submission(&submission, options.json)?;
     let status = describe_status(&submission.payment);
-    if submission.payment.status.is_failed() {
+    if submission.payment.refusal_reason == Some(RefusalReason::PossibleDuplicate) {
+        bail!(
+            "the payment is {status}: the member lost records, and may have paid this id already; \
+             reconcile with the payee before you use a new id"
+        );
+    } else if submission.payment.status.is_failed() {
         bail!("the payment is {status}, and will never be paid");
     } else if !submission.payment.status.is_saved()
         && !submission.payment.is_scheduled()
@@ -187,6 +193,9 @@ pub async fn submit_single_payment(
         let hold_advice = match submission.payment.waiting_on {
             Some(WaitingOn::Confirmation) => {
                 "a rollback holds it, so run kupari confirm if you know that its id was neither cancelled nor paid; "
+            }
+            Some(WaitingOn::Recovery) => {
+                "the member lost records, and may have paid this id already, so use no other id; "
             }
             _ => "",
         };

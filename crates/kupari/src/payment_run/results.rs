@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use kupari_client::amount::{format_decimal, minor_units};
-use kupari_client::api::PaymentStatus;
+use kupari_client::api::{PaymentStatus, RefusalReason};
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 use kupari_files::table::{DELIMITERS, Records, decode_text, read_bytes};
 use kupari_files::{PRIVATE_MODE, StagedFile, remove_abandoned_files};
@@ -122,6 +122,9 @@ pub struct Summary {
     saved_minor: u128,
     scheduled_count: usize,
     failed_count: usize,
+    /// The failed rows that the member may have paid before it lost its records.
+    #[serde(skip)]
+    possible_duplicate_count: usize,
     unfinished_count: usize,
     /// The rows whose ids the member had accepted before this run.
     replayed_count: usize,
@@ -150,7 +153,12 @@ impl Summary {
                     summary.saved_count += 1;
                     summary.saved_minor += amount;
                 }
-                Some(Ok(payment)) if payment.status.is_failed() => summary.failed_count += 1,
+                Some(Ok(payment)) if payment.status.is_failed() => {
+                    summary.failed_count += 1;
+                    summary.possible_duplicate_count += usize::from(
+                        payment.refusal_reason == Some(RefusalReason::PossibleDuplicate),
+                    );
+                }
                 Some(Err(_)) => summary.failed_count += 1,
                 Some(Ok(_)) | None => summary.unfinished_count += 1,
             }
@@ -159,7 +167,14 @@ impl Summary {
     }
 
     pub fn check_success(&self, is_unfinished_allowed: bool) -> Result<()> {
-        let Self { failed_count, unfinished_count, result_file, .. } = self;
+        let Self { failed_count, possible_duplicate_count, unfinished_count, result_file, .. } =
+            self;
+        ensure!(
+            *possible_duplicate_count == 0,
+            "{failed_count} payments failed, but the member lost records and may have paid \
+             {possible_duplicate_count} of them already; reconcile the possible_duplicate rows of \
+             {result_file} with their payees before you use new ids"
+        );
         ensure!(
             *failed_count == 0,
             "{failed_count} payments failed; {result_file} gives the causes"

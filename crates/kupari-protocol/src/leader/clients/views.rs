@@ -49,9 +49,7 @@ pub(super) fn get_payment(
     let lookup = PaymentLookup::new(context, committed, [id].into_iter())?;
     Ok(match lookup.find(id) {
         Some(payment) => Ok(payment.view),
-        None if lookup.holds.has_forgotten_ids => Err(RequestError::NotReady(
-            "the recovery or reconciliation of the payments that it forgot in a rollback, which may include this id".to_owned(),
-        )),
+        None if lookup.holds.has_forgotten_ids => Err(RequestError::create_forgotten_payments()),
         None => Err(RequestError::NotFound),
     })
 }
@@ -114,6 +112,7 @@ pub(super) fn create_listing(
         settlement_count: state.ledger().settlement_count,
         received_totals: list_totals(Direction::Incoming, accounts.len()),
         sent_totals: list_totals(Direction::Outgoing, accounts.len() + 1),
+        unrecovered_payees: state.list_unrecovered_payees(),
     }
 }
 

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use kupari_client::NodeClient;
 use kupari_client::api::{
-    Direction, ErrorCode, EventData, PaymentQuery, PaymentStatus, RefusalReason, WaitingOn,
+    Direction, ErrorCode, EventData, NewPayment, PaymentQuery, PaymentStatus, RefusalReason,
+    WaitingOn,
 };
 
 use super::submit_payment;
@@ -106,4 +107,34 @@ async fn balance_and_later_statements_are_right_before_the_payee_returns() {
         }
     }
     assert_eq!(balance, expected.into());
+}
+
+#[tokio::test]
+async fn check_and_search_do_not_omit_a_forgotten_payment() {
+    let cluster = Cluster::start(4).await;
+    forget_payments(&cluster, &["paid"]).await;
+    let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
+    let not_ready = Some(ErrorCode::NotReady);
+    let count_matches = async |payee: Option<u16>, status| {
+        let counterparty = payee.map(|payee| cluster.get_name(payee).to_owned());
+        let query = PaymentQuery { counterparty, status, ..Default::default() };
+        leader.list_payments(&query).await.map(|page| page.data.len()).map_err(|error| error.code())
+    };
+    // The options were lost, so no value of them is a conflict.
+    let metadata = [("order".to_owned(), "7".to_owned())].into();
+    let rows = [NewPayment { metadata, ..cluster.create_payment("paid", OFFLINE_PAYEE, AMOUNT) }];
+    assert_eq!(leader.check_payments(&rows).await.unwrap_err().code(), not_ready);
+    assert_eq!(count_matches(None, None).await, Err(not_ready));
+    assert_eq!(count_matches(Some(ONLINE_PAYEE), None).await, Ok(0));
+    assert_eq!(count_matches(None, Some(PaymentStatus::Queued)).await, Ok(0));
+
+    expect_success(cluster.run_as_member(MEMBER, "reconcile --payee member-1 --yes").await);
+    assert_eq!(leader.check_payments(&rows).await.unwrap_err().code(), not_ready);
+    assert_eq!(count_matches(Some(OFFLINE_PAYEE), None).await, Err(not_ready));
+    assert_eq!(count_matches(None, None).await, Ok(0));
+
+    cluster.restart_and_wait(&cluster.list_member_nodes(OFFLINE_PAYEE)).await;
+    let client = cluster.create_client(MEMBER);
+    let checks = client.call(|node| node.check_payments(&rows)).await.unwrap();
+    assert!(checks[0].existing.is_some() && checks[0].error.is_none(), "{checks:?}");
 }
