@@ -1,6 +1,6 @@
-"""After a rollback a recently cancelled id fails again, unless the leaders of all its custodians have changed.
+"""After a rollback a recently cancelled id fails again.
 
-The leader of member 0 loses its links to the other members. A client submits a payment and cancels it (200). The leader
+The leader of member 0 loses its links to the other members. A client submits a payment and cancels it. The leader
 hands over to a sibling, the links return, and the member pays normally. Later it is restored from an earlier backup,
 and a delayed retry of the submission arrives. No other member changes its leader.
 
@@ -36,9 +36,7 @@ def reproduce_fault():
             require_value(
                 leader.submit_payment("invoice", "member-1", 700, **fields).status == 202, "the payment is queued"
             )
-            require_value(
-                leader.call_api("POST", "/v1/payments/invoice/cancel").status == 200, "the cancellation gets 200"
-            )
+            require_value(leader.cancel_without_quorum("invoice"), "the payment is cancelled")
 
         if "--control" in sys.argv:
             submit_and_cancel()

@@ -1,7 +1,7 @@
 """`kupari restore` reports a rollback and holds the queue if too few nodes kept their disks to rule out a loss.
 
 Member 0 has three nodes, a scheduled payment and a backup. One follower stops. While the member is cut off, a client cancels
-the payment (200). The two running nodes are then restored from the backup with `kupari restore`, and all three start.
+the payment. The two running nodes are then restored from the backup with `kupari restore`, and all three start.
 
 --control restores the stopped follower too.
 """
@@ -36,7 +36,7 @@ def reproduce_fault():
         stopped_node.kill()
         cluster.partition_members([0], [1, 2, 3])
         time.sleep(3)
-        require_value(leader.call_api("POST", "/v1/payments/invoice/cancel").status == 200, "the cancellation gets 200")
+        require_value(leader.cancel_without_quorum("invoice"), "the payment is cancelled")
 
         kill_member(cluster, 0)
         cluster.partition_members()

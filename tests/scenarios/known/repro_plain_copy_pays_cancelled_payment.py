@@ -21,7 +21,7 @@ def reproduce_bug():
             submit_saved_payment(payee, "unrelated", "member-2", 5)
         cluster.partition_members([0], [1, 2, 3])
         time.sleep(1)
-        is_cancelled = cancel_payment(node, "cancelled").status == 200
+        is_cancelled = node.cancel_without_quorum("cancelled")
         is_accepted = node.submit_payment("accepted", "member-1", 30).status == 202
         print_log(f"without a quorum: is_cancelled={is_cancelled} is_accepted={is_accepted}")
         kill_member(cluster, 0)
@@ -37,7 +37,7 @@ def reproduce_bug():
         print_log(f"rollback_count={rollback_count} received_ids={received_ids}")
         violations = []
         if is_cancelled and "cancelled" in received_ids:
-            violations.append("a payment was paid after its cancellation got 200")
+            violations.append("a payment was paid after it was cancelled")
         if is_accepted and not rollback_count and node.get_payment_status("accepted") == "not_found":
             violations.append("a payment that got 202 is not_found, without member.rolled_back")
         return "; ".join(violations)

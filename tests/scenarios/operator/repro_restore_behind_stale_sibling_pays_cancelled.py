@@ -26,8 +26,7 @@ def reproduce_fault():
         stop_node(stopped_node)
         cluster.partition_members([0], [1, 2, 3])
         time.sleep(1)
-        cancel_payment = lambda: leader.call_api("POST", "/v1/payments/unfunded/cancel").status == 200
-        require_value(wait_until(cancel_payment, 20), "the cancellation gets 200")
+        require_value(wait_until(lambda: leader.cancel_without_quorum("unfunded"), 20), "the payment is cancelled")
 
         kill_member(cluster, 0)
         for node in nodes:
@@ -41,7 +40,7 @@ def reproduce_fault():
         payment = leader.call_api("GET", "/v1/payments/unfunded").body
         print(f"events: {event_types}; payment: {payment.get('status')}, waiting_on {payment.get('waiting_on')}")
         if payment.get("status") in ("pending", "saved", "settled"):
-            return "a payment whose cancellation got 200 was paid after `kupari restore`, without member.rolled_back"
+            return "a cancelled payment was paid after `kupari restore`, without member.rolled_back"
 
 
 run_reproduction(reproduce_fault)
