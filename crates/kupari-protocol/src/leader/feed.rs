@@ -79,6 +79,7 @@ impl Feed {
     }
 
     pub fn advance(&mut self, context: &mut Context, backfill: &mut Backfill) {
+        self.early.store_proofs(context);
         if let Some((version, deadline_ms)) = self.idle
             && version == context.cut_version()
             && !context.poll_deadline(deadline_ms)

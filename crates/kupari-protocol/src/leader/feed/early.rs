@@ -6,12 +6,14 @@
 //!
 //! A seal may execute the locked batch of such a payer minutes later. Its payees then have the only
 //! copy of the ids, without which it holds every payment. So the remittances of a batch that stays
-//! locked do not expire, and go into the member's state, where they outlast its leader.
+//! locked do not expire. Those of each payer's next batch also go into the member's state, where they
+//! outlast its leader: on arrival, or with the lock if they are large.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{MAX_BATCH_PAYMENTS, MemberId, Remittance, RemittanceProof, Usage};
+use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId, Remittance, RemittanceProof, Usage};
 use rand::seq::IndexedRandom;
 
 use crate::leader::context::Context;
@@ -22,11 +24,12 @@ use crate::state::Record;
 const INDEX_WINDOW: u64 = 32;
 const MAX_MEMORY_BYTES: usize = 32 << 20;
 const LIFETIME_MS: u64 = 20_000;
-/// Above the usual time to a certificate, so that the log seldom has remittances twice, and below the
-/// time after which a partitioned leader hands over.
-const STORE_DELAY_MS: u64 = 2_000;
 /// For each payer. It bounds what 99 Byzantine payers add to the state to 6 MiB.
 const MAX_STORED_BYTES: usize = 64 << 10;
+/// Larger remittances are stored while those of all payers stay within this.
+const MAX_TOTAL_STORED_BYTES: usize = 24 << 20;
+/// Above the longest encoded remittance. A payer must have a large batch locked to store much.
+const MAX_STORED_BYTES_PER_PAYMENT: usize = 2 << 10;
 /// The least time before a member looks for the certificate of a payer that it has no link to.
 const MIN_POLL_DELAY_MS: u64 = 50;
 
@@ -36,8 +39,7 @@ struct Entry {
     /// When the payer is asked for the certificate, if it has not arrived.
     fetch_ms: u64,
     received_ms: u64,
-    /// When the proof is stored, if the member has locked its batch.
-    store_ms: u64,
+    encoded_bytes: usize,
 }
 
 pub(super) struct EarlyRemittances {
@@ -45,6 +47,10 @@ pub(super) struct EarlyRemittances {
     entries: BTreeMap<(MemberId, u64), Entry>,
     memory_bytes: usize,
     unverified_bytes: Usage,
+    /// The payers that may have an entry that is not in the member's state.
+    unstored_payers: BTreeSet<MemberId>,
+    /// By payer, the encoded size of the proof that was stored last.
+    stored_bytes: Vec<usize>,
 }
 
 impl EarlyRemittances {
@@ -53,9 +59,12 @@ impl EarlyRemittances {
             entries: BTreeMap::new(),
             memory_bytes: 0,
             unverified_bytes: Usage::new(context.committee.member_count()),
+            unstored_payers: BTreeSet::new(),
+            stored_bytes: vec![0; context.committee.member_count()],
         };
         for (&payer, proof) in context.state().stored_remittances() {
             let index = context.state().cut().get_index(payer) + 1;
+            early.stored_bytes[payer.index()] = get_encoded_size(proof);
             early.insert_proof(context, (payer, index), proof.clone(), u64::MAX);
         }
         early
@@ -76,8 +85,9 @@ impl EarlyRemittances {
             return;
         }
         self.remove_entry(key);
-        let store_ms = now_ms + STORE_DELAY_MS;
-        let entry = Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms, store_ms };
+        self.unstored_payers.insert(payer);
+        let encoded_bytes = get_encoded_size(&proof);
+        let entry = Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms, encoded_bytes };
         self.entries.insert(key, entry);
         self.memory_bytes += memory_bytes;
         self.unverified_bytes.add_units(now_ms, payer, memory_bytes as i64);
@@ -112,18 +122,32 @@ impl EarlyRemittances {
         }
     }
 
+    /// Stores the proof of each payer's next batch. It runs in the step that locks a batch, so the
+    /// record is durable before the endorsement is sent.
+    pub fn store_proofs(&mut self, context: &mut Context) {
+        self.unstored_payers.retain(|&payer| {
+            let index = context.state().cut().get_index(payer) + 1;
+            let stored_payers = context.state().stored_remittances().keys();
+            let sum_stored_bytes =
+                || stored_payers.map(|other| self.stored_bytes[other.index()]).sum();
+            if let Some(entry) = self.entries.get(&(payer, index))
+                && entry.can_store_proof(context, payer, sum_stored_bytes)
+            {
+                self.stored_bytes[payer.index()] = entry.encoded_bytes;
+                context.record_lazily(Record::StoreRemittances(payer, entry.proof.clone()));
+            }
+            let is_stored = context.state().stored_remittances().contains_key(&payer);
+            let unstored_keys = (payer, index + u64::from(is_stored))..=(payer, u64::MAX);
+            self.entries.range(unstored_keys).next().is_some()
+        });
+    }
+
     /// Asks for the certificates that are overdue, and drops expired proofs. Returns the next deadline.
     pub fn advance(&mut self, context: &mut Context) -> u64 {
         let mut deadline_ms = u64::MAX;
         self.entries.retain(|&(payer, index), entry| {
             if context.state().get_lock(payer).is_some_and(|lock| lock.header().index == index) {
                 entry.received_ms = context.now_ms();
-                if entry.store_ms <= context.now_ms() {
-                    entry.store_proof(context, payer);
-                }
-            }
-            if entry.store_ms > context.now_ms() {
-                deadline_ms = deadline_ms.min(entry.store_ms);
             }
             let expires_at_ms = entry.received_ms + LIFETIME_MS;
             if expires_at_ms <= context.now_ms() {
@@ -154,13 +178,21 @@ pub(super) fn limit_fetch_delay_ms(context: &Context, payer: MemberId, timeout_m
 }
 
 impl Entry {
-    fn store_proof(&mut self, context: &mut Context, payer: MemberId) {
-        self.store_ms = u64::MAX;
-        if get_encoded_size(&self.proof) <= MAX_STORED_BYTES
-            && !context.state().stored_remittances().contains_key(&payer)
-        {
-            context.record_lazily(Record::StoreRemittances(payer, self.proof.clone()));
-        }
+    fn can_store_proof(
+        &self,
+        context: &Context,
+        payer: MemberId,
+        sum_stored_bytes: impl FnOnce() -> usize,
+    ) -> bool {
+        let stored = context.state().stored_remittances();
+        let fits_with_lock = |lock: &Arc<Batch>| {
+            self.encoded_bytes
+                <= lock.header().sequence_count as usize * MAX_STORED_BYTES_PER_PAYMENT
+                && self.encoded_bytes + sum_stored_bytes() <= MAX_TOTAL_STORED_BYTES
+        };
+        !stored.contains_key(&payer)
+            && (self.encoded_bytes <= MAX_STORED_BYTES
+                || context.state().get_lock(payer).is_some_and(fits_with_lock))
     }
 
     /// A member without a link to the payer may lack one to the aggregator too. It polls other
@@ -197,29 +229,32 @@ mod tests {
     }
 
     #[test]
-    fn only_small_proofs_of_overdue_locks_are_stored_until_the_head_advances() {
+    fn small_proof_is_stored_on_arrival_and_large_one_with_its_lock() {
         let network = TestNetwork::new(4, 0);
         let mut context = Context::from_test_network(&network);
         let (mut early, mut cut) = (EarlyRemittances::new(&context), context.state().cut().clone());
-        let [payer, large_payer, unlocked_payer] = [1, 2, 3].map(MemberId);
-        for (payer, remittance_count) in
-            [(payer, 1), (large_payer, MAX_BATCH_PAYMENTS), (unlocked_payer, 1)]
-        {
-            early.insert_proof(&context, (payer, 1), create_proof(remittance_count), u64::MAX);
+        let [small_payer, large_payer, oversized_payer] = [1, 2, 3].map(MemberId);
+        for (payer, count) in [
+            (small_payer, 1),
+            (large_payer, MAX_BATCH_PAYMENTS),
+            (oversized_payer, MAX_BATCH_PAYMENTS),
+        ] {
+            early.insert_proof(&context, (payer, 1), create_proof(count), u64::MAX);
         }
-        // Remittances usually precede their lock, which triggers no scan.
-        let deadline_ms = early.advance(&mut context);
-        assert_eq!(deadline_ms, context.now_ms() + STORE_DELAY_MS);
-        let locks = [payer, large_payer].map(|payer| network.pay(&mut cut, payer, &[]).into());
+        let mut list_stored_payers = |context: &mut Context| {
+            early.store_proofs(context);
+            Vec::from_iter(context.state().stored_remittances().keys().copied())
+        };
+        assert_eq!(list_stored_payers(&mut context), [small_payer]);
+        let locks =
+            [(large_payer, MAX_BATCH_PAYMENTS), (oversized_payer, 1)].map(|(payer, count)| {
+                network.pay(&mut cut, payer, &vec![(MemberId(0), 1); count]).into()
+            });
         context.record(Record::create_lock(locks));
-        for (now_ms, expected) in [(deadline_ms - 1, vec![]), (deadline_ms, vec![&payer])] {
-            context.now.monotonic_ms = now_ms;
-            early.advance(&mut context);
-            assert_eq!(Vec::from_iter(context.state().stored_remittances().keys()), expected);
-        }
-        let entries = Vec::from_iter(cut.get_entry(payer));
+        assert_eq!(list_stored_payers(&mut context), [small_payer, large_payer]);
+        let entries = Vec::from_iter(cut.get_entry(large_payer));
         context.record(Record::Advance { entries, batches: Vec::new() });
-        assert!(context.state().stored_remittances().is_empty());
+        assert_eq!(list_stored_payers(&mut context), [small_payer]);
     }
 
     #[test]
