@@ -22,6 +22,7 @@ pub use self::filter::Filter;
 use super::index::{Key, Segment};
 use super::row::{Row, list_rows};
 use super::{IndexView, ReportError, Reports, StatementCatalog};
+use crate::storage::EntryScanner;
 
 /// The read size for entries that the index selects. It covers a typical receipt.
 const LOOKUP_BUFFER_BYTES: u64 = 2 << 10;
@@ -227,7 +228,8 @@ impl Search {
                 }
                 let (entry, next) = scanner.read_entry(offset)?;
                 self.budget.add_cost(READ_COST);
-                let superseded = self.list_superseded_payers(&entry, offset, &late_segments)?;
+                let superseded =
+                    self.list_superseded_payers(&mut scanner, &entry, offset, &late_segments)?;
                 if self.scan_entry(&entry, offset, &superseded, settled_next_sequences).is_break() {
                     return Ok(Break(()));
                 }
@@ -243,6 +245,7 @@ impl Search {
     /// with the details that they may have lacked.
     fn list_superseded_payers(
         &self,
+        scanner: &mut EntryScanner<'_>,
         entry: &HistoryEntry,
         offset: u64,
         late_segments: &[&Segment],
@@ -256,10 +259,17 @@ impl Search {
                     late_offsets.extend(segment.find_entries(&[key..=key])?);
                 }
             }
-            if late_offsets.iter().any(|late_offset| {
+            late_offsets.retain(|late_offset| {
                 (offset + 1..self.cursor.history_end.offset).contains(late_offset)
-            }) {
-                payers.push(header.payer);
+            });
+            // The key omits the generation of the chain, so it also selects other batches.
+            for late_offset in late_offsets {
+                let (late_entry, _) = scanner.read_entry(late_offset)?;
+                let mut batches = late_entry.iter_headers().map(|late| (late.payer, late.index));
+                if batches.any(|batch| batch == (header.payer, header.index)) {
+                    payers.push(header.payer);
+                    break;
+                }
             }
         }
         Ok(payers)

@@ -53,6 +53,13 @@ fn pages_equal_a_filtered_list_of_all_payments() {
 }
 
 #[test]
+fn late_details_hide_no_batch_of_another_generation() {
+    let mut fixture = Fixture::new(1);
+    fixture.append_late_details_after_seal();
+    fixture.assert_complete(&fixture.open_reports());
+}
+
+#[test]
 fn pages_that_run_out_of_time_omit_and_repeat_nothing() {
     let (mut fixture, mut rng) = (Fixture::new(7), StdRng::seed_from_u64(8));
     fixture.queue_payments(25);

@@ -209,6 +209,15 @@ impl Fixture {
         undetailed_amount
     }
 
+    /// Appends a batch that follows a seal, and then the details of the batch with the same index key.
+    pub fn append_late_details_after_seal(&mut self) {
+        let [(old, old_rows), (mut new, new_rows)] =
+            [(); 2].map(|()| self.create_batch(MemberId(1)));
+        new.header.index = old.header.index + (1 << 40);
+        self.add_receipt(create_receipt(new, &new_rows), new_rows);
+        self.append_entry(HistoryBody::DetailsReceived(create_receipt(old, &old_rows)), old_rows);
+    }
+
     pub fn queue_payments(&mut self, count: u64) {
         let status =
             PaymentStatus::Queued { waiting_on: WaitingOn::Funds, expires_at_ms: 0, shortfall: 1 };
