@@ -134,10 +134,20 @@ pub(super) async fn stream_events(
     Query(parameters): Query<StreamParameters>,
     headers: HeaderMap,
 ) -> Result<HttpResponse, ApiError> {
-    let frames = match open_stream(api.0, caller, parameters, headers).await {
+    let after = match headers.get(LAST_EVENT_ID).filter(|value| !value.is_empty()) {
+        Some(value) => parse_start(LAST_EVENT_ID, &String::from_utf8_lossy(value.as_bytes())),
+        None => parse_start("after", &parameters.after),
+    };
+    let start = after.as_ref().ok().copied();
+    let frames = match open_stream(api.0, caller, parameters, headers, after).await {
         Ok(frames) => frames.left_stream(),
         Err(ApiError(problem)) if problem.retryable => {
-            stream::iter([create_frame("error", &problem).retry(RECONNECT_DELAY)]).right_stream()
+            let mut frame = create_frame("error", &problem).retry(RECONNECT_DELAY);
+            // By the HTML standard, a first frame without an `id` clears the client's position.
+            if let Some(EventStart::Cursor(cursor)) = start {
+                frame = frame.id(format_cursor(cursor));
+            }
+            stream::iter([frame]).right_stream()
         }
         Err(error) => return Err(error),
     };
@@ -149,6 +159,7 @@ async fn open_stream(
     header_caller: Result<Caller, ApiError>,
     parameters: StreamParameters,
     headers: HeaderMap,
+    after: Result<EventStart, ApiError>,
 ) -> Result<impl Stream<Item = sse::Event>, ApiError> {
     let caller = match &parameters.access_token {
         Some(token) if !headers.contains_key(AUTHORIZATION) => {
@@ -156,10 +167,7 @@ async fn open_stream(
         }
         _ => header_caller?,
     };
-    let after = match headers.get(LAST_EVENT_ID) {
-        Some(value) => parse_start(LAST_EVENT_ID, &String::from_utf8_lossy(value.as_bytes()))?,
-        None => parse_start("after", &parameters.after)?,
-    };
+    let after = after?;
     let reservation = api.read_budget.reserve(STREAM_PAGE_LIMIT as usize * EVENT_BYTES)?;
     // The first page precedes the response's headers, so a bad cursor gets an error status.
     let first_page = fetch_page(&api, after, STREAM_PAGE_LIMIT, 0).await?;
