@@ -95,7 +95,7 @@ impl Fixture {
             counterparty,
             amount,
             remittance,
-            options: Default::default(),
+            options: (direction == Direction::Outgoing).then(Default::default),
             status,
             time_ms: self.time_ms,
         }
