@@ -5,14 +5,14 @@ Three models that tested the API found it, in four forms. Each time the cancella
 | Form | Cause | Fix |
 |---|---|---|
 | `INV/2027/0042` behind nginx with `proxy_pass http://node/` | nginx decodes `%2F`, and an unknown route had status 404 too. | An unknown path about payments gets 400. |
-| `Idempotency-Key: "KEY"`, cancelled as `KEY` | The quotes became a part of the id. | The header is parsed, and a cancellation takes either form. A list is rejected. |
+| `Idempotency-Key: "KEY"`, cancelled as `KEY` | The quotes became a part of the id. | The header is parsed. A list is rejected. |
 | Cancelled in NFD, which had over 200 bytes | The length was tested before normalization. | It is tested on the NFC form, against three times the limit. |
 | Cancelled in NFD while the paid NFC id was forgotten | The cancelled spelling hid the recovered one. | A spelling with a payment takes precedence. |
 
 Routing `a/b` to the id would be friendlier than 400, but the proxy also merges slashes, so `a//b` would cancel the wrong payment.
 
 The same proxy turns `/a`, `a/` and `b/../a` into the valid route of `a`. Rejecting all such ids would fail one Base64 key in 64. So a
-cancellation of an id without a payment also covers that id with up to three slashes at either end, and only the rest are rejected as new ids.
+cancellation of an id without a payment [reports a payment](bug-cancellation-changes-other-id.md) with up to three slashes at either end, and only the rest are rejected as new ids.
 If both `a` and `/a` name payments, nothing in the request tells them apart, and the proxy must be corrected.
 
 A payment that an earlier version accepted under a quoted key keeps its quotes, and a retry finds it first, so the upgrade pays nothing twice.

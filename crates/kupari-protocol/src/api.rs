@@ -8,6 +8,7 @@ mod event;
 mod listing;
 mod path_id;
 mod payment;
+mod quoted_key;
 mod statement;
 mod status;
 mod view;
@@ -20,6 +21,7 @@ pub use self::event::*;
 pub use self::listing::*;
 pub use self::path_id::*;
 pub use self::payment::*;
+pub use self::quoted_key::*;
 pub use self::statement::*;
 pub use self::status::*;
 pub use self::view::*;
@@ -60,7 +62,8 @@ pub enum Request {
         id: String,
     },
     /// Cancels a payment if it is queued. Answered with [`Response::Payment`] in any status. After
-    /// [`RequestError::NotFound`], a payment with this id is cancelled as it arrives.
+    /// [`RequestError::NotFound`], a payment with this id is cancelled as it arrives. If the client
+    /// may mean a payment with another id, that payment is the answer instead, and is not cancelled.
     Cancel {
         /// The payment's id.
         id: String,
@@ -108,15 +111,24 @@ pub enum Request {
     },
     /// Makes a member that abstains after a rollback vote again. It then counts toward f.
     EndAbstention,
+    /// A [`Request::Submit`] of one payment whose id is the content of a quoted idempotency key.
+    SubmitWithQuotedKey {
+        /// The payment.
+        payment: Box<PaymentRequest>,
+        /// The key with its quotes. It replaces an unused id if a cancellation has named it.
+        quoted_key: String,
+        /// How long to wait for a final status.
+        wait_ms: u32,
+    },
 }
 
 impl Request {
     /// Returns how long the leader may hold the request for a final status or an event.
     pub fn get_wait_ms(&self) -> u64 {
         match *self {
-            Self::Submit { wait_ms, .. } | Self::GetEvents { wait_ms, .. } => {
-                wait_ms.min(MAX_WAIT_MS).into()
-            }
+            Self::Submit { wait_ms, .. }
+            | Self::SubmitWithQuotedKey { wait_ms, .. }
+            | Self::GetEvents { wait_ms, .. } => wait_ms.min(MAX_WAIT_MS).into(),
             _ => 0,
         }
     }

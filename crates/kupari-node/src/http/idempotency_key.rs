@@ -2,19 +2,20 @@
 
 use axum::http::HeaderMap;
 use kupari_client::api::{ErrorCode, IDEMPOTENCY_KEY_HEADER, NewPayment};
-use kupari_protocol::api::{Request, RequestError};
+use kupari_protocol::api::{Request, RequestError, parse_quoted_key};
 use kupari_types::MAX_ID_BYTES;
 use kupari_types::text::is_equivalent;
 
 use super::Api;
 use super::error::ApiError;
 
-/// Makes the `Idempotency-Key` header, if there is one, the id of `payment`.
+/// Makes the `Idempotency-Key` header, if there is one, the id of `payment`. Returns the header's
+/// value if it is quoted and the only source of that id.
 pub(super) async fn apply_idempotency_key(
     api: &Api,
     payment: &mut NewPayment,
     headers: &HeaderMap,
-) -> Result<(), ApiError> {
+) -> Result<Option<String>, ApiError> {
     let create_error = |problem: &str| {
         let detail = format!("{IDEMPOTENCY_KEY_HEADER} {problem}");
         ApiError::new(ErrorCode::InvalidParameter, IDEMPOTENCY_KEY_HEADER, detail)
@@ -24,6 +25,7 @@ pub(super) async fn apply_idempotency_key(
             "must be one key of 1 to {MAX_ID_BYTES} bytes of UTF-8, in double quotes if it has a comma"
         ))
     };
+    let mut quoted_key = None;
     for value in headers.get_all(IDEMPOTENCY_KEY_HEADER) {
         let value = str::from_utf8(value.as_bytes()).map_err(|_| create_syntax_error())?;
         let mut key = parse_key(value);
@@ -37,12 +39,13 @@ pub(super) async fn apply_idempotency_key(
         let key = key.filter(|key| (1..=MAX_ID_BYTES).contains(&key.len()));
         let key = key.ok_or_else(create_syntax_error)?;
         if payment.id.is_empty() {
+            quoted_key = (key != value).then(|| value.to_owned());
             payment.id = key;
         } else if !is_equivalent(&payment.id, &key) {
             return Err(create_error("and id must be equal if the request has both"));
         }
     }
-    Ok(())
+    Ok(quoted_key)
 }
 
 /// Returns whether the member has a payment with `id`. Fails if it may have forgotten one.
@@ -58,18 +61,6 @@ fn parse_key(value: &str) -> Option<String> {
     match value.starts_with('"') {
         true => parse_quoted_key(value),
         false => (!value.contains(',')).then(|| value.to_owned()),
-    }
-}
-
-/// Returns the content of `value` if it is in double quotes, within which `\` escapes `"` and `\`.
-pub(super) fn parse_quoted_key(value: &str) -> Option<String> {
-    let (mut characters, mut key) = (value.strip_prefix('"')?.chars(), String::new());
-    loop {
-        key.push(match characters.next()? {
-            '"' => return characters.next().is_none().then_some(key),
-            '\\' => characters.next().filter(|escaped| matches!(escaped, '"' | '\\'))?,
-            character => character,
-        });
     }
 }
 

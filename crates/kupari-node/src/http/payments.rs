@@ -9,11 +9,12 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{
     self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode, NewPayment,
-    Payment, PaymentStatus, REPLAYED_HEADER, Submission,
+    Payment, PaymentStatus, Problem, REPLAYED_HEADER, Submission,
 };
 use kupari_protocol::api::{
     FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request, RequestError, Response,
 };
+use kupari_types::text::is_equivalent;
 use kupari_types::{Committee, Genesis, MemberId, Remittance};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -24,7 +25,7 @@ use super::error::ApiError;
 use super::extract::{
     MAX_LARGE_BODY_BYTES, MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, WaitMs, read_body,
 };
-use super::idempotency_key::{apply_idempotency_key, parse_quoted_key};
+use super::idempotency_key::apply_idempotency_key;
 use super::json::{parse_object, split_rows};
 use super::views::convert_payment;
 use super::{Api, ApiState, Scope};
@@ -73,9 +74,15 @@ pub(super) async fn submit_payment(
     caller.require_scope(Scope::Pay)?;
     let (body, _) = read_body(body, MAX_SMALL_BODY_BYTES, &api.write_budget).await?;
     let mut payment = parse_object(&body)?;
-    apply_idempotency_key(&api, &mut payment, &headers).await?;
-    let request = convert_request(&api, &caller, payment)?;
-    let result = submit_requests(&api, vec![request], parameters.wait).await?.next();
+    let quoted_key = apply_idempotency_key(&api, &mut payment, &headers).await?;
+    let (payment, WaitMs(wait_ms)) = (convert_request(&api, &caller, payment)?, parameters.wait);
+    let request = match quoted_key {
+        Some(quoted_key) => {
+            Request::SubmitWithQuotedKey { payment: payment.into(), quoted_key, wait_ms }
+        }
+        None => Request::Submit { payments: vec![payment], wait_ms },
+    };
+    let result = call_for_submissions(&api, request).await?.next();
     let Submission { payment, replayed } = result.ok_or_else(ApiError::unexpected_response)??;
     let status = match payment.status {
         status if status.is_saved() => StatusCode::CREATED,
@@ -115,7 +122,8 @@ pub(super) async fn submit_bulk(
     let parse_results: Vec<_> = rows.into_iter().map(parse_row).collect();
     drop((body, body_reservation));
 
-    let mut submissions = submit_requests(&api, requests, parameters.wait).await?;
+    let request = Request::Submit { payments: requests, wait_ms: parameters.wait.0 };
+    let mut submissions = call_for_submissions(&api, request).await?;
     let results = parse_results.into_iter().map(|parse_result| {
         match parse_result
             .and_then(|()| submissions.next().ok_or_else(ApiError::unexpected_response)?)
@@ -170,15 +178,13 @@ pub(super) fn convert_request(
     Ok(request)
 }
 
-/// Returns one result for each of `payments`, in order.
-async fn submit_requests(
+/// Returns one result for each payment of `request`, in order.
+async fn call_for_submissions(
     api: &Api,
-    payments: Vec<PaymentRequest>,
-    WaitMs(wait_ms): WaitMs,
+    request: Request,
 ) -> Result<impl Iterator<Item = Result<Submission, ApiError>>, ApiError> {
     let start = Instant::now();
-    let Response::Submitted(results) = api.call(Request::Submit { payments, wait_ms }).await?
-    else {
+    let Response::Submitted(results) = api.call(request).await? else {
         return Err(ApiError::unexpected_response());
     };
     api.metrics.record_submission(results.iter().flatten().count(), start.elapsed());
@@ -223,6 +229,8 @@ pub(super) async fn get_payment_named_bulk(
 ///
 /// Fails with `not_cancellable` if the payment has any status but `queued` or `cancelled`.
 /// After `not_found`, a payment with this id is cancelled as it arrives, so it is never paid either.
+/// `id_conflict` replaces `not_found` if the id of a payment that may be paid differs only in outer
+/// slashes or quotes. That payment is not cancelled.
 /// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope, or
 /// `admin` for the payee `ledger`.
 #[utoipa::path(
@@ -239,14 +247,17 @@ pub(super) async fn cancel_payment(
     caller.require_scope(Scope::Pay)?;
     // The leader applies the permission, because the id may become a withdrawal's at any moment.
     let may_cancel_withdrawal = authorize_payee(&caller, Genesis::LEDGER_NAME).is_ok();
-    let cancel_id = |id| call_for_payment(&api, Request::Cancel { id, may_cancel_withdrawal });
-    let payment = match (parse_quoted_key(&id), cancel_id(id).await) {
-        // The client may regard the quotes of its `Idempotency-Key` as a part of the id.
-        (Some(key), Err(ApiError(problem))) if problem.code == ErrorCode::NotFound => {
-            cancel_id(key).await?
-        }
-        (_, result) => result?,
-    };
+    let request = Request::Cancel { id: id.clone(), may_cancel_withdrawal };
+    let payment = call_for_payment(&api, request).await?;
+    if !is_equivalent(&payment.id, &id) {
+        let detail = format!(
+            "no payment has the id {id:?}; the payment {:?}, whose id differs only in outer slashes \
+             or quotes, was not cancelled",
+            payment.id
+        );
+        let ApiError(problem) = ApiError::new(ErrorCode::IdConflict, "id", detail);
+        return Err(ApiError(Problem { payment_id: Some(payment.id.into()), ..problem }));
+    }
     authorize_payee(&caller, &payment.payee)?;
     match payment.status {
         PaymentStatus::Cancelled => Ok(Json(payment)),

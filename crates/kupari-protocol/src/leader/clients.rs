@@ -7,6 +7,7 @@
 //! Two answers wait for less. Events that follow a known cursor are right on any node, unless there
 //! are none, which asserts the end of the feed. The status must be available while a write is stuck.
 
+mod aliases;
 mod anchoring;
 mod cancellations;
 mod queue_changes;
@@ -16,6 +17,7 @@ mod views;
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 
+use aliases::{find_alias_payment, resolve_quoted_key};
 use anchoring::HeldAnswers;
 use cancellations::{Cancellations, needs_backup};
 use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
@@ -94,6 +96,7 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
         | Request::GetBalance => stage == Recovery::Skip,
         Request::List(query) => query.limit == 0 && stage == Recovery::Skip,
         Request::Submit { .. }
+        | Request::SubmitWithQuotedKey { .. }
         | Request::GetPayment { .. }
         | Request::Cancel { .. }
         | Request::Confirm { .. }
@@ -116,7 +119,7 @@ impl Clients {
             _ if self.held_answers.get_row_count() >= MAX_CALL_PAYMENTS => {
                 *request != Request::GetMemberStatus
             }
-            Request::Submit { .. } => {
+            Request::Submit { .. } | Request::SubmitWithQuotedKey { .. } => {
                 call_count >= MAX_CALLS || self.payment_count >= MAX_CALL_PAYMENTS
             }
             _ => call_count >= MAX_CALLS + RESERVED_CALLS,
@@ -143,6 +146,10 @@ impl Clients {
         let work = match request {
             Request::Submit { payments, .. } => {
                 Work::Submit(Submit::accept(context, committed, payments)?)
+            }
+            Request::SubmitWithQuotedKey { mut payment, quoted_key, .. } => {
+                resolve_quoted_key(context, committed, &mut payment.remittance.id, quoted_key)?;
+                Work::Submit(Submit::accept(context, committed, vec![*payment])?)
             }
             Request::GetEvents { after, limit, .. } => {
                 Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
@@ -229,9 +236,14 @@ impl Clients {
             Work::Submit(_) | Work::Events { .. } => {
                 return self.answer_or_wait(context, committed, call);
             }
-            Work::Other(
-                Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
-            ) => {
+            Work::Other(Request::Cancel { id, .. }) => {
+                let result = get_payment(context, committed, id).and_then(|result| match result {
+                    Err(RequestError::NotFound) => find_alias_payment(context, committed, id),
+                    result => Ok(result),
+                });
+                catch_damage(result)?.flatten().map(Response::Payment)
+            }
+            Work::Other(Request::GetPayment { id } | Request::Confirm { id }) => {
                 catch_damage(get_payment(context, committed, id))?.flatten().map(Response::Payment)
             }
             Work::Other(Request::GetReceipt { payer, sequence }) => {

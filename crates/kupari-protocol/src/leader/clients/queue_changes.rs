@@ -4,7 +4,7 @@ use std::io;
 
 use kupari_types::MemberId;
 
-use crate::api::{Failure, iter_path_aliases};
+use crate::api::Failure;
 use crate::history::IdState;
 use crate::leader::Committed;
 use crate::leader::backfill::refuse_possible_duplicates;
@@ -22,7 +22,7 @@ pub(super) fn cancel_payment(
     id: &mut String,
     may_cancel_withdrawal: bool,
 ) -> io::Result<()> {
-    let (state, id_state) = (context.state(), resolve_path_id(context, committed, id)?);
+    let (state, id_state) = (context.state(), context.ids.resolve_id(committed.history, id)?);
     if id_state == IdState::Unused && id.len() <= MAX_NORMALIZED_ID_BYTES {
         context.record(Record::CancelId(id.to_owned()));
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
@@ -33,24 +33,6 @@ pub(super) fn cancel_payment(
         context.record(Record::Fail(queue_index, failure));
     }
     Ok(())
-}
-
-/// Like `IdRegistry::resolve_id`. If no payment has `id`, a proxy may have removed slashes from it.
-fn resolve_path_id(
-    context: &Context,
-    committed: &mut Committed<'_>,
-    id: &mut String,
-) -> io::Result<IdState> {
-    let state = context.ids.resolve_id(committed.history, id)?;
-    if state != IdState::Used {
-        for mut alias in iter_path_aliases(&id.clone()) {
-            if context.ids.resolve_id(committed.history, &mut alias)? == IdState::Used {
-                *id = alias;
-                return Ok(IdState::Used);
-            }
-        }
-    }
-    Ok(state)
 }
 
 /// Confirms a held payment. One that is held for recovery stays so, and needs no second confirmation.

@@ -4,9 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::views::PaymentLookup;
-use crate::api::{
-    Failure, PaymentError, PaymentRequest, Response, find_path_segment, is_path_safe,
-};
+use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
 use crate::history::{AcceptedPayment, IdState};
 use crate::leader::Committed;
 use crate::leader::context::Context;
@@ -54,7 +52,8 @@ impl Submit {
                     Ok(false)
                 }
                 IdState::Unused
-                    if let Some(failure) = find_failure(context, committed, payment.id())? =>
+                    if let Some(failure) =
+                        context.failure_key.find_failure(context.state(), payment.id()) =>
                 {
                     accept_as_failed(context, &payment, failure);
                     Ok(true)
@@ -111,24 +110,6 @@ impl Submit {
             || io::Error::new(io::ErrorKind::InvalidData, "history lacks an accepted payment");
         results.collect::<Option<_>>().map(Response::Submitted).ok_or_else(missing)
     }
-}
-
-/// Returns how the unused `id` has failed: before a rollback, or by a cancellation from whose id a
-/// proxy removed slashes.
-fn find_failure(
-    context: &Context,
-    committed: &mut Committed<'_>,
-    id: &str,
-) -> io::Result<Option<Failure>> {
-    let find_recovered_failure = |id| context.failure_key.find_failure(context.state(), id);
-    if let Some(segment) = find_path_segment(id)
-        && (find_recovered_failure(segment) == Some(Failure::Cancelled)
-            || context.ids.resolve_id(committed.history, &mut segment.into())?
-                == IdState::Cancelled)
-    {
-        return Ok(Some(Failure::Cancelled));
-    }
-    Ok(find_recovered_failure(id))
 }
 
 /// Records `payment`, whose id has already failed.

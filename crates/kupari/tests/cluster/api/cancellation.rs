@@ -21,31 +21,38 @@ async fn submit_unfunded_payment(cluster: &Cluster, key: &str, id: &str) -> Paym
 }
 
 #[tokio::test]
-async fn cancellation_with_a_normalized_path_takes_effect_or_is_rejected() {
+async fn cancellation_with_a_normalized_path_is_rejected_and_changes_no_other_id() {
     let cluster = Cluster::start(4).await;
     let client = cluster.create_node_client(FIRST_NODE);
-    for (id, path, expected) in [("a/1", "a/1", 400), ("/b", "b", 200), ("c//", "c", 200)] {
+    for (id, path, expected) in [("a/1", "a/1", 400), ("/b", "b", 409), ("c//", "c", 409)] {
         submit_unfunded_payment(&cluster, id, id).await;
         assert_eq!(cancel_at_path(&cluster, path).await, expected, "{id}");
-        let status = client.get_payment(id).await.unwrap().status;
-        assert_eq!(status == PaymentStatus::Cancelled, expected == 200, "{id}");
+        assert_eq!(client.get_payment(id).await.unwrap().status, PaymentStatus::Queued, "{id}");
+        assert_eq!(cancel_at_path(&cluster, &id.replace('/', "%2F")).await, 200, "{id}");
     }
-    assert_eq!(cancel_at_path(&cluster, "late").await, 404);
-    let payment = submit_unfunded_payment(&cluster, "/late", "").await;
-    assert_eq!(payment.status, PaymentStatus::Cancelled);
+    assert_eq!(submit_unfunded_payment(&cluster, "b", "").await.status, PaymentStatus::Cancelled);
+    assert_eq!(cancel_at_path(&cluster, "c").await, 404);
+    assert_eq!(submit_unfunded_payment(&cluster, "/c", "").await.status, PaymentStatus::Queued);
     let result = client.submit_payment(&cluster.create_payment("a/../d", 1, 1), LONG_WAIT).await;
     assert_eq!(expect_problem(result).0, ErrorCode::InvalidField);
 }
 
 #[tokio::test]
-async fn quoted_idempotency_key_is_cancelled_in_either_form() {
+async fn cancellation_of_a_quoted_key_changes_no_other_id() {
+    use PaymentStatus::{Cancelled, Queued};
     let cluster = Cluster::start(4).await;
     // An earlier version stored the quotes.
     submit_unfunded_payment(&cluster, r#""old""#, r#""old""#).await;
-    for (key, expected_id, path) in
-        [(r#""a""#, "a", "a"), (r#""b""#, "b", "%22b%22"), (r#""old""#, r#""old""#, "%22old%22")]
-    {
+    for (key, expected_id, path, expected_code, expected_status) in [
+        (r#""a""#, "a", "a", 200, Cancelled),
+        (r#""b""#, "b", "%22b%22", 409, Queued),
+        (r#""old""#, r#""old""#, "%22old%22", 200, Cancelled),
+    ] {
         assert_eq!(submit_unfunded_payment(&cluster, key, "").await.id, expected_id);
-        assert_eq!(cancel_at_path(&cluster, path).await, 200, "{key}");
+        assert_eq!(cancel_at_path(&cluster, path).await, expected_code, "{key}");
+        assert_eq!(submit_unfunded_payment(&cluster, key, "").await.status, expected_status);
     }
+    assert_eq!(cancel_at_path(&cluster, "%22late%22").await, 404);
+    assert_eq!(submit_unfunded_payment(&cluster, r#""late""#, "").await.status, Cancelled);
+    assert_eq!(submit_unfunded_payment(&cluster, "late", "").await.status, Queued);
 }
