@@ -161,6 +161,10 @@ impl Member {
                         self.ledger.fetch_heads(head_indexes);
                         continue;
                     }
+                    Effect::QueryLedgerHeight { nonce } => {
+                        self.ledger.query_height(nonce);
+                        continue;
+                    }
                     Effect::CheckPage(check) => {
                         core.node.handle(now, Input::PageChecked(check.run()))?;
                         deadline_ms = 0;

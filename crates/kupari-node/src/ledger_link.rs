@@ -1,6 +1,7 @@
 //! Follows the ledger and submits to it in background tasks, so an outage never blocks the core.
 
 mod follower;
+mod height_store;
 mod view_store;
 
 use std::collections::HashMap;
@@ -14,11 +15,12 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::api::{Outcome, Problem, SettlementQuery, TransactionStatus};
 use kupari_types::ledger::{HeightAnswer, LedgerView, SettlementList, Transaction};
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
 use self::follower::Follower;
+use self::height_store::{HeightStore, read_uptime_ms};
 pub use self::view_store::ViewStore;
 use crate::Setup;
 
@@ -44,7 +46,9 @@ pub struct LedgerLink {
     settlement_fetch: Option<AbortOnDropHandle<()>>,
     /// Counts the submitted checkpoints and fraud proofs.
     submission_count: watch::Sender<u64>,
-    height_query: Option<AbortOnDropHandle<()>>,
+    /// By nonce.
+    height_queries: HashMap<u64, AbortOnDropHandle<()>>,
+    height_store: Arc<HeightStore>,
     _follower: AbortOnDropHandle<()>,
 }
 
@@ -53,6 +57,13 @@ impl LedgerLink {
     pub fn start(client: LedgerClient, setup: Arc<Setup>, observed: Arc<LedgerView>) -> Self {
         let (input_sender, inputs) = mpsc::channel(1);
         let head_requests = watch::Sender::default();
+        let (directory, network_id) = (&setup.config.data_directory, *setup.committee.network_id());
+        let height_store = HeightStore::new(directory, network_id, observed.height);
+        if let Some((height, age_ms)) = height_store.read_height() {
+            input_sender
+                .try_send(Input::StoredLedgerHeight { height, age_ms })
+                .expect("the channel is empty");
+        }
         let follower = Follower::new(client.clone(), &setup, observed);
         let task = tokio::spawn(follower.run(head_requests.subscribe(), input_sender.clone()));
         Self {
@@ -65,7 +76,8 @@ impl LedgerLink {
             upload_permits: HashMap::new(),
             settlement_fetch: None,
             submission_count: watch::Sender::default(),
-            height_query: None,
+            height_queries: HashMap::new(),
+            height_store: height_store.into(),
             _follower: AbortOnDropHandle::new(task),
         }
     }
@@ -75,20 +87,29 @@ impl LedgerLink {
         self.head_requests.send_replace(head_indexes);
     }
 
-    /// Asks for the ledger's height, unless an earlier query is still running. The core repeats it.
+    /// Asks for the ledger's height, unless a query with `nonce` is still running. The core repeats it.
     pub fn query_height(&mut self, nonce: u64) {
-        if self.height_query.as_ref().is_some_and(|query| !query.is_finished()) {
+        self.height_queries.retain(|_, query| !query.is_finished());
+        if self.height_queries.contains_key(&nonce) {
             return;
         }
         let (client, inputs) = (self.client.clone(), self.input_sender.clone());
-        self.height_query = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            match client.get_height(nonce).await {
-                Ok(height) => {
-                    drop(inputs.send(Input::LedgerHeight(HeightAnswer { nonce, height })).await)
-                }
-                Err(error) => debug!(%error, "cannot query the ledger's height"),
+        let store = self.height_store.clone();
+        let query = async move {
+            // With `nonce` itself, the answer could be that of an earlier attempt.
+            let (uptime_ms, attempt_nonce) = (read_uptime_ms(), rand::random());
+            let height = match client.get_height(attempt_nonce).await {
+                Ok(height) => height,
+                Err(error) => return debug!(%error, "cannot query the ledger's height"),
+            };
+            drop(inputs.send(Input::LedgerHeight(HeightAnswer { nonce, height })).await);
+            if let Ok(Err(error)) =
+                spawn_blocking(move || store.write_height(height, uptime_ms)).await
+            {
+                debug!(%error, "cannot store the ledger's height");
             }
-        })));
+        };
+        self.height_queries.insert(nonce, AbortOnDropHandle::new(tokio::spawn(query)));
     }
 
     /// Makes one attempt to fetch the settlements of `query`, unless an earlier one is in progress.

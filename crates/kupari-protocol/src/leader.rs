@@ -6,7 +6,7 @@
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
 //! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
-//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `finisher`, `imports`, `ledger_cut` |
+//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `finisher`, `imports`, `ledger_cut`, `view_age` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
@@ -52,6 +52,7 @@ mod shares;
 mod statements;
 mod status;
 mod topology;
+mod view_age;
 mod wall_clock;
 
 use std::io;
@@ -89,6 +90,7 @@ pub use relay::rank_relays;
 use seals::Seals;
 use statements::StatementKeeper;
 use topology::LinkReporter;
+pub(crate) use view_age::HeightBound;
 
 use crate::api::Request;
 use crate::history::{HistoryEntry, HistoryStore};
@@ -235,6 +237,10 @@ impl Leader {
         ledger_cut::observe_update(&mut self.context, update);
     }
 
+    pub fn set_height_bound(&mut self, bound: Option<HeightBound>) {
+        self.context.view_age.own_bound = bound;
+    }
+
     pub fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
         self.abstainer.handle_height(answer);
     }
@@ -299,6 +305,7 @@ impl Leader {
         self.seals.advance(context, self.payer.get_outstanding(context.now_ms()));
         self.abstainer.advance(context);
         abstention::sample_named_blocks(context);
+        view_age::query_bounds(context);
         self.finisher.advance(context, &self.ranking);
         self.catch_up.advance(context);
         self.auditor.advance(context);

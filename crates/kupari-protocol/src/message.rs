@@ -176,4 +176,16 @@ pub enum PeerMessage {
         /// That copy, if the receiver may have forgotten some of it.
         copy: Option<FailureLog>,
     },
+    /// Asks how far the ledger can be, because the sender has not reached it since it booted.
+    HeightBoundQuery {
+        /// Shows that the answer is younger than the query.
+        nonce: u64,
+    },
+    /// Answers a `HeightBoundQuery`.
+    HeightBound {
+        /// The nonce of the query.
+        nonce: u64,
+        /// An upper bound on the ledger's height times the block interval.
+        height_ms: u64,
+    },
 }

@@ -3,6 +3,7 @@
 mod committed;
 mod failover;
 mod forwarder;
+mod height_poller;
 mod history_repair;
 mod ledger;
 mod transfer;
@@ -18,6 +19,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use forwarder::Forwarder;
+use height_poller::HeightPoller;
 use ledger::LedgerHealth;
 use transfer::PageRequest;
 
@@ -67,8 +69,8 @@ pub struct NodeStatus {
     pub history_bytes: u64,
     /// The height of the latest ledger block that this node knows.
     pub ledger_height: u64,
-    /// The time of that block.
-    pub ledger_time_ms: u64,
+    /// The time since that block arrived.
+    pub ledger_age_ms: u64,
     /// What the settlement watcher waits for.
     pub settlement: SettlementStatus,
     /// Why saved payments are not being settled, if this node knows a reason.
@@ -113,6 +115,7 @@ pub struct Node<H> {
     /// The latest block that this process has fetched.
     ledger_view: Option<Arc<LedgerView>>,
     ledger_clock: LedgerClock,
+    height_poller: HeightPoller,
     ledger_health: LedgerHealth,
     effects: VecDeque<Effect>,
 }
@@ -163,6 +166,7 @@ impl<H: HistoryStore> Node<H> {
             reset_write_count: None,
             ledger_view: None,
             ledger_health: LedgerHealth::default(),
+            height_poller: HeightPoller::default(),
             ledger_clock: LedgerClock::new(&committee),
             effects: VecDeque::new(),
             options,
@@ -234,8 +238,9 @@ impl<H: HistoryStore> Node<H> {
                 None => self.effects.extend(self.forwarder.abandon_requests(ids)),
             },
             Input::LedgerUpdate(update) => self.handle_ledger_update(update),
-            Input::LedgerHeight(answer) => {
-                self.leader.iter_mut().for_each(|leader| leader.handle_ledger_height(&answer));
+            Input::LedgerHeight(answer) => self.handle_ledger_height(&answer),
+            Input::StoredLedgerHeight { height, age_ms } => {
+                self.handle_stored_height(height, age_ms)
             }
             Input::LedgerLink(event) => self.handle_ledger_link_event(event),
             Input::Settlements(list) => {
@@ -306,6 +311,7 @@ impl<H: HistoryStore> Node<H> {
             self.witness.get_deadline_ms(),
             self.witness_caller.get_deadline_ms(),
             self.uplink.get_deadline_ms(),
+            self.height_poller.get_deadline_ms(),
             self.ledger_view.as_ref().map_or(u64::MAX, |_| self.watcher.get_deadline_ms()),
             self.leader.as_ref().map_or(u64::MAX, Leader::get_deadline_ms),
             self.repair_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
@@ -331,7 +337,7 @@ impl<H: HistoryStore> Node<H> {
             last_index: self.replica.get_last_index(),
             history_bytes: self.history_end.offset,
             ledger_height: ledger.height,
-            ledger_time_ms: ledger.time_ms,
+            ledger_age_ms: self.get_block_age_ms(),
             settlement: self.watcher.get_status(),
             settlement_stall: self.find_settlement_stall(),
         }
@@ -473,6 +479,7 @@ impl<H: HistoryStore> Node<H> {
         };
         let leader =
             self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
+        leader.set_height_bound(self.height_poller.bound);
         if let Some(view) = &self.ledger_view {
             let update = LedgerUpdate { view: view.clone(), entries: Vec::new() };
             leader.handle_ledger_update(&update, &self.ledger_clock);

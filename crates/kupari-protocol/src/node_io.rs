@@ -39,6 +39,8 @@ pub enum Input {
     LedgerLink(LedgerLinkEvent),
     /// The verified answer to an [`Effect::QueryLedgerHeight`].
     LedgerHeight(HeightAnswer),
+    /// The answer to such a query of an earlier process, which started it at most `age_ms` ago.
+    StoredLedgerHeight { height: u64, age_ms: u64 },
     /// The first `count` [`Effect::Write`]s of this run are durable.
     WritesCompleted { count: u64 },
     /// The result of an [`Effect::CheckPage`] of this run.

@@ -15,7 +15,7 @@ use kupari_protocol::api::{Cursor, EventBody, EventStart, Request, Response};
 use kupari_protocol::history::MemoryHistory;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::ledger::LedgerUpdate;
+use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
 use kupari_types::{MemberId, Time};
 use rand::{RngExt, SeedableRng};
 
@@ -221,6 +221,10 @@ impl LoadSimulation {
         match effect {
             Effect::SendPeer { to, message } => self.send_message(index, [to.index()], &message),
             Effect::Broadcast(message) => self.send_message(index, 0..self.members.len(), &message),
+            Effect::QueryLedgerHeight { nonce } => {
+                let height = self.ledger.view().height;
+                member.inbox.push(Input::LedgerHeight(HeightAnswer { nonce, height }));
+            }
             Effect::Write(_) => member.write_count += 1,
             Effect::CheckPage(check) => member.inbox.push(Input::PageChecked(check.run())),
             Effect::Respond { id, result } => {

@@ -14,7 +14,7 @@ use super::extract::{NoParameters, Query};
 use super::readiness::run_checks;
 use super::views::{convert_range, get_name};
 use super::{Api, ApiState};
-use crate::clock::{read_unix_time_ms, to_timestamp};
+use crate::clock::to_timestamp;
 use crate::handle::{LocalStatus, NodeHandle};
 
 /// How long to wait for the leader's status before answering from local status alone.
@@ -158,12 +158,11 @@ fn list_warnings(node: Option<&NodeStatus>, member: Option<&MemberStatus>) -> Ve
 
 fn convert_node_status(node: &NodeHandle, local: &LocalStatus) -> Option<NodeStatus> {
     let status = local.node.as_ref()?;
-    let now_ms = read_unix_time_ms();
     let Parameters { block_interval_ms, challenge_window_blocks, .. } =
         node.committee().genesis().parameters;
     // Windows count blocks, so they do not run while the ledger is down. This assumes that it is
     // up, which is the worse case.
-    let ledger_age_ms = now_ms.saturating_sub(status.ledger_time_ms);
+    let ledger_age_ms = status.ledger_age_ms;
     let compute_seconds_left = |height: u64| {
         let block_count = height.saturating_sub(status.ledger_height);
         block_count.saturating_mul(block_interval_ms).saturating_sub(ledger_age_ms) / 1_000

@@ -17,6 +17,7 @@ use super::id_registry::IdRegistry;
 use super::peers::Peers;
 use super::recent::RecentBatches;
 use super::topology::Topology;
+use super::view_age::ViewAge;
 use super::wall_clock::WallClock;
 use crate::api::{RequestError, Response};
 use crate::message::{Bundle, PeerMessage};
@@ -34,6 +35,7 @@ pub(super) struct Context {
     pub tuning: Tuning,
     pub now: Time,
     pub clock: WallClock,
+    pub view_age: ViewAge,
     /// Includes records that are not committed yet. Nothing that rests on it leaves the node,
     /// except through the gate or as data that verifies itself.
     state: MemberState,
@@ -74,6 +76,7 @@ impl Context {
         Self {
             cadence: Cadence::new(&tuning, committee.member_count()),
             clock: WallClock::new(&committee, state.time_ms()),
+            view_age: ViewAge::default(),
             peers: Peers::new(&committee, member),
             topology: Topology::new(committee.member_count()),
             recent: RecentBatches::new(committee.member_count(), tuning.recent_bytes),
@@ -230,7 +233,11 @@ impl Context {
     }
 
     pub fn get_voter(&self) -> Voter<'_> {
-        let view_age_ms = self.now.unix_ms.saturating_sub(self.state.ledger().time_ms);
+        let view_age_ms = self.view_age.compute_age_ms(
+            &self.committee,
+            self.state.ledger().height,
+            self.now_ms(),
+        );
         self.state.get_voter(&self.committee, view_age_ms)
     }
 
@@ -246,7 +253,7 @@ impl Context {
 
 #[cfg(test)]
 impl Context {
-    /// Returns the context of member 0 of `network` at genesis.
+    /// Returns the context of member 0 of `network` at genesis. Its view does not age.
     pub fn from_test_network(network: &kupari_types::testing::TestNetwork) -> Self {
         let (committee, member) = (network.committee.clone(), MemberId(0));
         let (state, rng) =
@@ -254,6 +261,9 @@ impl Context {
         let (tuning, now) = Default::default();
         let ids = IdRegistry::new(state.outbox(), &[]);
         let seed = super::LeaderOptions { committee, member, tuning, state, ids, rng, now };
-        Self::new(seed, Gate::new(network.keys[0].clone(), 1))
+        let mut context = Self::new(seed, Gate::new(network.keys[0].clone(), 1));
+        context.view_age.own_bound =
+            Some(super::HeightBound::from_answer(&network.committee, 0, u64::MAX));
+        context
     }
 }

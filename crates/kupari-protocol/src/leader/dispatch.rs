@@ -21,6 +21,7 @@ use super::failure_backup;
 use super::invalid::{InvalidData, check_member_list};
 use super::jobs::Job;
 use super::peers::PAIRING_COST_US;
+use super::view_age::{answer_bound_query, handle_bound, send_bound_query};
 use crate::message::{Bundle, PeerMessage};
 
 /// An expected aggregator pays this many times less for a certificate that cannot be applied, because
@@ -37,6 +38,7 @@ impl Leader {
             self.auditor.handle_connected(peer);
             self.context.failure_backup.handle_connected(peer);
             self.backfill.handle_connected(&mut self.context, peer);
+            send_bound_query(&mut self.context, peer);
             self.context.send(peer, PeerMessage::Time { unix_ms: self.context.now.unix_ms });
             if let Some(recovery) = &mut self.lock_recovery {
                 recovery.schedule_query(peer, 0);
@@ -192,6 +194,10 @@ impl Leader {
             }
             PeerMessage::FailedIdsAck { end, copy } => {
                 failure_backup::handle_ack(context, from, end, copy)?;
+            }
+            PeerMessage::HeightBoundQuery { nonce } => answer_bound_query(context, from, nonce),
+            PeerMessage::HeightBound { nonce, height_ms } => {
+                handle_bound(context, from, nonce, height_ms)
             }
             PeerMessage::Time { unix_ms } => {
                 context.clock.handle_peer_time(context.now, from, unix_ms)

@@ -28,6 +28,8 @@ impl PeerMessage {
             Self::FailedIds { .. } => ("failed_ids", Bundles, LIFETIME_MS),
             Self::FailedIdsAck { .. } => ("failed_ids_ack", Bundles, LIFETIME_MS),
             Self::Time { .. } => ("time", Control, ROUND_LIFETIME_MS),
+            Self::HeightBoundQuery { .. } => ("height_bound_query", Control, ROUND_LIFETIME_MS),
+            Self::HeightBound { .. } => ("height_bound", Control, ROUND_LIFETIME_MS),
             Self::Probe => ("probe", Control, ROUND_LIFETIME_MS),
             Self::ProbeReply { .. } => ("probe_reply", Control, ROUND_LIFETIME_MS),
             Self::FetchBundle(_) => ("fetch_bundle", Control, ROUND_LIFETIME_MS),

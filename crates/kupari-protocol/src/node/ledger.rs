@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use kupari_types::ledger::{LedgerUpdate, LedgerView};
+use kupari_types::ledger::{HeightAnswer, LedgerUpdate, LedgerView};
 
 use super::{Effect, Node, Result};
 use crate::history::HistoryStore;
-use crate::leader::Leader;
+use crate::leader::{HeightBound, Leader};
 use crate::state::HistorySink;
 use crate::watcher::{LedgerLinkEvent, STALL_BLOCK_COUNT, SettlementStall};
 
@@ -34,6 +34,16 @@ impl<H: HistoryStore> Node<H> {
             .unwrap_or(replicated)
     }
 
+    /// Returns the age of the latest view, for the status. Only a view that this process did not
+    /// fetch is dated by its timestamp.
+    pub(super) fn get_block_age_ms(&self) -> u64 {
+        let latest = self.get_latest_ledger_view();
+        match self.ledger_view.as_ref().is_some_and(|view| view.height == latest.height) {
+            true => self.now.monotonic_ms.saturating_sub(self.ledger_health.block_arrival_ms),
+            false => self.now.unix_ms.saturating_sub(latest.time_ms),
+        }
+    }
+
     /// A forked ledger counts as an outage, for replication and the watcher too.
     pub(super) fn handle_ledger_update(&mut self, update: LedgerUpdate) {
         let (view, observed) = (&update.view, self.committed.ledger());
@@ -45,6 +55,7 @@ impl<H: HistoryStore> Node<H> {
             return;
         }
         self.ledger_health.fetch_stall = None;
+        self.height_poller.retry_query();
         if self.ledger_view.as_ref().is_none_or(|previous| previous.height < view.height) {
             self.ledger_health.block_arrival_ms = self.now.monotonic_ms;
         }
@@ -56,6 +67,20 @@ impl<H: HistoryStore> Node<H> {
         }
         self.watcher.handle_heads(&update.entries);
         self.ledger_view = Some(update.view);
+    }
+
+    pub(super) fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
+        self.height_poller.handle_answer(&self.committee, answer);
+        if let Some(leader) = &mut self.leader {
+            leader.set_height_bound(self.height_poller.bound);
+            leader.handle_ledger_height(answer);
+        }
+    }
+
+    pub(super) fn handle_stored_height(&mut self, height: u64, age_ms: u64) {
+        let bound = HeightBound::from_answer(&self.committee, height, self.now.monotonic_ms);
+        let bound = Some(*self.height_poller.bound.get_or_insert(bound.add_age(age_ms)));
+        self.leader.iter_mut().for_each(|leader| leader.set_height_bound(bound));
     }
 
     pub(super) fn handle_ledger_link_event(&mut self, event: LedgerLinkEvent) {
@@ -91,6 +116,8 @@ impl<H: HistoryStore> Node<H> {
     /// A node without siblings never learns which entries of its log are committed, but must still
     /// settle and defend them. Their heads, locks and evidence are harmless to submit either way.
     pub(super) fn watch_ledger(&mut self) -> Result {
+        let (now_ms, height) = (self.now.monotonic_ms, self.get_latest_ledger_view().height);
+        self.effects.extend(self.height_poller.poll_query(now_ms, height, &mut self.rng));
         if self.leader.as_mut().is_some_and(Leader::take_settlement_request) {
             self.watcher.request_settlement();
         }

@@ -7,7 +7,7 @@ use kupari_contract::{Contract, MemoryLedger};
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::Bundle;
 use kupari_protocol::watcher::SettlementStall;
-use kupari_types::ledger::{AccountStatus, Transaction};
+use kupari_types::ledger::{AccountStatus, DAY_MS, Transaction};
 use kupari_types::{Batch, MemberId};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
@@ -184,6 +184,27 @@ fn settlement_that_stops_without_any_error_is_reported() -> Outcome {
     simulation.wait_for("an overdue block", |simulation| {
         matches!(get_stall(simulation), Some(SettlementStall::NoNewBlock(_)))
     })
+}
+
+#[test]
+fn member_that_restarts_in_a_ledger_outage_pays_until_half_the_closing_window() -> Outcome {
+    let (mut simulation, payer) = (start_with_open_chains(4, 0)?, MemberId(0));
+    let parameters = simulation.config.parameters;
+    // To the members, every later block seems to come from the future.
+    simulation.ledger.clock_offset_ms = 8 * DAY_MS as i64;
+    simulation.run_for(2 * parameters.block_interval_ms)?;
+    simulation.ledger.is_down = true;
+    simulation.crash_member(payer);
+    simulation.start_member(payer)?;
+    simulation.pay_and_wait(payer, MemberId(1))?;
+    simulation.crash_member(payer);
+    simulation.run_for(parameters.closing_window_blocks * parameters.block_interval_ms / 2)?;
+    simulation.start_member(payer)?;
+    let outflow = simulation.checker.chains.cut().get_outflow(payer);
+    assert!(simulation.pay_and_wait(payer, MemberId(1)).is_err());
+    assert_eq!(simulation.checker.chains.cut().get_outflow(payer), outflow);
+    simulation.ledger.is_down = false;
+    simulation.pay_and_wait(payer, MemberId(1)).map(drop)
 }
 
 /// Rebuilds the ledger from its latest view, as after the loss of its disk.

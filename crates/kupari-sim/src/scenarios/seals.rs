@@ -218,7 +218,12 @@ fn execute_payment_instead_of_skips(skip_count: usize) -> Outcome {
     simulation.set_filter(|from, to, message| {
         from != PAYER
             || to == BYZANTINE
-            || matches!(message, PeerMessage::LockQuery { .. } | PeerMessage::Probe)
+            || matches!(
+                message,
+                PeerMessage::LockQuery { .. }
+                    | PeerMessage::HeightBoundQuery { .. }
+                    | PeerMessage::Probe
+            )
     });
     for _ in 1..skip_count {
         // A new process finishes the pending skip, and opens its own session above it.

@@ -88,6 +88,8 @@ pub(super) fn get_bound(message: &PeerMessage, member_count: usize) -> Bound {
         }
         // Affects only the sender's own relays.
         Message::MissingShards { .. } => (0, Linear),
+        // The answer has a fixed size, and counts once per sender and query.
+        Message::HeightBoundQuery { .. } | Message::HeightBound { .. } => (0, Linear),
         // Gets one answer of two bytes.
         Message::Probe => (0, Linear),
         // Any number of them cause one header per block.

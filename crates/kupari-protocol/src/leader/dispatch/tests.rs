@@ -46,12 +46,13 @@ impl Fixture {
 
     /// Returns member 0, the flooders and an honest member. It expects none of them to aggregate.
     fn start_leader(&self) -> (Leader, Vec<MemberId>, MemberId) {
-        let Context { committee, member, tuning, now, rng, .. } =
+        let Context { committee, member, tuning, now, rng, view_age, .. } =
             Context::from_test_network(&self.network);
         let state = MemberState::new(&committee, member);
         let ids = IdRegistry::new(state.outbox(), &[]);
         let options = LeaderOptions { committee, member, tuning, state, ids, rng, now };
         let mut leader = Leader::new(options, self.network.keys[0].clone(), Default::default(), 1);
+        leader.context.view_age = view_age;
         let mut peers = Vec::from_iter(self.network.committee.members().skip(1));
         peers.iter().for_each(|&peer| leader.context.peers.set_connected(peer, true));
         apply_certified(&mut leader.context, Vec::new(), self.applied.clone()).unwrap();
