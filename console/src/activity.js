@@ -4,6 +4,7 @@
 
 export const RECENT_PAYMENT_COUNT = 14;
 const NOTICE_COUNT = 5;
+const ROLLBACK_TYPE = "member.rolled_back";
 export const WINDOW_SECONDS = 60;
 /** The samples that are kept of each second. Beyond this, they are a uniform random sample. */
 const MAX_SAMPLE_COUNT = 500;
@@ -55,12 +56,33 @@ function convertEvent({ type, data, timestamp }, member) {
   }
 }
 
+/** @param {ListedPayment} payment */
+function isSum({ first_sequence }) {
+  return first_sequence !== undefined;
+}
+
+/**
+ * Returns what remains of `listed` once the payment `detailed` has a row of its own.
+ * @param {ListedPayment} listed
+ * @param {Notice["data"]} detailed
+ */
+function subtractDetails(listed, { payer, sequence, amount_minor }) {
+  const { first_sequence = Infinity, last_sequence = 0 } = listed;
+  if (payer !== listed.payer || sequence < first_sequence || sequence > last_sequence) {
+    return [listed];
+  }
+  const remainder = BigInt(listed.amount_minor) - BigInt(amount_minor);
+  return remainder > 0n ? [{ ...listed, amount_minor: String(remainder) }] : [];
+}
+
 export class Activity {
   #member;
   /** @type {ListedPayment[]} Newest first. Replaced, never modified. */
   recentPayments = [];
   /** Whether `recentPayments` lacks payments or changes that no event describes. */
   isOutdated = true;
+  /** Whether events have added payments since the last search. An event never says `settled`. */
+  hasNewPayments = false;
   /** @type {Notice[]} The newest events that are not payments. Replaced, never modified. */
   notices = [];
   /** @type {Map<number, Bucket>} By Unix time in seconds. */
@@ -77,20 +99,53 @@ export class Activity {
     for (const event of paymentEvents) {
       this.#countEvent(event);
     }
-    const notices = events.flatMap((event) => (isPaymentEvent(event) ? [] : [event]));
-    if (notices.length > 0) {
-      this.notices = [...notices.reverse(), ...this.notices].slice(0, NOTICE_COUNT);
-      // A settlement, late details and a rollback each change payments that are already listed.
-      this.isOutdated = true;
-    }
     const newest = paymentEvents.slice(-RECENT_PAYMENT_COUNT).reverse();
     this.addPayments(newest.map((event) => convertEvent(event, this.#member)));
+    for (const event of events) {
+      if (!isPaymentEvent(event)) {
+        this.#addNotice(event);
+      }
+    }
     const lastSecond = Math.max(...this.buckets.keys());
     for (const second of this.buckets.keys()) {
       if (second < lastSecond - WINDOW_SECONDS) {
         this.buckets.delete(second);
       }
     }
+  }
+
+  /** @param {Notice} notice */
+  #addNotice(notice) {
+    // A refused cursor and an event may both report one rollback.
+    const earlier = this.notices.filter(
+      ({ type }) => type !== ROLLBACK_TYPE || type !== notice.type,
+    );
+    this.notices = [notice, ...earlier].slice(0, NOTICE_COUNT);
+    // A settlement, late details and a rollback each change payments that are already listed.
+    this.isOutdated = true;
+    if (notice.type === ROLLBACK_TYPE) {
+      this.recentPayments = this.recentPayments.filter((payment) => !isSum(payment));
+    } else if (notice.type === "payment.details_received") {
+      this.recentPayments = this.recentPayments.flatMap((sum) => subtractDetails(sum, notice.data));
+    }
+  }
+
+  /**
+   * Reports a rollback whose event is not read, because the feed is followed from its new end.
+   * @param {number} timeMs
+   */
+  addRollback(timeMs) {
+    const timestamp = new Date(timeMs).toISOString();
+    this.#addNotice(/** @type {Notice} */ ({ type: ROLLBACK_TYPE, timestamp }));
+  }
+
+  /** @param {ListedPayment[]} payments Search results, which never include the listed sums. */
+  replacePayments(payments) {
+    this.recentPayments = [...payments, ...this.recentPayments.filter(isSum)]
+      .sort((left, right) => Date.parse(right.timestamp) - Date.parse(left.timestamp))
+      .slice(0, RECENT_PAYMENT_COUNT);
+    this.isOutdated = false;
+    this.hasNewPayments = false;
   }
 
   /** @param {ListedPayment[]} payments Newest first. They replace earlier versions of themselves. */
@@ -104,6 +159,7 @@ export class Activity {
         payment.payer,
         payment.direction === "outgoing" ? payment.id : (payment.sequence ?? payment.reference),
       ]);
+    this.hasNewPayments = true;
     const keys = new Set(payments.map(createKey));
     const earlier = this.recentPayments.filter((payment) => !keys.has(createKey(payment)));
     this.recentPayments = [...payments, ...earlier].slice(0, RECENT_PAYMENT_COUNT);

@@ -26,7 +26,6 @@ const ERROR_TEXTS = {
     "This token is not valid. Check that you copied all of it, or ask your administrator for a new one.",
   insufficient_scope:
     "Your token does not allow this. Ask your administrator for one that can pay.",
-  not_ready: "Your firm's servers cannot answer right now. Try again in a moment.",
   overloaded: "The server is busy. Try again in a moment.",
   rate_limited: "The server is busy. Try again in a moment.",
   not_cancellable: "This payment is no longer waiting, so it cannot be cancelled.",
@@ -38,6 +37,9 @@ export function describeError(error) {
     return "The server did not respond.";
   }
   const { code, message } = error;
+  if (code === "not_ready") {
+    return `Your firm's servers cannot answer right now. Try again in a moment. If this lasts, tell your administrator: ${message}.`;
+  }
   return ERROR_TEXTS[code] ?? `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
 }
 

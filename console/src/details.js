@@ -22,7 +22,7 @@ const STATUSES = {
   expired: { label: "expired", tone: "bad", meaning: "Not paid, because it waited too long." },
 };
 
-/** @type {Record<string, {label?: string, meaning: string}>} By `waiting_on` or `refusal_reason`. */
+/** @type {Record<string, {label?: string, tone?: string, meaning: string}>} By `waiting_on` or `refusal_reason`. */
 const CAUSES = {
   funds: { meaning: "It is paid as soon as there are enough funds." },
   process_after: { label: "scheduled", meaning: "It is paid when its time comes." },
@@ -35,6 +35,8 @@ const CAUSES = {
   insufficient_funds: { meaning: "The funds were insufficient." },
   account_closed: { meaning: "The account is closed." },
   possible_duplicate: {
+    label: "uncertain",
+    tone: "warning",
     meaning: "Your servers lost their records, and may have paid it before. Ask the payee.",
   },
 };
@@ -52,6 +54,22 @@ export function isPaid({ status }) {
 /** @param {AcceptedPayment} payment */
 export function isFailed({ status }) {
   return STATUSES[status].tone === "bad";
+}
+
+/**
+ * Returns whether `payment` was refused because the member may have paid it and lost the record.
+ * @param {AcceptedPayment} payment
+ */
+export function isUncertain({ refusal_reason }) {
+  return refusal_reason === "possible_duplicate";
+}
+
+/**
+ * Returns false only if `payment` was never paid and never will be.
+ * @param {AcceptedPayment} payment
+ */
+export function canBePaid(payment) {
+  return !isFailed(payment) || isUncertain(payment);
 }
 
 /** @param {AcceptedPayment} payment */

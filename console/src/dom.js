@@ -152,6 +152,27 @@ export function showDialog(title, content, buttons) {
   closeButton.focus();
 }
 
+/**
+ * Shows a message above the page and any dialog, until the caller removes the returned element.
+ * @param {string} text
+ */
+export function showToast(text) {
+  const toast = createElement("p", "card", text);
+  const list = getElement("downloads", HTMLElement);
+  list.append(toast);
+  // Reopening moves the popover above a dialog.
+  list.hidePopover();
+  list.showPopover();
+  return toast;
+}
+
+/** @param {string} text It stays until the user dismisses it. */
+export function showErrorToast(text) {
+  const toast = showToast(`${text} `);
+  toast.classList.add("error");
+  toast.append(createButton("Dismiss", "link", () => toast.remove()));
+}
+
 export function closeDialog() {
   getElement("dialog", HTMLDialogElement).close();
 }

@@ -2,7 +2,7 @@
 
 /** @import { ApiClient } from "./api.js" */
 import { ApiError, describeError } from "./api.js";
-import { createButton, createElement, getElement } from "./dom.js";
+import { createButton, showErrorToast, showToast } from "./dom.js";
 
 const SUCCESS_DISPLAY_MS = 4000;
 const QUOTE_BYTE = 0x22;
@@ -63,12 +63,7 @@ async function collectFile(chunks, format, onProgress) {
  * @param {FileFormat} format
  */
 async function downloadFile(client, path, fileName, format) {
-  const message = createElement("p", "card", `Downloading ${fileName}…`);
-  const list = getElement("downloads", HTMLElement);
-  list.append(message);
-  // Reopening moves the popover above a dialog.
-  list.hidePopover();
-  list.showPopover();
+  const message = showToast(`Downloading ${fileName}…`);
   try {
     const file = await collectFile(client.streamBody(path, format.query), format, (byteCount) => {
       message.textContent = `Downloading ${fileName}… ${(byteCount / 1e6).toFixed(1)} MB`;
@@ -81,11 +76,8 @@ async function downloadFile(client, path, fileName, format) {
   } catch (error) {
     const cause =
       error instanceof ApiError ? describeError(error) : "The download was interrupted. Try again.";
-    message.classList.add("error");
-    message.replaceChildren(
-      `${fileName} was not saved. ${cause} `,
-      createButton("Dismiss", "link", () => message.remove()),
-    );
+    message.remove();
+    showErrorToast(`${fileName} was not saved. ${cause}`);
   }
 }
 

@@ -8,32 +8,54 @@
 /** @import { ApiClient } from "./api.js" */
 /** @import { ListedPayment, NewPayment, PaymentCheck } from "./types.js" */
 import { ApiError } from "./api.js";
-import { isFailed } from "./details.js";
+import { canBePaid } from "./details.js";
 
 /** @typedef {{payment: NewPayment, earlier: ListedPayment | undefined}} CheckedPayment */
 
 export const MAX_IDENTIFIER_CHARS = 35;
 const RANDOM_ID_PREFIX = "console-";
-/** Keeps a derived id within the node's limit of 200 bytes. */
-const MAX_LABEL_CHARS = 30;
-/** The number of ids that one request checks. */
-const CANDIDATE_COUNT = 16;
+/** The number of ids that the first request checks. It doubles with each request. */
+const MIN_CANDIDATE_COUNT = 16;
+const MAX_CANDIDATE_COUNT = 512;
+const FNV_OFFSET_BASIS = 0xcbf29ce484222325n;
+const FNV_PRIME = 0x100000001b3n;
+
+export function createRandomId() {
+  const words = crypto.getRandomValues(new BigUint64Array(2));
+  return RANDOM_ID_PREFIX + Array.from(words, (word) => word.toString(36)).join("");
+}
 
 /**
- * Returns the same id for every spelling of one invoice, or a random one if nothing identifies it.
+ * Returns the same id for every spelling of one invoice in either field, if anything identifies it.
+ *
+ * `2027-001` is both `2027001` and `2027-1`, so the id can depend on no zero. Invoices such as `101`
+ * and `11` therefore share it, and it is a hash so that nobody reads it as an invoice number.
+ * @param {NewPayment | ListedPayment} payment
+ */
+export function derivePaymentId({ payee, invoice, reference }) {
+  const text = (invoice || reference || "").normalize("NFKD").toLowerCase().toUpperCase();
+  const label = text.replace(/[^\p{L}\p{N}]/gu, "");
+  if (!label) {
+    return undefined;
+  }
+  const hash = new TextEncoder()
+    .encode(label.replaceAll("0", ""))
+    .reduce(
+      (hash, byte) => BigInt.asUintN(64, (hash ^ BigInt(byte)) * FNV_PRIME),
+      FNV_OFFSET_BASIS,
+    );
+  return `${payee}-${hash.toString(36)}`;
+}
+
+/**
+ * Returns whether this or an earlier version of the console chose the id.
  * @param {NewPayment} payment
  */
-export function derivePaymentId({ payee, invoice, reference, amount_minor }) {
-  const characters = (invoice || reference)
-    .normalize("NFKC")
-    .toUpperCase()
-    .match(/[\p{L}\p{N}]/gu);
-  if (!characters) {
-    const words = crypto.getRandomValues(new BigUint64Array(2));
-    return RANDOM_ID_PREFIX + Array.from(words, (word) => word.toString(36)).join("");
-  }
-  const label = characters.slice(-MAX_LABEL_CHARS).join("").replace(/^0+/, "");
-  return invoice ? `${payee}/${label}` : `${payee}/${label}:${amount_minor}`;
+export function isAutomaticId(payment) {
+  const { id, payee } = payment;
+  return (
+    id === derivePaymentId(payment) || id.startsWith(RANDOM_ID_PREFIX) || id.startsWith(`${payee}/`)
+  );
 }
 
 /**
@@ -42,19 +64,19 @@ export function derivePaymentId({ payee, invoice, reference, amount_minor }) {
  * @param {number} attemptNumber From 1.
  */
 function createCandidate(payment, attemptNumber) {
-  const { id, payee, invoice } = payment;
+  const { id, invoice } = payment;
   if (attemptNumber === 1) {
     return payment;
   }
   // A typed id may be the only record of the invoice number, which the suffix would hide from checks.
-  const isDerived = id.startsWith(RANDOM_ID_PREFIX) || id.startsWith(`${payee}/`);
-  const typedInvoice = isDerived || id.length > MAX_IDENTIFIER_CHARS ? "" : id;
+  const typedInvoice = isAutomaticId(payment) || id.length > MAX_IDENTIFIER_CHARS ? "" : id;
   return { ...payment, id: `${id}/${attemptNumber}`, invoice: invoice || typedInvoice };
 }
 
 /**
  * Returns the first candidate whose id is unused, and the latest payment that may have paid the same
- * invoice. A failed attempt, or another payee's equal number, only uses up an id.
+ * invoice. A failed attempt, another payee's equal number, or another invoice with the same derived
+ * id only uses up an id.
  * @param {ApiClient} client
  * @param {NewPayment} payment
  * @returns {Promise<CheckedPayment>}
@@ -62,8 +84,9 @@ function createCandidate(payment, attemptNumber) {
 export async function checkPayment(client, payment) {
   /** @type {ListedPayment | undefined} */
   let earlier;
-  for (let start = 1; ; start += CANDIDATE_COUNT) {
-    const candidates = Array.from({ length: CANDIDATE_COUNT }, (_, index) =>
+  for (let start = 1; ;) {
+    const length = Math.min(start - 1 + MIN_CANDIDATE_COUNT, MAX_CANDIDATE_COUNT);
+    const candidates = Array.from({ length }, (_, index) =>
       createCandidate(payment, start + index),
     );
     /** @type {{result: {data: PaymentCheck[]}}} */
@@ -78,10 +101,12 @@ export async function checkPayment(client, payment) {
           earlier: duplicate_of ?? earlier,
         };
       }
-      const mayBePaid = !isFailed(existing) || existing.refusal_reason === "possible_duplicate";
-      if (existing.payee === payment.payee && mayBePaid) {
+      // If both ids are derived, `duplicate_of` tells whether the invoices are the same.
+      const isDerived = [payment, existing].every((it) => derivePaymentId(it) === payment.id);
+      if (existing.payee === payment.payee && canBePaid(existing) && !isDerived) {
         earlier = existing;
       }
     }
+    start += length;
   }
 }

@@ -1,14 +1,14 @@
 /** @file Follows the event feed, and draws it at a fixed rate however fast events arrive. */
 
 /** @import { ApiClient } from "./api.js" */
-/** @import { FeedEvent, ListedPayment, Page } from "./types.js" */
+/** @import { FeedEvent, Page } from "./types.js" */
 import { Activity, RECENT_PAYMENT_COUNT } from "./activity.js";
 import { ApiError } from "./api.js";
 import { getElement, isInUse, replaceContent, setText } from "./dom.js";
 import { renderFinalityChart } from "./finality-chart.js";
 import { createNoticeItems } from "./notices.js";
 import { PagedList } from "./paged-list.js";
-import { createPaymentTable } from "./payments.js";
+import { createPaymentTable, listPayments } from "./payments.js";
 import { sleep } from "./time.js";
 
 const FINAL_STATUSES = ["saved", "settled", "refused", "cancelled", "expired"];
@@ -16,6 +16,8 @@ const WAITING_PAGE_SIZE = 5;
 const EVENT_LIMIT = 2000;
 const POLL_DELAY_MS = 200;
 const RETRY_DELAY_MS = 1000;
+/** How often a search updates the statuses of the payments that events have added. */
+const SEARCH_INTERVAL_MS = 5000;
 const RENDER_INTERVAL_MS = 500;
 const RATE_SECONDS = 5;
 /** After this many full pages in a row the console is behind, and skips to the end of the feed. */
@@ -27,16 +29,11 @@ const MAX_FULL_PAGE_COUNT = 20;
  * @param {Activity} activity
  */
 async function loadRecentPayments(client, activity) {
-  const limit = String(RECENT_PAYMENT_COUNT);
   try {
-    /** @type {Page<ListedPayment>[]} */
-    const pages = await Promise.all(
-      FINAL_STATUSES.map((status) => client.getJson("payments", { status, limit })),
+    const results = await Promise.all(
+      FINAL_STATUSES.map((status) => listPayments(client, { status }, RECENT_PAYMENT_COUNT)),
     );
-    const payments = pages.flatMap((page) => page.data);
-    payments.sort((left, right) => Date.parse(right.timestamp) - Date.parse(left.timestamp));
-    activity.recentPayments = payments.slice(0, RECENT_PAYMENT_COUNT);
-    activity.isOutdated = false;
+    activity.replacePayments(results.flat());
     setText("live-error", "");
   } catch {
     // The feed continues, because it does not depend on the search index.
@@ -52,6 +49,7 @@ async function followEvents(client, activity) {
   /** @type {string | null} */
   let after = null;
   let fullPageCount = 0;
+  let nextSearchMs = 0;
   for (;;) {
     try {
       if (after === null) {
@@ -60,8 +58,9 @@ async function followEvents(client, activity) {
         after = end.next_cursor;
         activity.isOutdated = true;
       }
-      if (activity.isOutdated) {
+      if (activity.isOutdated || (activity.hasNewPayments && performance.now() >= nextSearchMs)) {
         await loadRecentPayments(client, activity);
+        nextSearchMs = performance.now() + SEARCH_INTERVAL_MS;
       }
       const query = { after: String(after), limit: String(EVENT_LIMIT), wait: "5s" };
       /** @type {Page<FeedEvent>} */
@@ -77,6 +76,9 @@ async function followEvents(client, activity) {
       // The status poll reports an outage. A cursor is refused after a restore from a backup.
       if (error instanceof ApiError && !error.isRetryable) {
         after = null;
+        if (error.code === "unknown_cursor") {
+          activity.addRollback(client.getTimeMs());
+        }
       }
       await sleep(RETRY_DELAY_MS);
     }

@@ -9,7 +9,8 @@ import { PaymentForm } from "./pay.js";
 import { createSearchPage } from "./search.js";
 import { createStatementsPage } from "./statements.js";
 
-const TOKEN_KEY = "kupari.token";
+/** A proxy may serve several members below one origin, and a token must reach only its own. */
+const TOKEN_KEY = `kupari.token${location.pathname}`;
 const signInForm = getElement("sign-in", HTMLFormElement);
 const tokenInput = getElement("token", HTMLInputElement);
 
@@ -65,14 +66,12 @@ function startConsole(client, status, memberNames) {
     );
   void pollOverview(client);
   document.body.classList.toggle("read-only", !client.canPay);
-  if (client.canPay) {
-    new PaymentForm(client, status);
-  }
+  const paymentForm = client.canPay ? new PaymentForm(client, status) : undefined;
   /** @type {Map<string, () => unknown>} */
   const loaders = new Map()
     .set("overview", startLiveView(client, member))
     .set("payments", createSearchPage(client))
-    .set("pay", () => {})
+    .set("pay", () => paymentForm?.openPage())
     .set("statements", createStatementsPage(client));
   addEventListener("hashchange", () => showCurrentPage(loaders));
   showCurrentPage(loaders);

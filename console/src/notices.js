@@ -19,8 +19,10 @@ const DESCRIPTIONS = {
   "payment.unrecovered_range": ({ amount_minor, payee }) =>
     `${formatAmount(amount_minor)} was paid to ${payee} in payments whose records are lost.`,
   "balance.low": ({ level_minor }) => `The balance fell below ${formatAmount(level_minor)}.`,
-  "balance.restored": ({ level_minor }) => `The balance is back at ${formatAmount(level_minor)}.`,
-  "member.rolled_back": () => "Your servers lost their latest records. Check the waiting payments.",
+  "balance.restored": ({ available_minor }) =>
+    `The balance is back at ${formatAmount(available_minor)}.`,
+  "member.rolled_back": () =>
+    "Your servers lost their latest records. Check the waiting payments: some may be on hold or missing.",
   "statement.created": ({ number }) => `Statement ${number} is ready.`,
 };
 

@@ -10,6 +10,8 @@ import { formatCountdown, formatTime, sleep } from "./time.js";
 const POLL_DELAY_MS = 1000;
 /** How long figures may stay on the page, unmarked, while their request gets no response. */
 const STALE_DELAY_MS = 3000;
+/** Starts the `waiting_on` of a closed or slashed account. */
+const PERMANENT_CAUSE_PREFIX = "nothing: ";
 
 /** @param {Balance} balance */
 function renderBalance(balance) {
@@ -44,6 +46,9 @@ function describeOutage({ waiting_on, member_status, quorum_size }) {
   if (!member_status) {
     return `Your firm's servers cannot take payments right now. If this lasts, tell your administrator that they are waiting on ${waiting_on}.`;
   }
+  if (waiting_on?.startsWith(PERMANENT_CAUSE_PREFIX)) {
+    return `You cannot pay: ${waiting_on.slice(PERMANENT_CAUSE_PREFIX.length)}.`;
+  }
   return member_status.connected_member_count < quorum_size
     ? "Too few members are online, so payments are delayed. They are paid by themselves when enough are back; do not enter them again."
     : `Payments are delayed. If this lasts, tell your administrator that the server is waiting on ${waiting_on}.`;
@@ -64,6 +69,12 @@ function listWarnings(status) {
   ];
 }
 
+function renderUnknownQuorum() {
+  getElement("quorum-meter", HTMLMeterElement).value = 0;
+  setText("quorum-margin", "–");
+  setText("quorum-note", "Unknown while your servers do not answer.");
+}
+
 /** @param {Status} status */
 function renderQuorum({ member_status, member_count, quorum_size }) {
   const connectedCount = member_status?.connected_member_count;
@@ -76,8 +87,7 @@ function renderQuorum({ member_status, member_count, quorum_size }) {
     value: connectedCount ?? 0,
   });
   if (connectedCount === undefined) {
-    setText("quorum-margin", "–");
-    setText("quorum-note", "Unknown while your servers do not answer.");
+    renderUnknownQuorum();
     return;
   }
   setText("quorum-margin", margin < 0 ? `${-margin} short` : `${margin} to spare`);
@@ -130,6 +140,10 @@ async function refreshOverview(client) {
   /** @param {string} cause */
   const markStale = (cause) => {
     balances.classList.add("stale");
+    renderUnknownQuorum();
+    for (const badge of document.querySelectorAll("#nodes .badge")) {
+      Object.assign(badge, { className: "badge", textContent: "unknown" });
+    }
     renderReadiness("Disconnected", "bad", [
       `${cause} The figures on this page may be out of date. If this lasts, use another of your firm's servers.`,
     ]);

@@ -10,8 +10,12 @@ const DEFAULT_PAGE_SIZE = 50;
 const REFRESH_DELAY_MS = 2000;
 /** The pause after a refresh, as a multiple of its duration. It limits the load of a slow search. */
 const REFRESH_BACKOFF_FACTOR = 10;
+/** The network, not the search, may have been slow, so the backoff must not leave a list stale. */
+const MAX_REFRESH_BACKOFF_MS = 5000;
 
-/** @template {{id?: string | null, sequence?: number | null, number?: number}} T */
+/** @typedef {Record<string, string> | (() => Promise<Record<string, string>>)} Query */
+
+/** @template {{id?: string | null, sequence?: number | null, number?: number, date?: string}} T */
 export class PagedList {
   #client;
   #path;
@@ -20,11 +24,13 @@ export class PagedList {
   #frame = createElement("div", "table-frame");
   #message = createElement("span", "note");
   #retryButton = createButton("Retry", "", () => this.#openPage(this.#cursors));
+  #refreshButton = createButton("Refresh", "", () => this.#openPage(this.#cursors));
   #newerButton = createButton("Newer", "", () => this.#openPage(this.#cursors.slice(0, -1)));
   #olderButton = createButton("Older", "", () =>
     this.#openPage([...this.#cursors, this.#nextCursor]),
   );
-  /** @type {Record<string, string> | null} */
+  #buttons = [this.#retryButton, this.#refreshButton, this.#newerButton, this.#olderButton];
+  /** @type {Query | null} */
   #query = null;
   /** @type {(string | null)[]} The cursor of each page up to the current one. */
   #cursors = [];
@@ -49,12 +55,11 @@ export class PagedList {
     this.#path = path;
     this.#createTable = createTable;
     this.#message.role = "status";
-    const buttons = [this.#retryButton, this.#newerButton, this.#olderButton];
-    container.append(this.#frame, createElement("div", "actions", this.#message, ...buttons));
+    container.append(this.#frame, createElement("div", "actions", this.#message, ...this.#buttons));
     void this.#refreshPeriodically();
   }
 
-  /** @param {Record<string, string>} query */
+  /** @param {Query} query A function is called again for each refresh. */
   loadFirstPage(query) {
     this.#query = query;
     return this.#openPage([null]);
@@ -68,7 +73,9 @@ export class PagedList {
 
   async #refreshPeriodically() {
     for (let durationMs = 0; ;) {
-      await sleep(REFRESH_DELAY_MS + REFRESH_BACKOFF_FACTOR * durationMs);
+      await sleep(
+        REFRESH_DELAY_MS + Math.min(REFRESH_BACKOFF_FACTOR * durationMs, MAX_REFRESH_BACKOFF_MS),
+      );
       const startMs = performance.now();
       const isInView = !document.hidden && !this.#frame.closest("[hidden]");
       if (isInView && this.#query && !this.#isOpening) {
@@ -92,6 +99,7 @@ export class PagedList {
     let items = [];
     let cursor = this.#cursors.at(-1) ?? null;
     try {
+      const query = typeof this.#query === "function" ? await this.#query() : this.#query;
       // The node bounds the work of each request, so a short page may not be the last.
       do {
         if (this.#isOpening && items.length > 0) {
@@ -100,7 +108,7 @@ export class PagedList {
         const limit = String(this.#pageSize - items.length);
         /** @type {Page<T>} */
         const page = await this.#client.getJson(this.#path, {
-          ...this.#query,
+          ...query,
           limit,
           ...(cursor && { cursor }),
         });
@@ -110,6 +118,10 @@ export class PagedList {
         items = [...items, ...page.data];
         cursor = page.next_cursor;
       } while (cursor !== null && items.length < this.#pageSize);
+      if (items.length === 0 && this.#cursors.length > 1) {
+        void this.#openPage(this.#cursors.slice(0, -1));
+        return;
+      }
       this.#showPage(items, cursor);
     } catch (error) {
       if (loadNumber !== this.#loadCount) {
@@ -127,15 +139,20 @@ export class PagedList {
    */
   #showPage(items, nextCursor) {
     /** @param {T[] | null} list */
-    const listKeys = (list) => String(list?.map((item) => item.id ?? item.sequence));
+    const listKeys = (list) =>
+      String(list?.map((item) => item.id ?? item.sequence ?? item.date ?? item.number));
     const hasMovedRows = listKeys(items) !== listKeys(this.#shownItems);
-    if (!this.#isOpening && hasMovedRows && isInUse(this.#frame)) {
+    const isPaused = !this.#isOpening && hasMovedRows && isInUse(this.#frame);
+    this.#frame.classList.toggle("stale", isPaused);
+    this.#refreshButton.hidden = !isPaused;
+    this.#retryButton.hidden = true;
+    if (isPaused) {
+      this.#showMessage("badge warning", "Out of date");
       return;
     }
     this.#showItems(items);
     const pageNumber = this.#cursors.length;
     this.#nextCursor = nextCursor;
-    this.#retryButton.hidden = true;
     this.#newerButton.hidden = pageNumber === 1;
     this.#olderButton.hidden = nextCursor === null;
     const count = items.length === 1 ? "1 result" : `${items.length} results`;
@@ -158,7 +175,8 @@ export class PagedList {
     this.#loadCount += 1;
     this.#shownItems = null;
     this.#frame.replaceChildren();
-    for (const button of [this.#retryButton, this.#newerButton, this.#olderButton]) {
+    this.#frame.classList.remove("stale");
+    for (const button of this.#buttons) {
       button.hidden = true;
     }
     this.#showMessage(className, text);

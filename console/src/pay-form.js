@@ -1,9 +1,10 @@
 /** @file The fields of the payment form. */
 
-/** @import { NewPayment, Payment } from "./types.js" */
+/** @import { PaymentDraft } from "./types.js" */
 import { formatAmount, parseAmount } from "./amount.js";
 import { getElement } from "./dom.js";
-import { derivePaymentId, MAX_IDENTIFIER_CHARS } from "./duplicates.js";
+import { createRandomId, derivePaymentId, MAX_IDENTIFIER_CHARS } from "./duplicates.js";
+import { formatTime } from "./time.js";
 
 const MAX_TEXT_CHARS = 140;
 
@@ -41,7 +42,7 @@ export function findMemberName(text) {
 /**
  * Throws if a field is invalid.
  * @param {string} currency
- * @returns {NewPayment}
+ * @returns {PaymentDraft}
  */
 export function readPayment(currency) {
   const payee = findMemberName(readInput("payee"));
@@ -65,21 +66,30 @@ export function readPayment(currency) {
     priority: getElement("pay-priority", HTMLSelectElement).value,
     process_after: localTime ? new Date(localTime).toISOString() : null,
   };
-  return { ...payment, id: payment.id || derivePaymentId(payment) };
+  const id = payment.id || derivePaymentId(payment) || createRandomId();
+  return { payment: { ...payment, id }, typedId: payment.id };
 }
 
-/** @param {Payment} payment */
-export function fillForm({ payee, amount_minor, reference, memo, invoice, shipment, leg }) {
+/**
+ * Sets every field. It is the inverse of `readPayment`.
+ * @param {PaymentDraft} draft
+ */
+export function fillForm({ payment, typedId }) {
+  const { payee, reference, memo, invoice, shipment, leg, process_after } = payment;
   const values = {
+    id: typedId,
     payee,
-    amount: formatAmount(amount_minor),
+    amount: formatAmount(payment.amount_minor),
     reference,
     memo,
     invoice,
     shipment,
     leg,
+    "process-after": process_after ? formatTime(process_after).replace(" ", "T") : "",
   };
   for (const [name, value] of Object.entries(values)) {
-    getElement(`pay-${name}`, HTMLInputElement).value = value ?? "";
+    getElement(`pay-${name}`, HTMLInputElement).value = value;
   }
+  getElement("pay-policy", HTMLSelectElement).value = payment.on_insufficient_funds;
+  getElement("pay-priority", HTMLSelectElement).value = payment.priority;
 }

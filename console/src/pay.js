@@ -1,22 +1,35 @@
 /**
  * @file The payment form.
  *
- * A confirmed payment is stored in the browser before it is sent, and stays there until the node
- * gives a definite answer. Meanwhile the form is unavailable, also after a reload, and the only way
+ * A payment is stored in the browser when it is confirmed, and stays there until the user is shown
+ * a definite answer. Meanwhile no tab sends another payment, also after a reload, and the only way
  * to send is to repeat the stored payment with its id.
  */
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Content } from "./dom.js" */
 /** @import { CheckedPayment } from "./duplicates.js" */
-/** @import { Balance, NewPayment, Payment, PaymentCheck, Status } from "./types.js" */
+/** @import { Balance, ListedPayment, Payment, PaymentCheck, PaymentDraft, Status } from "./types.js" */
+/** @import { StoredPayment } from "./unanswered.js" */
 import { ApiError, describeError } from "./api.js";
-import { createPaymentDetails, createPaymentSummary, isFailed } from "./details.js";
+import { createPaymentDetails, createPaymentSummary, isFailed, isUncertain } from "./details.js";
 import { createButton, createElement, delayPointerEvents, getElement, setText } from "./dom.js";
 import { checkPayment } from "./duplicates.js";
 import { fillForm, readPayment } from "./pay-form.js";
-import { waitForChange } from "./payments.js";
+import { getPaymentPath, waitForChange } from "./payments.js";
 import { showReview } from "./review.js";
+import { UnansweredPayments } from "./unanswered.js";
+
+const ID_TAKEN_TEXT = "Not sent, because another payment has been submitted with its id.";
+
+/**
+ * Returns whether the node has rejected a request, which then had no effect.
+ * @param {unknown} error
+ * @returns {error is ApiError}
+ */
+function isRejection(error) {
+  return error instanceof ApiError && error.status < 500 && !error.isRetryable;
+}
 
 /**
  * The form may be taller than the window.
@@ -31,45 +44,77 @@ function showError(text) {
 
 export class PaymentForm {
   #client;
-  #keyPrefix;
+  #unanswered;
+  #page = getElement("pay-page", HTMLElement);
   #form = getElement("pay-form", HTMLFormElement);
   #outcome = getElement("pay-outcome", HTMLElement);
+  #isChecking = false;
+  /** @type {StoredPayment | undefined} Its answer arrived while another page was open. */
+  #unseen;
 
   /**
    * @param {ApiClient} client
    * @param {Status} status
    */
-  constructor(client, { member, currency }) {
+  constructor(client, status) {
     this.#client = client;
-    this.#keyPrefix = `kupari.unanswered/${member}/`;
-    let isChecking = false;
-    this.#form.addEventListener("submit", async (event) => {
+    this.#unanswered = new UnansweredPayments(status);
+    this.#form.addEventListener("submit", (event) => {
       event.preventDefault();
-      if (isChecking) {
-        return;
-      }
-      isChecking = true;
-      setText("pay-review", "Checking…");
       try {
         showError("");
-        await this.#reviewPayment(readPayment(currency));
+        void this.#reviewPayment(readPayment(status.currency));
       } catch (error) {
         showError(error instanceof Error ? error.message : String(error));
       }
-      isChecking = false;
-      setText("pay-review", "Review");
     });
+    this.#form.reset();
     this.#startNextPayment();
   }
 
-  #startNextPayment() {
-    this.#form.reset();
-    const key = Object.keys(localStorage).find((key) => key.startsWith(this.#keyPrefix));
-    if (key === undefined) {
-      this.#showForm("");
-    } else {
-      this.#showUnknownOutcome(JSON.parse(localStorage[key]), "It got no answer when it was sent.");
+  /** Must be called whenever the user navigates to the page. */
+  openPage() {
+    if (this.#unseen) {
+      this.#markAnswered(this.#unseen);
+    } else if (!this.#form.hidden) {
+      this.#showUnansweredPayment("");
     }
+  }
+
+  /**
+   * Removes `stored` from the browser once the page with its answer is open.
+   * @param {StoredPayment} stored
+   */
+  #markAnswered(stored) {
+    this.#unseen = this.#page.hidden ? stored : undefined;
+    if (!this.#unseen) {
+      this.#unanswered.removePayment(stored);
+    }
+  }
+
+  #startNextPayment() {
+    if (!this.#showUnansweredPayment("")) {
+      this.#showForm("");
+    }
+  }
+
+  /**
+   * Shows an unanswered payment of any tab, and returns whether there is one.
+   * @param {string} note Precedes the explanation.
+   */
+  #showUnansweredPayment(note) {
+    const stored = this.#unanswered.findPayment();
+    if (stored) {
+      this.#showUnknownOutcome(stored, `${note}It was confirmed, but has got no answer.`);
+    }
+    return stored !== undefined;
+  }
+
+  /** Returns whether an unanswered payment, which is then shown, keeps the form from being sent. */
+  #blockIfUnanswered() {
+    return this.#showUnansweredPayment(
+      "The payment that you just entered was not sent, because this one from another tab comes first. ",
+    );
   }
 
   /** @param {string} errorText */
@@ -96,123 +141,216 @@ export class PaymentForm {
   }
 
   /**
-   * Checks `payment` against the earlier ones and shows the review. Once that is confirmed, checks
-   * again, and submits only if the result is still the one that the user has seen.
-   * @param {NewPayment} payment
-   * @param {CheckedPayment} [confirmed]
+   * Checks `draft` against the earlier payments and shows the review.
+   * @param {PaymentDraft} draft
    */
-  async #reviewPayment(payment, confirmed) {
-    const check = await checkPayment(this.#client, payment).catch(
-      (error) => void this.#showForm(`Not paid. ${describeError(error)}`),
-    );
-    if (!check) {
+  async #reviewPayment(draft) {
+    if (this.#isChecking || this.#page.hidden || this.#blockIfUnanswered()) {
       return;
     }
-    const checkedPayment = check.payment;
-    if (
-      checkedPayment.id === confirmed?.payment.id &&
-      check.earlier?.id === confirmed.earlier?.id
-    ) {
-      localStorage.setItem(this.#keyPrefix + checkedPayment.id, JSON.stringify(checkedPayment));
-      await this.#submitPayment(checkedPayment, { isRetry: false });
+    this.#isChecking = true;
+    setText("pay-review", "Checking…");
+    try {
+      const check = await checkPayment(this.#client, draft.payment);
+      if (this.#form.checkVisibility()) {
+        showReview(check.payment, check.earlier, () => this.#confirmPayment(draft, check));
+      }
+    } catch (error) {
+      showError(`Not sent. ${describeError(error)}`);
+    }
+    this.#isChecking = false;
+    setText("pay-review", "Review");
+  }
+
+  /**
+   * Stores the payment, checks it again, and submits it if the result is still `reviewed`.
+   * @param {PaymentDraft} draft
+   * @param {CheckedPayment} reviewed
+   */
+  async #confirmPayment(draft, reviewed) {
+    if (this.#blockIfUnanswered()) {
       return;
     }
-    if (confirmed) {
-      this.#showForm("Not paid. Another payment of this invoice was submitted during your review.");
+    let stored;
+    try {
+      stored = this.#unanswered.addPayment(draft, reviewed.payment);
+    } catch {
+      showError("Not sent. The browser's storage is full or disabled.");
+      return;
     }
-    if (this.#form.checkVisibility()) {
-      showReview(checkedPayment, check.earlier, () => {
-        this.#showOutcome("Sending…", [createPaymentSummary(checkedPayment)], []);
-        void this.#reviewPayment(payment, check);
-      });
+    this.#form.reset();
+    this.#showOutcome("Sending…", [createPaymentSummary(stored.payment)], []);
+    try {
+      const { payment, earlier } = await checkPayment(this.#client, draft.payment);
+      if (payment.id === reviewed.payment.id && earlier?.id === reviewed.earlier?.id) {
+        await this.#submitPayment(stored, { isRetry: false });
+      } else {
+        this.#repeatReview(stored, "Not sent. A similar payment was submitted during your review.");
+      }
+    } catch (error) {
+      this.#showUnknownOutcome(stored, describeError(error));
     }
   }
 
   /**
-   * @param {NewPayment} payment
+   * A rejection, say for a revoked token, leaves the payment stored: it says nothing about another
+   * attempt by this or another tab.
+   * @param {StoredPayment} stored
    * @param {{isRetry: boolean}} options
    */
-  async #submitPayment(payment, { isRetry }) {
+  async #submitPayment(stored, { isRetry }) {
+    const { payment } = stored;
+    if (!this.#unanswered.hasPayment(stored)) {
+      this.#showOutcome(
+        "Answered or dismissed in another tab",
+        [createPaymentSummary(payment)],
+        [createButton("New payment", "", () => this.#startNextPayment())],
+      );
+      return;
+    }
     this.#showOutcome("Sending…", [createPaymentSummary(payment)], []);
     try {
+      /** @type {{result: Payment, isReplay: boolean}} */
       const { result, isReplay } = await this.#client.postJson("payments", { wait: "3s" }, payment);
-      localStorage.removeItem(this.#keyPrefix + payment.id);
-      void this.#followPayment(result, isReplay && !isRetry);
-    } catch (error) {
-      // The refusal of a retry, say for a revoked token, says nothing about the first attempt.
-      if (!isRetry && error instanceof ApiError && error.status < 500 && !error.isRetryable) {
-        localStorage.removeItem(this.#keyPrefix + payment.id);
-        this.#showForm(`Not paid. ${describeError(error)}`);
-        if (error.code === "id_conflict") {
-          this.#form.requestSubmit();
-        }
+      if (!isRetry && result.status === "cancelled") {
+        this.#repeatReview(stored, "Not paid, because its id was cancelled or dismissed.");
       } else {
-        this.#showUnknownOutcome(payment, describeError(error));
+        void this.#followPayment(stored, result, isReplay && !isRetry);
+      }
+    } catch (error) {
+      if (error instanceof ApiError && error.code === "id_conflict") {
+        this.#repeatReview(stored, ID_TAKEN_TEXT);
+      } else {
+        this.#showUnknownOutcome(stored, describeError(error));
       }
     }
   }
 
   /**
-   * Sends `payment` again. If it never arrived, its invoice may have been paid another way since.
-   * @param {NewPayment} payment
+   * Asks the node what became of `stored` and shows that. Calls `onAbsent` if it has not arrived.
+   * No button is shown meanwhile, so that a retry and a dismissal cannot overlap.
+   * @param {StoredPayment} stored
+   * @param {(earlier: ListedPayment | undefined) => Promise<void>} onAbsent
    */
-  async #retryPayment(payment) {
-    const submitPayment = () => this.#submitPayment(payment, { isRetry: true });
+  async #resolvePayment(stored, onAbsent) {
+    this.#showOutcome("Checking…", [createPaymentSummary(stored.payment)], []);
     try {
-      /** @type {{result: {data: PaymentCheck[]}}} */
-      const { result } = await this.#client.postJson("payment-checks", {}, [payment]);
-      const earlier = result.data[0]?.duplicate_of;
+      /** @type {{result: {data: [PaymentCheck]}}} */
+      const { result } = await this.#client.postJson("payment-checks", {}, [stored.payment]);
+      const [{ existing, duplicate_of, error }] = result.data;
+      if (existing && error) {
+        this.#repeatReview(stored, ID_TAKEN_TEXT);
+      } else if (existing) {
+        void this.#followPayment(stored, existing, false);
+      } else if (error) {
+        this.#restoreForm(stored, `Not paid. ${describeError(new ApiError(error))}`);
+      } else {
+        await onAbsent(duplicate_of);
+      }
+    } catch (error) {
+      this.#showUnknownOutcome(stored, describeError(error));
+    }
+  }
+
+  /**
+   * Sends `stored` again. If it never arrived, its invoice may have been paid another way since.
+   * @param {StoredPayment} stored
+   */
+  #retryPayment(stored) {
+    const submitPayment = () => this.#submitPayment(stored, { isRetry: true });
+    return this.#resolvePayment(stored, async (earlier) => {
       if (!earlier) {
         await submitPayment();
-      } else if (this.#outcome.checkVisibility()) {
-        showReview(payment, earlier, submitPayment);
+        return;
       }
-    } catch (error) {
-      this.#showUnknownOutcome(payment, describeError(error));
-    }
+      this.#showUnknownOutcome(
+        stored,
+        "It has not arrived, but another payment of its invoice has.",
+      );
+      if (this.#outcome.checkVisibility()) {
+        showReview(stored.payment, earlier, submitPayment);
+      }
+    });
   }
 
   /**
-   * @param {NewPayment} payment
+   * Cancels the id of a payment that has not arrived, because its request may still be on its way.
+   * @param {StoredPayment} stored
+   */
+  #dismissPayment(stored) {
+    return this.#resolvePayment(stored, async () => {
+      const removePayment = () => {
+        this.#unanswered.removePayment(stored);
+        this.#startNextPayment();
+      };
+      try {
+        const { result } = await this.#client.postJson(`${getPaymentPath(stored.payment)}/cancel`);
+        void this.#followPayment(stored, result, false);
+      } catch (error) {
+        if (!isRejection(error)) {
+          throw error;
+        }
+        if (error.code === "not_found") {
+          removePayment();
+        } else if (error.code === "not_cancellable") {
+          await this.#resolvePayment(stored, () => Promise.reject(error));
+        } else {
+          const cause = `Its id could not be cancelled, so it may be paid even after you dismiss it. ${describeError(error)}`;
+          this.#showUnknownOutcome(
+            stored,
+            cause,
+            createButton("Dismiss anyway", "", removePayment),
+          );
+        }
+      }
+    });
+  }
+
+  /**
+   * @param {StoredPayment} stored
    * @param {string} cause
    */
-  #showUnknownOutcome(payment, cause) {
-    const explanation = `${cause} Retrying uses the same id, so it cannot pay twice. If you dismiss this instead, search for the id before you pay again.`;
-    const dismissPayment = () => {
-      localStorage.removeItem(this.#keyPrefix + payment.id);
-      this.#startNextPayment();
-    };
+  #showUnknownOutcome(
+    stored,
+    cause,
+    dismissButton = createButton("Dismiss", "", () => this.#dismissPayment(stored)),
+  ) {
+    const explanation = `${cause} Retrying uses the same id, so it cannot pay twice. Dismissing asks the server to stop it, unless it has arrived.`;
     this.#showOutcome(
       "This payment may have been made",
-      [createPaymentSummary(payment), createElement("p", "", explanation)],
-      [
-        createButton("Retry", "primary", () => this.#retryPayment(payment)),
-        createButton("Dismiss", "", dismissPayment),
-      ],
+      [createPaymentSummary(stored.payment), createElement("p", "", explanation)],
+      [createButton("Retry", "primary", () => this.#retryPayment(stored)), dismissButton],
     );
   }
 
   /**
    * Shows `payment`, and updates it until it is final or the user moves on.
-   * @param {Payment} payment
+   * @param {StoredPayment} stored
+   * @param {Payment | ListedPayment} payment The node's record of `stored`.
    * @param {boolean} isRepeat Whether someone else had submitted it.
    */
-  async #followPayment(payment, isRepeat) {
+  async #followPayment(stored, payment, isRepeat) {
     let title = isRepeat ? "Already submitted, so nothing more was paid" : "Payment submitted";
     const buttons = [createButton("New payment", "", () => this.#startNextPayment())];
-    if (isFailed(payment)) {
+    if (isUncertain(payment)) {
+      title = "May have been paid";
+    } else if (isFailed(payment)) {
       title = "Not paid";
-      buttons.push(createButton("Edit", "", () => this.#restoreForm(payment)));
+      buttons.push(createButton("Edit", "", () => this.#restoreForm(stored, "")));
     }
     let { shortfall_minor } = payment;
     if (payment.refusal_reason === "insufficient_funds") {
+      const heading = this.#outcome.firstChild;
       /** @type {Balance | null} */
       const balance = await this.#client.getJson("balance").catch(() => null);
+      if (!heading?.isConnected) {
+        return;
+      }
       const shortfall =
         BigInt(payment.amount_minor) - BigInt(balance?.available_minor ?? payment.amount_minor);
       shortfall_minor = shortfall > 0n ? String(shortfall) : undefined;
       const queuePayment = () => {
-        this.#restoreForm(payment);
+        this.#restoreForm(stored, "");
         getElement("pay-policy", HTMLSelectElement).value = "queue";
         this.#form.requestSubmit();
       };
@@ -220,18 +358,30 @@ export class PaymentForm {
     }
     const details = createPaymentDetails({ ...payment, shortfall_minor });
     this.#showOutcome(title, [details], buttons);
+    this.#markAnswered(stored);
     const latest = await waitForChange(this.#client, payment, () => details.isConnected);
     if (latest) {
-      void this.#followPayment(latest, isRepeat);
+      void this.#followPayment(stored, latest, isRepeat);
     }
   }
 
-  /** @param {Payment} payment */
-  #restoreForm(payment) {
-    // The form still has the user's own input, unless the page was reloaded.
-    if (!this.#form.checkValidity()) {
-      fillForm(payment);
-    }
-    this.#showForm("");
+  /**
+   * Returns a payment that cannot be made as it was confirmed to the form, and reviews it again.
+   * @param {StoredPayment} stored
+   * @param {string} errorText
+   */
+  #repeatReview(stored, errorText) {
+    this.#restoreForm(stored, errorText);
+    void this.#reviewPayment(stored.draft);
+  }
+
+  /**
+   * @param {StoredPayment} stored
+   * @param {string} errorText
+   */
+  #restoreForm(stored, errorText) {
+    fillForm(stored.draft);
+    this.#showForm(errorText);
+    this.#markAnswered(stored);
   }
 }

@@ -2,15 +2,24 @@
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Direction, ListedPayment, Page, Payment } from "./types.js" */
-import { formatAmount } from "./amount.js";
+import { formatAmount, formatPaymentAmount } from "./amount.js";
 import { describeError } from "./api.js";
-import { createPaymentDetails, createStatusBadge, isFailed, isPaid } from "./details.js";
-import { createButton, createElement, createIsolatedText, createTable, showDialog } from "./dom.js";
+import { canBePaid, createPaymentDetails, createStatusBadge, isFailed, isPaid } from "./details.js";
+import {
+  createButton,
+  createElement,
+  createIsolatedText,
+  createTable,
+  showDialog,
+  showErrorToast,
+} from "./dom.js";
 import { createDownloadButton, RECEIPT_FORMAT } from "./download.js";
 import { showReview } from "./review.js";
 import { formatTime, sleep } from "./time.js";
 
 const POLL_DELAY_MS = 1000;
+/** The number of newest payments with one text among which a replacement is searched for. */
+const REPLACEMENT_SEARCH_LIMIT = 100;
 
 /**
  * @param {{direction: Direction, amount_minor: string}} entry
@@ -60,7 +69,7 @@ export function createPaymentTable(client, payments) {
         title: `Amount (${payments[0]?.currency})`,
         className: "amount",
         createCell: (payment) =>
-          createSignedAmount(payment, isFailed(payment) ? "unpaid" : payment.direction),
+          createSignedAmount(payment, canBePaid(payment) ? payment.direction : "unpaid"),
       },
       {
         title: "",
@@ -73,8 +82,8 @@ export function createPaymentTable(client, payments) {
   );
 }
 
-/** @param {Payment | ListedPayment} payment An outgoing one. */
-function getPaymentPath({ id }) {
+/** @param {{id: string | null}} payment An outgoing one. */
+export function getPaymentPath({ id }) {
   return `payments/${encodeURIComponent(String(id))}`;
 }
 
@@ -97,6 +106,30 @@ export async function waitForChange(client, payment, isShown) {
 }
 
 /**
+ * Returns the first `limit` results of a search. The node may end a page early.
+ * @param {ApiClient} client
+ * @param {Record<string, string>} query
+ * @param {number} limit
+ */
+export async function listPayments(client, query, limit) {
+  /** @type {ListedPayment[]} */
+  const payments = [];
+  /** @type {string | null} */
+  let cursor = null;
+  do {
+    /** @type {Page<ListedPayment>} */
+    const page = await client.getJson("payments", {
+      ...query,
+      limit: String(limit - payments.length),
+      ...(cursor && { cursor }),
+    });
+    payments.push(...page.data);
+    cursor = page.next_cursor;
+  } while (cursor !== null && payments.length < limit);
+  return payments;
+}
+
+/**
  * Returns another payment of the invoice of a held payment, which may have replaced it.
  * @param {ApiClient} client
  * @param {Payment | ListedPayment} payment
@@ -107,12 +140,40 @@ async function findReplacement(client, { id, payee, invoice, reference }) {
     return undefined;
   }
   const query = { direction: "outgoing", counterparty: payee, text_match: "loose" };
-  /** @type {Page<ListedPayment>} */
-  const page = await client.getJson("payments", {
-    ...query,
-    [invoice ? "invoice" : "reference"]: text,
-  });
-  return page.data.find((other) => other.id !== id && !isFailed(other));
+  const results = await Promise.all(
+    ["invoice", "reference"].map((field) =>
+      listPayments(client, { ...query, [field]: text }, REPLACEMENT_SEARCH_LIMIT),
+    ),
+  );
+  return results.flat().find((other) => other.id !== id && canBePaid(other));
+}
+
+/**
+ * Shows `payment` without buttons until `request` ends. Calls `onResult` only if that dialog is
+ * still open, so that a late response never replaces another one.
+ * @template T
+ * @param {ApiClient} client
+ * @param {Payment | ListedPayment} payment
+ * @param {"Cancelling" | "Checking" | "Confirming"} activity
+ * @param {Promise<T>} request
+ * @param {(result: T) => unknown} onResult
+ */
+async function awaitInDialog(client, payment, activity, request, onResult) {
+  const details = createPaymentDetails(payment);
+  showDialog(`${activity}…`, [details], []);
+  try {
+    const result = await request;
+    if (details.checkVisibility()) {
+      onResult(result);
+    }
+  } catch (error) {
+    if (details.checkVisibility()) {
+      void showPaymentDialog(client, payment, describeError(error));
+    } else {
+      const subject = `${formatPaymentAmount(payment)} to ${payment.payee}`;
+      showErrorToast(`${activity} the payment of ${subject} got an error. ${describeError(error)}`);
+    }
+  }
 }
 
 /**
@@ -122,13 +183,15 @@ async function findReplacement(client, { id, payee, invoice, reference }) {
  */
 async function showPaymentDialog(client, payment, errorText = "") {
   const { payer, sequence } = payment;
-  /** @param {unknown} error */
-  const showError = (error) => void showPaymentDialog(client, payment, describeError(error));
   /** @param {"cancel" | "confirm"} action */
-  const changePayment = (action) =>
-    client
-      .postJson(`${getPaymentPath(payment)}/${action}`)
-      .then(({ result }) => void showPaymentDialog(client, result), showError);
+  const changePayment = (action) => {
+    const activity = action === "cancel" ? "Cancelling" : "Confirming";
+    /** @type {Promise<{result: Payment}>} */
+    const request = client.postJson(`${getPaymentPath(payment)}/${action}`);
+    void awaitInDialog(client, payment, activity, request, ({ result }) =>
+      showPaymentDialog(client, result),
+    );
+  };
   const buttons = [];
   if (isPaid(payment) && sequence !== null) {
     const path = `receipts/${encodeURIComponent(payer)}/${sequence}`;
@@ -141,9 +204,8 @@ async function showPaymentDialog(client, payment, errorText = "") {
   }
   if (client.canPay && payment.waiting_on === "confirmation") {
     const reviewPayment = () =>
-      findReplacement(client, payment).then(
-        (earlier) => showReview(payment, earlier, () => changePayment("confirm")),
-        showError,
+      awaitInDialog(client, payment, "Checking", findReplacement(client, payment), (earlier) =>
+        showReview(payment, earlier, () => changePayment("confirm")),
       );
     buttons.push(createButton("Confirm payment", "primary", reviewPayment));
   }

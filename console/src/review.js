@@ -2,7 +2,7 @@
 
 /** @import { ListedPayment, NewPayment, Payment } from "./types.js" */
 import { formatPaymentAmount } from "./amount.js";
-import { createPaymentDetails, createPaymentSummary, isPaid } from "./details.js";
+import { createPaymentDetails, createPaymentSummary, isPaid, isUncertain } from "./details.js";
 import { closeDialog, createButton, createElement, showDialog } from "./dom.js";
 
 /**
@@ -42,5 +42,6 @@ export function showReview(payment, earlier, onConfirm) {
     createElement("label", "checkbox", checkbox, "This is not a duplicate. Pay it anyway."),
     note,
   ];
-  showDialog(isPaid(earlier) ? "Already paid" : "Already submitted", content, [button]);
+  const title = isPaid(earlier) ? "Already paid" : "Already submitted";
+  showDialog(isUncertain(earlier) ? "May have been paid" : title, content, [button]);
 }

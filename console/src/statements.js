@@ -4,7 +4,6 @@
 /** @import { Column } from "./dom.js" */
 /** @import { DailyStatement, Page, StatementSummary } from "./types.js" */
 import { formatAmount } from "./amount.js";
-import { describeError } from "./api.js";
 import { createButton, createElement, createTable, getElement } from "./dom.js";
 import { createDownloadButton, STATEMENT_FORMATS } from "./download.js";
 import { PagedList } from "./paged-list.js";
@@ -104,13 +103,16 @@ function createDayTable(client, days) {
 /**
  * @param {ApiClient} client
  * @param {StatementSummary[]} statements
+ * @param {boolean} hasLastDay
  */
-function createStatementTable(client, statements) {
+function createStatementTable(client, statements, hasLastDay) {
   if (statements.length === 0) {
     return createElement(
       "p",
       "empty",
-      "No statements yet. Each settlement on the ledger produces one.",
+      hasLastDay
+        ? "No settlements up to this day."
+        : "No statements yet. Each settlement on the ledger produces one.",
     );
   }
   return createTable(
@@ -138,12 +140,14 @@ function createStatementTable(client, statements) {
  * @param {ApiClient} client
  */
 export function createStatementsPage(client) {
+  const dateInput = getElement("statement-date", HTMLInputElement);
   const container = getElement("statement-results", HTMLElement);
   const list = new PagedList(
     client,
     "statements",
     container,
-    createStatementTable.bind(null, client),
+    (/** @type {StatementSummary[]} */ statements) =>
+      createStatementTable(client, statements, dateInput.value !== ""),
   );
   const dayContainer = getElement("day-results", HTMLElement);
   const days = new PagedList(
@@ -153,7 +157,6 @@ export function createStatementsPage(client) {
     createDayTable.bind(null, client),
     DAYS_PER_PAGE,
   );
-  const dateInput = getElement("statement-date", HTMLInputElement);
   const loadLists = async () => {
     const cursor = dateInput.value;
     if (!cursor) {
@@ -161,15 +164,12 @@ export function createStatementsPage(client) {
       return;
     }
     void days.loadFirstPage({ cursor });
-    try {
+    // The day's last statement changes until the day is complete.
+    await list.loadFirstPage(async () => {
       /** @type {Page<DailyStatement>} */
       const page = await client.getJson("daily-statements", { cursor, limit: "1" });
-      if (dateInput.value === cursor) {
-        await list.loadFirstPage({ cursor: String(page.data[0]?.number ?? 0) });
-      }
-    } catch (error) {
-      list.showInvalidQuery(describeError(error));
-    }
+      return { cursor: String(page.data[0]?.number ?? 0) };
+    });
   };
   dateInput.addEventListener("change", loadLists);
   return loadLists;

@@ -27,6 +27,12 @@ export interface NewPayment {
   process_after: string | null;
 }
 
+/** The contents of the form. If `typedId` is empty, `payment` has an automatic id. */
+export interface PaymentDraft {
+  payment: NewPayment;
+  typedId: string;
+}
+
 interface PaymentFields {
   payer: string;
   payee: string;
@@ -56,6 +62,9 @@ export interface Payment extends PaymentFields {
 export interface ListedPayment extends PaymentFields {
   direction: Direction;
   timestamp: string;
+  /** Set by the console in a sum of payments without details. */
+  first_sequence?: number;
+  last_sequence?: number;
 }
 
 export interface PaymentCheck {
@@ -70,7 +79,15 @@ export type FeedEvent = PaymentEvent | Notice;
 export interface Notice {
   type: string;
   timestamp: string;
-  data: { amount_minor: string; payer: string; payee: string; level_minor: string; number: number };
+  data: {
+    amount_minor: string;
+    payer: string;
+    payee: string;
+    level_minor: string;
+    available_minor: string;
+    sequence: number;
+    number: number;
+  };
 }
 
 export type PaymentEvent = { timestamp: string } & (
@@ -109,6 +126,7 @@ export interface Balance {
 
 export interface Status {
   member: string;
+  network_id: string;
   currency: string;
   replica: number;
   ready: boolean;

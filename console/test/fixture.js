@@ -40,9 +40,9 @@ export class Devnet {
     return runKupari(...command.split(" "), ...values, "--directory", this.directory);
   }
 
-  /** Returns a node of the first member, and that member's token. */
-  getNode(replica = 0) {
-    const [member] = this.#members;
+  /** Returns a node of a member, and that member's token. */
+  getNode(replica = 0, memberIndex = 0) {
+    const member = this.#members[memberIndex];
     if (!member?.nodes[replica]) {
       throw new Error("the devnet is not started");
     }
@@ -111,13 +111,16 @@ export function launchBrowser() {
 }
 
 /**
- * Opens the console in a new profile and submits `token`, by keyboard. `violations` collects script
- * errors, policy violations, and requests that leave the node or have the token in their URL.
- * @param {import("playwright-core").Browser} browser
+ * Opens the console in a new profile, or in a new tab of a given one, and submits `token`, by
+ * keyboard. `violations` collects script errors, policy violations, and requests that leave the node
+ * or have the token in their URL.
+ * @param {import("playwright-core").Browser | import("playwright-core").BrowserContext} browser
  * @param {{url: string, token: string}} node
  */
 export async function openConsole(browser, { url, token }) {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 800 } });
+  const viewport = { width: 1280, height: 800 };
+  const profile = "newContext" in browser ? await browser.newContext({ viewport }) : browser;
+  const page = await profile.newPage();
   page.setDefaultTimeout(TIMEOUT_MS);
   /** @type {string[]} */
   const violations = [];

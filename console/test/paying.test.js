@@ -1,42 +1,17 @@
 /** @file No payment is made twice or without a review. The tests share one devnet and run in order. */
 
-/** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { openConsole, runKupari, saveScreenshot } from "./fixture.js";
-import { browser, devnet, enterPayment, getAvailableMinor, testSignedIn } from "./steps.js";
-
-/**
- * Defines a test that must spend exactly `expectedMinor`.
- * @param {string} name
- * @param {bigint} expectedMinor
- * @param {(page: Page) => Promise<void>} body
- */
-function testSpending(name, expectedMinor, body) {
-  testSignedIn(name, async (page) => {
-    const initialMinor = await getAvailableMinor();
-    await body(page);
-    assert.equal(initialMinor - (await getAvailableMinor()), expectedMinor);
-  });
-}
-
-/** @param {Page} page */
-function findPayButton(page) {
-  return page.getByRole("dialog").getByRole("button", { name: /^Pay / });
-}
-
-/** @param {Page} page */
-async function confirmPayment(page) {
-  await findPayButton(page).click();
-  await page.locator("#pay-outcome").getByText("Paid and final").waitFor();
-  await page.getByRole("button", { name: "New payment" }).click();
-}
-
-/** @param {Page} page */
-async function assertStopped(page) {
-  await page.getByRole("dialog").getByText("The earlier payment").waitFor();
-  assert.ok(await findPayButton(page).isDisabled());
-}
+import {
+  assertStopped,
+  browser,
+  confirmPayment,
+  devnet,
+  enterPayment,
+  findPayButton,
+  testSpending,
+} from "./steps.js";
 
 testSpending("a paid invoice needs an override, however it is spelled", 2500n, async (page) => {
   await devnet.runCommand("pay --member 0 --payee member-1 --amount 12.50 --invoice LA\u0308-1001");

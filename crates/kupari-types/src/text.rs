@@ -1,6 +1,7 @@
 //! Comparison of users' text. Text is stored as it was submitted; only comparisons use these forms.
 //!
 //! Each form is coarser than the previous one: [`normalize_text`], [`fold_text`], [`simplify_text`].
+//! [`is_same_identifier`] also considers where an identifier's numbers are separated.
 
 use std::borrow::Cow;
 
@@ -55,16 +56,79 @@ pub fn fold_text(text: &str) -> String {
     ComposingNormalizerBorrowed::new_nfkc().normalize(&folded).into_owned()
 }
 
-/// Returns the part of an identifier that retyping preserves: its folded letters and digits,
-/// without leading zeros. A text that has no such part is only folded.
-pub fn simplify_text(text: &str) -> String {
-    let mut folded = fold_text(text);
+/// Returns the folded letters and digits of `text`, without the leading zeros of each run of digits
+/// in the result. For each separator between two digits, calls `on_separator` with the result so far
+/// and that separator. A text without letters or digits is only folded.
+fn join_characters(text: &str, mut on_separator: impl FnMut(&mut String, &str)) -> String {
+    let folded = fold_text(text);
     let is_significant = |character: char| character.is_alphanumeric() && character != '0';
-    if let Some(start) = folded.find(is_significant) {
-        folded.drain(..start);
-        folded.retain(char::is_alphanumeric);
+    let Some(start) = folded.find(is_significant) else {
+        return if folded.contains('0') { "0".to_owned() } else { folded };
+    };
+    let ends_with_digit = |text: &str| text.as_bytes().last().is_some_and(u8::is_ascii_digit);
+    let significant = &folded[start..];
+    let (mut joined, mut separator_start) = (String::with_capacity(significant.len()), 0);
+    for (index, character) in significant.char_indices().filter(|(_, it)| it.is_alphanumeric()) {
+        if character.is_ascii_digit() {
+            if separator_start < index && ends_with_digit(&joined) {
+                on_separator(&mut joined, &significant[separator_start..index]);
+            }
+            if joined.strip_suffix('0').is_some_and(|prefix| !ends_with_digit(prefix)) {
+                joined.pop();
+            }
+        }
+        joined.push(character);
+        separator_start = index + character.len_utf8();
     }
-    folded
+    joined
+}
+
+/// Returns an identifier without separators, and then without leading zeros: `INV-02027-001`
+/// becomes `inv2027001`.
+pub fn simplify_text(text: &str) -> String {
+    join_characters(text, |_, _| {})
+}
+
+/// Like [`simplify_text`], but separated numbers stay separate: `INV-02027-001` becomes `inv2027-1`.
+pub fn separate_numbers(text: &str) -> String {
+    join_characters(text, |joined, _| joined.push('-'))
+}
+
+/// Iterates over `text` and, if that may drop more zeros, its [`separate_numbers`] form. Two texts
+/// that are the same identifier have spellings with an equal [`simplify_text`].
+pub fn iter_spellings(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let is_padding = |pair: &[u8]| pair[1] == b'0' && !pair[0].is_ascii_alphanumeric();
+    let may_have_padding = !text.is_ascii() || text.as_bytes().windows(2).any(is_padding);
+    [text.into()].into_iter().chain(may_have_padding.then(|| separate_numbers(text).into()))
+}
+
+/// The offsets in [`simplify_text`], modulo 64, at which punctuation separates two digits. White
+/// space does not count, because long numbers are printed in groups of various sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PunctuationMask(u64);
+
+impl PunctuationMask {
+    /// Returns the mask of `text`.
+    pub fn from_text(text: &str) -> Self {
+        let mut mask = 0;
+        join_characters(text, |joined, separator| {
+            mask |= u64::from(!separator.trim().is_empty()) << (joined.len() % 64);
+        });
+        Self(mask)
+    }
+
+    /// Returns whether omitting punctuation can turn one mask into the other.
+    pub fn is_compatible(self, other: Self) -> bool {
+        [self.0, other.0].contains(&(self.0 & other.0))
+    }
+}
+
+/// Returns whether one text may be the other, retyped. This is not transitive: `2027-1-12` and
+/// `2027-11-2` differ, but `2027112` may be either.
+pub fn is_same_identifier(left: &str, right: &str) -> bool {
+    separate_numbers(left) == separate_numbers(right)
+        || simplify_text(left) == simplify_text(right)
+            && PunctuationMask::from_text(left).is_compatible(PunctuationMask::from_text(right))
 }
 
 #[cfg(test)]
@@ -94,6 +158,51 @@ mod tests {
                 simplify_text(left) == simplify_text(right),
             ];
             assert_eq!(actual, expected, "{left:?} and {right:?}");
+        }
+    }
+
+    #[test]
+    fn identifiers_ignore_padding_and_omitted_punctuation_but_not_moved_punctuation() {
+        for (left, right, expected) in [
+            ("INV-0042", "INV-42", true),
+            ("INV0042", "inv 42", true),
+            ("2027 001", "2027001", true),
+            ("2027-001", "2027001", true),
+            ("2027-001", "2027/1", true),
+            ("2027-01-02", "2027-1-002", true),
+            ("２０２７－００１", "2027-1", true),
+            ("2027-1-12", "2027-112", true),
+            ("RF18 5390 0754 7034", "RF18 53900 75470 34", true),
+            ("A-000", "A0", true),
+            ("00", "0", true),
+            ("2027-1-12", "2027-11-2", false),
+            ("2027-01-12", "2027-11-02", false),
+            ("2027-10-1", "2027-1-01", false),
+            ("1-01", "11", false),
+            ("INV-402", "INV-42", false),
+            ("INV-420", "INV-42", false),
+            ("A0", "A", false),
+        ] {
+            assert_eq!(is_same_identifier(left, right), expected, "{left:?} and {right:?}");
+            assert_eq!(is_same_identifier(right, left), expected, "{right:?} and {left:?}");
+        }
+    }
+
+    #[test]
+    fn same_identifiers_share_a_simplified_spelling() {
+        let create_text = |number: usize| -> String {
+            (0..5).map(|index| ['0', '1', 'a', '-'][number >> (2 * index) & 3]).collect()
+        };
+        let list_keys = |text: &str| -> Vec<_> {
+            iter_spellings(text).map(|spelling| simplify_text(&spelling)).collect()
+        };
+        let texts: Vec<_> = (0..1 << 10).map(create_text).map(|it| (list_keys(&it), it)).collect();
+        for (left_keys, left) in &texts {
+            assert!(left_keys.contains(&simplify_text(&simplify_text(left))), "{left:?}");
+            assert!(left_keys.contains(&simplify_text(&separate_numbers(left))), "{left:?}");
+            for (right_keys, right) in texts.iter().filter(|it| is_same_identifier(left, &it.1)) {
+                assert!(left_keys.iter().any(|key| right_keys.contains(key)), "{left} {right}");
+            }
         }
     }
 

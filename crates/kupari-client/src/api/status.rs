@@ -60,6 +60,9 @@ serde_plain::derive_display_from_serialize!(CheckName);
 pub struct Status {
     /// The member's name.
     pub member: String,
+    /// The hash of the genesis file. Two networks may have members of the same name.
+    #[serde(default)]
+    pub network_id: String,
     /// The ISO 4217 code of the network's currency.
     #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
     pub currency: Currency,

@@ -90,7 +90,7 @@ async fn find_matches(api: &Api, fingerprints: Arc<FingerprintSet>) -> Result<Ma
                 let is_relevant = matches!(fingerprint, Fingerprint::Id(_))
                     || row.status == PaymentStatus::Failed(Failure::PossibleDuplicate)
                     || !row.get_public_status().is_failed();
-                if is_relevant && fingerprints.contains(&fingerprint) {
+                for fingerprint in fingerprints.iter_matches(fingerprint).filter(|_| is_relevant) {
                     matches.entry(fingerprint).or_insert_with(|| row.clone());
                 }
             }

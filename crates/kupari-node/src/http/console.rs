@@ -61,7 +61,8 @@ const MODULES: &[Asset] = &include_modules![
     "search.js",
     "statement-entries.js",
     "statements.js",
-    "time.js"
+    "time.js",
+    "unanswered.js"
 ];
 
 pub(super) fn create_router<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -99,6 +99,7 @@ async fn collect_status(api: &Api) -> Status {
     }));
     Status {
         member: get_name(&api.node, api.node.member()),
+        network_id: committee.network_id().to_string(),
         currency: committee.currency(),
         replica: api.node.replica(),
         ready: waiting_on.is_none(),

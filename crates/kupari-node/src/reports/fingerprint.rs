@@ -1,9 +1,9 @@
 //! Recognition of the earlier payments that a new one repeats.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 
-use kupari_types::text::{normalize_text, simplify_text};
+use kupari_types::text::{PunctuationMask, normalize_text, separate_numbers, simplify_text};
 use kupari_types::{MemberId, Remittance};
 
 use super::Row;
@@ -17,10 +17,11 @@ const INVOICE_INDEX: usize = 2;
 pub enum Fingerprint {
     /// The normalized id.
     Id(String),
-    /// The payee and the simplified invoice number.
-    Invoice(MemberId, String),
+    /// The payee and a simplified invoice number. The masks need only be compatible.
+    Invoice(MemberId, String, PunctuationMask),
     /// The payee, the amount and a simplified text that may be an invoice number: the id, the
-    /// invoice or, without one, the reference.
+    /// invoice or, without one, the reference. With an equal amount, moved punctuation is more
+    /// likely a typing error than another invoice, so there is no mask.
     Label(MemberId, u64, String),
 }
 
@@ -29,18 +30,28 @@ impl Fingerprint {
     pub fn list_all(payee: MemberId, amount: u64, remittance: &Remittance) -> Vec<Self> {
         let mut fingerprints = vec![Self::Id(normalize_text(&remittance.id).into_owned())];
         let invoice = Some(remittance.list_texts()[INVOICE_INDEX]).filter(|text| !text.is_empty());
-        fingerprints.extend(invoice.map(|text| Self::Invoice(payee, simplify_text(text))));
+        let forms = invoice.into_iter().flat_map(iter_forms);
+        fingerprints.extend(forms.map(|(text, mask)| Self::Invoice(payee, text, mask)));
         let labels =
             invoice.or(get_sole_reference(remittance)).into_iter().chain([&*remittance.id]);
-        fingerprints.extend(labels.map(|text| Self::Label(payee, amount, simplify_text(text))));
+        let forms = labels.flat_map(iter_forms);
+        fingerprints.extend(forms.map(|(text, _)| Self::Label(payee, amount, text)));
         fingerprints
+    }
+
+    /// Sets the mask, if this variant has one, and returns the previous mask.
+    fn replace_mask(&mut self, mask: PunctuationMask) -> PunctuationMask {
+        match self {
+            Self::Invoice(_, _, current) => std::mem::replace(current, mask),
+            _ => PunctuationMask::default(),
+        }
     }
 
     /// Returns index keys of which every payment with this fingerprint has at least one.
     fn list_keys(&self) -> [Option<Key>; 3] {
         match self {
             Self::Id(id) => [Some(Key::from_id(id)), None, None],
-            Self::Invoice(_, text) => [Key::from_text(INVOICE_INDEX, text), None, None],
+            Self::Invoice(_, text, _) => [Key::from_text(INVOICE_INDEX, text), None, None],
             Self::Label(payee, amount, text) => [
                 Some(Key::from_id(text)),
                 Key::from_text(INVOICE_INDEX, text),
@@ -48,6 +59,14 @@ impl Fingerprint {
             ],
         }
     }
+}
+
+/// Iterates over the forms of `text` that [`kupari_types::text::is_same_identifier`] compares.
+fn iter_forms(text: &str) -> impl Iterator<Item = (String, PunctuationMask)> {
+    let joined = simplify_text(text);
+    let separated = Some(separate_numbers(text)).filter(|separated| *separated != joined);
+    let separated = separated.map(|separated| (separated, PunctuationMask::default()));
+    separated.into_iter().chain([(joined, PunctuationMask::from_text(text))])
 }
 
 /// Returns the reference of a payment that has one, and no invoice.
@@ -67,29 +86,39 @@ impl Row<'_> {
 /// Selects the payments that have any of several fingerprints, in one pass over the index.
 #[derive(Debug)]
 pub struct FingerprintSet {
-    fingerprints: HashSet<Fingerprint>,
+    /// The masks of the fingerprints that are otherwise equal. Each key has the default mask.
+    masks: HashMap<Fingerprint, HashSet<PunctuationMask>>,
     /// In increasing order.
     pub(super) key_ranges: Vec<RangeInclusive<Key>>,
 }
 
 impl FingerprintSet {
-    /// Returns whether `fingerprint` is in the set.
-    pub fn contains(&self, fingerprint: &Fingerprint) -> bool {
-        self.fingerprints.contains(fingerprint)
+    /// Iterates over the fingerprints of the set that a payment with `fingerprint` matches.
+    pub fn iter_matches(&self, mut fingerprint: Fingerprint) -> impl Iterator<Item = Fingerprint> {
+        let mask = fingerprint.replace_mask(PunctuationMask::default());
+        let masks = self.masks.get(&fingerprint).into_iter().flatten();
+        masks.filter(move |other| other.is_compatible(mask)).map(move |&other| {
+            fingerprint.replace_mask(other);
+            fingerprint.clone()
+        })
     }
 
     pub(super) fn matches(&self, row: &Row<'_>) -> bool {
-        row.list_fingerprints().iter().any(|fingerprint| self.contains(fingerprint))
+        let mut fingerprints = row.list_fingerprints().into_iter();
+        fingerprints.any(|fingerprint| self.iter_matches(fingerprint).next().is_some())
     }
 }
 
 impl FromIterator<Fingerprint> for FingerprintSet {
     fn from_iter<I: IntoIterator<Item = Fingerprint>>(fingerprints: I) -> Self {
-        let fingerprints = HashSet::from_iter(fingerprints);
-        let mut keys: Vec<Key> =
-            fingerprints.iter().flat_map(Fingerprint::list_keys).flatten().collect();
+        let (mut masks, mut keys) = (HashMap::<_, HashSet<_>>::new(), Vec::new());
+        for mut fingerprint in fingerprints {
+            keys.extend(fingerprint.list_keys().into_iter().flatten());
+            let mask = fingerprint.replace_mask(PunctuationMask::default());
+            masks.entry(fingerprint).or_default().insert(mask);
+        }
         keys.sort_unstable();
         keys.dedup();
-        Self { fingerprints, key_ranges: keys.into_iter().map(|key| key..=key).collect() }
+        Self { masks, key_ranges: keys.into_iter().map(|key| key..=key).collect() }
     }
 }

@@ -13,7 +13,8 @@ const MEMBER_BITS: u32 = 11;
 const _: () = assert!(kupari_types::MAX_MEMBER_COUNT < 1 << MEMBER_BITS);
 
 /// Selects the entries with a payment that has some property. Keys may collide, so a reader
-/// checks the payments themselves. Texts are simplified, so one key serves every `TextMatch`.
+/// checks the payments themselves. Texts are simplified, so the keys of a text's
+/// [spellings](kupari_types::text::iter_spellings) serve every `TextMatch`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::reports) struct Key(pub(super) u64);
 

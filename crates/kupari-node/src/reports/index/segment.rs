@@ -13,13 +13,14 @@ use kupari_protocol::api::StatementId;
 use kupari_protocol::history::{HistoryBody, HistoryEntry, HistoryPosition};
 use kupari_types::MemberId;
 use kupari_types::encoding::{decode, encode};
+use kupari_types::text::iter_spellings;
 
 use super::{Class, Key};
 use crate::reports::fingerprint::get_sole_reference;
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;
@@ -153,15 +154,17 @@ impl SegmentBuilder {
                 row.counterparty,
             ));
             if let Some(remittance) = &row.remittance {
-                add_key(Key::from_id(&remittance.id));
-                let texts = remittance.list_texts().into_iter().enumerate();
-                texts
-                    .filter_map(|(index, text)| Key::from_text(index, text))
-                    .for_each(&mut add_key);
+                iter_spellings(&remittance.id).for_each(|id| add_key(Key::from_id(&id)));
+                for (index, text) in remittance.list_texts().into_iter().enumerate() {
+                    let keys = iter_spellings(text).filter_map(|text| Key::from_text(index, &text));
+                    keys.for_each(&mut add_key);
+                }
                 if row.direction == Direction::Outgoing
                     && let Some(reference) = get_sole_reference(remittance)
                 {
-                    add_key(Key::from_sole_reference(row.counterparty, row.amount, reference));
+                    for text in iter_spellings(reference) {
+                        add_key(Key::from_sole_reference(row.counterparty, row.amount, &text));
+                    }
                 }
             }
         }

@@ -2,12 +2,12 @@
 
 use std::borrow::Cow;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use kupari_client::api::{Direction, PaymentStatus, TextMatch};
 use kupari_types::MemberId;
-use kupari_types::text::{fold_text, is_equivalent, simplify_text};
+use kupari_types::text::{fold_text, is_equivalent, is_same_identifier, iter_spellings};
 
 use crate::reports::FingerprintSet;
 use crate::reports::index::{Class, Key, Segment, TimeRange};
@@ -57,7 +57,7 @@ impl Filter {
     fn matches_text(&self, text: &str, expected: &str) -> bool {
         match self.text_match {
             TextMatch::Exact => is_equivalent(text, expected),
-            TextMatch::Loose => simplify_text(text) == simplify_text(expected),
+            TextMatch::Loose => is_same_identifier(text, expected),
         }
     }
 
@@ -110,12 +110,13 @@ impl Filter {
             return Ok(Vec::new());
         }
 
-        let id_key = self.id.as_deref().map(Key::from_id);
-        let exact_keys =
-            iter_present(&self.texts).filter_map(|(index, text)| Key::from_text(index, text));
+        let id_keys = self.id.as_deref().map(|id| select_keys(id, |id| Some(Key::from_id(id))));
+        let exact_keys = iter_present(&self.texts)
+            .map(|(index, text)| select_keys(text, |text| Key::from_text(index, text)))
+            .filter(|keys| !keys.is_empty());
         let classes = self.list_classes().into_iter();
         let party_keys = classes.map(|class| Key::select_parties(class, self.counterparty));
-        let text_keys = id_key.into_iter().chain(exact_keys).map(|key| vec![key..=key].into());
+        let text_keys = id_keys.into_iter().chain(exact_keys).map(Cow::from);
         let fingerprint_keys = self.fingerprints.iter().map(|set| Cow::from(&set.key_ranges));
         let mut intersection: Option<Vec<u64>> = None;
         for key_ranges in text_keys.chain(fingerprint_keys).chain([party_keys.collect()]) {
@@ -131,6 +132,11 @@ impl Filter {
         offsets.retain(|&offset| self.overlaps_times(summary.get_times_near(offset)));
         Ok(offsets)
     }
+}
+
+/// Returns the key of each spelling of `text`. A matching payment has at least one of them.
+fn select_keys(text: &str, create_key: impl Fn(&str) -> Option<Key>) -> Vec<RangeInclusive<Key>> {
+    iter_spellings(text).filter_map(|text| create_key(&text)).map(|key| key..=key).collect()
 }
 
 /// Iterates over the `texts` that are set, with their indexes.

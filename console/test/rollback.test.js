@@ -1,0 +1,47 @@
+/** @file A member that has lost its disks. The tests share one devnet and run in order. */
+
+import assert from "node:assert/strict";
+import {
+  assertStopped,
+  devnet,
+  enterPayment,
+  findPayButton,
+  testSignedIn,
+  testSpending,
+} from "./steps.js";
+
+testSignedIn("a rollback is reported although it invalidates the feed's cursor", async (page) => {
+  await devnet.runCommand("pay --member 0 --payee member-2 --amount 1 --invoice BEFORE-1");
+  await page.getByText("BEFORE-1").waitFor();
+  await devnet.runCommand("devnet wipe --node 0");
+  await devnet.runCommand("devnet up");
+  await page.locator("#notices").getByText("Your servers lost their latest records").waitFor();
+});
+
+testSignedIn("a possible duplicate is not called unpaid", async (page) => {
+  await page.route(/payments\?wait/, async (route) => {
+    const refusal = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...refusal, refusal_reason: "possible_duplicate" } });
+  });
+  await enterPayment(page, { amount: "9000000" });
+  await findPayButton(page).click();
+  await page.getByText("may have paid it before").waitFor();
+  assert.equal(await page.locator("#pay-outcome h2").textContent(), "May have been paid");
+});
+
+testSpending("an invoice is not paid again while its payment is forgotten", 200n, async (page) => {
+  await devnet.runCommand("pay --member 0 --payee member-2 --amount 2 --invoice FORGOTTEN-1");
+  await devnet.runCommand("devnet kill --node 2");
+  await devnet.runCommand("devnet wipe --node 0");
+  await devnet.runCommand("devnet restart --node 0");
+  await page.locator("#warnings").getByText("the ids that a rollback lost").waitFor();
+  await enterPayment(page, { amount: "2", payee: "member-2", invoice: "FORGOTTEN-1" });
+  await page
+    .locator("#pay-error")
+    .getByText(/^Not sent\..*forgot/)
+    .waitFor();
+  await devnet.runCommand("devnet up");
+  await devnet.waitForStatus(`${devnet.getNode().url}/v1/payments/unused`, 404);
+  await page.getByRole("button", { name: "Review" }).click();
+  await assertStopped(page);
+});
