@@ -18,7 +18,7 @@ another member's node, and a payment could be retried on another network's membe
 
 ## Cost
 
-Dismiss needs the node. A dismissed invoice that is entered again takes two reviews. Tabs sign in again after the upgrade.
+Dismiss needs the node and a quorum. A dismissed invoice that is entered again takes two reviews. Tabs sign in again after the upgrade.
 
 ## Tests
 

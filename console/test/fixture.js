@@ -16,12 +16,16 @@ export const TIMEOUT_MS = 60_000;
 
 export class Devnet {
   directory = "";
+  /** A test file may set it before its tests start. */
+  memberCount = 4;
   /** @type {{token: string, nodes: {url: string, config_file: string}[]}[]} */
   #members = [];
 
   async start() {
     this.directory = await mkdtemp(join(tmpdir(), "kupari-console-"));
-    await this.runCommand("devnet up --members 4 --deposit 500000000 --block-interval 500ms");
+    await this.runCommand(
+      `devnet up --members ${this.memberCount} --deposit 500000000 --block-interval 500ms`,
+    );
     const manifest = await readFile(join(this.directory, "devnet.json"), "utf8");
     this.#members = JSON.parse(manifest).members;
   }

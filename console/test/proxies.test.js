@@ -101,5 +101,8 @@ test("without a quorum, the shipped health check keeps the API available", async
   // Two failed checks, one second apart, would take a node out.
   await sleep(3000);
   const response = await request.post(`${url}/v1/payments/large/cancel`);
-  assert.equal((await response.json()).status, "cancelled");
+  // The cancellation takes effect, but the node confirms it only once a quorum has stored it.
+  assert.equal((await response.json()).code, "not_ready");
+  const lookup = await request.get(`${url}/v1/payments/large`);
+  assert.equal((await lookup.json()).status, "cancelled");
 });

@@ -10,6 +10,9 @@ import {
   testSpending,
 } from "./steps.js";
 
+// A recovery needs a quorum besides the recovering member and its stopped payee.
+devnet.memberCount = 7;
+
 testSignedIn("a rollback is reported although it invalidates the feed's cursor", async (page) => {
   await devnet.runCommand("pay --member 0 --payee member-2 --amount 1 --invoice BEFORE-1");
   await page.getByText("BEFORE-1").waitFor();
@@ -36,10 +39,8 @@ testSpending("an invoice is not paid again while its payment is forgotten", 200n
   await devnet.runCommand("devnet restart --node 0");
   await page.locator("#warnings").getByText("the ids that a rollback lost").waitFor();
   await enterPayment(page, { amount: "2", payee: "member-2", invoice: "FORGOTTEN-1" });
-  await page
-    .locator("#pay-error")
-    .getByText(/^Not sent\..*forgot/)
-    .waitFor();
+  const result = page.locator("#pay-error:not(:empty), #dialog-title");
+  assert.match(await result.innerText(), /^Not sent\..*forgot/);
   await devnet.runCommand("devnet up");
   await devnet.waitForStatus(`${devnet.getNode().url}/v1/payments/unused`, 404);
   await page.getByRole("button", { name: "Review" }).click();
