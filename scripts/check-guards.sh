@@ -76,7 +76,7 @@ check_guard closing-reserve kupari-contract/src/account.rs \
 check_guard ledger-cut $leader/ledger_cut.rs '> cut.get_index(payer)' '== u64::MAX'
 check_guard missed-release $leader/apply.rs '|| account.has_candidate(header)' '|| true'
 check_guard recovery-end $leader/payer.rs 'header.is_skip() && header.sequence_count > 0' 'false'
-check_guard stored-remittances $leader/feed/early.rs '<= MAX_STORED_BYTES' '== 0'
+check_guard stored-remittances $leader/feed/early.rs '!stored.contains_key(&payer)' 'stored.len() == usize::MAX'
 check_guard checked-forwarding $leader/aggregator.rs \
     'validate_batch(context, &queued.batch),' 'Validation::Fresh,'
 check_guard inherited-ids kupari-protocol/src/node.rs \

@@ -19,7 +19,7 @@ def reproduce_bug():
         if not IS_CONTROL:
             stop_server(node)
         require_value(
-            wait_until(lambda: cancel_payment(sibling, "invoice").body.get("status") == "cancelled", 15),
+            wait_until(lambda: sibling.cancel_without_quorum("invoice"), 15),
             "the payment is cancelled",
         )
         time.sleep(1)

@@ -42,7 +42,7 @@ def reproduce_bug():
         )
         if not IS_CONTROL:
             time.sleep(int(get_argument("--preview-seconds", 20)))
-            require_value(cancel_payment(node, "unfunded-0").status == 200, "one queued payment is cancelled")
+            require_value(node.cancel_without_quorum("unfunded-0"), "one queued payment is cancelled")
         require_value(
             wait_until(lambda: node.get_payment_status("invoice-1") in ("queued", "pending") or run.done(), 120),
             "the row is accepted",

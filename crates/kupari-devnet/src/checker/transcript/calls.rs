@@ -120,7 +120,7 @@ impl Checker<'_> {
     }
 
     /// A member that said that it will never pay an id does not, unless it lost its disks since and
-    /// a client then asked for the payment again.
+    /// a client then asked for the payment again. The answer to a cancellation has no such exception.
     fn check_paid_id(&mut self, terms: &PaymentTerms, calls: &[&Call]) {
         let member = &self.transcript.members[usize::from(terms.payer)];
         for call in calls {
@@ -138,7 +138,7 @@ impl Checker<'_> {
             });
             require!(
                 self,
-                !is_denial || is_excused,
+                !is_denial || is_excused && call.operation != Operation::Cancel,
                 FailedButReceived,
                 "the id was paid in spite of {call:?}"
             );

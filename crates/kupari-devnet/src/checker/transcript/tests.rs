@@ -242,10 +242,10 @@ fn status_without_its_cause_is_found() {
 }
 
 #[test]
-fn paid_id_that_was_denied_needs_a_rollback_and_a_new_request() {
+fn no_rollback_excuses_a_paid_id_whose_cancellation_was_confirmed() {
     for answer in [Answer::NotFound, create_answer(PAID, Status::Cancelled)] {
-        for (stopped_ms, expected) in [(8, &[][..]), (15, &[FailedButReceived])] {
-            assert_violations(expected, |transcript| {
+        for stopped_ms in [8, 15] {
+            assert_violations(&[FailedButReceived], |transcript| {
                 add_call(transcript, 2, PAID, Operation::Cancel, answer.clone());
                 add_rollback(transcript, 0, stopped_ms);
             });
