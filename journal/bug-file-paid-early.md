@@ -10,6 +10,6 @@ A misspelled `TZ` paid a pain.001 file three hours early.
 **Fix.** A date must be readable, and none of its readings may be later than the payment. A future date in an unknown column counts too, unless the name
 shows that it is about something else. A time without an offset in an unknown zone is an error.
 
-**Cost.** `3/5/2027` is refused until 3 May. The test `date_is_future_only_in_all_of_its_readings` asserted the opposite, and is replaced.
+**Cost.** `3/5/2027` is refused until 3 May, unless another row shows the order of day and month. The test `date_is_future_only_in_all_of_its_readings` asserted the opposite, and is replaced.
 
 **Tests.** `row_is_never_paid_before_a_reading_of_its_date`, `clients/future_date_paid_now`, `outside/unknown_time_zone_pays_early`.

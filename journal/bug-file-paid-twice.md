@@ -7,7 +7,7 @@ Found by models that tested payment files.
 **Cause.** A duplicate was only a warning, which `--yes` passed. The other two cases had no warning.
 
 **Fix.** A likely duplicate stops `--yes` unless `--allow-duplicates` is given. So does a transaction that has nothing to recognize it by.
-Earlier payments of the same file do not count, so an interrupted run resumes. Valid UTF-8 is refused under another encoding.
+Other legs of an invoice in the same file do not count, so an interrupted run resumes. Valid UTF-8 is refused under another encoding.
 
 **Cost.** A recurring payment with one amount and one reference needs the option, or a reference that names its period.
 

@@ -9,7 +9,8 @@ Found by models that tested the clients, the operator's tools and the environmen
 replaced the file without a lock.
 
 **Fix.** The node reads only `api.tokens`, with the command's parser, whenever its copy is a second old. The command locks the file.
-A file that is not TOML at all keeps the previous tokens, and the command fails on it.
+A file that is not TOML at all keeps the previous tokens, and the command fails on it. The first version took an empty file, as during a
+rewrite in place, for one without tokens (`known/rewritten_config_rejects_tokens`).
 
 **Cost.** One read of the file per second while requests arrive.
 

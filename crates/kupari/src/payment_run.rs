@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
+use jiff::{Timestamp, ZonedDateTime};
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{NewPayment, PaymentCheck, Status};
 use kupari_client::{MemberClient, NodeClient};
@@ -96,7 +97,7 @@ pub async fn execute_run(
     let result = if is_xml {
         pain_file::read_rows(&text, &mut validator, &zone)
     } else {
-        csv_file::read_rows(&text, &mut validator, &zone)
+        csv_file::read_rows(&text, &mut validator, &ZonedDateTime::new(Timestamp::now(), zone))
     };
     result.with_context(|| path.display().to_string())?;
     let Validator { mut rows, errors, warnings, suspect_lines, template, .. } = validator;
@@ -115,7 +116,8 @@ pub async fn execute_run(
     }
     print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
     print_messages("warning", &preview::describe_duplicate_rows(&rows, &checks));
-    let preview = Preview::new(payer, currency, &rows, &checks);
+    let duplicate_lines = duplicates::list_duplicate_lines(&rows, &checks, &suspect_lines);
+    let preview = Preview::new(payer, currency, &rows, &checks, duplicate_lines.len());
     if let Some(expected) =
         args.control_total.filter(|&expected| u128::from(expected) != preview.total_minor)
     {
@@ -146,13 +148,12 @@ pub async fn execute_run(
     if !args.yes {
         confirm_run()?;
     } else if !args.allow_duplicates {
-        let lines = duplicates::list_duplicate_lines(&rows, &checks, &suspect_lines);
         ensure!(
-            lines.is_empty(),
+            duplicate_lines.is_empty(),
             "{} rows, from line {} on, may pay an invoice twice; nothing was submitted. Delete them, or pass \
              --allow-duplicates",
-            lines.len(),
-            lines[0]
+            duplicate_lines.len(),
+            duplicate_lines[0]
         );
     }
 

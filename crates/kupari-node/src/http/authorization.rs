@@ -53,7 +53,12 @@ impl TokenCache {
     /// Always reads the file, because a copy or a deployment tool can keep its modification time.
     fn reload_records(&mut self) -> anyhow::Result<()> {
         if let Some(path) = &self.source_file {
-            self.records = kupari_files::read_config::<TokenSettings>(path)?.into_records();
+            let settings = kupari_files::read_config::<TokenSettings>(path)?;
+            if !settings.has_api_table() {
+                // A file that is being rewritten in place has none either, and is invalid.
+                crate::Config::load(path)?;
+            }
+            self.records = settings.into_records();
         }
         Ok(())
     }

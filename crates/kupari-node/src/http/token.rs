@@ -24,8 +24,7 @@ serde_plain::derive_fromstr_from_deserialize!(Scope);
 /// The tokens of a configuration file, which parse even if another setting is invalid.
 #[derive(Deserialize)]
 pub struct TokenSettings {
-    #[serde(default)]
-    api: TokenTable,
+    api: Option<TokenTable>,
 }
 
 #[derive(Default, Deserialize)]
@@ -37,7 +36,11 @@ struct TokenTable {
 impl TokenSettings {
     /// Returns `api.tokens`.
     pub fn into_records(self) -> Vec<TokenRecord> {
-        self.api.tokens
+        self.api.unwrap_or_default().tokens
+    }
+
+    pub(super) fn has_api_table(&self) -> bool {
+        self.api.is_some()
     }
 }
 

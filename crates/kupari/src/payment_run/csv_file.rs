@@ -9,14 +9,14 @@ mod readings;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use jiff::tz::TimeZone;
+use jiff::ZonedDateTime;
 use kupari_files::table::{
     DELIMITERS, MAX_TITLE_ROW_COUNT, Record, Records, normalize_column_name,
 };
 
 use self::ambiguity::check_id;
 use self::constraints::Constraints;
-use self::currencies::{check_caption, find_currency_columns};
+use self::currencies::{check_caption, check_currency_field, find_currency_columns};
 use self::readings::Layout;
 use super::validate::{Cells, Validator};
 
@@ -51,13 +51,14 @@ const REQUIRED_COLUMN_COUNT: usize = 3;
 const PAYEE_COLUMN: usize = 1;
 const AMOUNT_COLUMN: usize = 2;
 const CURRENCY_COLUMN: usize = 3;
+const FIRST_TEXT_COLUMN: usize = 7;
 
 /// The field index of each of [`COLUMNS`].
 type ColumnIndexes = [Option<usize>; COLUMNS.len()];
 
 /// Passes each data row of `text` to `validator`. Fails only if the file as a whole is unusable.
-/// Dates without an offset are in `zone`.
-pub fn read_rows(text: &str, validator: &mut Validator, zone: &TimeZone) -> Result<()> {
+/// Dates without an offset are in the time zone of `now`.
+pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> Result<()> {
     let (titles, header, records) = find_header(text, validator)?;
     let indexes = find_columns(&header)?;
     let (mut metadata_indexes, mut other_indexes) = (BTreeMap::new(), Vec::new());
@@ -77,7 +78,7 @@ pub fn read_rows(text: &str, validator: &mut Validator, zone: &TimeZone) -> Resu
         }
     }
     ensure!(
-        other_indexes.len() <= MAX_COLUMN_COUNT,
+        header.iter_fields().skip(MAX_COLUMN_COUNT).all(str::is_empty),
         "line {}: there are more than {MAX_COLUMN_COUNT} columns",
         header.line
     );
@@ -85,41 +86,40 @@ pub fn read_rows(text: &str, validator: &mut Validator, zone: &TimeZone) -> Resu
         .map(|column| indexes[column].expect("find_columns requires the payee and the amount"));
     check_caption(header.get_field(amount_index), validator.currency)
         .with_context(|| format!("line {}", header.line))?;
-    for title in titles.iter().filter(|_| indexes[CURRENCY_COLUMN].is_none()) {
-        check_caption(title.source.trim_end(), validator.currency)
-            .with_context(|| format!("line {}", title.line))?;
-    }
-    let constraints = Constraints::new(&header, &other_indexes, zone, validator);
-    let currency_indexes = find_currency_columns(other_indexes, records.iter_remaining());
-    let layout = Layout::new(
-        &header,
-        records.iter_remaining(),
-        [payee_index, amount_index],
-        validator.currency,
-    );
+    let title_error = titles
+        .iter()
+        .find_map(|title| check_caption(title.source.trim_end(), validator.currency).err());
+    let constraints = Constraints::new(&header, &records, &other_indexes, now, validator);
+    let currency_indexes = find_currency_columns(&header, &other_indexes, records.iter_remaining());
+    let layout = Layout::new(&header, records.iter_remaining(), indexes, validator.currency);
     let mut row_count = 0;
     for record in records {
         row_count += 1;
         ensure!(row_count <= MAX_ROW_COUNT, "the file exceeds {MAX_ROW_COUNT} rows; split it");
         if let Err(error) = check_structure(&record, &header, amount_index)
             .and_then(|()| check_enclosed_rows(&record, payee_index, validator))
-            .and_then(|()| layout.check_row(&record))
+            .and_then(|()| layout.check_row(&record, validator))
         {
             validator.add_error(record.line, error);
             continue;
         }
         let [id, payee, amount, currency, priority, process_after, expires_at, texts @ ..] =
             indexes.map(|index| index.map_or("", |index| record.get_field(index)));
-        let mut currencies = currency_indexes.iter().map(|&index| record.get_field(index));
-        let is_other = |code: &&str| {
-            !code.is_empty() && !code.eq_ignore_ascii_case(validator.currency.as_str())
+        let check_other_currencies = || {
+            title_error.iter().try_for_each(|error| bail!("the title {error}"))?;
+            currency_indexes.iter().try_for_each(|&index| {
+                check_currency_field(
+                    header.get_field(index),
+                    record.get_field(index),
+                    validator.currency,
+                )
+            })
         };
-        let currency = if currency.is_empty() {
-            currencies.find(is_other).unwrap_or_default()
-        } else {
-            currency
-        };
-        let results = [check_id(id), constraints.check_row(&record, process_after, validator)];
+        let results = [
+            check_id(id),
+            if currency.is_empty() { check_other_currencies() } else { Ok(()) },
+            constraints.check_row(&record, process_after, validator),
+        ];
         for error in results.into_iter().filter_map(Result::err) {
             validator.add_error(record.line, error);
         }
@@ -239,7 +239,10 @@ fn check_structure(record: &Record, header: &Record, amount_index: usize) -> Res
 
 /// Rejects a field between two stray quotes, which has consumed the rows between them.
 fn check_enclosed_rows(record: &Record, payee_index: usize, validator: &Validator) -> Result<()> {
-    for (index, field) in record.iter_fields().enumerate().filter(|(_, field)| field.contains('\n'))
+    for (index, field) in (0..record.field_count())
+        .map(|index| record.get_raw_field(index))
+        .enumerate()
+        .filter(|(_, field)| field.contains('\n'))
     {
         // The field's first line starts at its own column.
         let payee_offsets = [payee_index.checked_sub(index)]
@@ -270,7 +273,7 @@ mod tests {
         let members = ["payer", "Acme", "beta"].map(|name| Member { name: name.to_owned() });
         let mut validator =
             Validator::new("payer", Currency::DEFAULT, members.into(), NewPayment::default());
-        read_rows(text, &mut validator, &TimeZone::UTC).map(|()| validator)
+        read_rows(text, &mut validator, &"2027-03-05T12:00Z[UTC]".parse()?).map(|()| validator)
     }
 
     #[test]

@@ -1,23 +1,28 @@
 //! New rows that are likely to pay an invoice a second time.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use kupari_client::api::PaymentCheck;
 
 use super::Row;
 
-/// Returns the lines of the new rows that are in `suspect_lines`, or that repeat a payment from
-/// outside the file. The validator has compared the file's own rows, so resuming a run adds no line.
+/// Returns the lines of the new rows that are in `suspect_lines`, or that repeat an earlier payment.
+/// A row of the file with another shipment or leg is no such payment, so an interrupted run resumes.
 pub fn list_duplicate_lines(
     rows: &[Row],
     checks: &[PaymentCheck],
     suspect_lines: &BTreeSet<u64>,
 ) -> Vec<u64> {
-    let own_ids: HashSet<_> =
-        checks.iter().filter_map(|check| Some(&check.existing.as_ref()?.id)).collect();
+    let submitted_rows = rows.iter().zip(checks).filter(|(_, check)| check.error.is_none());
+    let payments_by_id: HashMap<_, _> = submitted_rows
+        .filter_map(|(row, check)| Some((&check.existing.as_ref()?.id, &row.payment)))
+        .collect();
     let is_duplicate = |(row, check): &(&Row, &PaymentCheck)| {
-        let repeats_other_payment =
-            check.duplicate_of.as_ref().is_some_and(|earlier| !own_ids.contains(&earlier.id));
+        let repeats_other_payment = check.duplicate_of.as_ref().is_some_and(|earlier| {
+            payments_by_id.get(&earlier.id).is_none_or(|earlier| {
+                (&earlier.shipment, &earlier.leg) == (&row.payment.shipment, &row.payment.leg)
+            })
+        });
         check.existing.is_none()
             && check.error.is_none()
             && (repeats_other_payment || suspect_lines.contains(&row.line))

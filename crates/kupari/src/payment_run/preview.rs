@@ -65,7 +65,13 @@ pub struct Preview {
 }
 
 impl Preview {
-    pub fn new(payer: String, currency: Currency, rows: &[Row], checks: &[PaymentCheck]) -> Self {
+    pub fn new(
+        payer: String,
+        currency: Currency,
+        rows: &[Row],
+        checks: &[PaymentCheck],
+        duplicate_count: usize,
+    ) -> Self {
         let is_new = |check: &PaymentCheck| check.existing.is_none() && check.error.is_none();
         let new_rows =
             || rows.iter().zip(checks).filter_map(|(row, check)| is_new(check).then_some(row));
@@ -79,7 +85,7 @@ impl Preview {
             new_count: new_rows().count(),
             new_minor: new_rows().map(get_amount).sum(),
             scheduled_count: new_rows().filter(|row| row.payment.process_after > now).count(),
-            duplicate_count: checks.iter().filter(|check| check.duplicate_of.is_some()).count(),
+            duplicate_count,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kupari_client::api::{Payment, Problem, Submission};
-use kupari_client::{MemberClient, NodeError};
+use kupari_client::{EarlierAttempts, MemberClient, NodeError};
 
 use super::Row;
 use super::rollback::{confirm_payments, list_held_ids};
@@ -55,6 +55,8 @@ pub async fn submit_rows(
     should_confirm: bool,
 ) -> (Vec<Outcome>, Result<(), NodeError>) {
     let mut outcomes: Vec<Outcome> = vec![None; rows.len()];
+    // By row: whether an unanswered request may still get it accepted, whatever a later one reports.
+    let mut is_in_doubt = vec![false; rows.len()];
     let mut unfinished: Vec<usize> = (0..rows.len()).collect();
     let (mut finished_count, mut progressed_at, mut printed_at) =
         (0, Instant::now(), Instant::now());
@@ -66,17 +68,15 @@ pub async fn submit_rows(
             let (results, earlier_attempts) = client
                 .call_traced(|node| node.submit_payments(&payments, wait.min(CHUNK_WAIT)))
                 .await;
+            if earlier_attempts == EarlierAttempts::PossiblyExecuted {
+                for &index in indexes {
+                    is_in_doubt[index] = true;
+                    outcomes[index].take_if(|result| result.is_err());
+                }
+            }
             let results = match results {
                 Ok(results) => results,
-                Err(error) => {
-                    if error.is_outcome_unknown() {
-                        // The request may have got the rows accepted that an earlier one could not.
-                        indexes.iter().for_each(|&index| {
-                            drop(outcomes[index].take_if(|result| result.is_err()))
-                        });
-                    }
-                    return (outcomes, Err(error));
-                }
+                Err(error) => return (outcomes, Err(error)),
             };
             let held_ids = if should_confirm { list_held_ids(&results) } else { Vec::new() };
             for (&index, result) in indexes.iter().zip(results) {
@@ -87,7 +87,10 @@ pub async fn submit_rows(
                     };
                     Accepted { payment, replayed }
                 });
-                outcomes[index] = Some(result);
+                let is_transient = result.as_ref().is_err_and(|problem| problem.retryable);
+                if !(is_transient && is_in_doubt[index]) {
+                    outcomes[index] = Some(result);
+                }
                 if is_final(&outcomes[index]) {
                     (finished_count, progressed_at) = (finished_count + 1, Instant::now());
                 }

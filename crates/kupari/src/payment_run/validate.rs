@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kupari_client::api::{Currency, Member, NewPayment, Timestamp};
 use kupari_client::time::parse_timestamp;
 use kupari_node::clock::to_unix_ms;
-use kupari_protocol::api::PaymentOptions;
+use kupari_protocol::api::{PaymentOptions, is_path_safe};
 use kupari_types::text::{normalize_text, simplify_text};
 use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS};
 
@@ -159,7 +159,7 @@ impl Validator {
             "id has {} bytes, but the limit is {MAX_ID_BYTES}",
             id.len()
         );
-        ensure!(!matches!(id, "." | ".."), "id must not be {id:?}");
+        ensure!(is_path_safe(id), "id must not be {id:?}, which a URL path cannot carry");
         match self.lines_by_id.insert(normalize_text(id).into_owned(), line) {
             Some(previous) => bail!("id {id:?} is also on line {previous}"),
             None => Ok(()),

@@ -1,10 +1,12 @@
 //! Columns that set no field of a payment, but may forbid that this member pays the row now.
 
-use anyhow::{Result, bail, ensure};
-use jiff::Timestamp;
-use jiff::tz::{TimeZone, offset};
+use anyhow::{Result, ensure};
+use jiff::civil::DateTime;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::TimeZone;
+use jiff::{Timestamp, ZonedDateTime};
 use kupari_client::time::parse_timestamp;
-use kupari_files::table::{Record, normalize_column_name};
+use kupari_files::table::{Record, Records, normalize_column_name};
 
 use super::dates::{list_date_readings, parse_serial_date};
 use crate::payment_run::time_zone::convert_local_time;
@@ -14,49 +16,74 @@ const PAYER_COLUMNS: [&str; 3] = ["payer", "debtor", "from"];
 /// Each value of these columns must be a date.
 const DATE_COLUMNS: [&str; 5] =
     ["executiondate", "requestedexecutiondate", "paymentdate", "paydate", "valuedate"];
-/// A column with one of these in its name is about something else than the time of payment. A
+/// A column whose name has a word that starts with one of these is about something else than the time of payment. A
 /// future date in any other column may forbid paying now.
 const UNRELATED_NAME_PARTS: [&str; 21] = [
     "due", "invoice", "deliver", "ship", "load", "pickup", "arriv", "depart", "eta", "etd",
     "period", "valid", "expir", "contract", "service", "discount", "maturity", "number", "account",
     "order", "booking",
 ];
-/// Where each day starts first. A row that is scheduled for a date may mean it in any time zone.
-const EARLIEST_ZONE: TimeZone = TimeZone::fixed(offset(14));
+
+/// A column that may have the date of payment.
+struct DateColumn {
+    index: usize,
+    /// Whether it is one of [`DATE_COLUMNS`].
+    is_required: bool,
+    /// Whether its name says that it has dates, so that they need not look like one.
+    has_date_name: bool,
+    /// The formats that read each of its dates. `12/28/2026` thus shows what `1/5/2027` means.
+    format_mask: u32,
+}
 
 /// The field indexes of these columns.
 pub struct Constraints<'a> {
     header: &'a Record<'a>,
     payer_indexes: Vec<usize>,
-    /// With whether the column is one of [`DATE_COLUMNS`].
-    date_indexes: Vec<(usize, bool)>,
-    zone: &'a TimeZone,
-    now: Timestamp,
+    date_columns: Vec<DateColumn>,
+    now: &'a ZonedDateTime,
 }
 
 impl<'a> Constraints<'a> {
     /// Classifies the columns at `indexes`, and warns of those that have no meaning.
     pub fn new(
         header: &'a Record<'a>,
+        records: &Records,
         indexes: &[usize],
-        zone: &'a TimeZone,
+        now: &'a ZonedDateTime,
         validator: &mut Validator,
     ) -> Self {
-        let (mut payer_indexes, mut date_indexes) = (Vec::new(), Vec::new());
+        let (mut payer_indexes, mut date_columns) = (Vec::new(), Vec::new());
         for &index in indexes {
             let name = normalize_column_name(header.get_field(index));
+            let is_required = DATE_COLUMNS.contains(&&*name);
             if PAYER_COLUMNS.contains(&&*name) {
                 payer_indexes.push(index);
-            } else if DATE_COLUMNS.contains(&&*name) {
-                date_indexes.push((index, true));
-            } else {
+                continue;
+            } else if !is_required {
                 validator.warnings.push(format!("column {:?} is ignored", header.get_field(index)));
-                if !UNRELATED_NAME_PARTS.iter().any(|part| name.contains(part)) {
-                    date_indexes.push((index, false));
-                }
+            }
+            let lowercase_name = header.get_field(index).to_lowercase();
+            let mut words = lowercase_name.split(|character: char| !character.is_alphabetic());
+            if !words.any(|word| UNRELATED_NAME_PARTS.iter().any(|part| word.starts_with(part))) {
+                date_columns.push(DateColumn {
+                    index,
+                    is_required,
+                    has_date_name: name.ends_with("date"),
+                    format_mask: u32::MAX,
+                });
             }
         }
-        Self { header, payer_indexes, date_indexes, zone, now: Timestamp::now() }
+        for record in
+            records.iter_remaining().take(if date_columns.is_empty() { 0 } else { usize::MAX })
+        {
+            for column in &mut date_columns {
+                let masks = list_date_readings(record.get_field(column.index))
+                    .into_iter()
+                    .map(|(mask, _)| mask);
+                column.format_mask &= masks.reduce(|left, right| left | right).unwrap_or(u32::MAX);
+            }
+        }
+        Self { header, payer_indexes, date_columns, now }
     }
 
     /// Fails if `record` names another member as its payer, or would be paid before one of its
@@ -73,10 +100,17 @@ impl<'a> Constraints<'a> {
             ensure!(name == payer, "the payer is {name:?}, but the paying member is {payer:?}");
         }
         let due_time = parse_timestamp(process_after).ok().or(validator.template.process_after);
-        for &(index, is_date_column) in &self.date_indexes {
-            let (name, text) = (self.header.get_field(index), record.get_field(index));
+        let payment_time = due_time.unwrap_or(Timestamp::MIN).max(self.now.timestamp());
+        // The row's dates are in the time zone in which it is scheduled.
+        let offset =
+            Pieces::parse(process_after).ok().and_then(|pieces| pieces.to_numeric_offset());
+        let zone = offset.map_or_else(|| self.now.time_zone().clone(), TimeZone::fixed);
+        for column in &self.date_columns {
+            let (name, text) =
+                (self.header.get_field(column.index), record.get_field(column.index));
             ensure!(
-                text.is_empty() || !self.is_paid_early(text, is_date_column, due_time)?,
+                text.is_empty()
+                    || self.find_latest_reading(column, text, &zone)? <= Some(payment_time),
                 "the date {text:?} in the column {name:?} may be later than the row would be paid; schedule the row \
                  with a process_after column or --process-after, write the date like 2027-01-08, or delete it"
             );
@@ -84,36 +118,32 @@ impl<'a> Constraints<'a> {
         Ok(())
     }
 
-    /// Returns whether a reading of `text` is later than both now and `due_time`.
-    fn is_paid_early(
+    fn find_latest_reading(
         &self,
+        column: &DateColumn,
         text: &str,
-        is_date_column: bool,
-        due_time: Option<Timestamp>,
-    ) -> Result<bool> {
-        let (payment_time, zone) = match due_time.filter(|&time| time > self.now) {
-            Some(time) => (time, &EARLIEST_ZONE),
-            None => (self.now, self.zone),
-        };
+        zone: &TimeZone,
+    ) -> Result<Option<Timestamp>> {
         if let Ok(time) = parse_timestamp(text) {
-            return Ok(time > payment_time);
+            return Ok(Some(time));
         }
-        // In another column, digits alone are an identifier unless they are a day within a year.
-        let is_plausible = |year: i16| {
-            is_date_column
-                || text.parse::<u64>().is_err()
-                || year <= TimeZone::UTC.to_datetime(self.now).year() + 1
+        // A text such as `20-11-45` or `40671015` is an identifier, unless its day is near.
+        let is_plausible = |reading: &DateTime| {
+            let mut numbers = text.split(|character: char| !character.is_ascii_digit());
+            column.has_date_name
+                || reading.year() <= self.now.year() + 1
+                || numbers.any(|number| number.len() == 4)
         };
-        let mut readings = list_date_readings(text);
-        readings.retain(|reading| is_plausible(reading.year()));
-        if is_date_column && readings.is_empty() {
-            let Some(reading) = parse_serial_date(text) else {
-                bail!("the date {text:?} is unreadable; write it like 2027-01-08, or delete it")
-            };
-            readings.push(reading);
-        }
-        let Some(latest) = readings.into_iter().max() else { return Ok(false) };
-        Ok(convert_local_time(latest, zone)? > payment_time)
+        let readings = list_date_readings(text)
+            .into_iter()
+            .filter(|(mask, _)| column.format_mask == 0 || column.format_mask & mask != 0);
+        let latest = readings.map(|(_, reading)| reading).filter(is_plausible).max();
+        let latest = latest.or_else(|| parse_serial_date(text).filter(|_| column.has_date_name));
+        ensure!(
+            latest.is_some() || !column.is_required,
+            "the date {text:?} is unreadable; write it like 2027-01-08, or delete it"
+        );
+        latest.map(|reading| convert_local_time(reading, zone)).transpose()
     }
 }
 
@@ -139,6 +169,32 @@ mod tests {
     }
 
     #[test]
+    fn date_is_future_if_any_of_its_readings_is() {
+        let is_rejected = |date| {
+            !validate_text(&format!("id,payee,amount,pay date\na,Acme,1.00,{date}\n"))
+                .unwrap()
+                .errors
+                .is_empty()
+        };
+        // It is noon on 5 March 2027.
+        for date in [
+            "2027-03-06",
+            "6.3.2027 09:00",
+            "5.3.2027 13:00",
+            "3/13/2027",
+            "13/3/2027",
+            "2027-03-05T13:00Z",
+            "3/5/2027",
+            "5/3/2027",
+        ] {
+            assert!(is_rejected(date), "{date}");
+        }
+        for date in ["2027-03-05", "5.3.2027", "2027-03-05T11:00Z", ""] {
+            assert!(!is_rejected(date), "{date}");
+        }
+    }
+
+    #[test]
     fn row_is_never_paid_before_a_reading_of_its_date() {
         for (column, cells, is_valid) in [
             ("execution date", "03/15/67,", false),
@@ -147,7 +203,7 @@ mod tests {
             ("execution date", "next week,", false),
             ("execution date", "2067-03-15T09:00Z,", false),
             ("execution date", "2067-03-15,2020-01-01T00:00Z", false),
-            ("execution date", "2067-03-15,2067-03-13T00:00Z", false),
+            ("execution date", "2067-03-15,2067-03-14T23:00Z", false),
             ("execution date", "03/05/2067,2067-03-05T00:00Z", false),
             ("date", "2067-03-15,", false),
             ("Maksupäivä", "15.3.2067,", false),

@@ -11,18 +11,37 @@ use kupari_files::table::{Record, Records};
 
 const MAGNITUDES: [&str; 8] = ["k", "m", "mn", "mio", "bn", "thousand", "million", "billion"];
 
+/// Codes that are more often a word, a name or a unit. They count only where a currency is expected.
+const WORD_CODES: [&str; 12] =
+    ["ALL", "BOB", "CUP", "GEL", "KGS", "MAD", "MOP", "PEN", "RUB", "SOS", "TOP", "TRY"];
+/// A column with one of these in its name is expected to have a currency.
+const CURRENCY_NAME_PARTS: [&str; 8] =
+    ["currency", "ccy", "valuta", "valuutta", "waluta", "währung", "devise", "moneda"];
+
 /// In lower case: the magnitudes, and each currency's code, symbol and name.
 static UNITS: LazyLock<HashSet<String>> = LazyLock::new(|| {
     let mut units = HashSet::from(MAGNITUDES.map(str::to_owned));
-    for currency in
-        IsoCurrency::iter().filter(|currency| !currency.is_fund() && !currency.is_special())
-    {
-        let symbol = currency.symbol().symbol;
-        let names = currency.name().rsplit(' ').take(1).flat_map(|word| word.split('/'));
-        units.extend(names.chain([currency.code(), &symbol]).map(str::to_lowercase));
+    for currency in iter_currencies() {
+        units.extend([currency.code(), &currency.symbol().symbol].map(str::to_lowercase));
+        units.extend(list_names(currency));
     }
     units
 });
+
+fn iter_currencies() -> impl Iterator<Item = IsoCurrency> {
+    IsoCurrency::iter().filter(|currency| !currency.is_fund() && !currency.is_special())
+}
+
+/// Returns the names of `currency` without its country, in lower case.
+fn list_names(currency: IsoCurrency) -> Vec<String> {
+    currency
+        .name()
+        .rsplit(' ')
+        .take(1)
+        .flat_map(|word| word.split('/'))
+        .map(str::to_lowercase)
+        .collect()
+}
 
 fn iter_words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty())
@@ -34,33 +53,71 @@ pub fn is_amount_unit(text: &str) -> bool {
         .is_none_or(|word| UNITS.contains(&word) || UNITS.contains(word.trim_end_matches('s')))
 }
 
+fn is_symbol(character: char) -> bool {
+    matches!(character, '$' | '¢'..='¥' | '฿' | '₠'..='\u{20cf}' | '＄' | '￠' | '￡' | '￥' | '￦')
+}
+
+fn is_unmistakable_code(word: &str) -> bool {
+    !WORD_CODES.contains(&word) && IsoCurrency::from_code(word).is_some()
+}
+
 /// Fails if `text`, which is a title or the name of the amount column, names another currency.
 pub fn check_caption(text: &str, currency: Currency) -> Result<()> {
     let remainder = text.replace(&find_currency_symbol(currency).unwrap_or_default(), "");
-    let is_symbol = |character| matches!(character, '$' | '¢'..='¥' | '฿' | '₠'..='\u{20cf}' | '＄' | '￠' | '￡' | '￥' | '￦');
-    // `ALL` is a code, but more often a word.
-    let is_other_code = |word| {
-        ![currency.as_str(), "ALL"].contains(&word) && IsoCurrency::from_code(word).is_some()
+    let is_other_code = |word| word != currency.as_str() && is_unmistakable_code(word);
+    let is_other_name = |word: &str| {
+        let name = word.to_lowercase().trim_end_matches('s').to_owned();
+        let matches = Vec::from_iter(
+            iter_currencies()
+                .filter(|&entry| entry.code() == word || list_names(entry).contains(&name)),
+        );
+        !matches.is_empty() && matches.iter().all(|entry| entry.code() != currency.as_str())
     };
+    // As in `amounts in US dollars`.
+    let mut name_words =
+        iter_words(text).skip_while(|word| !word.eq_ignore_ascii_case("in")).take(3);
     ensure!(
-        !remainder.contains(is_symbol) && !iter_words(text).any(is_other_code),
+        !remainder.contains(is_symbol)
+            && !iter_words(text).any(is_other_code)
+            && !name_words.any(is_other_name),
         "{text:?} names another currency, but the network's currency is {currency}"
     );
     Ok(())
 }
 
-/// Returns those of `indexes` whose fields are all empty or currency codes, whatever the column's name.
-pub fn find_currency_columns(mut indexes: Vec<usize>, mut records: Records) -> Vec<usize> {
-    let is_code = |record: &Record, index| match record.get_field(index) {
-        "" => true,
-        field => IsoCurrency::from_code(&field.to_ascii_uppercase()).is_some(),
+/// Returns those of `indexes` that have a currency, by their name or by all of their fields.
+pub fn find_currency_columns(
+    header: &Record,
+    indexes: &[usize],
+    mut records: Records,
+) -> Vec<usize> {
+    let (named_indexes, mut indexes): (Vec<_>, Vec<_>) = indexes.iter().partition(|&&index| {
+        let name = header.get_field(index).to_lowercase();
+        CURRENCY_NAME_PARTS.iter().any(|part| name.contains(part))
+    });
+    let may_be_currency = |field: &str| {
+        !field.contains(char::is_alphanumeric) || is_unmistakable_code(&field.to_ascii_uppercase())
     };
     while !indexes.is_empty()
         && let Some(record) = records.next()
     {
-        indexes.retain(|&index| is_code(&record, index));
+        indexes.retain(|&index| may_be_currency(record.get_field(index)));
     }
-    indexes
+    [named_indexes, indexes].concat()
+}
+
+/// Fails if `field`, which is in the currency column `name`, is another currency.
+pub fn check_currency_field(name: &str, field: &str, currency: Currency) -> Result<()> {
+    let code = field.to_ascii_uppercase();
+    let is_currency = field.contains(is_symbol) || IsoCurrency::from_code(&code).is_some();
+    ensure!(
+        !is_currency
+            || code == currency.as_str()
+            || find_currency_symbol(currency).as_deref() == Some(field),
+        "the column {name:?} has {field:?}, but the network's currency is {currency}; if that is not the \
+         currency of the amount, add a currency column"
+    );
+    Ok(())
 }
 
 #[cfg(test)]

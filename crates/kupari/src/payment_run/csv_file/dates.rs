@@ -4,10 +4,11 @@ use jiff::civil::{Date, DateTime, Time, date};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::{Span, ToSpan};
 
-const DATE_FORMATS: [&str; 17] = [
+const DATE_FORMATS: [&str; 18] = [
     "%Y-%m-%d",
     "%Y/%m/%d",
-    "%Y.%m.%d",
+    "%Y. %m. %d",
+    "%y-%m-%d",
     "%Y%m%d",
     "%d. %m. %Y",
     "%d-%m-%Y",
@@ -23,14 +24,18 @@ const DATE_FORMATS: [&str; 17] = [
     "%b %d %Y",
     "%B %d %Y",
 ];
-const TIME_FORMATS: [&str; 5] = ["%H:%M", "%H.%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
+const TIME_FORMATS: [&str; 6] =
+    ["%H.%M.%S", "%H:%M", "%H.%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
 /// Day 0 of a spreadsheet's serial numbers.
 const SERIAL_EPOCH: Date = date(1899, 12, 30);
+/// A smaller number is more likely a date without its separators.
+const MIN_SERIAL_YEAR: i16 = 2020;
 /// `%Y` also reads a short year, as one of the first century.
 const MIN_YEAR: i16 = 1900;
 
-/// Returns each reading of a date with an optional weekday before it and time of day after it.
-pub fn list_date_readings(text: &str) -> Vec<DateTime> {
+/// Returns each reading of a date with an optional weekday before it and time of day after it, with
+/// a bit that identifies its format.
+pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
     if text.bytes().filter(u8::is_ascii_digit).count() < 3 {
         return Vec::new();
     }
@@ -40,25 +45,35 @@ pub fn list_date_readings(text: &str) -> Vec<DateTime> {
     let text = &text[weekday.map_or(0, |(_, length)| length)..];
     let parse_as = |format: &str| {
         let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
-        let time = match &text[length..] {
-            "" => Time::midnight(),
-            rest => {
-                let rest = rest.strip_prefix([' ', 'T'])?.trim();
-                TIME_FORMATS.iter().find_map(|format| Time::strptime(format, rest).ok())?
-            }
-        };
+        let rest = &text[length..];
+        if !rest.trim_start_matches('.').is_empty()
+            && !rest.starts_with([' ', 'T', 'Z', '+'])
+            && !rest.starts_with(". ")
+            && !(rest.starts_with('-') && rest.contains(':'))
+        {
+            return None;
+        }
+        let rest = rest.trim_start_matches(['.', ' ', 'T']);
+        let time = TIME_FORMATS
+            .iter()
+            .find_map(|format| Time::strptime(format, rest).ok())
+            .unwrap_or_default();
         Some(fields.to_date().ok().filter(|date| date.year() >= MIN_YEAR)?.to_datetime(time))
     };
     let parse_with_any_year = |format: &&str| {
         parse_as(format).or_else(|| parse_as(&format!("{}%y", format.strip_suffix("%Y")?)))
     };
-    DATE_FORMATS.iter().filter_map(parse_with_any_year).collect()
+    DATE_FORMATS
+        .iter()
+        .enumerate()
+        .filter_map(|(index, format)| Some((1 << index, parse_with_any_year(format)?)))
+        .collect()
 }
 
 /// Reads a date that has lost its format, and is a spreadsheet's count of days.
 pub fn parse_serial_date(text: &str) -> Option<DateTime> {
     let days: Span = i32::from(text.parse::<u16>().ok().filter(|_| text.len() == 5)?).days();
-    Some(SERIAL_EPOCH.checked_add(days).ok()?.into())
+    Some(SERIAL_EPOCH.checked_add(days).ok().filter(|date| date.year() >= MIN_SERIAL_YEAR)?.into())
 }
 
 #[cfg(test)]
@@ -85,7 +100,8 @@ mod tests {
             "3/15/2027 12:00:00 AM",
             "2027-03-15T00:00:00.000",
         ] {
-            assert_eq!(list_date_readings(text), [expected], "{text}");
+            let readings = list_date_readings(text).into_iter().map(|(_, reading)| reading);
+            assert_eq!(Vec::from_iter(readings), [expected], "{text}");
         }
         assert_eq!(parse_serial_date("46461"), Some(expected));
         assert_eq!(list_date_readings("01/02/2027").len(), 2);

@@ -1,75 +1,117 @@
 //! Rows that have a second reading with another amount, because an unquoted delimiter may be part
 //! of a cell. The field count cannot decide this, because a row may omit its trailing empty fields.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use kupari_client::api::Currency;
 use kupari_files::table::{Record, Records};
 
 use super::currencies::is_amount_unit;
+use super::{AMOUNT_COLUMN, CURRENCY_COLUMN, ColumnIndexes, FIRST_TEXT_COLUMN, PAYEE_COLUMN};
 use crate::payment_run::amount::{parse_amount, strip_currency};
+use crate::payment_run::validate::Validator;
 
 /// What a file as a whole shows about its columns.
 pub struct Layout {
+    indexes: ColumnIndexes,
     amount_index: usize,
     payee_index: usize,
     currency: Currency,
+    row_count: usize,
     /// Whether there are several rows and each has all fields, as a spreadsheet writes them.
     is_rectangular: bool,
-    /// By field index, whether the column is known to hold numbers: most rows of a rectangular file
-    /// have one there, or a row does whose amount has decimals.
-    numeric_columns: Vec<bool>,
+    /// By field index.
+    number_counts: Vec<NumberCount>,
+}
+
+/// How many rows have a number in one column.
+#[derive(Clone, Copy, Default)]
+struct NumberCount {
+    in_all_rows: usize,
+    /// Counts only the rows whose amount has decimals, and so is probably the real one.
+    beside_decimal_amounts: usize,
 }
 
 impl Layout {
     pub fn new(
         header: &Record,
         records: Records,
-        [payee_index, amount_index]: [usize; 2],
+        indexes: ColumnIndexes,
         currency: Currency,
     ) -> Self {
-        let (mut row_count, mut has_all_fields) = (0_usize, true);
-        let mut columns = vec![(0_usize, false); header.field_count()];
+        let [payee_index, amount_index] = [PAYEE_COLUMN, AMOUNT_COLUMN]
+            .map(|column| indexes[column].expect("the column is required"));
+        let (mut row_count, mut has_all_fields) = (0, true);
+        let mut number_counts = vec![NumberCount::default(); header.field_count()];
         for record in records {
             row_count += 1;
             has_all_fields &= record.field_count() == header.field_count();
             let has_decimals = !is_integer(record.get_field(amount_index));
-            for ((number_count, is_proved), field) in columns.iter_mut().zip(record.iter_fields()) {
-                if is_number(strip_currency(field, currency)) {
-                    *number_count += 1;
-                    *is_proved |= has_decimals;
-                }
+            let columns = number_counts.iter_mut().zip(record.iter_fields()).skip(amount_index + 1);
+            for (count, _) in columns.filter(|(_, field)| is_amount(field)) {
+                count.in_all_rows += 1;
+                count.beside_decimal_amounts += usize::from(has_decimals);
             }
         }
         let is_rectangular = has_all_fields && row_count > 1;
-        let is_numeric = |(number_count, is_proved): (usize, bool)| {
-            is_rectangular && (is_proved || 2 * number_count > row_count)
-        };
-        let numeric_columns = columns.into_iter().map(is_numeric).collect();
-        Self { amount_index, payee_index, currency, is_rectangular, numeric_columns }
+        Self {
+            indexes,
+            amount_index,
+            payee_index,
+            currency,
+            row_count,
+            is_rectangular,
+            number_counts,
+        }
     }
 
     /// Fails unless the amount of `record` is the same in each of its readings.
-    pub fn check_row(&self, record: &Record) -> Result<()> {
+    pub fn check_row(&self, record: &Record, validator: &Validator) -> Result<()> {
         self.check_split_number(record, self.amount_index)?;
-        // If an earlier cell has delimiters, the real amount is that many fields later.
-        let Some(previous_index) = self.amount_index.checked_sub(1) else { return Ok(()) };
-        let is_cell_part =
-            |index: usize| !record.is_quoted(index) && !record.get_field(index).is_empty();
-        for index in (self.amount_index..).take_while(|&index| is_cell_part(index)) {
-            let candidate = record.get_field(index + 1);
-            if is_amount(candidate) {
-                self.check_split_number(record, previous_index)?;
-                if is_cell_part(previous_index) && self.may_be_shifted(record, index + 1) {
-                    let [text, amount] =
-                        [previous_index, self.amount_index].map(|index| record.get_field(index));
-                    bail!(
-                        "the amount is ambiguous: it is {amount:?}, or {candidate:?} if {amount:?} continues \
-                         {text:?}; put each text in quotes, or write each amount like 1250.00"
-                    );
-                }
+        let is_cell_part = |index| !record.is_quoted(index) && !record.get_field(index).is_empty();
+        // By field index, how many of the delimiters before that field may be inside a cell.
+        let mut inner_counts = vec![0];
+        for index in 1..record.field_count() {
+            inner_counts.push(
+                inner_counts[index - 1]
+                    + usize::from(is_cell_part(index - 1) && is_cell_part(index)),
+            );
+        }
+        // If earlier cells have `shift` delimiters, the real amount is that many fields later.
+        for (index, shift) in (self.amount_index + 1..record.field_count()).zip(1..) {
+            let first_index =
+                match validator.find_member(record.get_field(self.payee_index + shift)) {
+                    Some(_) => 0,
+                    None => self.payee_index + 1,
+                };
+            if first_index >= self.amount_index
+                || inner_counts[index - 1] - inner_counts[first_index] < shift
+                || !is_amount(record.get_field(index))
+                || self.is_fixed_by_currency(record, shift)
+            {
+                continue;
             }
+            self.check_split_number(record, self.amount_index - 1)?;
+            let is_one_cell =
+                inner_counts[index - 1] - inner_counts[self.amount_index - 1] == shift;
+            ensure!(
+                !self.may_be_shifted(record, first_index, index, is_one_cell),
+                "the amount is ambiguous: it is {:?}, or {:?} if a text before it contains {:?}; put each \
+                 text in quotes, and write each amount like 1250.00",
+                record.get_field(self.amount_index),
+                record.get_field(index),
+                record.delimiter
+            );
         }
         Ok(())
+    }
+
+    /// Returns whether a currency after the amount is in its column, and would not be after `shift`.
+    fn is_fixed_by_currency(&self, record: &Record, shift: usize) -> bool {
+        let is_currency =
+            |index| record.get_field(index).eq_ignore_ascii_case(self.currency.as_str());
+        self.indexes[CURRENCY_COLUMN].is_some_and(|index| {
+            index > self.amount_index && is_currency(index) && !is_currency(index + shift)
+        })
     }
 
     /// Fails if the comma after field `index` may be a decimal mark or a group separator.
@@ -105,42 +147,40 @@ impl Layout {
         may_end_number && (head == "0" || parse_amount(&format!("{head},{tail}")).is_ok())
     }
 
-    /// Returns whether the amount's field may continue the previous one, so that the real amount
-    /// is at `candidate_index`.
-    fn may_be_shifted(&self, record: &Record, candidate_index: usize) -> bool {
-        // Only a cell between the payee and the amount shifts the amount and leaves a valid payee.
-        if self.payee_index + 1 >= self.amount_index {
-            return false;
-        }
-        let follows_space = |index| record.get_raw_field(index).starts_with(' ');
-        let is_in_sentence = follows_space(self.amount_index) && !follows_space(candidate_index);
-        if is_in_sentence || record.field_count() > self.numeric_columns.len() {
+    /// Returns whether anything suggests that the real amount is at `candidate_index`. The cells with
+    /// delimiters would start at `first_index` or later. With `is_one_cell`, the one before the amount suffices.
+    fn may_be_shifted(
+        &self,
+        record: &Record,
+        first_index: usize,
+        candidate_index: usize,
+        is_one_cell: bool,
+    ) -> bool {
+        let Some(count) = self.number_counts.get(candidate_index) else { return true };
+        let follows_space =
+            |index| !record.is_quoted(index) && record.get_raw_field(index).starts_with(' ');
+        if (first_index + 1..=self.amount_index).any(follows_space)
+            && !follows_space(candidate_index)
+        {
             return true;
         }
-        let [text, amount, candidate] = [self.amount_index - 1, self.amount_index, candidate_index]
-            .map(|index| record.get_field(index));
-        let is_expected_number = self.numeric_columns[candidate_index];
-        is_integer(amount)
-            && match record.delimiter {
-                ',' => {
-                    !is_expected_number
-                        || (!is_integer(candidate) && text.contains(char::is_alphabetic))
-                }
-                _ => {
-                    !is_expected_number
-                        && !is_integer(candidate)
-                        && text.ends_with(char::is_numeric)
-                }
-            }
+        let [has_decimals, candidate_has_decimals] =
+            [self.amount_index, candidate_index].map(|index| !is_integer(record.get_field(index)));
+        let is_number_expected = self.is_rectangular
+            && (count.beside_decimal_amounts > usize::from(has_decimals)
+                || 2 * count.in_all_rows > self.row_count);
+        let is_text_column = self.indexes[FIRST_TEXT_COLUMN..].contains(&Some(candidate_index));
+        match (has_decimals, candidate_has_decimals) {
+            (false, false) => !is_number_expected && is_one_cell && record.delimiter == ',',
+            (false, true) => !is_number_expected || (is_text_column && record.delimiter == ','),
+            (true, true) => !is_number_expected && is_text_column,
+            (true, false) => false,
+        }
     }
 }
 
 fn is_integer(text: &str) -> bool {
-    text.bytes().all(|byte| byte.is_ascii_digit())
-}
-
-fn is_number(text: &str) -> bool {
-    text.starts_with(char::is_numeric) && !text.contains(char::is_alphabetic)
+    text.bytes().all(|byte| byte.is_ascii_digit() || byte == b' ')
 }
 
 /// Returns whether `text` is an amount in any currency.
@@ -151,6 +191,7 @@ fn is_amount(text: &str) -> bool {
     // A letter or a number sign before the digits makes an identifier, such as `S1` or `#7`.
     let is_identifier = prefix.ends_with(['#', '-', '/']) || (prefix.len() == 1 && prefix != "$");
     !is_identifier
+        && !text.ends_with('%')
         && is_amount_unit(prefix)
         && is_amount_unit(&text[last + 1..])
         && [text[first..=last].to_owned(), format!("{}.00", &text[first..=last])]
@@ -161,16 +202,22 @@ fn is_amount(text: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::super::tests::validate_text;
+    use super::*;
 
     fn is_ambiguous(header: &str, rows: &str) -> bool {
+        let first_row = rows.lines().next().unwrap();
         let rows = rows.lines().enumerate().map(|(index, row)| format!("a{index},Acme,{row}\n"));
         let errors = validate_text(&format!("id,payee,{header}\n{}", String::from_iter(rows)))
             .unwrap()
             .errors;
-        assert!(
-            errors.iter().all(|error| error.contains("ambiguous") || error.contains("more fields")),
-            "{errors:?}"
-        );
+        let first_row = Records::new(first_row, b',').next().unwrap();
+        let has_excess_field = first_row.field_count() > header.split(',').count();
+        let is_expected = |error: &String| {
+            error.starts_with("line ")
+                && (error.contains("ambiguous")
+                    || has_excess_field && error.contains("more fields"))
+        };
+        assert!(errors.len() <= 1 && errors.iter().all(is_expected), "{errors:?}");
         !errors.is_empty()
     }
 
@@ -203,6 +250,10 @@ mod tests {
                 assert!(is_ambiguous("reference,amount,memo,leg", &rows), "{rows}");
             }
         }
+        for row in ["Invoice 88,89,1250", " Invoice 88, 89, 1250", "Part of 1,750.00,500.00"] {
+            assert!(is_ambiguous("reference,amount,memo,leg", row), "{row}");
+        }
+        assert!(is_ambiguous("reference,memo,vat,amount,note", "Freight, Oulu,,240.00,1250.00"));
         let errors =
             validate_text("id;payee;reference;amount;memo\na;Acme;88;89;1250,00\n").unwrap().errors;
         assert!(errors[0].contains("ambiguous"), "{errors:?}");
@@ -224,7 +275,7 @@ mod tests {
         for rows in [
             "\"Invoices 88, 89\",1250.00",
             "\"Invoice 88\",89,1250.00",
-            "Invoice 88,89.00,1250.00",
+            "Invoice 88,89.00,1250",
             "Invoice 88, 89,toll",
             "Freight,1250,INV-88,S1",
             "Freight,1250,15.03.2027,",
