@@ -46,11 +46,14 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
     let parse_as = |format: &str| {
         let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
         let rest = &text[length..];
-        if !rest.trim_start_matches('.').is_empty()
-            && !rest.starts_with([' ', 'T', 'Z', '+'])
-            && !rest.starts_with(". ")
-            && !(rest.starts_with('-') && rest.contains(':'))
-        {
+        let has_offset =
+            rest.starts_with(['Z', '+']) || rest.starts_with('-') && rest.contains(':');
+        let is_date_end = rest
+            .trim_start_matches('.')
+            .chars()
+            .next()
+            .is_none_or(|next| matches!(next, ' ' | 'T'));
+        if !(has_offset || is_date_end) {
             return None;
         }
         let rest = rest.trim_start_matches(['.', ' ', 'T']);
