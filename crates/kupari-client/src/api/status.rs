@@ -189,7 +189,7 @@ pub struct MemberStatus {
     pub oldest_pending_at: Option<Timestamp>,
     /// The number of payers whose saved payments are not all in the event feed yet.
     pub incomplete_feed_count: u16,
-    /// The number of payers that the member does not endorse, because its disks were rolled back.
+    /// The number of connected payers that the member does not endorse, because its disks were rolled back.
     #[serde(default)]
     pub abstained_payer_count: u16,
     /// Outgoing payments whose details the member lost with its disks and has not recovered.

@@ -17,7 +17,7 @@ pub struct MemberStatus {
     pub is_accepting: bool,
     /// Whether the member endorses bundles.
     pub is_endorsing: bool,
-    /// The number of payers that the member does not endorse, because its disks were rolled back.
+    /// The number of connected payers that the member does not endorse, because its disks were rolled back.
     pub abstained_payer_count: u16,
     /// The number of connected members, including this one.
     pub connected_member_count: u16,

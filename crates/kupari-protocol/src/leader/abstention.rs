@@ -129,6 +129,18 @@ pub(super) fn answer_height_query(context: &mut Context, peer: MemberId, nonce: 
     }
 }
 
+/// Iterates over the connected payers on which the member abstains. An offline one needs no vote.
+pub(super) fn iter_awaited_payers(context: &Context) -> impl Iterator<Item = MemberId> {
+    context.state().iter_abstained_payers().filter(|&payer| context.peers.is_connected(payer))
+}
+
+/// Returns whether the member abstains on a payer that is expected to name a later block soon.
+pub(super) fn is_abstention_ending(context: &Context) -> bool {
+    let cut = context.state().cut();
+    iter_awaited_payers(context)
+        .any(|payer| !context.named_blocks.is_outdated(cut.get_block_height(payer)))
+}
+
 /// Chooses the block that the member's headers name.
 ///
 /// An endorser that has not seen a header's block cannot endorse it. So payers name a later block
@@ -187,6 +199,17 @@ mod tests {
     use kupari_types::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn status_waits_for_neither_offline_nor_outdated_payers() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
+        context.record(Record::ReportRollback);
+        context.peers.set_connected(MemberId(2), true);
+        assert_eq!(Vec::from_iter(iter_awaited_payers(&context)), [MemberId(0), MemberId(2)]);
+        assert!(is_abstention_ending(&context));
+        context.named_blocks.quorum_heights = [1; GRACE_INTERVAL_COUNT].into();
+        assert!(!is_abstention_ending(&context));
+    }
 
     #[test]
     fn ledger_height_counts_only_if_a_quorum_of_others_observed_no_later_block() {

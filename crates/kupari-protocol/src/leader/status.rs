@@ -2,6 +2,7 @@
 
 use kupari_types::ledger::AccountStatus;
 
+use super::abstention::{is_abstention_ending, iter_awaited_payers};
 use super::context::Context;
 use super::payer::Payer;
 use super::ranking::Ranking;
@@ -36,7 +37,7 @@ pub(super) fn get_member_status(
         settlement_stall: settlement_stall.map(SettlementStall::to_string),
         is_accepting: state.recovery().is_none(),
         is_endorsing: context.get_endorsement_blocker().is_none(),
-        abstained_payer_count: state.iter_abstained_payers().count() as u16,
+        abstained_payer_count: iter_awaited_payers(context).count() as u16,
         connected_member_count: context.peers.connected_count() as u16,
         absent_members: members().filter(|&member| !context.peers.is_connected(member)).collect(),
         link_quality: match context.cadence.is_overloaded() {
@@ -88,6 +89,8 @@ fn find_payment_blocker(context: &Context, payer: &Payer) -> Option<String> {
         format!("a quorum to certify the skip that follows a change of leader{suffix}")
     } else if payer.is_stalled() && !context.cadence.is_overloaded() {
         "a quorum to certify the pending batch".to_owned()
+    } else if is_abstention_ending(context) {
+        "the end of its abstention after a rollback".to_owned()
     } else {
         return None;
     })
