@@ -12,7 +12,8 @@ from the stale log without `member.rolled_back`. It endorsed a second payment of
 
 - Each term records its node list in its nonce, which outlasts compaction and changes no encoding. So the rule sees the quorums from before a change of `lost_replicas`, once.
 - A sole survivor claims the register, which shows whether the lost node wrote alone.
-- A restored or empty log becomes intact when its node is promoted, not when it first grows. That is kept in memory: a node that restarts during its refill counts as intact.
+- A restored or empty log becomes intact when its node is promoted, not when it first grows. The first version kept that in memory, and a model that tested it got a double
+  spend by restarting a node during its refill. So the restore marker now lasts until the promotion, and no longer.
 - Empty logs are intact while no commit is known, so a power loss during the first start is no rollback.
 
 **Cost.** A trio that loses two disks abstains and holds its queue even if the third is current, because nothing shows that. Two such members of four stop the network. A sole survivor

@@ -42,6 +42,7 @@ pub use lag_flag::{LagFlag, is_node_running};
 use log::LogScan;
 pub use log::{LogQueue, LogWriter};
 pub use relocation::confirm_move;
+pub use restore_marker::RestoreMarker;
 pub use verification::{BackupSummary, check_directory_owner, verify_directory};
 pub use witness_file::{read_witness_table, write_witness_table};
 

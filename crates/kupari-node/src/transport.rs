@@ -220,6 +220,11 @@ impl Transport {
         self.update_role(|policy| policy.is_standby = is_standby);
     }
 
+    /// Sets whether this process runs from a restored log, and so may be a copy of a running node.
+    pub fn set_restored(&self, is_restored: bool) {
+        self.connector.handshaker.lock_policy().is_restored = is_restored;
+    }
+
     fn update_role(&mut self, update: impl FnOnce(&mut Policy)) {
         let mut policy = self.connector.handshaker.lock_policy();
         let admitted_peers = policy.admits_peers();

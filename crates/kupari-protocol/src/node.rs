@@ -190,6 +190,17 @@ impl<H: HistoryStore> Node<H> {
         self.replica.note_restored_log();
     }
 
+    /// Returns whether the log is restored or partly refilled. The caller must make that durable
+    /// before the next [`Effect::Write`], and keep it until [`is_disk_intact`](Self::is_disk_intact).
+    pub fn is_log_restored(&self) -> bool {
+        self.replica.is_log_restored()
+    }
+
+    /// Returns whether the next run may count the log on disk as intact.
+    pub fn is_disk_intact(&self) -> bool {
+        self.replica.is_disk_intact()
+    }
+
     /// Notes, before the first input, how many of the member's nodes are declared lost.
     pub fn set_lost_replica_count(&mut self, lost_replica_count: usize) {
         self.replica.set_lost_replica_count(lost_replica_count);

@@ -118,6 +118,8 @@ pub struct Replica {
     role: Role,
     is_voter: bool,
     log_origin: LogOrigin,
+    /// The index that must be durable before the disk is as intact as `log_origin` says.
+    intact_index: u64,
     /// This process accepts nothing from a lower term.
     promised: Term,
     /// The highest [`Term::ballot`] and [`Term::number`] seen anywhere. New ones exceed them.
@@ -157,6 +159,7 @@ impl Replica {
             role: Role::Leaderless { since_ms: 0 },
             is_voter: false,
             log_origin: if last.index == 0 { LogOrigin::Empty } else { LogOrigin::Intact },
+            intact_index: 0,
             promised: last.term,
             highest_ballot: last.term.ballot,
             highest_number: last.term.number,
@@ -293,7 +296,11 @@ impl Replica {
         self.disk_clock.update(now);
     }
 
-    fn become_voter(&mut self) {
+    /// `promotion_index` ends the entries that make the log complete, or that report the rollback.
+    fn become_voter(&mut self, promotion_index: u64) {
+        if self.log_origin != LogOrigin::Intact {
+            self.intact_index = promotion_index;
+        }
         (self.is_voter, self.log_origin) = (true, LogOrigin::Intact);
     }
 

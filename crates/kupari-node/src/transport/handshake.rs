@@ -30,6 +30,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a dial takes precedence over one in the other direction. An older one may never finish.
 const DIAL_PRECEDENCE: Duration = Duration::from_secs(1);
+/// How long a process with a restored log lets its original, if that runs, reach a sibling first. It is
+/// three times the original's longest delay between dials.
+const RESTORED_HELLO_DELAY: Duration = Duration::from_millis(750);
 /// The time limit from name resolution or `accept` to an authenticated connection.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -56,6 +59,7 @@ pub(super) struct Policy {
     process_id: u64,
     pub is_leading: bool,
     pub is_standby: bool,
+    pub is_restored: bool,
     /// The factor by which timeouts and retry delays are longer than normal.
     pub slowdown: u32,
     pub identities: Identities,
@@ -77,6 +81,7 @@ impl Policy {
             process_id,
             is_leading,
             is_standby,
+            is_restored: false,
             slowdown: 1,
             identities,
             stopped_siblings,
@@ -166,6 +171,9 @@ impl Handshaker {
     ) -> Result<Connection, HandshakeError> {
         let handshake = async {
             let mut tcp_stream = self.connect_tcp(address).await?;
+            if remote.member == self.local.member && self.lock_policy().is_restored {
+                tokio::time::sleep(RESTORED_HELLO_DELAY).await;
+            }
             self.lock_policy().dialed_nodes.insert(remote, Instant::now());
             let _guard = DialGuard(self, remote);
             let hello = Hello {

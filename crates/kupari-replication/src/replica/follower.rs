@@ -117,7 +117,7 @@ impl Replica {
         if !self.is_voter
             && self.follower.promotion_index.is_some_and(|index| durable_index >= index)
         {
-            self.become_voter();
+            self.become_voter(durable_index);
             self.follower.is_ack_due = true;
         }
         let follower = &mut self.follower;

@@ -75,10 +75,10 @@ impl Replica {
         sharing: Sharing,
     ) {
         self.promise_term(term);
-        self.become_voter();
         self.takeover.end_claim();
         let previous_index = self.log.get_last_index();
         let begin_index = previous_index + 1;
+        self.become_voter(begin_index);
         let (is_recovery, is_restored) = (kind != ClaimKind::Takeover, kind == ClaimKind::Rollback);
         self.log.push(Entry { term, payload: Payload::BeginTerm { is_recovery, is_restored } });
 

@@ -86,8 +86,13 @@ impl Replica {
         self.log_origin = LogOrigin::Restored;
     }
 
+    /// Returns whether the next run may count the log on disk as intact.
+    pub fn is_disk_intact(&self) -> bool {
+        self.log_origin == LogOrigin::Intact && self.log.get_durable_index() >= self.intact_index
+    }
+
     /// Returns whether the log may lack entries that this node acknowledged with another disk.
-    pub(super) fn is_log_restored(&self) -> bool {
+    pub fn is_log_restored(&self) -> bool {
         match self.log_origin {
             LogOrigin::Intact => false,
             LogOrigin::Empty => self.log.get_committed_index() > 0,

@@ -115,6 +115,26 @@ fn power_loss_during_the_first_start_is_no_rollback() {
 }
 
 #[test]
+fn disk_is_intact_only_after_its_refill_or_with_a_durable_report() {
+    let (mut cluster, backup) = start_with_backup(3);
+    cluster.nodes[1].is_disk_stalled = true;
+    cluster.restart_with_disk(1, StoredLog::default());
+    cluster.wait_until(1_000, |cluster| cluster.get_replica(1).get_last_index() > 0);
+    assert!(cluster.get_replica(1).is_log_restored());
+    cluster.nodes[1].is_disk_stalled = false;
+    cluster.wait_for_sync(1_000);
+    assert!(cluster.get_replica(1).is_disk_intact());
+
+    (0..3).for_each(|node| restore_node(&mut cluster, node, &backup));
+    cluster.nodes[0].is_disk_stalled = true;
+    cluster.wait_until(1_000, |cluster| cluster.iter_leaders().eq([0]));
+    assert!(!cluster.get_replica(0).is_disk_intact());
+    cluster.nodes[0].is_disk_stalled = false;
+    cluster.wait_for_sync(1_000);
+    assert!(cluster.get_replica(0).is_disk_intact());
+}
+
+#[test]
 fn backup_with_a_higher_ballot_does_not_replace_two_intact_logs() {
     let (mut cluster, backup) = start_with_backup(3);
     cluster.nodes[0].clock_offset_ms = 3_600_000;
