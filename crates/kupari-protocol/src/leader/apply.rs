@@ -18,6 +18,8 @@ use crate::state::Record;
 
 /// How many times an update is retried without the payers that it left insolvent.
 const MAX_SOLVENCY_PASSES: usize = 8;
+/// How long a payee waits for the overdue block that ends a seal.
+const SEAL_TIMEOUT_MS: u64 = 2_000;
 
 /// Applies the batches of a bundle whose `certificate` is verified.
 pub(super) fn apply_bundle(
@@ -104,6 +106,7 @@ pub(super) fn apply_certified(
         !context.check_conflicting_head(&entry.head) && !context.check_shrunk_totals(entry)
     });
     batches.retain(|(_, head)| !context.check_conflicting_head(head));
+    entries.retain(|entry| !skips_awaited_seal(context, entry.head.header()));
     entries.retain(|entry| is_safe_from_release(context, entry.head.header()));
     batches.retain(|(_, head)| is_safe_from_release(context, head.header()));
 
@@ -134,6 +137,21 @@ pub(super) fn apply_certified(
         }
     }
     Ok(())
+}
+
+/// Returns whether `header` is beyond a seal that the next block will bring, and that may execute a
+/// locked payment to this member. That seal is the only certificate from which it gets a receipt.
+fn skips_awaited_seal(context: &Context, header: &Header) -> bool {
+    let (state, payer) = (context.state(), header.payer);
+    let block_interval_ms = context.committee.genesis().parameters.block_interval_ms;
+    let mut locks = state.get_locked_chain(payer).batches.iter();
+    state.ledger().get_account(payer).seal.is_some()
+        && !header.is_seal()
+        && locks.any(|lock| {
+            lock.header().generation() < header.generation()
+                && lock.payments().iter_payee(context.member).next().is_some()
+        })
+        && context.get_voter().view_age_ms <= block_interval_ms.saturating_add(SEAL_TIMEOUT_MS)
 }
 
 /// Returns whether no release that the member has missed can have taken the funds of `header`.
