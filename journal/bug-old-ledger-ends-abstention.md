@@ -13,7 +13,7 @@ its own latest block does not answer. A false high answer only fails to count.
 
 Signing the block's id into the answer was rejected: an old copy's last block is also a block of the true chain, and a member with an older backup follows the copy.
 
-**Cost.** Two small messages per member and rollback. The abstention needs answers from q other members, as many as the certificates that end it. Blocks that
-none of those members ever saw cannot be missed by anybody.
+**Cost.** Two small messages per member and rollback. The abstention needs answers from q other members, as many as the certificates that end it. With four
+members, one that withholds its answer prolongs it. The loss of a block that none of those q members had seen goes unnoticed.
 
 **Tests.** `ledger_height_counts_only_if_a_quorum_of_others_observed_no_later_block`, and the scenario `old_ledger_ends_abstention`.

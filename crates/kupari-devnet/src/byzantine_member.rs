@@ -329,6 +329,10 @@ async fn run_member(
                         let endorsement = endorse_root(&setup.committee, &setup.keys, &root);
                         (sender, PeerMessage::Endorse { root, endorsement })
                     }
+                    // The lie that would end an abstention soonest.
+                    Ok(PeerMessage::HeightQuery { nonce }) => {
+                        (sender, PeerMessage::HeightReport { nonce, height: 0 })
+                    }
                     Ok(
                         answer @ (PeerMessage::Endorse { .. }
                         | PeerMessage::Refuse { .. }
