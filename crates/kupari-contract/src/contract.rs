@@ -15,7 +15,7 @@ use kupari_types::{
 
 use crate::account::Account;
 use crate::settlement::{MaturedCut, SettlementQueue};
-use crate::transfers::TransferLog;
+use crate::transfers::{TransferLog, merge_transfers};
 use crate::{AuthenticatedTransaction, checkpoint};
 
 /// The reporter gets one part in this many of a slashed bond. A Byzantine member can report itself through
@@ -45,6 +45,8 @@ pub enum ExecutionError {
     ZeroAmount,
     #[error("id was already used with an amount of {earlier_amount} minor units")]
     IdConflict { earlier_amount: u64 },
+    #[error("id was already used for a credit to the member with index {earlier_member}")]
+    MemberConflict { earlier_member: MemberId },
     #[error("amount is {amount} minor units, but the wallet has only {wallet}")]
     InsufficientWallet { amount: u64, wallet: u128 },
     #[error("the member has made its {quota} deposits, and gets one more per {block_count} blocks")]
@@ -113,7 +115,7 @@ impl Contract {
         committee: Arc<Committee>,
         signer: Arc<dyn Signer>,
         view: &LedgerView,
-        mut earlier_transfers: Vec<WalletTransfer>,
+        earlier_transfers: Vec<WalletTransfer>,
     ) -> Self {
         let closing_height = compute_closing_height(&committee, view.height);
         let accounts = view.accounts.iter();
@@ -136,8 +138,7 @@ impl Contract {
                 ..SettlementQueue::default()
             },
         };
-        earlier_transfers.extend(&view.recent_transfers);
-        Self::from_state(committee, signer, state, earlier_transfers)
+        Self::from_state(committee, signer, state, merge_transfers(earlier_transfers, view))
     }
 
     /// Resumes from the `state` and `transfers` of a contract of the same `committee`.
@@ -164,6 +165,11 @@ impl Contract {
     /// Returns every deposit and credit, in execution order, for storage.
     pub fn transfers(&self) -> &[WalletTransfer] {
         self.transfers.as_slice()
+    }
+
+    /// Returns the number of [`Contract::transfers`] whose ids a restore has lost.
+    pub fn count_forgotten_ids(&self) -> u64 {
+        self.transfers.count_forgotten_ids()
     }
 
     /// Returns the lineage that the next views have. No rule reads it.

@@ -1,8 +1,8 @@
 //! The ids of all deposits and credits. None expires, so a repeat is harmless at any time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use kupari_types::ledger::{TransferKind, WalletTransfer};
+use kupari_types::ledger::{LedgerView, TransferKind, WalletTransfer};
 use kupari_types::{Digest, MemberId};
 
 use crate::ExecutionError;
@@ -14,11 +14,38 @@ const RECENT_TRANSFER_COUNT: usize = 1_024;
 const INITIAL_DEPOSIT_QUOTA: u64 = 10_000;
 const BLOCKS_PER_DEPOSIT: u64 = 10;
 
+/// Replaces a transfer whose id a restore has lost, so that the length of the log never decreases.
+/// No executed transfer has an amount of 0.
+const FORGOTTEN_TRANSFER: WalletTransfer = WalletTransfer {
+    height: 0,
+    member: MemberId(0),
+    kind: TransferKind::Credit,
+    id: Digest([0; 32]),
+    amount: 0,
+};
+
+/// Returns one entry for each transfer up to `view`, given the known `earlier_transfers`.
+pub(crate) fn merge_transfers(
+    mut earlier_transfers: Vec<WalletTransfer>,
+    view: &LedgerView,
+) -> Vec<WalletTransfer> {
+    let get_key = |transfer: &WalletTransfer| (transfer.member, transfer.kind, transfer.id);
+    let recent_keys: HashSet<_> = view.recent_transfers.iter().map(get_key).collect();
+    earlier_transfers.retain(|transfer| !recent_keys.contains(&get_key(transfer)));
+    let earlier_count = (view.transfer_count as usize).saturating_sub(recent_keys.len());
+    earlier_transfers.resize(earlier_count.max(earlier_transfers.len()), FORGOTTEN_TRANSFER);
+    earlier_transfers.extend(&view.recent_transfers);
+    earlier_transfers
+}
+
 /// Every executed transfer, in execution order.
 #[derive(Default)]
 pub(crate) struct TransferLog {
     transfers: Vec<WalletTransfer>,
     amounts: HashMap<(MemberId, TransferKind, Digest), u64>,
+    /// The issuer sends every credit, so its ids are unique across members. Earlier releases
+    /// executed one id for several members, which is why `amounts` has the member in its key.
+    credited_members: HashMap<Digest, MemberId>,
     deposit_counts: HashMap<MemberId, u64>,
 }
 
@@ -43,6 +70,9 @@ impl TransferLog {
             _ if amount == 0 => Err(ExecutionError::ZeroAmount),
             Some(&earlier_amount) if earlier_amount == amount => Ok(false),
             Some(&earlier_amount) => Err(ExecutionError::IdConflict { earlier_amount }),
+            None if kind == TransferKind::Credit && self.credited_members.contains_key(&id) => {
+                Err(ExecutionError::MemberConflict { earlier_member: self.credited_members[&id] })
+            }
             None if is_over_quota => {
                 Err(ExecutionError::DepositQuotaExceeded { quota, block_count: BLOCKS_PER_DEPOSIT })
             }
@@ -53,11 +83,19 @@ impl TransferLog {
     /// Appends `transfer`, unless its id is known.
     pub(crate) fn insert(&mut self, transfer: WalletTransfer) {
         let WalletTransfer { member, kind, id, amount, .. } = transfer;
-        if self.amounts.insert((member, kind, id), amount).is_none() {
-            *self.deposit_counts.entry(member).or_default() +=
-                u64::from(kind == TransferKind::Deposit);
+        if transfer == FORGOTTEN_TRANSFER {
+            self.transfers.push(transfer);
+        } else if self.amounts.insert((member, kind, id), amount).is_none() {
+            match kind {
+                TransferKind::Deposit => *self.deposit_counts.entry(member).or_default() += 1,
+                TransferKind::Credit => _ = self.credited_members.insert(id, member),
+            }
             self.transfers.push(transfer);
         }
+    }
+
+    pub(crate) fn count_forgotten_ids(&self) -> u64 {
+        self.transfers.iter().filter(|&transfer| *transfer == FORGOTTEN_TRANSFER).count() as u64
     }
 
     pub(crate) fn as_slice(&self) -> &[WalletTransfer] {

@@ -101,7 +101,7 @@ impl Restore {
             contract.lineage_mut().discard_fork(&fork.lineage, fork_height);
             discarded_block_count += fork.height + 1 - fork_height;
         }
-        let (height, forgotten_id_count) = (view.height, count_missing_ids(&view, &contract));
+        let (height, forgotten_id_count) = (view.height, contract.count_forgotten_ids());
         // The restored state differs from the published one at this height, so it takes a new block.
         let producer =
             Producer::new(self.committee, self.keys, contract, self.storage, self.rollback)?;
@@ -114,11 +114,14 @@ impl Restore {
     fn rebuild_contract(&mut self, view: &LedgerView, may_forget_ids: bool) -> Result<Contract> {
         let stored_view = self.stored.as_ref().map(Contract::create_view);
         let fork_height = stored_view.as_ref().map(|fork| find_fork_height(view, fork));
-        let mut transfers = self.storage.read_intact_transfers(view.transfer_count as usize);
+        let mut transfers = match &self.stored {
+            Some(stored) => stored.transfers().to_vec(),
+            None => self.storage.read_intact_transfers(view),
+        };
         transfers.retain(|transfer| transfer.height < fork_height.unwrap_or(view.height + 1));
         let contract =
             Contract::from_view(self.committee.clone(), self.keys.clone(), view, transfers);
-        let missing_count = count_missing_ids(view, &contract);
+        let missing_count = contract.count_forgotten_ids();
         ensure!(
             missing_count == 0 || may_forget_ids,
             "data_directory lacks the ids of {missing_count} deposits and credits, so a repeat of \
@@ -165,8 +168,4 @@ fn find_fork_height(view: &LedgerView, other: &LedgerView) -> u64 {
     view.lineage
         .find_fork_height(&other.lineage)
         .map_or(end_height, |height| height.min(end_height))
-}
-
-fn count_missing_ids(view: &LedgerView, contract: &Contract) -> u64 {
-    view.transfer_count.saturating_sub(contract.transfers().len() as u64)
 }

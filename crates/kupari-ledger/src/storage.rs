@@ -170,11 +170,21 @@ impl Storage {
         }
     }
 
-    /// Returns the readable transfers among the first `transfer_count`.
-    pub(crate) fn read_intact_transfers(&self, transfer_count: usize) -> Vec<WalletTransfer> {
-        let indexes = 0..transfer_count.div_ceil(TRANSFERS_PER_FILE);
+    /// Returns the readable transfers that precede the recent ones of `view`. Without a state, only
+    /// `view` can show that the last block in the files was committed.
+    pub(crate) fn read_intact_transfers(&self, view: &LedgerView) -> Vec<WalletTransfer> {
+        let indexes = 0..(view.transfer_count as usize).div_ceil(TRANSFERS_PER_FILE);
         let files = indexes.filter_map(|index| self.read_transfer_file(index).ok());
-        files.flatten().take(transfer_count).collect()
+        let mut transfers: Vec<_> = files.flatten().collect();
+        let first_recent = view.recent_transfers.first();
+        match transfers.iter().position(|transfer| Some(transfer) == first_recent) {
+            Some(index) => transfers.truncate(index),
+            None => {
+                let end_height = transfers.last().map_or(0, |last| last.height.max(1));
+                transfers.retain(|transfer| transfer.height < end_height);
+            }
+        }
+        transfers
     }
 
     /// Prepares to commit a contract that does not continue the stored one. `fork` is the stored

@@ -27,6 +27,16 @@ fn deposit_takes_from_the_wallet_and_withdrawal_and_closing_return_to_it() {
 }
 
 #[test]
+fn credit_id_is_unique_across_members_and_deposit_id_is_not() {
+    let mut fixture = Fixture::new(4);
+    fixture.assert_applied(ISSUER, create_credit(1, PAYER, 70));
+    fixture.assert_rejected(ISSUER, create_credit(1, ACCOMPLICE, 70), "already used");
+    fixture.assert_applied(ISSUER, create_credit(2, ACCOMPLICE, 70));
+    fixture.assert_applied(PAYER, create_deposit(1, 70));
+    fixture.assert_applied(ACCOMPLICE, create_deposit(1, 70));
+}
+
+#[test]
 fn only_the_issuer_credits_and_it_does_nothing_else() {
     let mut fixture = Fixture::new(4);
     let (committee, payer_keys) = (&fixture.network.committee, fixture.network.keys[0].as_ref());

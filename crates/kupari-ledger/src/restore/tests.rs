@@ -55,6 +55,15 @@ impl Directory {
         shared.get_publication().view.clone()
     }
 
+    /// Replaces the files `names` with those of `source`.
+    fn copy_files(&self, source: &Self, names: &[&str]) {
+        drop(self.open());
+        for name in names {
+            let [from, to] = [source, self].map(|side| side.config.data_directory.join(name));
+            std::fs::copy(from, to).unwrap();
+        }
+    }
+
     /// Restores the directory, while each member presents its entry of `views`.
     fn restore(&self, views: [&LedgerView; 4], may_forget_ids: bool) -> Result<RestoreSummary> {
         let restore = self.open();
@@ -97,4 +106,31 @@ fn block_that_turns_up_after_a_restore_is_discarded_by_the_next_one() {
     let next_view = directory.execute_credits(0..0);
     assert!(next_view.may_follow(&view) && next_view.may_follow(&late_view));
     assert_eq!(next_view.accounts[0].wallet, 11);
+}
+
+#[test]
+fn ids_that_an_earlier_restore_forgot_do_not_offset_missing_ones() {
+    let [original, backup, restored] = [(); 3].map(|()| Directory::new());
+    original.execute_credits(0..100);
+    backup.copy_files(&original, &["state", "transfers/0"]);
+    let view = original.execute_credits(100..1_100);
+    restored.restore([&view; 4], true).unwrap();
+    let view = restored.execute_credits(1_100..1_150);
+    let error = backup.restore([&view; 4], false).unwrap_err().to_string();
+    assert!(error.contains("the ids of 26 deposits and credits"), "{error}");
+}
+
+#[test]
+fn id_of_an_uncommitted_block_is_not_restored() {
+    for names in [&["state"][..], &[]] {
+        let [original, crashed, backup] = [(); 3].map(|()| Directory::new());
+        original.execute_credits(0..0);
+        crashed.copy_files(&original, &["state"]);
+        crashed.execute_credits(0..1);
+        backup.copy_files(&original, names);
+        backup.copy_files(&crashed, &["transfers/0"]);
+        let view = original.execute_credits(1..2);
+        backup.restore([&view; 4], false).unwrap();
+        assert_eq!(backup.execute_credits(0..2).accounts[0].wallet, 2, "{names:?}");
+    }
 }

@@ -27,7 +27,7 @@ pub struct LedgerView {
     pub accounts: Vec<AccountView>,
     /// Identifies this block and its ancestors.
     pub lineage: Lineage,
-    /// The number of deposits and credits whose ids the ledger holds.
+    /// The number of deposits and credits, including those whose ids a restore has lost.
     pub transfer_count: u64,
     /// The latest of them, oldest first, so that a backup that lacks them can be completed.
     pub recent_transfers: Vec<WalletTransfer>,
