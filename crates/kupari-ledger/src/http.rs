@@ -174,12 +174,18 @@ async fn list_settlements(
         return Err(ApiError::InvalidRequest(format!("member must be below {member_count}")));
     }
     let read_signed_list = move |shared: &Shared| {
-        let settlement_count = shared.publication.borrow().view.settlement_count;
-        let list =
-            shared.settlements.read_settlements(&query, settlement_count).map_err(|error| {
-                tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
-                ApiError::UnreadableSettlement
-            })?;
+        let view = shared.get_publication().view.clone();
+        // A member takes each settlement up to `last` that such a list omits as lost for good.
+        if query.with_pairs && query.last > view.settlement_count {
+            let count = view.settlement_count;
+            return Err(ApiError::InvalidRequest(format!(
+                "last must be at most {count} if with_pairs is set"
+            )));
+        }
+        let list = shared.settlements.read_settlements(&query, &view).map_err(|error| {
+            tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
+            ApiError::UnreadableSettlement
+        })?;
         Ok(create_signed_response(shared, list))
     };
     server.run_blocking(&server.file_threads, read_signed_list).await

@@ -1,17 +1,15 @@
 //! The permanent record of settlements. No rule reads it; members build statements from it.
 //!
-//! A file is written before the block that it belongs to is committed. One that a crash leaves
-//! behind is not referred to by any committed settlement, and is replaced if its name is reused.
+//! A file is written before the block that it belongs to is committed, and is read only by a chain
+//! that contains that block.
 //!
-//! A settlement with a missing or corrupt file is left out of every answer. The sums are
+//! A settlement with a missing or damaged file is left out of every answer. The sums are
 //! cumulative, so a member that has no copy of it gets one statement for it and the next.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_contract::{ExecutedBlock, MaturedCut};
-use kupari_types::encoding::encode;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{
     LedgerView, MAX_DAILY_LIMIT, MAX_PAIRED_SETTLEMENT_LIMIT, MAX_SETTLEMENT_LIMIT, SettledPair,
@@ -19,18 +17,24 @@ use kupari_types::ledger::{
 };
 use kupari_types::{Committee, Cut, MemberId, Totals};
 
-use crate::storage::{
-    decode_checked, read_file_if_present, remove_file_if_present, replace_checked_file,
-};
+use crate::block_files::BlockFiles;
 
 /// Each payer's next sequence number and totals in an accepted cut.
 type CutTotals = Vec<(u64, Totals)>;
 
 /// Holds `HEIGHT.cut` for each block that accepted a cut with a window, and `NUMBER.settlement`.
 #[derive(Clone)]
-pub(crate) struct SettlementDirectory(pub(crate) PathBuf);
+pub(crate) struct SettlementDirectory(BlockFiles);
 
 impl SettlementDirectory {
+    pub(crate) fn new(path: PathBuf) -> Self {
+        Self(BlockFiles::new(path))
+    }
+
+    pub(crate) fn get_path(&self) -> &Path {
+        &self.0.directory
+    }
+
     /// Durably records the cut whose window `executed` started and the one that it matured, if any.
     pub(crate) fn record_block(
         &self,
@@ -40,40 +44,43 @@ impl SettlementDirectory {
     ) -> Result<()> {
         if executed.has_started_window {
             let height = executed.view.checkpoint_height;
-            let get_chain = |payer| (accepted.get_next_sequence(payer), accepted.get_totals(payer));
+            let get_chain =
+                |payer| (accepted.get_next_sequence(payer), accepted.get_totals(payer).clone());
             let chains: Vec<_> = committee.members().map(get_chain).collect();
-            self.write_file(format!("{height}.cut"), &chains)?;
+            self.0.write_file(&format!("{height}.cut"), &executed.view, &chains)?;
         }
         match &executed.matured {
-            Some(cut) => self.write_file(format!("{}.settlement", cut.block.number), cut),
+            Some(cut) => {
+                self.0.write_file(&format!("{}.settlement", cut.block.number), &executed.view, cut)
+            }
             None => Ok(()),
         }
     }
 
-    /// Answers `query`, whose member is in range, from the first `settlement_count` settlements.
+    /// Answers `query`, whose member is in range, from the settlements up to `view`.
     pub(crate) fn read_settlements(
         &self,
         query: &SettlementQuery,
-        settlement_count: u64,
+        view: &LedgerView,
     ) -> Result<SettlementList> {
         let member = MemberId(query.member);
         let max_limit = if query.is_daily { MAX_DAILY_LIMIT } else { MAX_SETTLEMENT_LIMIT };
         let limit =
             query.limit.min(if query.with_pairs { MAX_PAIRED_SETTLEMENT_LIMIT } else { max_limit });
-        let (mut number, mut before_ms) = (query.last.min(settlement_count), query.before_ms);
+        let (mut number, mut before_ms) = (query.last.min(view.settlement_count), query.before_ms);
         let mut settlements = Vec::new();
         while (settlements.len() as u64) < limit {
             if let Some(time_ms) = before_ms {
-                number = self.count_settlements_before(time_ms, number)?;
+                number = self.count_settlements_before(view, time_ms, number)?;
             }
-            let Some(MaturedCut { block, accounts }) = self.find_matured_cut(number)? else {
+            let Some(MaturedCut { block, accounts }) = self.find_matured_cut(view, number)? else {
                 break;
             };
             number = block.number - 1;
             let mut pairs = Vec::new();
             if query.with_pairs {
                 let name = format!("{}.cut", block.checkpoint_height);
-                let Some(chains) = self.read_file::<CutTotals>(name)? else { continue };
+                let Some(chains) = self.0.read_file::<CutTotals>(&name, view)? else { continue };
                 pairs = SettledPair::list_from_chains(&chains, member);
             }
             settlements.push(Settlement { block, account: accounts[member.index()], pairs });
@@ -82,26 +89,36 @@ impl SettlementDirectory {
         Ok(SettlementList { query: *query, settlements })
     }
 
-    /// Removes what the blocks of `fork` from `fork_height` on have recorded.
+    /// Removes what the blocks of `fork` from `fork_height` on have recorded without a block id.
     pub(crate) fn remove_fork(&self, fork: &LedgerView, fork_height: u64) -> Result<()> {
         for height in fork_height..=fork.checkpoint_height {
-            remove_file_if_present(&self.0.join(format!("{height}.cut")))?;
+            self.0.remove_legacy_file::<CutTotals>(&format!("{height}.cut"), fork)?;
         }
-        while let Some(cut) = self.find_matured_cut(fork.settlement_count)?
-            && cut.block.height >= fork_height
+        let mut last_number = fork.settlement_count;
+        while let Some(MaturedCut { block, .. }) = self.find_matured_cut(fork, last_number)?
+            && block.height >= fork_height
         {
-            remove_file_if_present(&self.0.join(format!("{}.settlement", cut.block.number)))?;
+            self.0
+                .remove_legacy_file::<MaturedCut>(&format!("{}.settlement", block.number), fork)?;
+            last_number = block.number - 1;
         }
-        Ok(std::fs::File::open(&self.0)?.sync_all()?)
+        Ok(std::fs::File::open(self.get_path())?.sync_all()?)
+    }
+
+    /// Removes what the block after `view` has recorded without a block id.
+    pub(crate) fn remove_uncommitted_block(&self, view: &LedgerView) -> Result<()> {
+        let (height, number) = (view.height + 1, view.settlement_count + 1);
+        self.0.remove_legacy_file::<CutTotals>(&format!("{height}.cut"), view)?;
+        self.0.remove_legacy_file::<MaturedCut>(&format!("{number}.settlement"), view)
     }
 
     /// Returns how many of the first `count` settlements are before `time_ms`. Their times never
     /// decrease, so this is a binary search.
-    fn count_settlements_before(&self, time_ms: u64, count: u64) -> Result<u64> {
+    fn count_settlements_before(&self, view: &LedgerView, time_ms: u64, count: u64) -> Result<u64> {
         let (mut low, mut high) = (0, count);
         while low < high {
             let middle = (low + high).div_ceil(2);
-            if self.find_matured_cut(middle)?.is_none_or(|cut| cut.block.time_ms < time_ms) {
+            if self.find_matured_cut(view, middle)?.is_none_or(|cut| cut.block.time_ms < time_ms) {
                 low = middle;
             } else {
                 high = middle - 1;
@@ -111,21 +128,9 @@ impl SettlementDirectory {
     }
 
     /// Returns the latest intact settlement up to `last_number`.
-    fn find_matured_cut(&self, last_number: u64) -> Result<Option<MaturedCut>> {
-        let read_cut = |number| self.read_file(format!("{number}.settlement")).transpose();
+    fn find_matured_cut(&self, view: &LedgerView, last_number: u64) -> Result<Option<MaturedCut>> {
+        let read_cut = |number| self.0.read_file(&format!("{number}.settlement"), view).transpose();
         (1..=last_number).rev().find_map(read_cut).transpose()
-    }
-
-    fn write_file(&self, name: String, value: &impl BorshSerialize) -> Result<()> {
-        replace_checked_file(&self.0.join(name), &encode(value))
-    }
-
-    /// Returns `None` if the file is missing or corrupt. Any other error may be transient.
-    fn read_file<T: BorshDeserialize>(&self, name: String) -> Result<Option<T>> {
-        let path = self.0.join(name);
-        let Some(bytes) = read_file_if_present(&path)? else { return Ok(None) };
-        let result = decode_checked(&path, &bytes);
-        Ok(result.inspect_err(|error| tracing::error!(%error, "leaving out a settlement")).ok())
     }
 }
 
@@ -140,8 +145,10 @@ mod tests {
     #[test]
     fn daily_list_has_the_last_settlement_of_each_day() {
         let directory = tempfile::tempdir().unwrap();
-        let settlements = SettlementDirectory(directory.path().into());
+        let settlements = SettlementDirectory::new(directory.path().into());
         let times_ms = [5, DAY_MS - 1, DAY_MS, DAY_MS, DAY_MS + 7, 4 * DAY_MS, 5 * DAY_MS - 1];
+        let genesis_view = LedgerView::from_genesis(&TestNetwork::new(4, 0).committee);
+        let view = LedgerView { settlement_count: times_ms.len() as u64, ..genesis_view };
         for (number, time_ms) in (1..).zip(times_ms) {
             let block_digest = Default::default();
             let block = SettlementBlock {
@@ -152,7 +159,7 @@ mod tests {
                 checkpoint_height: 0,
             };
             let cut = MaturedCut { block, accounts: vec![Default::default()] };
-            settlements.write_file(format!("{number}.settlement"), &cut).unwrap();
+            settlements.0.write_file(&format!("{number}.settlement"), &view, &cut).unwrap();
         }
         let list_numbers = |before_ms, limit| -> Vec<u64> {
             let query = SettlementQuery {
@@ -162,7 +169,7 @@ mod tests {
                 before_ms,
                 ..Default::default()
             };
-            let list = settlements.read_settlements(&query, times_ms.len() as u64).unwrap();
+            let list = settlements.read_settlements(&query, &view).unwrap();
             list.settlements.iter().map(|settlement| settlement.block.number).collect()
         };
         assert_eq!(list_numbers(None, 10), [7, 5, 2]);
@@ -176,7 +183,7 @@ mod tests {
     fn overlapping_windows_give_each_settlement_its_own_cut() {
         let (network, directory) = (TestNetwork::new(4, 100), tempfile::tempdir().unwrap());
         let (committee, settlements) =
-            (&network.committee, SettlementDirectory(directory.path().into()));
+            (&network.committee, SettlementDirectory::new(directory.path().into()));
         let (mut contract, mut cut) =
             (Contract::new(committee.clone(), network.ledger_keys.clone()), Cut::new(committee));
         let (payer, payee) = (MemberId(0), MemberId(1));
@@ -210,7 +217,11 @@ mod tests {
                 with_pairs: true,
                 ..Default::default()
             };
-            settlements.read_settlements(&query, 3).unwrap().settlements.remove(0)
+            settlements
+                .read_settlements(&query, &contract.create_view())
+                .unwrap()
+                .settlements
+                .remove(0)
         };
         for number in 1..=3 {
             let Settlement { block, account, pairs } = read_settlement(payer, number);
@@ -226,6 +237,7 @@ mod tests {
         }
         // A file of a block that is not committed is never served.
         let query = SettlementQuery { last: u64::MAX, limit: 10, ..Default::default() };
-        assert_eq!(settlements.read_settlements(&query, 2).unwrap().settlements.len(), 2);
+        let view = LedgerView { settlement_count: 2, ..contract.create_view() };
+        assert_eq!(settlements.read_settlements(&query, &view).unwrap().settlements.len(), 2);
     }
 }

@@ -25,7 +25,7 @@ use crate::Config;
 use crate::settlements::SettlementDirectory;
 
 /// The version of every file format in the directory.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// Starts the state. One of version 1 starts with the network id.
 const STATE_MARKER: [u8; 8] = *b"state-v3";
 /// The number of transfers in each file of `transfers` but the last.
@@ -75,11 +75,11 @@ impl Storage {
         let name = directory.display();
         check_format_version(directory)?;
         let blocks = BlockDirectory(directory.join("blocks"));
-        let settlements = SettlementDirectory(directory.join("settlements"));
+        let settlements = SettlementDirectory::new(directory.join("settlements"));
         let transfer_directory = directory.join("transfers");
         let create_directory = || {
             fs::create_dir_all(&blocks.0)?;
-            fs::create_dir_all(&settlements.0)?;
+            fs::create_dir_all(settlements.get_path())?;
             fs::create_dir_all(&transfer_directory)?;
             sync_parent(&directory.canonicalize()?)?;
             File::create(directory.join(LOCK_FILE_NAME))
@@ -88,7 +88,7 @@ impl Storage {
         lock.try_lock().with_context(|| format!("another ledger process is using {name}"))?;
         declare_format_version(directory, FORMAT_VERSION)
             .with_context(|| format!("cannot write to {name}"))?;
-        for path in [directory, &blocks.0, &settlements.0, &transfer_directory] {
+        for path in [directory, &blocks.0, settlements.get_path(), &transfer_directory] {
             remove_abandoned_files(path);
         }
         Ok(Self {
@@ -105,7 +105,7 @@ impl Storage {
     /// Keeps the settlements in `path`. It is never created, so that a volume that is not mounted
     /// is an error.
     fn set_settlement_directory(&mut self, path: &Path) -> Result<()> {
-        let (name, default_path) = (path.display(), &self.settlements.0);
+        let (name, default_path) = (path.display(), self.settlements.get_path());
         ensure!(path.is_dir(), "settlement_directory {name} does not exist");
         ensure!(
             fs::read_dir(default_path)?.next().is_none(),
@@ -113,7 +113,7 @@ impl Storage {
             default_path.display()
         );
         remove_abandoned_files(path);
-        self.settlements = SettlementDirectory(path.to_owned());
+        self.settlements = SettlementDirectory::new(path.to_owned());
         Ok(())
     }
 
@@ -194,7 +194,12 @@ impl Storage {
             remove_file_if_present(&entry?.path())?;
         }
         self.stored_transfer_count = 0;
-        fork.map_or(Ok(()), |(view, height)| self.settlements.remove_fork(view, height))
+        let Some((view, fork_height)) = fork else { return Ok(()) };
+        // A separate `settlement_directory` is not part of the backup, and has later blocks' files.
+        if self.settlements.get_path().parent() == self.state_path.parent() {
+            self.settlements.remove_uncommitted_block(view)?;
+        }
+        self.settlements.remove_fork(view, fork_height)
     }
 
     fn read_transfer_file(&self, index: usize) -> Result<Vec<WalletTransfer>> {
@@ -270,8 +275,8 @@ fn check_format_version(directory: &Path) -> Result<()> {
     );
     let version = read_format_version(directory).unwrap_or(FORMAT_VERSION);
     ensure!(
-        [1, FORMAT_VERSION].contains(&version),
-        "{} has format version {version}, but this program reads 1 and {FORMAT_VERSION}",
+        [1, 3, FORMAT_VERSION].contains(&version),
+        "{} has format version {version}, but this program reads 1, 3 and {FORMAT_VERSION}",
         directory.display()
     );
     Ok(())
