@@ -14,6 +14,14 @@ const DESCRIPTIONS = {
     `A penalty of ${formatAmount(amount_minor)} was taken from the bond.`,
   "account.rewarded": ({ amount_minor }) =>
     `A fraud report earned a reward of ${formatAmount(amount_minor)}.`,
+  "account.deposit_reverted": ({ amount_minor }) =>
+    `A restore of the ledger reverted a deposit of ${formatAmount(amount_minor)}.`,
+  "account.release_reverted": ({ amount_minor }) =>
+    `A restore of the ledger reverted a payout of ${formatAmount(amount_minor)}.`,
+  "account.slashing_reverted": ({ amount_minor }) =>
+    `A restore of the ledger reverted a penalty of ${formatAmount(amount_minor)}.`,
+  "account.reward_reverted": ({ amount_minor }) =>
+    `A restore of the ledger reverted a reward of ${formatAmount(amount_minor)}.`,
   "payment.details_received": ({ payer }) =>
     `The details of an earlier payment from ${payer} have arrived.`,
   "payment.unrecovered_range": ({ amount_minor, payee }) =>
@@ -24,6 +32,7 @@ const DESCRIPTIONS = {
   "member.rolled_back": () =>
     "Your servers lost their latest records. Check the waiting payments: some may be on hold or missing.",
   "statement.created": ({ number }) => `Statement ${number} is ready.`,
+  "statement.discarded": () => "A restore of the ledger discarded your latest statements.",
 };
 
 /** @param {Notice[]} notices Those of unknown types are skipped. */

@@ -14,8 +14,8 @@ mod status;
 pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, NewBalanceAlert};
 pub use check::{PaymentCheck, PaymentCheckList};
 pub use event::{
-    AccountChange, BalanceCrossing, Event, EventData, EventPage, LATEST_CURSOR, MissingRange,
-    ReceivedPayment, Rollback,
+    AccountChange, BalanceCrossing, DiscardedStatements, Event, EventData, EventPage,
+    LATEST_CURSOR, MissingRange, ReceivedPayment, Rollback,
 };
 pub use jiff::Timestamp;
 pub use jiff::civil::Date;

@@ -40,7 +40,7 @@ use imports::ImportedReceipts;
 pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
 use released::ReleasedHeaders;
-use statements::Statements;
+use statements::{Revisions, Statements};
 
 use crate::api::{BalanceAlert, MissingRange};
 use crate::message::{Direction, ReceiptGap};
@@ -99,6 +99,7 @@ pub struct MemberState {
     /// Whether the latest recovery interrupted one that had reported a rollback and signed nothing.
     is_rollback_interrupted: bool,
     failures: Failures,
+    revisions: Revisions,
 }
 
 impl MemberState {
@@ -130,6 +131,7 @@ impl MemberState {
             released_headers: ReleasedHeaders::default(),
             is_rollback_interrupted: false,
             failures: Failures::default(),
+            revisions: Revisions::default(),
         }
     }
 

@@ -87,6 +87,21 @@ pub enum EventData {
     /// A settlement has a statement.
     #[serde(rename = "statement.created")]
     StatementCreated(StatementSummary),
+    /// A restore of the ledger has discarded deposits, which leave the balance again.
+    #[serde(rename = "account.deposit_reverted")]
+    DepositReverted(AccountChange),
+    /// A restore of the ledger has discarded a release, which returns to the balance.
+    #[serde(rename = "account.release_reverted")]
+    ReleaseReverted(AccountChange),
+    /// A restore of the ledger has discarded a slashing. The balance is unchanged.
+    #[serde(rename = "account.slashing_reverted")]
+    SlashingReverted(AccountChange),
+    /// A restore of the ledger has discarded a reward. The balance is unchanged.
+    #[serde(rename = "account.reward_reverted")]
+    RewardReverted(AccountChange),
+    /// A restore of the ledger has discarded the settlements of the latest statements.
+    #[serde(rename = "statement.discarded")]
+    StatementsDiscarded(DiscardedStatements),
 }
 
 impl EventData {
@@ -108,6 +123,11 @@ impl EventData {
             Self::Slashed(_) => "account.slashed",
             Self::Rewarded(_) => "account.rewarded",
             Self::StatementCreated(_) => "statement.created",
+            Self::DepositReverted(_) => "account.deposit_reverted",
+            Self::ReleaseReverted(_) => "account.release_reverted",
+            Self::SlashingReverted(_) => "account.slashing_reverted",
+            Self::RewardReverted(_) => "account.reward_reverted",
+            Self::StatementsDiscarded(_) => "statement.discarded",
             Self::RolledBack(_) => "member.rolled_back",
         }
     }
@@ -187,7 +207,7 @@ pub struct AccountChange {
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub amount_minor: u128,
-    /// The sum of all changes of this type since genesis.
+    /// The sum of all changes of this type since genesis, less the reverted ones.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub total_minor: u128,
@@ -196,4 +216,11 @@ pub struct AccountChange {
     pub currency: Currency,
     /// The ledger block in which the member saw the change.
     pub ledger_height: u64,
+}
+
+/// Statements that are no longer valid. Later statements reuse their numbers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiscardedStatements {
+    /// Every earlier statement from this number on is discarded.
+    pub first_number: u64,
 }

@@ -119,6 +119,13 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
         let (payer, currency) = (get_name(node, payer), node.committee().currency());
         json::ReceivedPayment { payer, sequence, amount_minor, currency, id, reference, details }
     };
+    let revision = match event.body {
+        EventBody::RevisedAccount(_, revision) | EventBody::RevisedStatement(_, revision) => {
+            revision
+        }
+        EventBody::StatementsDiscarded(discarded) => discarded.revision,
+        _ => 0,
+    };
     let data = match event.body {
         EventBody::Received { payer, sequence, amount, remittance } => {
             EventData::Received(convert_received(payer, sequence, amount, remittance))
@@ -145,12 +152,17 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
                 currency: node.committee().currency(),
             })
         }
-        EventBody::Account(AccountChange { kind, amount, total, ledger_height }) => {
+        EventBody::Account(change) | EventBody::RevisedAccount(change, _) => {
+            let AccountChange { kind, amount, total, ledger_height } = change;
             let create_data = match kind {
                 AccountChangeKind::Deposit => EventData::Deposited,
                 AccountChangeKind::Release => EventData::Released,
                 AccountChangeKind::Slashing => EventData::Slashed,
                 AccountChangeKind::Reward => EventData::Rewarded,
+                AccountChangeKind::DepositReversal => EventData::DepositReverted,
+                AccountChangeKind::ReleaseReversal => EventData::ReleaseReverted,
+                AccountChangeKind::SlashingReversal => EventData::SlashingReverted,
+                AccountChangeKind::RewardReversal => EventData::RewardReverted,
             };
             let currency = node.committee().currency();
             create_data(json::AccountChange {
@@ -160,7 +172,12 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
                 ledger_height,
             })
         }
-        EventBody::Statement(statement) => {
+        EventBody::StatementsDiscarded(discarded) => {
+            EventData::StatementsDiscarded(json::DiscardedStatements {
+                first_number: discarded.first_number,
+            })
+        }
+        EventBody::Statement(statement) | EventBody::RevisedStatement(statement, _) => {
             EventData::StatementCreated(summarize_statement(node.committee(), &statement))
         }
         EventBody::RolledBack(rollback) => {
@@ -177,8 +194,9 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
         }
     };
     let cursor = format_cursor(event.cursor);
+    let id = format_event_id(&data, &cursor);
     json::Event {
-        id: format_event_id(&data, &cursor),
+        id: if revision == 0 { id } else { format!("{id}:{revision}") },
         cursor,
         timestamp: to_timestamp(event.time_ms),
         data,
@@ -203,7 +221,12 @@ fn format_event_id(data: &EventData, cursor: &str) -> String {
         EventData::Deposited(change)
         | EventData::Released(change)
         | EventData::Slashed(change)
+        | EventData::DepositReverted(change)
+        | EventData::ReleaseReverted(change)
+        | EventData::SlashingReverted(change)
+        | EventData::RewardReverted(change)
         | EventData::Rewarded(change) => format!("{kind}:{}", change.total_minor),
+        EventData::StatementsDiscarded(discarded) => format!("{kind}:{}", discarded.first_number),
         EventData::StatementCreated(summary) => format!("{kind}:{}", summary.number),
         EventData::BalanceLow(_) | EventData::BalanceRestored(_) | EventData::RolledBack(_) => {
             format!("{kind}:{cursor}")

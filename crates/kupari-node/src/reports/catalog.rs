@@ -7,10 +7,12 @@ use std::ops::Range;
 
 use kupari_client::api::Direction;
 use kupari_protocol::api::{PaymentStatus, Statement, StatementId};
-use kupari_protocol::history::HistoryBody;
 
 use super::{IndexView, Row};
 use crate::storage::HistoryReader;
+
+/// In place of a statement's offset in the index: the statements from its number on are discarded.
+pub(super) const DISCARD_OFFSET: u64 = u64::MAX;
 
 /// The statements of an [`IndexView`]. It reads each at most once.
 pub struct StatementCatalog {
@@ -22,10 +24,18 @@ pub struct StatementCatalog {
 }
 
 impl StatementCatalog {
-    /// Lists the statements of `view`, without reading any.
+    /// Lists the statements of `view` that are not discarded, without reading any.
     pub fn new(view: &IndexView) -> Self {
-        let (ids, offsets) =
-            view.segments.iter().flat_map(|segment| &segment.summary.statements).copied().unzip();
+        let (mut ids, mut offsets) = (Vec::<StatementId>::new(), Vec::new());
+        for &(id, offset) in view.segments.iter().flat_map(|segment| &segment.summary.statements) {
+            if offset == DISCARD_OFFSET {
+                ids.truncate(ids.partition_point(|earlier| earlier.number < id.number));
+                offsets.truncate(ids.len());
+            } else {
+                ids.push(id);
+                offsets.push(offset);
+            }
+        }
         Self { ids, offsets, history: view.history.clone(), cache: HashMap::new() }
     }
 
@@ -35,9 +45,9 @@ impl StatementCatalog {
         match self.cache.entry(index) {
             Entry::Occupied(cached) => Ok(cached.into_mut()),
             Entry::Vacant(slot) => {
-                match self.history.create_scanner(0).read_entry(offset)?.0.body {
-                    HistoryBody::Statement(statement) => Ok(slot.insert(statement)),
-                    _ => Err(io::Error::other(format!(
+                match self.history.create_scanner(0).read_entry(offset)?.0.body.as_statement() {
+                    Some(statement) => Ok(slot.insert(statement.clone().into())),
+                    None => Err(io::Error::other(format!(
                         "the history entry at offset {offset} is not a statement"
                     ))),
                 }

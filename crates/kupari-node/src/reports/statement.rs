@@ -44,6 +44,8 @@ pub(super) struct EntryCounts {
 }
 
 /// Returns the figures of `statement`, which needs no pairs.
+///
+/// Differences saturate, because an earlier release may have opened it with a discarded settlement.
 pub fn summarize_statement(committee: &Committee, statement: &Statement) -> StatementSummary {
     let (member, previous) = (statement.member, statement.opening.as_ref());
     let record = &committee.genesis().members[member.index()];
@@ -63,16 +65,16 @@ pub fn summarize_statement(committee: &Committee, statement: &Statement) -> Stat
         block_digest: block.block_digest.to_string(),
         checkpoint_height: block.checkpoint_height,
         opening_minor: opening.compute_balance(),
-        received_minor: closing.received - opening.received,
-        sent_minor: closing.sent - opening.sent,
-        deposited_minor: closing.deposited - opening.deposited,
-        withdrawn_minor: closing.withdrawn - opening.withdrawn,
-        released_minor: closing.released - opening.released,
+        received_minor: closing.received.saturating_sub(opening.received),
+        sent_minor: closing.sent.saturating_sub(opening.sent),
+        deposited_minor: closing.deposited.saturating_sub(opening.deposited),
+        withdrawn_minor: closing.withdrawn.saturating_sub(opening.withdrawn),
+        released_minor: closing.released.saturating_sub(opening.released),
         closing_minor: closing.compute_balance(),
         opening_bond_minor: opening.bond.into(),
         bond_minor: closing.bond.into(),
-        slashed_minor: (opening.bond - closing.bond).into(),
-        rewarded_minor: closing.rewarded - opening.rewarded,
+        slashed_minor: opening.bond.saturating_sub(closing.bond).into(),
+        rewarded_minor: closing.rewarded.saturating_sub(opening.rewarded),
     }
 }
 
@@ -169,7 +171,10 @@ impl Period {
         let mut remainders: Vec<_> = self
             .iter_pairs()
             .map(|(opening, closing)| {
-                [closing.received - opening.received, closing.sent - opening.sent]
+                [
+                    closing.received.saturating_sub(opening.received),
+                    closing.sent.saturating_sub(opening.sent),
+                ]
             })
             .collect();
         self.scan_payments(view, |sequence, row| {
@@ -283,5 +288,13 @@ mod tests {
             );
             assert_eq!((summary.opening_minor, summary.closing_minor), (100, 100));
         }
+        let [closing, mut opening, _] = settlements;
+        opening.account.deposited += 70;
+        let statement = Statement { member: MemberId(0), opening: Some(opening), closing };
+        let summary = summarize_statement(&committee, &statement);
+        assert_eq!(
+            [summary.deposited_minor, summary.slashed_minor, summary.closing_minor],
+            [0, 0, 100]
+        );
     }
 }

@@ -67,7 +67,7 @@ impl Event {
                 });
                 count_remittance_bytes(&view.remittance) + entry_sizes.sum::<usize>()
             }
-            EventBody::Statement(_) => STATEMENT_FIGURE_BYTES,
+            EventBody::Statement(_) | EventBody::RevisedStatement(..) => STATEMENT_FIGURE_BYTES,
             _ => 0,
         };
         FIXED_BYTES + text_bytes
@@ -96,16 +96,35 @@ pub enum EventBody {
     Account(AccountChange),
     /// A settlement has a statement, here without its pairs.
     Statement(Box<Statement>),
+    /// An `Account` at a revision above 0.
+    RevisedAccount(AccountChange, Revision),
+    /// A `Statement` at a revision above 0.
+    RevisedStatement(Box<Statement>, Revision),
+    /// The ledger has discarded the settlements of the latest statements.
+    StatementsDiscarded(DiscardedStatements),
 }
 
-/// The growth of one of the ledger's sums for the member, between two blocks that the member saw.
+/// The number of times that the member has reverted events, because the ledger discarded their
+/// blocks. It distinguishes a repeated deposit or statement number from the reverted one.
+pub type Revision = u32;
+
+/// The statements that are no longer valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DiscardedStatements {
+    /// Every earlier statement from this number on is discarded.
+    pub first_number: u64,
+    /// The revision that starts with the discard.
+    pub revision: Revision,
+}
+
+/// The change of one of the ledger's sums for the member, between two blocks that the member saw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AccountChange {
-    /// Which sum grew.
+    /// Which sum changed, and in which direction.
     pub kind: AccountChangeKind,
     /// By how much.
     pub amount: u128,
-    /// The sum of all changes of this kind since genesis.
+    /// The sum of all changes of this kind since genesis, less the reversals.
     pub total: u128,
     /// The later of the two blocks.
     pub ledger_height: u64,
@@ -122,6 +141,14 @@ pub enum AccountChangeKind {
     Slashing,
     /// Pays for a fraud proof, outside the balance.
     Reward,
+    /// Reverts a `Deposit` of a discarded block.
+    DepositReversal,
+    /// Reverts a `Release` of a discarded block.
+    ReleaseReversal,
+    /// Reverts a `Slashing` of a discarded block.
+    SlashingReversal,
+    /// Reverts a `Reward` of a discarded block.
+    RewardReversal,
 }
 
 /// The member continues from an older state. It has forgotten which payments it accepted, cancelled

@@ -13,8 +13,8 @@ use kupari_types::{
 };
 
 use crate::api::{
-    AccountChange, BalanceCrossing, DEFAULT_EXPIRY_MS, Failure, MissingRange, PaymentRequest,
-    Rollback, Statement,
+    AccountChange, BalanceCrossing, DEFAULT_EXPIRY_MS, DiscardedStatements, Failure, MissingRange,
+    PaymentRequest, Revision, Rollback, Statement,
 };
 
 /// One element of the history.
@@ -57,6 +57,22 @@ pub enum HistoryBody {
     Statement(Box<Statement>),
     /// A lock that pays the member was released without a signed receipt. This entry has no event.
     ReleasedLock(SignedHeader),
+    /// An `Account` at a revision above 0.
+    RevisedAccount(AccountChange, Revision),
+    /// A `Statement` at a revision above 0.
+    RevisedStatement(Box<Statement>, Revision),
+    /// The ledger has discarded the settlements of the latest statements.
+    StatementsDiscarded(DiscardedStatements),
+}
+
+impl HistoryBody {
+    /// Returns the entry's statement, at any revision.
+    pub fn as_statement(&self) -> Option<&Statement> {
+        match self {
+            Self::Statement(statement) | Self::RevisedStatement(statement, _) => Some(statement),
+            _ => None,
+        }
+    }
 }
 
 /// How far the member has used a payment id. It only moves forward.
@@ -185,6 +201,11 @@ pub(super) fn create_statement_key(last_sequence: u64) -> Vec<u8> {
     [&b"t"[..], &last_sequence.to_be_bytes()].concat()
 }
 
+/// Returns the key of a [`HistoryBody::StatementsDiscarded`].
+pub(super) fn create_discard_key(first_number: u64) -> Vec<u8> {
+    [&b"d"[..], &first_number.to_be_bytes()].concat()
+}
+
 impl HistoryEntry {
     /// Returns the receipts that the entry stores, at most one per payer.
     pub fn get_receipts(&self) -> &[Receipt] {
@@ -259,7 +280,10 @@ impl HistoryEntry {
         if let HistoryBody::CancelledId(id) = &self.body {
             return id_keys.chain([create_cancelled_id_key(id)]).collect();
         }
-        if let HistoryBody::Statement(statement) = &self.body {
+        if let HistoryBody::StatementsDiscarded(discarded) = &self.body {
+            return vec![create_discard_key(discarded.first_number)];
+        }
+        if let Some(statement) = self.body.as_statement() {
             let last_sequence = statement.get_sequences(statement.member).next_back();
             return last_sequence.map(create_statement_key).into_iter().collect();
         }

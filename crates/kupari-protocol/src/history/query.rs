@@ -9,8 +9,8 @@ use kupari_types::text::is_equivalent;
 use kupari_types::{Head, Header, MemberId, Receipt, SignedHeader, Transfer};
 
 use super::entry::{
-    create_batch_key, create_cancelled_id_key, create_id_key, create_released_lock_key,
-    create_spelling_key, create_statement_key,
+    create_batch_key, create_cancelled_id_key, create_discard_key, create_id_key,
+    create_released_lock_key, create_spelling_key, create_statement_key,
 };
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdState};
 use crate::api::{
@@ -113,6 +113,15 @@ fn iter_events(
         HistoryBody::Statement(statement) => {
             iter_single(EventBody::Statement(Box::new(statement.strip_pairs())))
         }
+        &HistoryBody::RevisedAccount(change, revision) => {
+            iter_single(EventBody::RevisedAccount(change, revision))
+        }
+        HistoryBody::RevisedStatement(statement, revision) => {
+            iter_single(EventBody::RevisedStatement(Box::new(statement.strip_pairs()), *revision))
+        }
+        HistoryBody::StatementsDiscarded(discarded) => {
+            iter_single(EventBody::StatementsDiscarded(*discarded))
+        }
         HistoryBody::RolledBack(rollback) => iter_single(EventBody::RolledBack(*rollback)),
         HistoryBody::Balance(crossing) => iter_single(EventBody::Balance(*crossing)),
         _ => {
@@ -169,11 +178,19 @@ pub(crate) fn find_statement(
     history: &mut dyn HistoryStore,
     sequence: u64,
 ) -> io::Result<Option<(StatementId, Range<u64>)>> {
-    let [first, last] = [sequence, u64::MAX].map(create_statement_key);
-    let Some(start) = history.find_range(&first, &last, 1)?.pop() else { return Ok(None) };
-    let (entry, _) = history.read(start)?;
-    let HistoryBody::Statement(statement) = &entry.body else { return Ok(None) };
-    Ok(Some((statement.get_id(), statement.get_sequences(statement.member))))
+    let mut min_sequence = sequence;
+    loop {
+        let [first, last] = [min_sequence, u64::MAX].map(create_statement_key);
+        let Some(start) = history.find_range(&first, &last, 1)?.pop() else { return Ok(None) };
+        let (entry, _) = history.read(start)?;
+        let Some(statement) = entry.body.as_statement() else { return Ok(None) };
+        let (id, sequences) = (statement.get_id(), statement.get_sequences(statement.member));
+        let [first, last] = [0, id.number].map(create_discard_key);
+        if history.find_range(&first, &last, usize::MAX)?.iter().all(|discard| *discard < start) {
+            return Ok(Some((id, sequences)));
+        }
+        min_sequence = sequences.end;
+    }
 }
 
 /// Returns whether every event before `cursor`, which may be arbitrary, is in this history.

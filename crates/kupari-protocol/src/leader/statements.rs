@@ -1,5 +1,8 @@
 //! Copies into the history what the ledger did to the member's account: each change of its funds
-//! without a payment, and its part of each settlement.
+//! without a payment, and its part of each settlement. Reverts both if the ledger discards their blocks.
+
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -13,6 +16,13 @@ use crate::history::HistoryBody;
 use crate::state::Record;
 
 const FETCH_TIMEOUT_MS: u64 = 1_000;
+/// For each of an account's sums, the kind of an increase and of a decrease.
+const CHANGE_KINDS: [(AccountChangeKind, AccountChangeKind); 4] = [
+    (AccountChangeKind::Deposit, AccountChangeKind::DepositReversal),
+    (AccountChangeKind::Release, AccountChangeKind::ReleaseReversal),
+    (AccountChangeKind::Slashing, AccountChangeKind::SlashingReversal),
+    (AccountChangeKind::Reward, AccountChangeKind::RewardReversal),
+];
 
 pub(super) struct StatementKeeper {
     /// The block up to which the history has the account's changes. Each is recorded in the step that
@@ -33,7 +43,15 @@ impl StatementKeeper {
         if covered_numbers.contains(&context.state().statements().count) {
             settlements.retain(|settlement| settlement.block.number > latest_number);
             settlements.reverse();
-            context.record(Record::AddStatements { settlements, last_number: query.last });
+            let state = context.state();
+            // A restored ledger may answer before the member has observed one of its blocks.
+            let record = match state.statements().latest.as_ref().zip(settlements.first()) {
+                Some((latest, next)) if !next.may_follow(latest) => {
+                    Record::StartRevision(state.find_settlement_before(latest.block.height))
+                }
+                _ => Record::AddStatements { settlements, last_number: query.last },
+            };
+            context.record(record);
             self.next_fetch_ms = 0;
         }
     }
@@ -63,34 +81,59 @@ impl StatementKeeper {
     fn report_account_changes(&mut self, context: &mut Context) {
         let view = context.state().ledger().clone();
         let earlier_view = std::mem::replace(&mut self.reported_view, view.clone());
-        let genesis = &context.committee.genesis().members[context.member.index()];
-        let list_totals = |account: &AccountView| {
-            [
-                (AccountChangeKind::Deposit, account.deposited - u128::from(genesis.deposit_minor)),
-                (AccountChangeKind::Release, account.released),
-                (
-                    AccountChangeKind::Slashing,
-                    genesis.bond_minor.saturating_sub(account.bond).into(),
-                ),
-                (AccountChangeKind::Reward, account.rewarded),
-            ]
-        };
-        let [earlier_totals, totals] =
-            [&earlier_view, &view].map(|view| list_totals(view.get_account(context.member)));
-        for ((_, earlier_total), (kind, total)) in earlier_totals.into_iter().zip(totals) {
-            if total > earlier_total {
-                let change = AccountChange {
-                    kind,
-                    amount: total - earlier_total,
-                    total,
-                    ledger_height: view.height,
-                };
-                context.record_lazily(Record::AppendHistory(HistoryBody::Account(change)));
-            }
+        let changes = list_account_changes(context, &earlier_view, &view);
+        if view.has_discarded_block(earlier_view.get_block_id()) {
+            let fork_height = view.lineage.find_fork_height(&earlier_view.lineage).unwrap_or(0);
+            let latest = context.state().find_settlement_before(fork_height);
+            let latest_number = latest.as_ref().map_or(0, |latest| latest.block.number);
+            let is_reversal = |change: &AccountChange| {
+                CHANGE_KINDS.iter().any(|&(_, reversal_kind)| change.kind == reversal_kind)
+            };
+            // A revision changes the ids of later events, so it starts only if an event is reverted.
+            let has_reverted_event =
+                latest_number < get_latest_number(context) || changes.iter().any(is_reversal);
+            context.record_lazily(match has_reverted_event {
+                true => Record::StartRevision(latest),
+                // This chain may have the settlements that the discarded one had lost.
+                false => {
+                    Record::AddStatements { settlements: Vec::new(), last_number: latest_number }
+                }
+            });
+        }
+        for change in changes {
+            context.record_lazily(Record::AppendHistory(match context.state().get_revision() {
+                0 => HistoryBody::Account(change),
+                revision => HistoryBody::RevisedAccount(change, revision),
+            }));
         }
     }
 }
 
+fn list_account_changes(
+    context: &Context,
+    earlier_view: &LedgerView,
+    view: &LedgerView,
+) -> Vec<AccountChange> {
+    let genesis = &context.committee.genesis().members[context.member.index()];
+    let list_totals = |account: &AccountView| {
+        let deposited = account.deposited.saturating_sub(genesis.deposit_minor.into());
+        let slashed = genesis.bond_minor.saturating_sub(account.bond);
+        [deposited, account.released, slashed.into(), account.rewarded]
+    };
+    let [earlier_totals, totals] =
+        [earlier_view, view].map(|view| list_totals(view.get_account(context.member)));
+    let changes = CHANGE_KINDS.into_iter().enumerate().map(|(index, (kind, reversal_kind))| {
+        let (earlier_total, total) = (earlier_totals[index], totals[index]);
+        AccountChange {
+            kind: if total < earlier_total { reversal_kind } else { kind },
+            amount: total.abs_diff(earlier_total),
+            total,
+            ledger_height: view.height,
+        }
+    });
+    changes.filter(|change| change.amount > 0).collect()
+}
+
 fn get_latest_number(context: &Context) -> u64 {
-    context.state().statements().latest.as_ref().map_or(0, |settlement| settlement.block.number)
+    context.state().statements().get_latest_number()
 }

@@ -77,6 +77,7 @@ impl MemberState {
             Record::AddStatements { settlements, last_number } => {
                 self.add_statements(settlements, *last_number, history);
             }
+            Record::StartRevision(latest) => self.start_revision(latest.clone(), history),
             Record::ImportDetails(receipt) => {
                 self.import_count += 1;
                 history.push(self.time_ms, || HistoryBody::DetailsReceived(receipt.clone()));

@@ -117,6 +117,8 @@ pub(crate) enum Record {
     StoreFailedIds(MemberId, FailureLog),
     /// Merges another member's copy of this member's log of failed ids.
     RecoverFailedIds(FailureLog),
+    /// Starts a revision, and discards the statements after that of this settlement, or all.
+    StartRevision(Option<Arc<Settlement>>),
 }
 
 impl Record {

@@ -1,5 +1,6 @@
 //! Turns the member's part of each settlement into a statement in its history.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,8 +8,19 @@ use kupari_types::Committee;
 use kupari_types::ledger::{LedgerView, Settlement};
 
 use super::{HistorySink, MemberState};
-use crate::api::Statement;
+use crate::api::{DiscardedStatements, Revision, Statement};
 use crate::history::HistoryBody;
+
+/// The number of statements that can be discarded without discarding all of them.
+const MAX_OPENING_COUNT: usize = 16;
+
+/// What the member needs to revert the events of discarded ledger blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Revisions {
+    current: Revision,
+    /// The openings of the latest statements, newest first.
+    openings: VecDeque<Arc<Settlement>>,
+}
 
 /// How far the history's statements reach.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +35,11 @@ pub(crate) struct Statements {
 }
 
 impl Statements {
+    /// Returns the number of the latest statement, or 0.
+    pub fn get_latest_number(&self) -> u64 {
+        self.latest.as_ref().map_or(0, |settlement| settlement.block.number)
+    }
+
     pub(super) fn new(committee: &Committee) -> Self {
         Self { count: 0, latest: None, settled_view: Arc::new(LedgerView::from_genesis(committee)) }
     }
@@ -33,6 +50,34 @@ impl MemberState {
         &self.statements
     }
 
+    pub(crate) fn get_revision(&self) -> Revision {
+        self.revisions.current
+    }
+
+    /// Returns the latest settlement below `height` that the state holds.
+    pub(crate) fn find_settlement_before(&self, height: u64) -> Option<Arc<Settlement>> {
+        let mut settlements = self.statements.latest.iter().chain(&self.revisions.openings);
+        settlements.find(|settlement| settlement.block.height < height).cloned()
+    }
+
+    pub(super) fn start_revision(
+        &mut self,
+        latest: Option<Arc<Settlement>>,
+        history: &mut HistorySink<'_>,
+    ) {
+        let earlier_number = self.statements.get_latest_number();
+        self.statements.latest = latest;
+        let number = self.statements.get_latest_number();
+        self.statements.count = number;
+        self.revisions.current += 1;
+        self.revisions.openings.retain(|opening| opening.block.number < number);
+        if number < earlier_number {
+            let discarded =
+                DiscardedStatements { first_number: number + 1, revision: self.revisions.current };
+            history.push(self.time_ms, || HistoryBody::StatementsDiscarded(discarded));
+        }
+    }
+
     pub(super) fn add_statements(
         &mut self,
         settlements: &[Settlement],
@@ -40,10 +85,17 @@ impl MemberState {
         history: &mut HistorySink<'_>,
     ) {
         for closing in settlements.iter().cloned() {
-            let opening =
-                self.statements.latest.replace(Arc::new(closing.clone())).map(Arc::unwrap_or_clone);
-            let statement = Statement { member: self.member, opening, closing };
-            history.push(self.time_ms, || HistoryBody::Statement(Box::new(statement)));
+            let opening = self.statements.latest.replace(Arc::new(closing.clone()));
+            if let Some(opening) = &opening {
+                self.revisions.openings.push_front(opening.clone());
+                self.revisions.openings.truncate(MAX_OPENING_COUNT);
+            }
+            let opening = opening.map(Arc::unwrap_or_clone);
+            let statement = Box::new(Statement { member: self.member, opening, closing });
+            history.push(self.time_ms, || match self.revisions.current {
+                0 => HistoryBody::Statement(statement),
+                revision => HistoryBody::RevisedStatement(statement, revision),
+            });
         }
         self.statements.count = last_number;
     }

@@ -34,6 +34,7 @@ impl Simulation {
                 AccountChangeKind::Deposit => change.amount.cast_signed(),
                 AccountChangeKind::Release => -change.amount.cast_signed(),
                 AccountChangeKind::Slashing | AccountChangeKind::Reward => 0,
+                _ => unreachable!("a reversal has a revision above 0"),
             },
             _ => 0,
         };

@@ -168,6 +168,11 @@ impl Simulation {
         }
         self.book_event(group, &event.body)?;
         match &event.body {
+            EventBody::RevisedAccount(..)
+            | EventBody::RevisedStatement(..)
+            | EventBody::StatementsDiscarded(_) => {
+                panic!("the simulated ledger discards no block, but a feed has {event:?}")
+            }
             EventBody::Account(_) => self.report.increment("account changed"),
             EventBody::Statement(_) => self.report.increment("statement created"),
             EventBody::Received { payer, sequence, amount, remittance } => {

@@ -59,7 +59,8 @@ pub struct SettledAccount {
 impl SettledAccount {
     /// Returns the settled balance.
     pub fn compute_balance(&self) -> u128 {
-        self.deposited + self.received - self.sent - self.withdrawn - self.released
+        let inflow = self.deposited.saturating_add(self.received);
+        [self.sent, self.withdrawn, self.released].into_iter().fold(inflow, u128::saturating_sub)
     }
 }
 
@@ -96,6 +97,22 @@ pub struct Settlement {
     pub account: SettledAccount,
     /// One entry per member and then the ledger, or none if they were not requested.
     pub pairs: Vec<SettledPair>,
+}
+
+impl Settlement {
+    /// Returns whether one chain can have both `earlier` and this settlement: no sum has decreased.
+    pub fn may_follow(&self, earlier: &Self) -> bool {
+        let list_sums = |settlement: &Self| {
+            let SettledAccount { deposited, received, sent, withdrawn, released, rewarded, .. } =
+                settlement.account;
+            let pair_sums = settlement.pairs.iter().flat_map(|pair| [pair.received, pair.sent]);
+            let sums = [deposited, received, sent, withdrawn, released, rewarded];
+            Vec::from_iter(sums.into_iter().chain(pair_sums.map(u128::from)))
+        };
+        let mut sums = list_sums(self).into_iter().zip(list_sums(earlier));
+        self.account.bond <= earlier.account.bond
+            && sums.all(|(sum, earlier_sum)| sum >= earlier_sum)
+    }
 }
 
 /// The answer to a [`SettlementQuery`].

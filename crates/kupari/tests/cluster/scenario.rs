@@ -301,6 +301,11 @@ impl Cluster {
                     }
                     EventData::Deposited(change) => expected += change.amount_minor as i128,
                     EventData::Released(change) => expected -= change.amount_minor as i128,
+                    EventData::DepositReverted(_)
+                    | EventData::ReleaseReverted(_)
+                    | EventData::SlashingReverted(_)
+                    | EventData::RewardReverted(_)
+                    | EventData::StatementsDiscarded(_) => panic!("the ledger discarded a block"),
                     EventData::Slashed(_)
                     | EventData::Rewarded(_)
                     | EventData::StatementCreated(_)

@@ -16,6 +16,7 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::text::iter_spellings;
 
 use super::{Class, Key};
+use crate::reports::catalog::DISCARD_OFFSET;
 use crate::reports::fingerprint::get_sole_reference;
 use crate::reports::row::{is_late, list_rows};
 
@@ -47,7 +48,7 @@ pub(in crate::reports) struct Summary {
     /// The same for the entries that start in each [`TIME_BLOCK_BYTES`] of the segment.
     block_times: Vec<TimeRange>,
     pub has_late_entry: bool,
-    /// Each statement with the offset of its entry.
+    /// Each statement with the offset of its entry, and each discard with [`DISCARD_OFFSET`].
     pub statements: Vec<(StatementId, u64)>,
     /// In payer order, the sequence numbers among which the payer's saved payments are.
     pub sequences: Vec<(MemberId, Range<u64>)>,
@@ -175,8 +176,11 @@ impl SegmentBuilder {
                 add_key(Key::from_late_batch(header));
             }
         }
-        if let HistoryBody::Statement(statement) = &entry.body {
+        if let Some(statement) = entry.body.as_statement() {
             summary.statements.push((statement.get_id(), summary.end.offset));
+        } else if let HistoryBody::StatementsDiscarded(discarded) = &entry.body {
+            let id = StatementId { number: discarded.first_number, time_ms: 0 };
+            summary.statements.push((id, DISCARD_OFFSET));
         }
         summary.times.include_time(entry.time_ms);
         let block_index = (offset / TIME_BLOCK_BYTES) as usize;
