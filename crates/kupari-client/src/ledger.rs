@@ -196,8 +196,9 @@ impl LedgerClient {
         query: &SettlementQuery,
     ) -> Result<Vec<Settlement>, LedgerError> {
         let request = self.connection.create_get_request("settlements").query(query);
+        let signed_query = SettlementQuery { block_run_id: None, block_height: None, ..*query };
         Ok(self
-            .fetch_statement(request, |answer: &SettlementList| answer.query == *query)
+            .fetch_statement(request, |answer: &SettlementList| answer.query == signed_query)
             .await?
             .settlements)
     }

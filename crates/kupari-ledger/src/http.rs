@@ -24,7 +24,7 @@ use kupari_pool::Pool;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{MAX_WAIT_MS, Outcome, SettlementQuery};
-use kupari_types::ledger::{HeightAnswer, LedgerSigned, LedgerStatement, StatusAnswer};
+use kupari_types::ledger::{BlockId, HeightAnswer, LedgerSigned, LedgerStatement, StatusAnswer};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -175,12 +175,11 @@ async fn list_settlements(
     }
     let read_signed_list = move |shared: &Shared| {
         let view = shared.get_publication().view.clone();
-        // A member takes each settlement up to `last` that such a list omits as lost for good.
-        if query.with_pairs && query.last > view.settlement_count {
-            let count = view.settlement_count;
-            return Err(ApiError::InvalidRequest(format!(
-                "last must be at most {count} if with_pairs is set"
-            )));
+        // Otherwise a ledger that has lost blocks would omit settlements, or serve a fork's.
+        if let Some((run_id, height)) = query.block_run_id.zip(query.block_height)
+            && !view.contains_block(BlockId { run_id, height })
+        {
+            return Err(ApiError::UnknownBlock(height));
         }
         let list = shared.settlements.read_settlements(&query, &view).map_err(|error| {
             tracing::error!(error = format!("{error:#}"), "cannot read a settlement");

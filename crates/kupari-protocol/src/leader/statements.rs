@@ -44,7 +44,7 @@ impl StatementKeeper {
             settlements.retain(|settlement| settlement.block.number > latest_number);
             settlements.reverse();
             let state = context.state();
-            // A restored ledger may answer before the member has observed one of its blocks.
+            // An earlier release may have kept the statement of a discarded block.
             let record = match state.statements().latest.as_ref().zip(settlements.first()) {
                 Some((latest, next)) if !next.may_follow(latest) => {
                     Record::StartRevision(state.find_settlement_before(latest.block.height))
@@ -73,6 +73,8 @@ impl StatementKeeper {
                 last,
                 limit: MAX_PAIRED_SETTLEMENT_LIMIT.min(last - get_latest_number(context)),
                 with_pairs: true,
+                block_run_id: Some(self.reported_view.get_block_id().run_id),
+                block_height: Some(self.reported_view.height),
                 ..SettlementQuery::default()
             }));
         }

@@ -138,6 +138,12 @@ pub struct SettlementQuery {
     pub is_daily: bool,
     /// Leaves out the settlements from this Unix time on.
     pub before_ms: Option<u64>,
+    /// With `block_height`, a block that the ledger's chain must contain. It is not signed.
+    #[borsh(skip)]
+    pub block_run_id: Option<u64>,
+    /// The height of that block.
+    #[borsh(skip)]
+    pub block_height: Option<u64>,
 }
 
 /// A transaction and its outcome.
