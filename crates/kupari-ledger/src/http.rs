@@ -179,7 +179,7 @@ async fn list_settlements(
         if let Some((run_id, height)) = query.block_run_id.zip(query.block_height)
             && !view.contains_block(BlockId { run_id, height })
         {
-            return Err(ApiError::UnknownBlock(height));
+            return Err(ApiError::LostBlock(height));
         }
         let list = shared.settlements.read_settlements(&query, &view).map_err(|error| {
             tracing::error!(error = format!("{error:#}"), "cannot read a settlement");

@@ -8,6 +8,26 @@ With --control, all members reach the ledger until the end, so no block is disca
 from ledger_network import *
 
 
+def find_inconsistency(node, statements, peer_statements):
+    """Compares the `statements` of `node` with another member's, with their exports and with the feed."""
+    for statement, peer_statement in zip(statements, peer_statements):
+        if statement["block_digest"] != peer_statement["block_digest"]:
+            return f"member 0 lists {statement}, but member 1 lists {peer_statement}"
+        if node.call_api("GET", f"/v1/statements/{statement['number']}", timeout=10).status != 200:
+            return f"statement {statement['number']} cannot be exported"
+    events, feed_statements = node.read_feed(), []
+    if len({event["id"] for event in events}) != len(events):
+        return f"event ids repeat: {[event['id'] for event in events]}"
+    for event in events:
+        if event["type"] == "statement.created":
+            feed_statements.append(event["data"])
+        elif event["type"] == "statement.discarded":
+            feed_statements = [data for data in feed_statements if data["number"] < event["data"]["first_number"]]
+    if feed_statements[: len(statements)] != statements:
+        return f"the feed has the statements {feed_statements}, but the list has {statements}"
+    return None
+
+
 def reproduce_fault():
     with Network() as network:
         nodes = network.members[0]
@@ -60,6 +80,7 @@ def reproduce_fault():
         statements = list_statements(nodes[0])
         if not statements or statements[-1]["closing_minor"] != network.get_account(0)["settled_minor"]:
             return f"the statements of member 0 do not close at the ledger's balance: {statements}"
+        return find_inconsistency(nodes[0], statements, list_statements(network.members[1][0]))
 
 
 run_reproduction(reproduce_fault)

@@ -11,7 +11,7 @@ use crate::fixture::*;
 fn deposit_is_idempotent_per_member() {
     let mut fixture = Fixture::new(4);
     for member in [PAYER, PAYEE] {
-        fixture.assert_applied(MemberId::ISSUER, create_credit(1, member, u64::MAX));
+        fixture.assert_applied(MemberId::ISSUER, create_credit(member.0.into(), member, u64::MAX));
     }
     fixture.assert_applied(PAYER, create_deposit(1, 50));
     fixture.assert_redundant(PAYER, create_deposit(1, 50));
