@@ -122,15 +122,19 @@ fn ids_that_an_earlier_restore_forgot_do_not_offset_missing_ones() {
 
 #[test]
 fn id_of_an_uncommitted_block_is_not_restored() {
-    for names in [&["state"][..], &[]] {
+    for is_state_damaged in [false, true] {
         let [original, crashed, backup] = [(); 3].map(|()| Directory::new());
         original.execute_credits(0..0);
         crashed.copy_files(&original, &["state"]);
         crashed.execute_credits(0..1);
-        backup.copy_files(&original, names);
+        original.execute_credits(0..0);
+        backup.copy_files(&original, &["state"]);
+        if is_state_damaged {
+            std::fs::write(backup.config.data_directory.join("state"), "damaged").unwrap();
+        }
         backup.copy_files(&crashed, &["transfers/0"]);
         let view = original.execute_credits(1..2);
         backup.restore([&view; 4], false).unwrap();
-        assert_eq!(backup.execute_credits(0..2).accounts[0].wallet, 2, "{names:?}");
+        assert_eq!(backup.execute_credits(0..2).accounts[0].wallet, 2, "{is_state_damaged}");
     }
 }
