@@ -13,7 +13,8 @@ The watcher computes the ledger's merge from the accepted heads, and removes ins
 lowers inflows, so the result is the largest set of heads that the ledger accepts. No task waits for the removed payers, or every node would repeat its checkpoint for good.
 The status and `kupari settle` name them. The contract could have dropped those heads itself, but the nodes would not have known when to stop repeating, or what to report.
 
-`kupari close` submits the node's checkpoint first, and refuses to start closing if the ledger cannot take the member's own head. That costs one block.
+`kupari close` submits the node's checkpoint first, and refuses to start closing if the ledger cannot take the member's own head.
+It then gives the seal the pending batch. Each step costs one block.
 
 ## Why the omitted payment cannot be saved
 

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use kupari_node::Setup;
-use kupari_protocol::watcher::create_checkpoint;
+use kupari_protocol::MemberState;
+use kupari_protocol::watcher::{create_checkpoint, create_lock_submission};
 use kupari_types::ledger::Transaction;
 use kupari_types::ledger::api::Account;
 
@@ -25,10 +26,19 @@ pub async fn run(args: Args) -> Result<()> {
     let name = &setup.config.member;
     ensure!(args.yes, "closing the account of {name} cannot be undone; pass --yes to confirm");
     let session = LedgerSession::for_member(&args.ledger, &setup)?;
-    submit_cut(&session, &setup).await.context("the account stays open")?;
+    // A member that has lost its data can still close.
+    let state = read_member_state(&setup);
+    match &state {
+        Ok(state) => submit_cut(&session, &setup, state).await.context("the account stays open")?,
+        Err(error) => tracing::warn!("closing without this node's checkpoint: {error:#}"),
+    }
     session.execute_transaction(&Transaction::CloseAccount).await?;
     let account = Account::from_view(name, session.get_view().await?.get_account(setup.member));
     let closing_height = account.closing_height.context("the ledger does not show the closing")?;
+    if let Ok(state) = &state {
+        let result = submit_own_locks(&session, &setup, state).await;
+        result.context("the account is closing, but its seal may lack the pending batch")?;
+    }
     if args.ledger.json {
         println!("{}", serde_json::to_string(&account)?);
     } else {
@@ -42,20 +52,11 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Submits the node's checkpoint, so that the seal keeps those payments even if no node reaches the
-/// ledger within the closing window. A member that has lost its data can still close.
-async fn submit_cut(session: &LedgerSession<'_>, setup: &Setup) -> Result<()> {
-    let state = match read_member_state(setup) {
-        Ok(state) => state,
-        Err(error) => {
-            tracing::warn!(
-                "closing without a checkpoint, which the endorsers must supply: {error:#}"
-            );
-            return Ok(());
-        }
-    };
+/// ledger within the closing window.
+async fn submit_cut(session: &LedgerSession<'_>, setup: &Setup, state: &MemberState) -> Result<()> {
     let (view, heads) = session.get_view_and_heads().await?;
     let payers = heads.find_unsettleable_payers(&setup.committee, state.cut(), &view)?;
-    if let Some(checkpoint) = create_checkpoint(&setup.committee, &state, &view, &payers) {
+    if let Some(checkpoint) = create_checkpoint(&setup.committee, state, &view, &payers) {
         session.execute_transaction(&checkpoint).await?;
     }
     let account = view.get_account(setup.member);
@@ -66,5 +67,18 @@ async fn submit_cut(session: &LedgerSession<'_>, setup: &Setup) -> Result<()> {
         "closing would drop saved payments of this member, because the ledger has omitted inflow \
          that funds them; deposit the difference first"
     );
+    Ok(())
+}
+
+/// Gives the seal the member's pending batch, whose certificate only its payees may hold.
+async fn submit_own_locks(
+    session: &LedgerSession<'_>,
+    setup: &Setup,
+    state: &MemberState,
+) -> Result<()> {
+    let (view, heads) = session.get_view_and_heads().await?;
+    if let Some(locks) = create_lock_submission(state, &view, &heads, setup.member) {
+        session.execute_transaction(&locks).await?;
+    }
     Ok(())
 }

@@ -199,11 +199,16 @@ async fn one_restarted_node_answers_a_close_without_its_siblings() {
 async fn close_keeps_the_saved_payments_of_a_member_while_every_node_is_down() {
     let cluster = Cluster::start_with(&create_closing_options(4)).await;
     cluster.pay("last", 0, 1, 600).await;
-    kill_members(&cluster, 0..4);
-    let has_payment =
-        |&node: &NodeId| read_state(&cluster, node).cut().get_outflow(MemberId(0)) > 0;
-    let node = cluster.list_member_nodes(0).into_iter().find(has_payment).unwrap();
+    kill_members(&cluster, [2, 3]);
+    let (client, payment) = (cluster.create_client(0), cluster.create_payment("pending", 1, 50));
+    client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
+    let node = NodeId::new(0, 0);
+    let probe = async || {
+        (read_state(&cluster, node).get_lock(MemberId(0))?.header().outflow == 650).then_some(())
+    };
+    wait_until("the payer has locked its pending batch", probe).await;
+    kill_members(&cluster, [0, 1]);
     run_json_command(&["close", "--config", &get_config_file(&cluster, node), "--yes"]).await;
     let account = wait_for_account(&cluster, 0, "released", |account| account.released > 0).await;
-    assert_eq!(account.released, u128::from(DEPOSIT - 600));
+    assert_eq!(account.released, u128::from(DEPOSIT - 650));
 }
