@@ -28,13 +28,19 @@ struct HeldAnswer {
     deadline_ms: u64,
 }
 
-#[derive(Default)]
 pub(in crate::leader) struct HeldAnswers {
     /// Whether committed entries may be on this node's disk alone.
     pub is_sole_writer: bool,
     /// Oldest first.
     answers: VecDeque<HeldAnswer>,
     row_count: usize,
+}
+
+impl Default for HeldAnswers {
+    /// A request can arrive before the leader's first step, which sets `is_sole_writer`.
+    fn default() -> Self {
+        Self { is_sole_writer: true, answers: VecDeque::new(), row_count: 0 }
+    }
 }
 
 /// Returns the lowest index at which a header can follow all changes to the queue in `state`, or
@@ -129,5 +135,30 @@ impl HeldAnswers {
 
     pub fn into_origins(self) -> impl Iterator<Item = Origin> {
         self.answers.into_iter().map(|held| held.origin)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::state::Record;
+
+    #[test]
+    fn answer_is_held_until_the_leader_knows_that_it_is_no_sole_writer() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
+        context.record(Record::CancelId("id".to_owned()));
+        let (committed, mut answers) = (context.state().clone(), HeldAnswers::default());
+        answers.send_answer(
+            &mut context,
+            &committed,
+            Origin::Local(0),
+            Err(RequestError::NotFound),
+        );
+        assert!(context.effects.is_empty());
+        answers.is_sole_writer = false;
+        answers.advance(&mut context, &committed);
+        assert_eq!(context.effects.len(), 1);
     }
 }
