@@ -12,7 +12,7 @@ use crate::{Install, Term};
 /// This node's progress in the promised term. It outlives a timeout of that term's leader.
 #[derive(Debug, Default)]
 pub(super) struct FollowerState {
-    /// The log equals the leader's up to this index.
+    /// The log equals the leader's up to this index, which is 0 or includes every committed entry.
     matched_index: u64,
     /// The durable index in the latest acknowledgement.
     acknowledged_index: u64,
@@ -96,7 +96,10 @@ impl Replica {
 
         let last_index = append.previous.index + append.entries.len() as u64;
         if self.log.merge(append.previous, append.entries) {
-            follower.matched_index = follower.matched_index.max(last_index);
+            // A recovery may have abandoned the committed entries after a shorter match.
+            if last_index >= self.log.get_committed_index() {
+                follower.matched_index = follower.matched_index.max(last_index);
+            }
         } else {
             let committed = self.log.get_committed_position();
             follower.mismatch = Some(Mismatch { rewind_count: append.rewind_count, committed });

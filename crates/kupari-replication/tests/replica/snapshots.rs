@@ -120,3 +120,25 @@ fn disk_from_an_abandoned_timeline_is_replaced() {
     assert_eq!(get_last_position(&cluster.nodes[2].disk), position);
     assert_eq!(cluster.reset_count, 1);
 }
+
+#[test]
+fn follower_that_committed_beyond_a_rolled_back_leader_rejoins() {
+    let mut cluster = Cluster::start(2);
+    cluster.crash(1);
+    cluster.run_for(100);
+    cluster.report_stopped(1);
+    let mut commit_and_copy_disk = || {
+        (0..3).for_each(|_| _ = cluster.commit(0, 1));
+        cluster.nodes[0].disk.clone()
+    };
+    let (older_disk, newer_disk) = (commit_and_copy_disk(), commit_and_copy_disk());
+    cluster.crash(0);
+    cluster.run_for(100);
+    cluster.restart_with_disk(0, older_disk);
+    cluster.restart_with_disk(1, newer_disk);
+    // Node 0 resumes without a vote, and its first heartbeat matches below what node 1 has committed.
+    cluster.held_links.insert((0, 1));
+    cluster.wait_for_leader(0, 10_000);
+    cluster.held_links.clear();
+    assert_eq!(cluster.wait_for_sync(10_000), 0);
+}
