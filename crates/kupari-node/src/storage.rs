@@ -7,6 +7,7 @@
 mod backup;
 mod directory;
 mod file;
+mod heartbeat;
 mod history;
 mod lag_flag;
 mod log;
@@ -31,11 +32,13 @@ use kupari_types::{Digest, MemberId};
 
 use crate::Setup;
 pub use backup::{
-    BackupOptions, ExistingData, RestoreSummary, create_backup, read_complete_log, restore_backup,
+    BackupOptions, ExistingData, RestoreSummary, SYNC_TIMEOUT, create_backup, read_complete_log,
+    restore_backup,
 };
 pub(crate) use directory::LockedDirectory;
 use directory::READABLE_VERSIONS;
 pub use directory::SEARCH_INDEX_FILE;
+pub use heartbeat::{Heartbeat, wait_for_heartbeats};
 use history::IndexOptions;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
 pub use lag_flag::{LagFlag, is_node_running};

@@ -24,7 +24,7 @@ use super::verification::{read_history, read_newest_log, scan_intact_log, scan_l
 use super::{BackupSummary, Identity, LagFlag, StorageError};
 
 /// How long a backup waits for a running node to get in sync, as after an election or a restart.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 0 } else { 10 });
+pub const SYNC_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 0 } else { 10 });
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The options of [`create_backup`].
@@ -181,7 +181,7 @@ fn copy_verified(
     Ok(summary)
 }
 
-fn check_cancellation(cancellation: &CancellationToken) -> io::Result<()> {
+pub(super) fn check_cancellation(cancellation: &CancellationToken) -> io::Result<()> {
     match cancellation.is_cancelled() {
         true => Err(io::Error::other("the copy was interrupted; nothing has changed")),
         false => Ok(()),

@@ -166,6 +166,11 @@ pub(super) fn is_locked(path: &Path) -> bool {
     File::open(path).is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
 }
 
+/// Takes or releases a shared lock on `file` without blocking. Returns whether it is held afterwards.
+pub(super) fn set_shared_lock(file: &File, is_locked: bool) -> bool {
+    if is_locked { file.try_lock_shared().is_ok() } else { file.unlock().is_err() }
+}
+
 /// Returns the directory that contains `path`.
 pub(super) fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))

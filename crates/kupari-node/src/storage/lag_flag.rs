@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 
 use super::directory::{END_RECORD_FILE, FORMAT_FILE};
-use super::file::{describe_error, is_locked};
+use super::file::{describe_error, is_locked, set_shared_lock};
 
 /// Raised while the node is not known to be in sync with its member's leader.
 pub struct LagFlag {
@@ -34,10 +34,7 @@ impl LagFlag {
     /// Never blocks. If a backup is testing the flag at this instant, the next call raises it.
     pub fn set_raised(&mut self, is_raised: bool) {
         if is_raised != self.is_raised {
-            self.is_raised = match is_raised {
-                true => self.file.try_lock_shared().is_ok(),
-                false => self.file.unlock().is_err(),
-            };
+            self.is_raised = set_shared_lock(&self.file, is_raised);
         }
     }
 }

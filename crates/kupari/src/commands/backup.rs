@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use kupari_node::Setup;
-use kupari_node::storage::{BackupOptions, Identity, StorageError, create_backup, is_node_running};
+use kupari_node::storage::{
+    BackupOptions, Identity, SYNC_TIMEOUT, StorageError, create_backup, is_node_running,
+    wait_for_heartbeats,
+};
 
 use crate::interruption::run_interruptible;
 use crate::sibling_probe::find_running_sibling;
@@ -42,7 +45,14 @@ pub fn run(args: Args) -> Result<()> {
             allow_incomplete: args.allow_incomplete,
             cancellation: cancellation.clone(),
         };
-        match create_backup(&setup.config.data_directory, identity, &output_directory, &options) {
+        let directory = &setup.config.data_directory;
+        let sync_result = match options.allow_incomplete {
+            true => Ok(()),
+            false => wait_for_heartbeats(directory, SYNC_TIMEOUT, cancellation),
+        };
+        match sync_result
+            .and_then(|()| create_backup(directory, identity, &output_directory, &options))
+        {
             Err(error @ (StorageError::NotInSync { .. } | StorageError::Damaged { .. })) => {
                 bail!("{error}; back up another node, or pass --allow-incomplete")
             }

@@ -169,6 +169,31 @@ fn backup_fails_if_the_node_may_lack_acknowledged_writes() {
 }
 
 #[test]
+fn running_node_is_in_sync_only_with_heartbeats() {
+    let (disk, cancellation) = (TestDisk::new(), CancellationToken::new());
+    let directory = disk.get_path();
+    let wait_for_heartbeats = |seconds| {
+        storage::wait_for_heartbeats(
+            directory,
+            std::time::Duration::from_secs(seconds),
+            &cancellation,
+        )
+    };
+    let node = TestNode::open(directory).unwrap();
+    assert!(matches!(wait_for_heartbeats(0), Err(StorageError::NotInSync { .. })));
+    let mut heartbeat = storage::Heartbeat::open(directory).unwrap();
+    std::thread::scope(|scope| {
+        let waiter = scope.spawn(|| wait_for_heartbeats(60).unwrap());
+        while !waiter.is_finished() {
+            heartbeat.toggle_lock();
+            std::thread::sleep(storage::Heartbeat::MIN_INTERVAL);
+        }
+    });
+    drop(node);
+    wait_for_heartbeats(60).unwrap();
+}
+
+#[test]
 fn interrupted_or_killed_copy_leaves_no_partial_directory() {
     let (disk, backups) = (TestDisk::new(), TestDisk::new());
     let (data, backup) = (disk.get_path(), &backups.get_path().join("backup"));
