@@ -3,7 +3,7 @@
 //!
 //! | Job | Modules |
 //! |---|---|
-//! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
+//! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `failures`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
 //! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
 //! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `finisher`, `imports`, `ledger_cut`, `view_age` |
@@ -28,6 +28,7 @@ mod dispatch;
 mod endorser;
 mod evidence;
 mod failure_backup;
+mod failures;
 mod feed;
 mod fetch_queue;
 mod finisher;
@@ -46,6 +47,8 @@ mod ranking;
 mod recent;
 mod recovery;
 mod relay;
+#[cfg(test)]
+mod rollback_tests;
 mod rules;
 mod seals;
 mod shares;
@@ -274,6 +277,7 @@ impl Leader {
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
         self.context.deadline_ms = u64::MAX;
+        failures::finish_failures(&mut self.context, committed.state);
         self.release_actions(replica, committed)?;
         self.clients.advance(&mut self.context, committed)?;
         while let Some(message) = self.context.loopback.pop_front() {

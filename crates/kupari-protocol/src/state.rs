@@ -42,7 +42,7 @@ pub(crate) use record::Record;
 use released::ReleasedHeaders;
 use statements::{Revisions, Statements};
 
-use crate::api::{BalanceAlert, MissingRange};
+use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::message::{Direction, ReceiptGap};
 use crate::safety::{Abstention, LockedChain};
 
@@ -100,6 +100,8 @@ pub struct MemberState {
     is_rollback_interrupted: bool,
     failures: Failures,
     revisions: Revisions,
+    /// The queued payments that are never batched, and fail once that decision is committed.
+    decided_failures: BTreeMap<QueueIndex, Failure>,
 }
 
 impl MemberState {
@@ -132,6 +134,7 @@ impl MemberState {
             is_rollback_interrupted: false,
             failures: Failures::default(),
             revisions: Revisions::default(),
+            decided_failures: BTreeMap::new(),
         }
     }
 
@@ -208,6 +211,10 @@ impl MemberState {
 
     pub(crate) fn outbox(&self) -> &Outbox {
         &self.outbox
+    }
+
+    pub(crate) fn decided_failures(&self) -> &BTreeMap<QueueIndex, Failure> {
+        &self.decided_failures
     }
 
     pub(crate) fn recovery(&self) -> Option<Recovery> {

@@ -21,12 +21,12 @@ def reproduce_bug():
         cluster.block_links(external_links | {(leader, node) for node in siblings})
         time.sleep(max(0, due_time + 0.8 - time.time()))
         leader.kill()
-        backup_directory = backup_directory or create_backup(cluster, leader)
         require_value(
-            wait_until(lambda: cancel_payment(siblings[0], "invoice").body.get("status") == "cancelled", 15),
+            wait_until(lambda: siblings[0].cancel_without_quorum("invoice"), 15),
             "the siblings cancel the payment",
         )
         kill_member(cluster, 0)
+        backup_directory = backup_directory or create_backup(cluster, leader)
         cluster.block_links(set())
         restore_member(cluster, 0, backup_directory)
         require_value(list_events(leader, "member.rolled_back"), "the rollback is reported")

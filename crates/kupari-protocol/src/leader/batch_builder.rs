@@ -8,9 +8,10 @@ use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, Re
 use rand::RngExt;
 
 use super::context::Context;
+use super::failures::decide_failure;
 use crate::api::{Failure, FundsPolicy, Priority};
 use crate::history::{AcceptedPayment, split_payments};
-use crate::state::{Holds, Outbox, PendingBatch, QueueIndex, Record};
+use crate::state::{Outbox, PendingBatch, QueueIndex, Record};
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
@@ -97,7 +98,7 @@ impl BatchBuilder {
     pub fn build_batch(&mut self, context: &mut Context) -> bool {
         let (mut queue_indexes, failures) = self.scan_queue(context);
         for (queue_index, failure) in failures {
-            context.record(Record::Fail(queue_index, failure));
+            decide_failure(context, queue_index, failure);
         }
         if queue_indexes.is_empty() {
             return false;
@@ -188,9 +189,9 @@ impl BatchBuilder {
             }
             let total =
                 totals.entry(payee).or_insert(state.cut().get_totals(context.member).get(payee));
-            if let Some(failure) =
-                find_failure(context, holds, time.earliest_ms, queue_index, payment)
-            {
+            if state.decided_failures().contains_key(&queue_index) {
+                continue;
+            } else if let Some(failure) = find_failure(context, time.earliest_ms, payment) {
                 failures.push((queue_index, failure));
             } else if holds.find_reason(queue_index, request).is_some() {
                 continue;
@@ -234,9 +235,8 @@ impl BatchBuilder {
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         self.remove_stale_entries(state.outbox());
         let find_failure = |queue_index| {
-            let failure =
-                find_failure(context, holds, now_ms, queue_index, queue.get(&queue_index)?)?;
-            Some(Record::Fail(queue_index, failure))
+            let failure = find_failure(context, now_ms, queue.get(&queue_index)?)?;
+            Some((queue_index, failure))
         };
         let mut failures = Vec::new();
         for (&queue_index, payment) in queue.range(self.first_without_expiry..) {
@@ -248,7 +248,9 @@ impl BatchBuilder {
         }
         failures
             .extend(std::iter::from_fn(|| self.expiries.pop_due(now_ms)).filter_map(find_failure));
-        failures.into_iter().for_each(|failure| context.record(failure));
+        for (queue_index, failure) in failures {
+            decide_failure(context, queue_index, failure);
+        }
         self.next_expiry_check_ms = context.schedule(EXPIRY_CHECK_INTERVAL_MS);
     }
 
@@ -271,13 +273,7 @@ fn is_account_active(context: &Context) -> bool {
 }
 
 /// Returns why the queued `payment` fails at the Unix time `now_ms`, whatever the member's funds are.
-fn find_failure(
-    context: &Context,
-    holds: Holds<'_>,
-    now_ms: u64,
-    queue_index: QueueIndex,
-    payment: &AcceptedPayment,
-) -> Option<Failure> {
+fn find_failure(context: &Context, now_ms: u64, payment: &AcceptedPayment) -> Option<Failure> {
     let failure = if context.state().is_possible_duplicate(&payment.request) {
         Failure::PossibleDuplicate
     } else if !is_account_active(context) {
@@ -287,6 +283,5 @@ fn find_failure(
     } else {
         return None;
     };
-    (!context.state().is_held_for_recovery(&payment.request))
-        .then(|| holds.qualify_failure(queue_index, failure))
+    (!context.state().is_held_for_recovery(&payment.request)).then_some(failure)
 }

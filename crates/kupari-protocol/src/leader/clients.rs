@@ -27,6 +27,7 @@ use views::{create_listing, get_balance, get_payment, get_receipt};
 use super::Committed;
 use super::backfill::Backfill;
 use super::context::Context;
+use super::failures::has_uncommitted_failure;
 use super::gate::Action;
 use super::imports::import_receipt;
 use crate::api::{
@@ -226,6 +227,19 @@ impl Clients {
     ) -> io::Result<()> {
         let Some((mut call, _)) = self.gated.remove(&id) else { return Ok(()) };
         call.is_confirmed = true;
+        // A failure takes a second commit, which the answer must not precede.
+        let is_failing = |id: &str| has_uncommitted_failure(context, committed.state, id);
+        let needs_commit = match &call.work {
+            Work::Submit(submit) => submit.iter_ids().any(is_failing),
+            Work::Other(
+                Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
+            ) => is_failing(id),
+            Work::Events { .. } | Work::Other(_) => false,
+        };
+        if needs_commit {
+            self.wait_at_gate(context, call);
+            return Ok(());
+        }
         let result = match &mut call.work {
             Work::Events { after: EventStart::Cursor(cursor), .. }
                 if let result = catch_damage(contains_cursor(committed.history, *cursor))?

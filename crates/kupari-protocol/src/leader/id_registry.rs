@@ -34,10 +34,11 @@ impl IdRegistry {
     /// to add to the history.
     pub fn new(outbox: &Outbox, unapplied_entries: &[HistoryEntry]) -> Self {
         let mut registry = Self { unindexed: HashMap::new(), spellings: HashMap::new() };
+        unapplied_entries.iter().for_each(|entry| registry.note_recorded(entry));
+        // A payment may be in the outbox after an entry has cancelled its id.
         for (_, payment) in outbox.list_payments(0, false, usize::MAX) {
             registry.note_accepted(payment.id());
         }
-        unapplied_entries.iter().for_each(|entry| registry.note_recorded(entry));
         registry
     }
 

@@ -7,6 +7,10 @@
 //!
 //! A forgotten header that others have locked is finished before the next skip, which would
 //! otherwise split the locks and need a seal.
+//!
+//! A restored pending batch may be from a log entry that was never committed, and a later leader may
+//! have cancelled its payments. Only a lock proves that it was signed, so without one it is requeued.
+//! If it was signed all the same, it is a forgotten header.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -119,6 +123,8 @@ impl LockRecovery {
         let most_reported = self.own_batches.values().max_by_key(|(reporters, _)| reporters.len());
         if let Some((_, batch)) = most_reported.filter(|_| lock.is_none()) {
             context.record(Record::create_lock([batch.clone()]));
+        } else if lock.is_none() && context.state().outbox().is_pending_unconfirmed() {
+            context.record(Record::RequeueBatch);
         }
     }
 

@@ -15,6 +15,9 @@ impl MemberState {
             Record::Fail(queue_index, failure) => {
                 self.fail_payment(*queue_index, *failure, history)
             }
+            &Record::DecideFailure(queue_index, failure) => {
+                self.decided_failures.insert(queue_index, failure);
+            }
             Record::BuildBatch { header, salt_seed, queue_indexes } => {
                 self.outbox.start_batch(header.clone(), *salt_seed, queue_indexes);
             }

@@ -38,6 +38,7 @@ impl MemberState {
                 && payment.request.payee == receipt.payee
             {
                 self.outbox.remove(queue_index);
+                self.decided_failures.remove(&queue_index);
             }
         }
         history.push(self.time_ms, || HistoryBody::Recovered(receipt.clone()));

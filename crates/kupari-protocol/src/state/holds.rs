@@ -43,12 +43,12 @@ impl Holds<'_> {
         }
     }
 
-    /// Returns what to report for `failure`, which by itself says that the id was never paid. A
-    /// payment from before the rollback already had its id then, so no other payment can have it.
+    /// Returns what to report for `failure`, which by itself says that the id was never paid.
+    ///
+    /// A restored payment may have a forgotten one's id too: it may have been accepted after an earlier
+    /// rollback, or by a log entry that was never committed.
     pub fn qualify_failure(&self, queue_index: QueueIndex, failure: Failure) -> Failure {
-        let is_unknown =
-            self.may_reuse_id(queue_index) && !self.state.outbox.is_unconfirmed(queue_index);
-        if is_unknown { Failure::PossibleDuplicate } else { failure }
+        if self.may_reuse_id(queue_index) { Failure::PossibleDuplicate } else { failure }
     }
 
     fn may_reuse_id(&self, queue_index: QueueIndex) -> bool {

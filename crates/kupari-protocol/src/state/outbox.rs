@@ -77,6 +77,12 @@ impl Outbox {
         self.unconfirmed.contains(&queue_index)
     }
 
+    /// Returns whether the pending batch has a payment from before a rollback.
+    pub fn is_pending_unconfirmed(&self) -> bool {
+        let mut payments = self.pending.iter().flat_map(|batch| &batch.payments);
+        payments.any(|&(queue_index, _)| self.is_unconfirmed(queue_index))
+    }
+
     pub fn has_unanchored_change(&self) -> bool {
         self.has_unanchored_change
     }

@@ -32,7 +32,7 @@ pub(crate) enum Record {
     Fail(QueueIndex, Failure),
     /// Makes `header`, with the queued payments `queue_indexes`, the pending batch.
     BuildBatch { header: Header, salt_seed: [u8; 16], queue_indexes: Vec<QueueIndex> },
-    /// Requeues a restored pending batch, because the member signed another header at its index.
+    /// Requeues a restored pending batch, which the member may never have signed.
     RequeueBatch,
     /// Locks batches that extend their payers' locked chains.
     Lock(Vec<LoggedBatch>),
@@ -119,6 +119,8 @@ pub(crate) enum Record {
     RecoverFailedIds(FailureLog),
     /// Starts a revision, and discards the statements after that of this settlement, or all.
     StartRevision(Option<Arc<Settlement>>),
+    /// Keeps a queued payment out of every batch. Its `Fail` follows once this is committed.
+    DecideFailure(QueueIndex, Failure),
 }
 
 impl Record {

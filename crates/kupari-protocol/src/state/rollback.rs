@@ -53,6 +53,7 @@ impl MemberState {
         history: &mut HistorySink<'_>,
     ) {
         let payment = self.outbox.remove(queue_index);
+        self.decided_failures.remove(&queue_index);
         let is_possible_duplicate = self.is_possible_duplicate(&payment.request);
         let failure = if is_possible_duplicate { Failure::PossibleDuplicate } else { failure };
         history.push(self.time_ms, || HistoryBody::Failed(Arc::unwrap_or_clone(payment), failure));

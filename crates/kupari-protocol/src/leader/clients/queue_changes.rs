@@ -9,6 +9,7 @@ use crate::history::IdState;
 use crate::leader::Committed;
 use crate::leader::backfill::refuse_possible_duplicates;
 use crate::leader::context::Context;
+use crate::leader::failures::decide_failure;
 use crate::leader::id_registry::MAX_NORMALIZED_ID_BYTES;
 use crate::state::{Record, Stage};
 
@@ -29,8 +30,7 @@ pub(super) fn cancel_payment(
         && !state.is_held_for_recovery(&payment.request)
         && (may_cancel_withdrawal || payment.request.payee != context.committee.ledger_payee())
     {
-        let failure = state.get_holds().qualify_failure(queue_index, Failure::Cancelled);
-        context.record(Record::Fail(queue_index, failure));
+        decide_failure(context, queue_index, Failure::Cancelled);
     }
     Ok(())
 }

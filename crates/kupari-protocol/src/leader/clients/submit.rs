@@ -8,6 +8,7 @@ use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
 use crate::history::{AcceptedPayment, IdState};
 use crate::leader::Committed;
 use crate::leader::context::Context;
+use crate::leader::failures::decide_failure;
 use crate::state::{MemberState, Record};
 
 /// The ids, texts and metadata in the queue beyond which new payments are turned away. It keeps a
@@ -81,6 +82,10 @@ impl Submit {
         Ok(Self { rows, finished_count: 0 })
     }
 
+    pub fn iter_ids(&self) -> impl Iterator<Item = &str> {
+        self.rows.iter().flatten().map(|(payment, _)| payment.id())
+    }
+
     pub fn row_count(&self) -> usize {
         self.rows.len()
     }
@@ -100,8 +105,7 @@ impl Submit {
         context: &Context,
         committed: &mut Committed<'_>,
     ) -> io::Result<Response> {
-        let ids = self.rows.iter().flatten().map(|(payment, _)| payment.id());
-        let lookup = PaymentLookup::new(context, committed, ids)?;
+        let lookup = PaymentLookup::new(context, committed, self.iter_ids())?;
         let results = self.rows.iter().map(|row| match row {
             Ok((payment, is_replay)) => lookup.create_submission(&payment.request, *is_replay),
             Err(error) => Some(Err(error.clone())),
@@ -114,9 +118,9 @@ impl Submit {
 
 /// Records `payment`, whose id has already failed.
 fn accept_as_failed(context: &mut Context, payment: &Arc<AcceptedPayment>, failure: Failure) {
+    context.ids.note_accepted(payment.id());
     context.record(Record::Accept(vec![payment.clone()]));
     let state = context.state();
     let (&queue_index, _) = state.outbox().queue().last_key_value().expect("it was just accepted");
-    context
-        .record(Record::Fail(queue_index, state.get_holds().qualify_failure(queue_index, failure)));
+    decide_failure(context, queue_index, failure);
 }

@@ -1,0 +1,84 @@
+//! What a leader does with the payments in a restored log.
+
+use std::sync::Arc;
+
+use kupari_types::testing::TestNetwork;
+use kupari_types::{Batch, MemberId, Remittance};
+
+use super::batch_builder::BatchBuilder;
+use super::context::Context;
+use super::failures::{decide_failure, finish_failures};
+use super::recovery::LockRecovery;
+use crate::api::{Failure, MissingRange, PaymentRequest};
+use crate::history::AcceptedPayment;
+use crate::message::{Direction, LockReport};
+use crate::state::Record;
+
+/// Returns a context whose queue has one payment, at index 0.
+fn create_context(network: &TestNetwork) -> Context {
+    let mut context = Context::from_test_network(network);
+    let remittance = Remittance::new("id".to_owned(), String::new());
+    let request =
+        PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };
+    context.record(Record::Accept(vec![Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })]));
+    context
+}
+
+#[test]
+fn pending_batch_is_requeued_after_a_rollback_unless_it_is_locked() {
+    for (is_rollback, is_locked) in [(true, false), (true, true), (false, false)] {
+        let network = TestNetwork::new(4, 100);
+        let (mut context, mut builder) = (create_context(&network), BatchBuilder::default());
+        assert!(builder.build_batch(&mut context));
+        let pending = context.state().outbox().pending().unwrap();
+        let signed = pending.header.clone().sign(&network.committee, network.keys[0].as_ref());
+        if is_locked {
+            let batch = Arc::new(Batch::new(signed, builder.take_parts(pending).0));
+            context.record(Record::create_lock([batch]));
+        }
+        if is_rollback {
+            context.record(Record::ReportRollback);
+        }
+        let nonce = rand::RngExt::random(&mut Context::from_test_network(&network).rng);
+        context.rng = Context::from_test_network(&network).rng;
+        let mut recovery = LockRecovery::new(&mut context);
+        for peer in (1..4).map(MemberId) {
+            let report =
+                LockReport { nonce, later_heads: Vec::new(), lock: None, failed_ids: None };
+            assert!(recovery.handle_report(&mut context, peer, report).is_ok());
+        }
+        assert!(recovery.advance(&mut context));
+        assert_eq!(context.state().outbox().pending().is_none(), is_rollback && !is_locked);
+    }
+}
+
+#[test]
+fn decided_failure_is_never_batched_and_is_recorded_after_its_commit_and_any_recovery() {
+    let mut context = create_context(&TestNetwork::new(4, 100));
+    let committed = context.state().clone();
+    decide_failure(&mut context, 0, Failure::Cancelled);
+    finish_failures(&mut context, &committed);
+    assert!(!BatchBuilder::default().build_batch(&mut context));
+    context.record(Record::FinishLockRecovery);
+    let committed = context.state().clone();
+    finish_failures(&mut context, &committed);
+    assert!(context.state().outbox().contains("id"));
+    context.record(Record::FinishRecovery);
+    (0..2).for_each(|_| finish_failures(&mut context, &committed));
+    assert!(!context.state().outbox().contains("id"));
+}
+
+#[test]
+fn restored_payment_fails_as_a_possible_duplicate_while_ids_are_forgotten() {
+    let mut context = create_context(&TestNetwork::new(4, 100));
+    let range =
+        MissingRange { counterparty: MemberId(2), first_sequence: 1, last_sequence: 1, amount: 1 };
+    for (record, expected) in [
+        (Record::ReportRollback, Failure::Expired),
+        (Record::ReportMissing(Direction::Outgoing, range), Failure::PossibleDuplicate),
+        (Record::ReconcilePayee(range.counterparty), Failure::Expired),
+    ] {
+        context.record(record);
+        assert_eq!(context.state().get_holds().qualify_failure(0, Failure::Expired), expected);
+    }
+}
