@@ -8,10 +8,10 @@ took over, the original exited as a duplicate, and its queue was lost.
 **Cause.** A sole survivor led without telling anybody. A sole writer's log could resume alone, even if it was known to be a copy.
 
 **Fix.** A sole survivor claims the register, and copies its record to the ledger. A witness replies to every connected node of the member, and each node now reads the record in any reply. A
-higher record deposes the leader and the voters, also in a trio. A deposed survivor does not claim again. A log that is known to be restored or copied waits for its sibling, and
+higher record deposes the leader and the voters, also in a trio. A survivor claims at most once per run. A log that is known to be restored or copied waits for its sibling, and
 opens no link to other members meanwhile, so the original keeps its identity. It also delays its hello to a sibling by 750 ms, within which a running original connects.
 
-**Cost.** A sole survivor needs the witnesses at each start. Lost nodes that reach clients, but neither a witness nor the ledger, cannot be told: to them it is a partition, during which a trio must keep
+**Cost.** A sole survivor needs the witnesses at its first start. Claiming at every start, as we first did, stopped a bare quorum during a ledger outage, so a restart continues the ballot. Lost nodes that reach clients, but neither a witness nor the ledger, cannot be told: to them it is a partition, during which a trio must keep
 answering. A volume snapshot of a paused sole writer cannot be told from its restart, nor a paused original from a dead one once the copy has the sibling's vote.
 
 **Tests.** `sole_survivor_deposes_running_nodes_that_are_declared_lost`, `reply_to_another_node_reveals_its_record_only_if_signed`, and the scenarios `lost_node_still_running` and

@@ -17,7 +17,7 @@ from the stale log without `member.rolled_back`. It endorsed a second payment of
 - Empty logs are intact while no commit is known, so a power loss during the first start is no rollback.
 
 **Cost.** A trio that loses two disks abstains and holds its queue even if the third is current, because nothing shows that. Two such members of four stop the network. A sole survivor
-has no leader without a quorum of members. Terms of earlier releases name no nodes, so a trio that already runs on one node reports one rollback at the upgrade.
+needs a quorum of members for its first start. Terms of earlier releases name no nodes, so a trio that already runs on one node reports one rollback at the upgrade.
 
 **Tests.** `recovery_is_a_rollback_exactly_if_a_write_quorum_has_no_intact_log` tries each combination of intact, empty, restored and lost nodes.
 `losing_and_replacing_one_node_at_a_time_is_no_rollback` and `power_loss_during_the_first_start_is_no_rollback` check the opposite error. The scenarios are

@@ -159,11 +159,12 @@ impl Replica {
     }
 
     pub(super) fn advance_election(&mut self, mut is_broadcast_due: bool) {
-        if self.get_leader().is_some() || self.is_sole_survivor() {
+        if self.get_leader().is_some() || self.is_sole_survivor() && !self.can_continue_ballot() {
             return;
         }
         if self.siblings.is_empty() {
-            let ballot = self.create_ballot();
+            let ballot =
+                if self.is_sole_survivor() { self.promised.ballot } else { self.create_ballot() };
             let (term, vote) = (self.create_term(ballot), self.get_node_state());
             return self.win_election(term, true, &[(self.config.replica, vote)].into());
         }

@@ -12,6 +12,7 @@
 //!
 //! A node whose siblings are all declared lost recovers from whatever log it has. It claims the register
 //! too: the record that it finds shows whether a lost node wrote alone, and its own deposes any that runs.
+//! After a restart it continues that ballot, until it learns of a higher record.
 
 use std::cmp::Reverse;
 
@@ -19,6 +20,7 @@ use kupari_types::ledger::{ClaimKind, ReplicaId};
 
 use super::election::{Votes, are_paired};
 use super::join::Sharing;
+use super::rollback::decode_node_list;
 use super::{Replica, Role};
 use crate::message::NodeState;
 
@@ -57,6 +59,15 @@ impl Replica {
             && !self.is_log_restored()
     }
 
+    /// Returns whether this node is a restarted sole survivor that needs no new claim.
+    pub(super) fn can_continue_ballot(&self) -> bool {
+        let term = self.log.get_last_position().term;
+        !self.is_voter
+            && !self.is_log_restored()
+            && decode_node_list(term).as_ref() == Some(&self.config.replicas)
+            && term.ballot >= self.register.highest.ballot.max(self.promised.ballot)
+    }
+
     /// Returns the sibling if neither node can take over, and this one has the better log.
     pub(super) fn find_recovery_voter(&self) -> Option<ReplicaId> {
         let (&sibling, own_state) = (self.siblings.keys().next()?, self.get_node_state());
@@ -71,8 +82,7 @@ impl Replica {
     /// a silent sibling time to return.
     pub(super) fn needs_claim(&self) -> bool {
         if self.is_sole_survivor() {
-            // A deposed survivor stays a voter, so two of them do not depose each other in turn.
-            return !self.is_voter;
+            return !self.is_voter && !self.can_continue_ballot();
         }
         let sibling = self.siblings.first_key_value().filter(|_| self.is_pair());
         let Some((&replica, sibling)) = sibling else { return false };

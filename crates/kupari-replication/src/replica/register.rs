@@ -131,6 +131,8 @@ impl Replica {
         self.takeover.drop_obsolete_claim(record);
         if matches!(self.role, Role::Leader(_)) && record.ballot > self.promised.ballot {
             self.become_leaderless();
+            // A sole survivor claims once per run, so two of them do not depose each other in turn.
+            self.is_voter &= !self.is_sole_survivor() || self.takeover.has_prepared;
         }
     }
 

@@ -33,14 +33,20 @@ pub(super) fn create_nonce(random_bits: u32, replicas: &[ReplicaId]) -> u64 {
     u64::from(random_bits) << u32::BITS | u64::from(NODE_LIST_TAG | node_list)
 }
 
+/// Returns the `replicas` in the nonce of `term`, unless an earlier release created it.
+pub(super) fn decode_node_list(term: Term) -> Option<Vec<ReplicaId>> {
+    let suffix = term.nonce as u32;
+    (suffix & !NODE_LIST_MASK == NODE_LIST_TAG)
+        .then(|| (0..3).filter(|replica| suffix >> replica & 1 == 1).collect())
+}
+
 /// Returns the nodes that can have acknowledged an entry of `term`.
 ///
 /// Earlier releases recorded no node list. Such a term may have had all three nodes of a trio. Two
 /// nodes always had a record, so without one the list was the present one.
 fn list_term_replicas(term: Term, config: &Config) -> Vec<ReplicaId> {
-    let suffix = term.nonce as u32;
-    if suffix & !NODE_LIST_MASK == NODE_LIST_TAG {
-        (0..3).filter(|replica| suffix >> replica & 1 == 1).collect()
+    if let Some(replicas) = decode_node_list(term) {
+        replicas
     } else if config.count_configured_nodes() == 3 {
         (0..3).collect()
     } else {

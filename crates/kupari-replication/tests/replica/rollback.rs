@@ -3,6 +3,7 @@
 use kupari_replication::{Payload, StoredLog};
 
 use crate::cluster::{BLOCK_MS, Cluster};
+use crate::witnesses::Availability;
 
 pub fn has_reported_rollback(cluster: &Cluster, node: usize) -> bool {
     let mut entries = cluster.nodes[node].disk.entries.iter();
@@ -167,6 +168,23 @@ fn restored_log_that_an_obsolete_record_names_waits_for_its_sibling() {
     cluster.restart(1);
     assert_eq!(cluster.wait_for_sync(5_000), 1);
     assert!(cluster.checker.is_committed(position));
+}
+
+#[test]
+fn restarted_sole_survivor_claims_only_if_another_node_has_since() {
+    let (mut cluster, backup) = start_with_backup(2);
+    recover_member(&mut cluster, &[Intact, DeclaredLost], &backup);
+    cluster.witnesses.availability = Availability::Unavailable;
+    recover_member(&mut cluster, &[Intact, DeclaredLost], &backup);
+    assert!(!has_reported_rollback(&cluster, 0));
+
+    cluster.witnesses.availability = Availability::Complete;
+    recover_member(&mut cluster, &[DeclaredLost, Intact], &backup);
+    cluster.run_for(2 * BLOCK_MS);
+    cluster.ledger.is_down = true;
+    recover_member(&mut cluster, &[Intact, DeclaredLost], &backup);
+    cluster.ledger.is_down = false;
+    cluster.wait_until(BLOCK_MS, |cluster| has_reported_rollback(cluster, 0));
 }
 
 #[test]
