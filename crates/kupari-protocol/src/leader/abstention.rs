@@ -135,10 +135,17 @@ pub(super) fn iter_awaited_payers(context: &Context) -> impl Iterator<Item = Mem
 }
 
 /// Returns whether the member abstains on a payer that is expected to name a later block soon.
+/// Once the request is overdue, up to f other payers count as ignoring it.
 pub(super) fn is_abstention_ending(context: &Context) -> bool {
-    let cut = context.state().cut();
-    iter_awaited_payers(context)
-        .any(|payer| !context.named_blocks.is_outdated(cut.get_block_height(payer)))
+    let (state, committee) = (context.state(), &context.committee);
+    let grace_ms = GRACE_INTERVAL_COUNT as u64 * context.tuning.gossip_ms;
+    // The first block after the rollback can be named once the second exists.
+    let block_count = 2 + grace_ms.div_ceil(committee.genesis().parameters.block_interval_ms);
+    let is_overdue = (state.get_abstention_height())
+        .is_some_and(|height| state.ledger().height.saturating_sub(height) >= block_count);
+    let ignored_count = if is_overdue { committee.fault_tolerance() } else { 0 };
+    iter_awaited_payers(context).any(|payer| payer == context.member)
+        || iter_awaited_payers(context).count() > ignored_count
 }
 
 /// Chooses the block that the member's headers name.
@@ -196,19 +203,25 @@ fn get_nameable_height(context: &Context) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::ledger::AccountStatus::{Active, Closed};
     use kupari_types::testing::TestNetwork;
 
     use super::*;
 
     #[test]
-    fn status_waits_for_neither_offline_nor_outdated_payers() {
+    fn status_waits_for_neither_offline_nor_overdue_payers() {
         let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-        context.record(Record::ReportRollback);
+        context.record(Record::SetAbstention(Some(Abstention::Through(0))));
         context.peers.set_connected(MemberId(2), true);
         assert_eq!(Vec::from_iter(iter_awaited_payers(&context)), [MemberId(0), MemberId(2)]);
-        assert!(is_abstention_ending(&context));
-        context.named_blocks.quorum_heights = [1; GRACE_INTERVAL_COUNT].into();
-        assert!(!is_abstention_ending(&context));
+        for (height, status, expected) in
+            [(1, Closed, true), (500, Active, true), (501, Closed, false)]
+        {
+            let mut view = context.state().ledger().as_ref().clone();
+            (view.height, view.accounts[0].status) = (height, status);
+            context.record(Record::ObserveView(view.into()));
+            assert_eq!(is_abstention_ending(&context), expected, "height {height}");
+        }
     }
 
     #[test]
