@@ -79,6 +79,8 @@ def main() -> None:
     cases = [case for case in load_cases() if any(fnmatch.fnmatch(case.command, text) for text in arguments.patterns)]
     if not cases:
         sys.exit(f"no case matches {arguments.patterns}")
+    # The longest cases are in seals/, and start first.
+    cases.sort(key=lambda case: not case.command.startswith("seals/"))
     verdicts = run_cases(cases, arguments.jobs)
     # Some set-ups must hit a time window. One that missed it has tested nothing, so it runs once more
     # without the others' load. A verdict is never repeated.

@@ -38,10 +38,10 @@ def reproduce_fault():
         if not wait_until(lambda: int(network.get_account(1)["settled_minor"]) == OPENING_DEPOSIT + 600, 20, 0.5):
             print("settle --config:", network.run_member_command(network.members[1][0], "settle").stderr.strip())
             failures.append("a saved payment between two other members does not settle")
-        require_value(
-            network.run_member_command(network.members[2][0], "close", "--yes").returncode == 0,
-            "member 2 starts closing",
-        )
+        result = network.run_member_command(network.members[2][0], "close", "--yes")
+        if "the ledger rejected" in result.stderr:
+            return "; ".join([*failures, f"member 2 cannot close: {result.stderr.strip()}"])
+        require_value(result.returncode == 0, "member 2 starts closing")
         if not wait_until(lambda: network.get_account(2)["status"] == "closed", 30, 0.5):
             accounts = network.get_accounts()
             failures.append(
