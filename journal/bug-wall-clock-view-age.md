@@ -27,6 +27,16 @@ One small query per node every 19 blocks, and two new peer messages. Payments st
 If the whole network reboots while the ledger is unreachable, payments now wait for the ledger. Only a wall clock could tell a restart of a
 minute from one of a month, after which funds may have been released.
 
+A model that tested this fix found two more cases of that cost. In both, 0.1.0 keeps paying, and this release waits for the ledger:
+
+- **Members that are down count as rebooted.** Of four members, one is down and two reboot. Those two get one answer. They would see the same if they
+  had been off for a month, the fourth member were partitioned, and the answer came from a Byzantine member whose funds a closing has released.
+- **The upgrade from 0.1.0.** Its data has no answer to a nonce and no uptime. A block's timestamp and a file's modification time give an age only
+  with the wall clock. Trusting that once, at the migration, would restore the bug for every network that upgrades with slow clocks.
+
+Both stay, as the expected failure `upgrade_in_ledger_outage_stops_payments`. The status wrongly blamed an old block; `waiting_on` is now
+`the ledger's current height`.
+
 Linux's monotonic clock does not count a suspension of the machine. A resumed node is wrong until its next query is answered.
 
 ## Tests

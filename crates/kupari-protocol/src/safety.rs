@@ -32,6 +32,9 @@ pub(crate) use self::locked_chain::LockedChain;
 pub(crate) use self::report::{ReportPermit, select_candidates};
 pub(crate) use self::session::{HeaderPermit, Session};
 
+/// The `view_age_ms` of a member without a bound on the ledger's height. Such a view is stale.
+pub(crate) const UNKNOWN_VIEW_AGE_MS: u64 = u64::MAX;
+
 /// The state of a member that has found its disks rolled back.
 ///
 /// It cannot know what it endorsed, and no peer can tell it: a Byzantine aggregator may hold its
@@ -75,6 +78,8 @@ impl Voter<'_> {
     pub fn get_blocker(&self) -> Option<&'static str> {
         if self.is_rollback_unchecked {
             Some("lock reports from a quorum of members")
+        } else if self.view_age_ms == UNKNOWN_VIEW_AGE_MS {
+            Some("the ledger's current height")
         } else if self.is_view_stale() {
             Some("a ledger block younger than half the closing window")
         } else {

@@ -14,6 +14,7 @@ use rand::RngExt;
 
 use super::context::Context;
 use crate::message::PeerMessage;
+use crate::safety::UNKNOWN_VIEW_AGE_MS;
 
 /// How long the answers to one nonce are collected. A bound is too high by at most this time.
 const ROUND_DURATION_MS: u64 = 4_000;
@@ -61,7 +62,7 @@ impl ViewAge {
     pub fn compute_age_ms(&self, committee: &Committee, height: u64, now_ms: u64) -> u64 {
         let subtract_height =
             |bound_ms: u64| bound_ms.saturating_sub(convert_to_ms(committee, height));
-        self.get_bound_ms(now_ms).map_or(u64::MAX, subtract_height)
+        self.get_bound_ms(now_ms).map_or(UNKNOWN_VIEW_AGE_MS, subtract_height)
     }
 
     fn get_bound_ms(&self, now_ms: u64) -> Option<u64> {
@@ -135,6 +136,20 @@ mod tests {
                 context.now = Time { monotonic_ms, unix_ms };
                 assert_eq!(context.get_voter().is_view_stale(), monotonic_ms > HALF_WINDOW_MS);
             }
+        }
+    }
+
+    #[test]
+    fn blocker_distinguishes_an_unknown_age_from_an_old_view() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
+        context.now.monotonic_ms = HALF_WINDOW_MS + 1;
+        let bound = HeightBound::from_answer(&context.committee, 0, 0);
+        for (own_bound, expected_blocker) in [
+            (None, "the ledger's current height"),
+            (Some(bound), "a ledger block younger than half the closing window"),
+        ] {
+            context.view_age.own_bound = own_bound;
+            assert_eq!(context.get_voter().get_blocker(), Some(expected_blocker));
         }
     }
 
