@@ -57,6 +57,8 @@ pub(super) struct Aggregator {
     suspects: Suspects,
     /// The shared rounds that were late since any round was certified.
     failed_round_count: u64,
+    /// By payer, its latest batch in a late round. Certificates of other batches do not reset this.
+    late_batch_digests: Vec<Option<Digest>>,
     /// A batch of this member that is bundled apart, so that no other member's claim can hold it up.
     isolated_own_digest: Option<Digest>,
     /// By payer.
@@ -80,6 +82,7 @@ impl Aggregator {
             isolated_until_ms: vec![0; member_count],
             suspects: Suspects::default(),
             failed_round_count: 0,
+            late_batch_digests: vec![None; member_count],
             isolated_own_digest: None,
             bundle_bytes: FairShare::new(BUNDLE_BYTE_LIMITS, member_count),
             next_bundle_ms: 0,
@@ -271,7 +274,11 @@ impl Aggregator {
             self.stalled_at_version = None;
             self.failed_round_count += 1;
             // One slow round must not let members that never endorse have payers isolated.
-            let is_repeated = self.failed_round_count > 1;
+            let mut is_repeated = self.failed_round_count > 1;
+            for batch in &round.bundle.batches {
+                let late_digest = &mut self.late_batch_digests[batch.header().payer.index()];
+                is_repeated |= late_digest.replace(*batch.digest()) == Some(*batch.digest());
+            }
             let objections = round
                 .iter_objections()
                 .filter(|&(member, _)| is_repeated || relay.is_recent_signer(member));

@@ -1,5 +1,6 @@
-use kupari_types::MAX_BATCH_PAYMENTS;
+use kupari_types::crypto::Signer;
 use kupari_types::testing::TestNetwork;
+use kupari_types::{Certificate, MAX_BATCH_PAYMENTS};
 
 use super::*;
 use crate::leader::apply::apply_certified;
@@ -44,4 +45,41 @@ fn batch_with_a_self_payment_is_invalid() {
     assert!(Aggregator::new(&context).handle_submit(&mut context, payer, batch.clone()).is_err());
     let (mut endorser, bundle) = (crate::leader::Endorser::new(4), Bundle { batches: vec![batch] });
     assert!(endorser.handle_bundle(&context, payer, bundle.into(), 0).is_err());
+}
+
+#[test]
+fn certified_round_between_two_failed_rounds_does_not_prevent_isolation() {
+    let network = TestNetwork::new(4, 10);
+    let [own_payer, objector, blocking_payer, certified_payer] = [0, 1, 2, 3].map(MemberId);
+    let (ranking, relay) = (Ranking::new(&network.committee), Relay::default());
+    // The certified round is an isolated one, or a shared one.
+    for blocks_until_ms in [None, Some(0)] {
+        let mut context = Context::from_test_network(&network);
+        let mut aggregator = Aggregator::new(&context);
+        let create_skip = |payer| Arc::new(network.create_batch(context.state().cut(), payer, &[]));
+        let failing_batches = Vec::from([own_payer, blocking_payer].map(create_skip));
+        let certified_batches = vec![create_skip(certified_payer)];
+        let fail_round = |aggregator: &mut Aggregator, context: &mut Context| {
+            aggregator.start_round(context, failing_batches.clone(), Some(0));
+            let root = aggregator.rounds.last().unwrap().root;
+            aggregator.handle_deferral(objector, &root, &MemberSet::from_iter([blocking_payer]));
+            aggregator.expire_rounds(context, &relay);
+        };
+        fail_round(&mut aggregator, &mut context);
+        assert_eq!(aggregator.isolated_own_digest, None);
+
+        aggregator.start_round(&mut context, certified_batches, blocks_until_ms);
+        let root = aggregator.rounds.last().unwrap().root;
+        let message = Certificate::get_endorsed_message(&network.committee, &root);
+        for signer in [own_payer, blocking_payer, certified_payer] {
+            let endorsement = network.keys[signer.index()].endorse(&message);
+            aggregator.handle_endorsement(signer, &root, endorsement);
+        }
+        aggregator.collect_shares(&mut context, &ranking, &relay);
+        assert!(aggregator.rounds.iter().all(|round| round.root != root));
+
+        fail_round(&mut aggregator, &mut context);
+        assert_eq!(aggregator.isolated_own_digest, Some(*failing_batches[0].digest()));
+        assert!(aggregator.suspects.is_isolated(blocking_payer, context.now_ms()));
+    }
 }
