@@ -162,6 +162,16 @@ def corrupt_last_frame(data_directory):
     invert_byte(path, offsets[-1] + header_bytes + 5)
 
 
+def retry_setup(reproduce_bug, attempt_count=4):
+    """Calls `reproduce_bug` again after a SetupError, for a set-up that must win a race. A verdict is never repeated."""
+    for _ in range(attempt_count - 1):
+        try:
+            return reproduce_bug()
+        except SetupError as error:
+            print_log("repeating the set-up:", error)
+    return reproduce_bug()
+
+
 def run_reproduction(reproduce_bug):
     """Exits with 1 if `reproduce_bug` returns a description, 0 if it returns none, and 2 if it raises an exception."""
     try:
