@@ -11,6 +11,7 @@ impl Leader {
     /// Takes the transport's measurements, and publishes this member's report if it is due.
     pub fn handle_round_trips(&mut self, round_trips_ms: &[(MemberId, u32)]) {
         let context = &mut self.context;
+        context.topology.expire_base_round_trips(context.now.monotonic_ms);
         for &(peer, round_trip_ms) in round_trips_ms {
             context.topology.set_round_trip(peer, round_trip_ms);
         }

@@ -25,6 +25,8 @@ use crate::message::{Distance, LinkQuality, LinkReport};
 pub(super) const DISTANCE_TOLERANCE_MS: u32 = 12;
 /// However far away they are, this many peers count as near.
 const MIN_NEAR_PEER_COUNT: usize = 3;
+/// A peer's minimum round trip is kept for one to two such periods.
+const BASE_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
 
 #[derive(Clone)]
 struct StoredReport {
@@ -35,6 +37,9 @@ struct StoredReport {
 pub(super) struct Topology {
     /// By peer: this member's latest measurement.
     distances: Vec<Distance>,
+    /// By peer: the minimum measurement of the current period and of the previous one.
+    min_distances: Vec<[Option<Distance>; 2]>,
+    period_end_ms: u64,
     /// By member, this one included.
     reports: Vec<Option<StoredReport>>,
     /// The number of members whose quality is [`LinkQuality::Good`].
@@ -46,12 +51,13 @@ pub(super) struct RepairSources<'a> {
     /// The nearest ones. Empty only if `all` is.
     pub near: Vec<MemberId>,
     pub all: Vec<MemberId>,
-    distances: &'a [Distance],
+    min_distances: &'a [[Option<Distance>; 2]],
 }
 
 impl RepairSources<'_> {
-    pub fn get_round_trip_ms(&self, peer: MemberId) -> u32 {
-        self.distances[peer.index()].as_ms()
+    /// Returns the round trip to `peer` without queueing delay, or 0 if it is not measured.
+    pub fn get_base_round_trip_ms(&self, peer: MemberId) -> u32 {
+        self.min_distances[peer.index()].into_iter().flatten().min().unwrap_or_default().as_ms()
     }
 
     /// Returns the peers that are not near, or all if there is none.
@@ -77,13 +83,28 @@ impl Topology {
     pub fn new(member_count: usize) -> Self {
         Self {
             distances: vec![Distance::default(); member_count],
+            min_distances: vec![[None; 2]; member_count],
+            period_end_ms: 0,
             reports: vec![None; member_count],
             good_count: member_count,
         }
     }
 
     pub fn set_round_trip(&mut self, peer: MemberId, round_trip_ms: u32) {
-        self.distances[peer.index()] = Distance::from_ms(round_trip_ms);
+        let distance = Distance::from_ms(round_trip_ms);
+        self.distances[peer.index()] = distance;
+        let [current, _] = &mut self.min_distances[peer.index()];
+        *current = Some(distance.min(current.unwrap_or(distance)));
+    }
+
+    /// Starts a new period of minimum round trips if one is due, so that a longer route is learned.
+    pub fn expire_base_round_trips(&mut self, now_ms: u64) {
+        if now_ms >= self.period_end_ms {
+            self.period_end_ms = now_ms + BASE_ROUND_TRIP_PERIOD_MS;
+            for [current, previous] in &mut self.min_distances {
+                *previous = current.take().or(*previous);
+            }
+        }
     }
 
     pub fn store_report(
@@ -143,7 +164,7 @@ impl Topology {
         if near.iter().any(|&peer| self.has_spare_bandwidth(peer)) {
             near.retain(|&peer| self.has_spare_bandwidth(peer));
         }
-        RepairSources { near, all: reachable_peers, distances: &self.distances }
+        RepairSources { near, all: reachable_peers, min_distances: &self.min_distances }
     }
 }
 
@@ -165,6 +186,19 @@ mod tests {
         assert!(
             topology.store_report(MemberId(1), create_report(&[1], LinkQuality::Good)).is_err()
         );
+    }
+
+    #[test]
+    fn base_round_trip_excludes_queueing_delay_and_follows_a_longer_route() {
+        let (mut topology, peer) = (Topology::new(2), MemberId(1));
+        for (period, round_trip_ms, expected_ms) in
+            [(0, 80, 80), (0, 500, 80), (1, 500, 80), (1, 120, 80), (2, 500, 120), (2, 12, 12)]
+        {
+            topology.expire_base_round_trips(period * BASE_ROUND_TRIP_PERIOD_MS);
+            topology.set_round_trip(peer, round_trip_ms);
+            let sources = topology.list_repair_sources(vec![peer]);
+            assert_eq!(sources.get_base_round_trip_ms(peer), expected_ms);
+        }
     }
 
     #[test]

@@ -167,7 +167,9 @@ impl RequestScheduler {
             None if self.get_unlimited_request_ms(claims) > now_ms => return None,
             None => self.choose_source(now_ms, claims, sources, rng)?,
         };
-        let propagation_ms = ROUND_TRIPS_PER_UPDATE * u64::from(sources.get_round_trip_ms(peer));
+        // The latest round trip includes queueing delay, and would make a congested answer quick.
+        let propagation_ms =
+            ROUND_TRIPS_PER_UPDATE * u64::from(sources.get_base_round_trip_ms(peer));
         let scope = match kind {
             RequestKind::Small => CutScope::Small,
             _ if self.regular.has_waited(now_ms, QUICK_ANSWER_MS + propagation_ms) => {
