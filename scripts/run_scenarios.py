@@ -43,6 +43,9 @@ def load_cases() -> list[Case]:
     unmatched = set(SCENARIO_DIRECTORY.glob("*/repro_*.py")) ^ {case.get_script() for case in cases}
     if unmatched:
         sys.exit(f"these scripts are missing, or are not in cases.toml: {sorted(map(str, unmatched))}")
+    readme = (SCENARIO_DIRECTORY.parents[1] / "README.md").read_text()
+    if undocumented := [case.command for case in cases if case.is_open and case.command.split()[0] not in readme]:
+        sys.exit(f"README.md does not name these open cases: {undocumented}")
     return cases
 
 

@@ -422,6 +422,13 @@ mod tests {
         let validator =
             validate_text(&format!("{HEADER}a,Acme,1,inv 7\nb,acme,1,inv 7\n")).unwrap();
         assert_eq!(validator.warnings, ["line 3 has the same payee and reference as line 2"]);
+        for (left, right, expected_count) in
+            [("2027-001", "2027-1", 1), ("2027-1-12", "2027-11-2", 0)]
+        {
+            let file = validate_text(&format!("{HEADER}a,Acme,1.00,{left}\nb,Acme,1.00,{right}\n"))
+                .unwrap();
+            assert_eq!(file.suspect_lines.len(), expected_count, "{left}");
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use kupari_client::api::{Currency, Member, NewPayment, Timestamp};
 use kupari_client::time::parse_timestamp;
 use kupari_node::clock::to_unix_ms;
 use kupari_protocol::api::{PaymentOptions, is_path_safe};
-use kupari_types::text::{normalize_text, simplify_text};
+use kupari_types::text::{is_same_identifier, normalize_text, separate_numbers, simplify_text};
 use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS};
 
 use super::Row;
@@ -46,7 +46,7 @@ pub struct Validator {
     /// Names are unique in lower case, so a file may spell them in any case.
     names_by_lowercase: HashMap<String, String>,
     lines_by_id: HashMap<String, u64>,
-    lines_by_purpose: HashMap<Purpose, u64>,
+    lines_by_purpose: HashMap<Purpose, (u64, String)>,
 }
 
 impl Validator {
@@ -112,19 +112,27 @@ impl Validator {
     /// reference, or with an id that differs only in leading zeros.
     fn warn_if_repeated(&mut self, line: u64, payment: &NewPayment) {
         let amount = Some(payment.amount_minor);
-        let purpose = match payment.invoice.as_str() {
-            "" => ("reference", simplify_text(&payment.reference), amount),
-            invoice => ("invoice", simplify_text(invoice), None),
+        let (column, text, purpose_amount) = match payment.invoice.as_str() {
+            "" => ("reference", payment.reference.as_str(), amount),
+            invoice => ("invoice", invoice, None),
         };
         let number =
             payment.id.parse::<u128>().map(|number| number.to_string()).unwrap_or_default();
-        for (column, text, amount) in [purpose, ("id", number, amount)] {
+        for (column, key, text, amount) in [
+            (column, separate_numbers(text), text, purpose_amount),
+            (column, simplify_text(text), text, purpose_amount),
+            ("id", number.clone(), &number, amount),
+        ] {
             if text.is_empty() {
                 continue;
             }
-            let texts = [text, simplify_text(&payment.shipment), simplify_text(&payment.leg)];
-            if let Some(previous) =
-                self.lines_by_purpose.insert((column, payment.payee.clone(), amount, texts), line)
+            let keys = [key, simplify_text(&payment.shipment), simplify_text(&payment.leg)];
+            let purpose = (column, payment.payee.clone(), amount, keys);
+            if let Some((previous, previous_text)) =
+                self.lines_by_purpose.insert(purpose, (line, text.to_owned()))
+                && previous != line
+                && !self.suspect_lines.contains(&line)
+                && is_same_identifier(&previous_text, text)
             {
                 self.add_suspect_line(
                     line,
