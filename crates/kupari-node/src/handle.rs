@@ -33,6 +33,10 @@ pub struct LocalStatus {
     pub repair: Option<String>,
     /// Why an entry of the history cannot be read.
     pub history_damage: Option<String>,
+    /// Whether the siblings may have history entries that this node has lost.
+    pub needs_history_repair: bool,
+    /// Whether no sibling has supplied the damaged entry within the repair's timeout.
+    pub is_history_repair_stalled: bool,
     /// The core's own status, while there is a core.
     pub node: Option<NodeStatus>,
     /// Whether there is a link to each of the member's other nodes that are not declared lost.

@@ -41,7 +41,7 @@ pub use directory::SEARCH_INDEX_FILE;
 pub use heartbeat::{Heartbeat, wait_for_heartbeats};
 use history::IndexOptions;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
-pub use lag_flag::{LagFlag, is_node_running};
+pub use lag_flag::{LagFlag, has_end_record, is_node_running};
 use log::LogScan;
 pub use log::{LogQueue, LogWriter};
 pub use relocation::confirm_move;

@@ -73,6 +73,14 @@ pub(super) async fn check_readiness(
     create_problem_response(&body.problem, &body)
 }
 
+/// A node that lacks history cannot replace its siblings. But a leader that none of them can repair
+/// stays ready, because a load balancer may have no other node.
+fn is_waiting_for_repair(local: &LocalStatus, is_leading: bool) -> bool {
+    let is_repairable = !local.is_history_repair_stalled
+        && local.sibling_links.values().any(|&is_connected| is_connected);
+    local.needs_history_repair && (is_repairable || !is_leading)
+}
+
 /// Returns every check, in the order in which a starting node passes them. `member_waiting_on` is
 /// why the member cannot pay or, without `member`, why no leader answered.
 pub(super) fn run_checks(
@@ -82,7 +90,10 @@ pub(super) fn run_checks(
     quorum_size: usize,
 ) -> Vec<ReadinessCheck> {
     let unopened = local.node.is_none().then_some("this node to open its data directory");
-    let storage = local.fault.as_deref().or(unopened);
+    let is_leading = local.node.as_ref().is_some_and(|node| node.is_leading);
+    let repair = is_waiting_for_repair(local, is_leading)
+        .then_some("this node to repair its history from a sibling");
+    let storage = local.fault.as_deref().or(unopened).or(repair);
     let replication =
         local.node.as_ref().map_or(storage, |node| node.replication.waiting_on.as_deref());
     let has_quorum =
@@ -100,4 +111,25 @@ pub(super) fn run_checks(
         waiting_on: waiting_on.map(str::to_owned),
     };
     checks.map(create_check).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unrepairable_leader_is_ready_with_damaged_history() {
+        for (is_connected, is_stalled, expected) in
+            [(true, false, true), (true, true, false), (false, false, false)]
+        {
+            let local = LocalStatus {
+                needs_history_repair: true,
+                is_history_repair_stalled: is_stalled,
+                sibling_links: [(1, is_connected)].into(),
+                ..LocalStatus::default()
+            };
+            assert!(is_waiting_for_repair(&local, false));
+            assert_eq!(is_waiting_for_repair(&local, true), expected);
+        }
+    }
 }

@@ -14,6 +14,7 @@ mod tables;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use kupari_protocol::history::{DamagedEntryError, HistoryEntry, HistoryPosition, HistoryStore};
 use kupari_types::encoding::encode;
@@ -52,6 +53,10 @@ pub struct DiskHistory {
     scrub_resume_position: Option<HistoryPosition>,
     /// The damaged entry that was found last.
     damage: Option<DamagedEntryError>,
+    /// When `damage` was first set, or an entry was last repaired.
+    repair_progress_time: Instant,
+    /// Set if a start or the scrub finds damage, of unknown extent, until the scrub reaches the end.
+    needs_verification: bool,
     archiver: Option<Archiver>,
     observer: Option<Observer>,
     /// Declared last, so that all threads have stopped when the lock is released.
@@ -81,6 +86,8 @@ impl DiskHistory {
             scrub: None,
             scrub_resume_position: None,
             damage: None,
+            repair_progress_time: Instant::now(),
+            needs_verification: end_error.is_some(),
             archiver: None,
             observer: None,
             directory,
@@ -284,6 +291,7 @@ impl HistoryStore for DiskHistory {
         let encoded = encode(entry);
         if self.contains(start.advance(&encoded))? {
             self.file.rewrite_frame(start, &encoded)?;
+            self.repair_progress_time = Instant::now();
             self.recheck_damage()?;
         }
         Ok(())
@@ -298,8 +306,7 @@ impl HistoryStore for DiskHistory {
                 let reason = format_args!("it does not contain {end:?}");
                 return Err(create_corruption_error(history.file.get_path(), reason));
             }
-            let is_scrubbing =
-                history.scrub.take().is_some() || history.scrub_resume_position.is_some();
+            let is_scrubbing = history.is_scrubbing_enabled();
             history.damage.take_if(|damage| damage.start.offset >= end.offset);
             let archive_task = history.archiver.take().map(Archiver::into_task);
             history.file.truncate(end)?;

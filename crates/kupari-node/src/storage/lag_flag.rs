@@ -44,3 +44,8 @@ impl LagFlag {
 pub fn is_node_running(directory: &Path) -> bool {
     is_locked(&directory.join(END_RECORD_FILE)) || LagFlag::is_raised_in(directory)
 }
+
+/// Returns whether `directory` has the file that [`is_node_running`] tests. Formats 2 and 3 lack it.
+pub fn has_end_record(directory: &Path) -> bool {
+    directory.join(END_RECORD_FILE).exists()
+}

@@ -18,7 +18,7 @@ use super::history::{DiskHistory, IndexOptions};
 use super::log::{EndRecordFile, Generation, LogEnd, LogFiles, LogScan, LogWriter};
 use super::quarantine::Quarantine;
 use super::restore_marker::{is_restored_log, write_restore_marker};
-use super::{Identity, Repair, Storage, StorageError, get_history_position};
+use super::{Identity, MemberState, Repair, Storage, StorageError, get_history_position};
 
 /// A log together with the history that its snapshot refers to.
 struct Selection {
@@ -169,8 +169,14 @@ fn open_history(
     previous: Option<&StoredLog>,
     options: IndexOptions,
 ) -> io::Result<(StoredLog, DiskHistory)> {
-    let open_for =
-        |log: &StoredLog| DiskHistory::open(directory.clone(), get_history_position(log)?, options);
+    let open_for = |log: &StoredLog| -> io::Result<DiskHistory> {
+        let history = DiskHistory::open(directory.clone(), get_history_position(log)?, options)?;
+        // That scan precedes the start of the core, so no sibling could repair an entry.
+        if log.snapshot.as_ref().map_or(Ok(false), MemberState::needs_history_scan)? {
+            history.verify_from(HistoryPosition::default())?;
+        }
+        Ok(history)
+    };
     let Some(joined) = previous.and_then(|previous| join_logs(previous, stored)) else {
         return Ok((stored.clone(), open_for(stored)?));
     };

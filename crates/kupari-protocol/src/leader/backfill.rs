@@ -23,6 +23,7 @@ use super::Committed;
 use super::context::Context;
 use super::invalid::InvalidData;
 use super::page_check::VerifiedPage;
+use crate::history::catch_damage;
 use crate::message::Direction::{self, Incoming, Outgoing};
 use crate::message::{PeerMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
 use crate::state::Record;
@@ -244,7 +245,8 @@ impl Backfill {
                 }
             }
             None => {
-                if let Some(next_sequence) = deliver_late_details(context, committed, peer, page)? {
+                let result = deliver_late_details(context, committed, peer, page);
+                if let Ok(Some(next_sequence)) = catch_damage(result)? {
                     self.hole_queries.insert(peer, next_sequence);
                     self.query_hole(context, peer);
                 }

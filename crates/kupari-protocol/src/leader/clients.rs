@@ -17,6 +17,8 @@ mod views;
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 
+use kupari_types::text::may_have_equivalent;
+
 use aliases::{find_alias_payment, resolve_quoted_key};
 use anchoring::HeldAnswers;
 use cancellations::{Cancellations, needs_backup};
@@ -106,6 +108,33 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
     }
 }
 
+/// Reads the history entries that resolving the ids of `request` needs, so that a damaged one fails
+/// the request before any of its rows has changed the state.
+fn check_spellings(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    request: &Request,
+) -> io::Result<()> {
+    let mut check_id = |id: &String| {
+        if may_have_equivalent(id) {
+            context.ids.resolve_id(committed.history, &mut id.clone())?;
+        }
+        Ok(())
+    };
+    match request {
+        Request::Submit { payments, .. } => {
+            payments.iter().try_for_each(|payment| check_id(&payment.remittance.id))
+        }
+        Request::SubmitWithQuotedKey { payment, quoted_key, .. } => {
+            [&payment.remittance.id, quoted_key].into_iter().try_for_each(check_id)
+        }
+        Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id } => {
+            check_id(id)
+        }
+        _ => Ok(()),
+    }
+}
+
 fn create_recovery_error() -> RequestError {
     RequestError::NotReady("recovery after a restart of its nodes".to_owned())
 }
@@ -141,6 +170,10 @@ impl Clients {
         }
         if self.is_overloaded(&request) {
             context.respond(origin, Err(RequestError::Overloaded));
+            return Ok(());
+        }
+        if let Err(error) = catch_damage(check_spellings(context, committed, &request))? {
+            context.respond(origin, Err(error));
             return Ok(());
         }
         let wait_until_ms = context.now_ms() + request.get_wait_ms();
@@ -181,7 +214,9 @@ impl Clients {
                 Work::Other(request)
             }
             Request::ImportReceipt(ref receipt) => {
-                if let Err(error) = import_receipt(context, committed, receipt)? {
+                if let Err(error) =
+                    catch_damage(import_receipt(context, committed, receipt))?.flatten()
+                {
                     context.respond(origin, Err(error));
                     return Ok(());
                 }

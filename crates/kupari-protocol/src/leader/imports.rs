@@ -19,6 +19,7 @@ use super::backfill::import_late_details;
 use super::context::Context;
 use super::feed::Feed;
 use crate::api::RequestError;
+use crate::history::catch_damage;
 use crate::message::Direction::Incoming;
 use crate::message::PeerMessage;
 use crate::state::{MemberState, Record};
@@ -192,8 +193,13 @@ impl Importer {
                     index,
                     "a seal has omitted the batch of an imported receipt"
                 );
-            } else if !import_late_details(context, committed, &receipt)? {
-                break;
+            } else {
+                match catch_damage(import_late_details(context, committed, &receipt))? {
+                    Ok(true) => {}
+                    Ok(false) => break,
+                    // A scan after the repair finishes this receipt.
+                    Err(_) => continue,
+                }
             }
             self.progress.remove(&(payer, index));
             context.record_lazily(Record::DropReceipt(payer, index));

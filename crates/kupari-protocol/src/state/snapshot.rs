@@ -32,6 +32,11 @@ impl MemberState {
         HistoryPosition::deserialize(&mut split_version(snapshot)?.1)
     }
 
+    /// Returns whether the migration of `snapshot` reads the whole history.
+    pub fn needs_history_scan(snapshot: &Snapshot) -> io::Result<bool> {
+        Ok(split_version(snapshot)?.0 == 2)
+    }
+
     pub(crate) fn from_snapshot(
         committee: &Committee,
         member: MemberId,
@@ -66,7 +71,7 @@ impl MemberState {
         snapshot: &Snapshot,
         history: &mut dyn HistoryStore,
     ) -> io::Result<()> {
-        if split_version(snapshot)?.0 != 2 {
+        if !Self::needs_history_scan(snapshot)? {
             return Ok(());
         }
         let (mut position, end) = (HistoryPosition::default(), Self::read_history_end(snapshot)?);

@@ -5,12 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use kupari_node::Setup;
 use kupari_node::storage::{
-    BackupOptions, Identity, SYNC_TIMEOUT, StorageError, create_backup, is_node_running,
-    wait_for_heartbeats,
+    BackupOptions, Identity, SYNC_TIMEOUT, StorageError, create_backup, wait_for_heartbeats,
 };
 
 use crate::interruption::run_interruptible;
-use crate::sibling_probe::find_running_sibling;
+use crate::sibling_probe::{find_running_sibling, is_own_node_running};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,7 +30,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let setup = Setup::load(&args.config)?;
     if !args.allow_incomplete
-        && !is_node_running(&setup.config.data_directory)
+        && !is_own_node_running(&setup)?
         && let Some(sibling) = find_running_sibling(&setup)?
     {
         bail!(

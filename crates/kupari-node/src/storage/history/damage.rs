@@ -4,6 +4,7 @@
 //! core asks the siblings for a copy.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use kupari_protocol::history::{DamagedEntryError, HistoryPosition, HistoryStore};
 
@@ -12,6 +13,9 @@ use super::scrub::Scrub;
 
 /// How much [`DiskHistory::enable_scrubbing`] verifies before it returns.
 const FOREGROUND_SCRUB_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 64 << 20 };
+
+/// The time without a repaired entry after which no sibling is assumed to have the damaged one.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl DiskHistory {
     /// Verifies the whole history now and once a day: the first 64 MiB before returning, and the
@@ -32,6 +36,7 @@ impl DiskHistory {
             history.index.flush_before(history.file.get_replayable_offset())
         })?;
         self.recheck_damage()?;
+        self.check_failed_read()?;
         match self.scrub_resume_position {
             Some(start) if self.damage.is_none() => self.start_scrub(start)?,
             Some(_) => {}
@@ -41,18 +46,55 @@ impl DiskHistory {
                 Err(error) => self.suspend_scrub(error)?,
             },
         }
+        self.needs_verification &= !self.is_scrub_complete();
         Ok(self.damage.as_ref().map(ToString::to_string))
+    }
+
+    /// Returns whether the siblings may have entries that this history has lost. It is false unless
+    /// scrubbing is enabled, as on every node with siblings.
+    pub fn needs_repair(&self) -> bool {
+        self.is_scrubbing_enabled() && (self.needs_verification || self.damage.is_some())
+    }
+
+    /// Returns whether an entry is damaged and none was repaired within `REPAIR_TIMEOUT`.
+    pub fn is_repair_stalled(&self) -> bool {
+        self.damage.is_some() && self.repair_progress_time.elapsed() >= REPAIR_TIMEOUT
+    }
+
+    pub(super) fn is_scrubbing_enabled(&self) -> bool {
+        self.scrub.is_some() || self.scrub_resume_position.is_some()
+    }
+
+    fn is_scrub_complete(&self) -> bool {
+        self.scrub_resume_position.is_none() && self.scrub.as_ref().is_some_and(Scrub::is_complete)
+    }
+
+    /// Repeats the last read that failed on another thread.
+    fn check_failed_read(&mut self) -> io::Result<()> {
+        let Some(start) = self.file.lock_failed_read().take() else { return Ok(()) };
+        if self.contains(start)? {
+            let error = self.file.verify_frames(start, self.end, 1).err();
+            if let Some(damage) = error.as_ref().and_then(DamagedEntryError::find_in) {
+                self.note_damage(damage);
+            }
+        } else if self.is_scrub_complete() {
+            // `start.checksum` was read from the previous frame, whose offset is unknown.
+            self.start_scrub(HistoryPosition::default())?;
+        }
+        Ok(())
     }
 
     fn suspend_scrub(&mut self, error: io::Error) -> io::Result<()> {
         let Some(damage) = DamagedEntryError::find_in(&error) else { return Err(error) };
         self.scrub_resume_position = Some(damage.start);
+        self.needs_verification = true;
         self.note_damage(damage);
         Ok(())
     }
 
     pub(super) fn note_damage(&mut self, damage: &DamagedEntryError) {
         if self.damage.replace(damage.clone()).is_none() {
+            self.repair_progress_time = Instant::now();
             tracing::error!(error = %damage, "reads of a history entry fail until it is repaired");
         }
     }
@@ -66,6 +108,7 @@ impl DiskHistory {
             Err(error) => Some(error.downcast()?),
         };
         if self.damage.is_none() {
+            self.file.sync_repairs()?;
             tracing::info!(offset = start.offset, "the history entry is repaired");
         }
         Ok(())

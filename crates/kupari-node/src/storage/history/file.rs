@@ -37,6 +37,8 @@ pub(in crate::storage) struct HistoryFile {
     /// Locked during each read of `file`, so that the hole never overtakes a reader.
     catalog: RwLock<Catalog>,
     catalog_path: PathBuf,
+    /// The start of the last frame that an `EntryScanner` failed to read.
+    failed_read: Mutex<Option<HistoryPosition>>,
 }
 
 /// Frames that are not written yet, and the file offset of the first.
@@ -70,7 +72,13 @@ impl HistoryFile {
         let catalog = Catalog::load(&catalog_path)?;
         let mut segments = catalog.0.iter().filter(|segment| segment.start_offset < end.offset);
         segments.try_for_each(Segment::check_length)?;
-        Ok(Self { file, buffer, catalog: RwLock::new(catalog), catalog_path })
+        Ok(Self {
+            file,
+            buffer,
+            catalog: RwLock::new(catalog),
+            catalog_path,
+            failed_read: Mutex::default(),
+        })
     }
 
     /// Fails unless a frame ends with the checksum of `end` at its offset.
@@ -93,6 +101,10 @@ impl HistoryFile {
 
     fn lock_buffer(&self) -> MutexGuard<'_, WriteBuffer> {
         self.buffer.lock().expect("no code panics while it holds the buffer")
+    }
+
+    pub(super) fn lock_failed_read(&self) -> MutexGuard<'_, Option<HistoryPosition>> {
+        self.failed_read.lock().expect("no code panics while it holds failed_read")
     }
 
     fn lock_catalog(&self) -> RwLockReadGuard<'_, Catalog> {
@@ -192,6 +204,11 @@ impl HistoryFile {
         write_frame(&mut frame, encoded, start.advance(encoded));
         self.check_in_place()?;
         self.file.write_at(&frame, start.offset)
+    }
+
+    /// Makes rewritten frames durable. Unlike [`Self::sync`], it precedes no snapshot.
+    pub(super) fn sync_repairs(&self) -> io::Result<()> {
+        self.file.sync()
     }
 
     /// Returns an offset after which the two generations of the log can recreate the history.

@@ -42,9 +42,10 @@ impl HistoryReader {
 impl EntryScanner<'_> {
     /// Returns the entry that starts at the boundary `offset`, and the position after it.
     pub fn read_entry(&mut self, offset: u64) -> io::Result<(HistoryEntry, HistoryPosition)> {
-        let (start, path) = (self.read_position(offset)?, self.reader.0.get_path());
+        let (start, file) = (self.read_position(offset)?, &self.reader.0);
         let read_at = |output: &mut [u8], offset| self.read_at(output, offset);
-        let (encoded, next) = parse_frame(read_at, path, start, None)?;
+        let (encoded, next) = parse_frame(read_at, file.get_path(), start, None)
+            .inspect_err(|_| *file.lock_failed_read() = Some(start))?;
         Ok((self.reader.0.decode_entry(&encoded, offset)?, next))
     }
 

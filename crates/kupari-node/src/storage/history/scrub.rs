@@ -26,6 +26,7 @@ pub(super) struct Scrub {
     _stop_sender: Sender<()>,
     job: Job,
     start_time: Instant,
+    is_complete: bool,
 }
 
 impl Scrub {
@@ -44,11 +45,17 @@ impl Scrub {
             }
             Ok(())
         })?;
-        Ok(Self { _stop_sender: stop_sender, job, start_time: Instant::now() })
+        Ok(Self { _stop_sender: stop_sender, job, start_time: Instant::now(), is_complete: false })
     }
 
     /// Returns the error that the pass found, or else whether the next pass is due.
     pub fn poll_is_due(&mut self) -> io::Result<bool> {
-        Ok(self.job.poll_completion()? && self.start_time.elapsed() >= PASS_INTERVAL)
+        self.is_complete = self.job.poll_completion()?;
+        Ok(self.is_complete && self.start_time.elapsed() >= PASS_INTERVAL)
+    }
+
+    /// Returns whether the pass had ended at the last [`Self::poll_is_due`].
+    pub fn is_complete(&self) -> bool {
+        self.is_complete
     }
 }

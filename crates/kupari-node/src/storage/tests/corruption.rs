@@ -21,7 +21,11 @@ pub const NEWEST_LOG: &str = "log-0";
 const FRAME_COUNT: usize = 5;
 
 pub fn create_files() -> (Files, Model) {
-    let (disk, mut model) = (TestDisk::new(), Model::new());
+    create_files_for(Model::new())
+}
+
+fn create_files_for(mut model: Model) -> (Files, Model) {
+    let disk = TestDisk::new();
     let mut node = TestNode::open(disk.get_path()).unwrap();
     model.run_workload(&mut node, &mut create_random(0), 3).unwrap();
     drop(node);
@@ -126,6 +130,16 @@ fn damage_to_the_previous_generation_loses_nothing() {
 fn damaged_history_without_an_index_falls_back_to_the_newest_snapshot_before_the_damage() {
     let (mut files, model) = create_files();
     files.retain(|name, _| !name.starts_with("index"));
+    assert_history_damage_falls_back(files, model);
+}
+
+#[test]
+fn damaged_history_of_version_2_falls_back_to_the_newest_snapshot_before_the_damage() {
+    let (files, model) = create_files_for(Model { snapshot_prefix: Vec::new(), ..Model::new() });
+    assert_history_damage_falls_back(files, model);
+}
+
+fn assert_history_damage_falls_back(files: Files, model: Model) {
     let get_end = |lost_count| {
         get_history_position(&model.logs[model.durable_index - lost_count]).unwrap().offset as usize
     };
@@ -212,9 +226,15 @@ fn missing_log_files_leave_the_history_in_quarantine() {
 
 #[test]
 fn interrupted_repair_has_the_same_result_and_keeps_the_same_files() {
+    // A truncated history needs a fallback only with a snapshot of version 2, or without its index.
+    let (files, model) = create_files_for(Model { snapshot_prefix: Vec::new(), ..Model::new() });
+    assert_interrupted_repair_is_equivalent(files, model);
     let (mut files, model) = create_files();
-    // With its index, a truncated history would need no fallback.
     files.retain(|name, _| !name.starts_with("index"));
+    assert_interrupted_repair_is_equivalent(files, model);
+}
+
+fn assert_interrupted_repair_is_equivalent(files: Files, model: Model) {
     let damaged_header = damage_file(&files, NEWEST_LOG, |bytes| bytes[3] ^= 1);
     let damaged_snapshot = damage_file(&files, NEWEST_LOG, |bytes| bytes[80] ^= 1);
     let truncated_history = damage_file(&files, "history", |bytes| bytes.truncate(100));

@@ -1,6 +1,7 @@
 //! A fault of one file or volume discards no intact data.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use kupari_protocol::history::{DamagedEntryError, HistoryStore};
 use kupari_replication::{StoredLog, Term};
@@ -9,7 +10,7 @@ use super::corruption::{NEWEST_LOG, create_files, damage_file};
 use super::disk::TestDisk;
 use super::model::{Model, TestNode, create_random, read_entries};
 use crate::storage::directory::END_RECORD_FILE;
-use crate::storage::get_history_position;
+use crate::storage::{DiskHistory, get_history_position};
 
 fn assert_no_loss(disk: &TestDisk, model: &Model) {
     let (mut node, mut model) = (TestNode::open(disk.get_path()).unwrap(), model.clone());
@@ -121,10 +122,37 @@ fn truncated_history_that_the_index_covers_is_refilled_without_losing_the_log() 
         let mut node = TestNode::open(disk.get_path()).unwrap();
         node.history.enable_scrubbing().unwrap();
         while let Some(start) = node.history.get_damaged_position() {
+            assert!(node.history.needs_repair());
             node.history.repair_entry(&model.history.read(start).unwrap().0).unwrap();
             assert_ne!(node.history.get_damaged_position(), Some(start));
         }
+        assert!(node.history.needs_repair(), "the scrub has not reached the end");
+        poll_until(&mut node, |history| !history.needs_repair());
         drop(node);
+        disk.lose_power(&mut create_random(0));
         assert_no_loss(&disk, &model);
     }
+}
+
+fn poll_until(node: &mut TestNode, condition: impl Fn(&DiskHistory) -> bool) {
+    let start = Instant::now();
+    while !condition(&node.history) {
+        assert!(start.elapsed() < Duration::from_secs(60), "condition is false after 60 s");
+        std::thread::sleep(Duration::from_millis(5));
+        node.history.poll_damage().unwrap();
+    }
+}
+
+#[test]
+fn failed_read_of_a_scanner_starts_a_repair() {
+    let (files, mut model) = create_files();
+    let entries = read_entries(&mut model.history).unwrap();
+    let start = entries[1].0;
+    let files = damage_file(&files, "history", |bytes| bytes[start.offset as usize + 10] ^= 1);
+    let disk = TestDisk::from_files(&files);
+    let mut node = TestNode::open(disk.get_path()).unwrap();
+    assert_eq!(node.history.poll_damage().unwrap(), None);
+    assert!(node.history.create_reader().create_scanner(0).read_entry(start.offset).is_err());
+    node.history.poll_damage().unwrap();
+    assert_eq!(node.history.get_damaged_position(), Some(start));
 }

@@ -82,6 +82,8 @@ pub struct Model {
     pub durable_index: usize,
     /// Entries have the default term. With any other, snapshots look as if a leader had sent them.
     pub snapshot_term: Term,
+    /// The version marker and version of each snapshot. It is empty for version 2.
+    pub snapshot_prefix: Vec<u8>,
 }
 
 pub fn create_random(seed: u64) -> StdRng {
@@ -157,6 +159,7 @@ impl Model {
             history: MemoryHistory::default(),
             logs: vec![StoredLog::default()],
             durable_index: 0,
+            snapshot_prefix: encode(&(u64::MAX, 4u32)),
             snapshot_term: Term { number: 1, ..Term::default() },
         }
     }
@@ -195,7 +198,9 @@ impl Model {
         history_end: HistoryPosition,
     ) -> io::Result<()> {
         let index = self.get_log().committed_index;
-        let state = [encode(&history_end), create_bytes(random)].concat().into();
+        let state = [self.snapshot_prefix.clone(), encode(&history_end), create_bytes(random)]
+            .concat()
+            .into();
         let snapshot =
             Some(Snapshot { position: Position { term: self.snapshot_term, index }, state });
         let mut writes = vec![Write::Replace { snapshot, entries: create_log_entries(random) }];

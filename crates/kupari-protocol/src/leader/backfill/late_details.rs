@@ -34,17 +34,21 @@ pub(super) fn deliver_late_details(
     else {
         return Ok(None);
     };
-    // A payer must not be able to cause a write with each empty page.
-    let mut needs_record = next_sequence >= end;
+    // Every read precedes the first record, because a page that fails is applied again.
+    let mut late_receipts = Vec::new();
     for receipt in page.receipts {
         let header = &receipt.certified.header;
         if receipt.remittances.is_some()
             && (start..end.min(next_sequence)).contains(&header.first_sequence)
             && !has_remittances(committed.history, header)?
         {
-            context.record_lazily(Record::AppendHistory(HistoryBody::DetailsReceived(receipt)));
-            needs_record = true;
+            late_receipts.push(receipt);
         }
+    }
+    // A payer must not be able to cause a write with each empty page.
+    let needs_record = next_sequence >= end || !late_receipts.is_empty();
+    for receipt in late_receipts {
+        context.record_lazily(Record::AppendHistory(HistoryBody::DetailsReceived(receipt)));
     }
     if needs_record {
         context.record_lazily(Record::DeliverLate { payer, receipts: Vec::new(), next_sequence });

@@ -10,7 +10,7 @@ use crate::harness::{Cluster, TIMEOUT, run_kupari};
 use crate::scenario::{MEMBER, copy_directory};
 
 /// Runs a copy of `node`, with its own ports and data directory, and asserts that it is refused.
-async fn assert_copy_is_refused(cluster: &Cluster, node: NodeId) {
+async fn assert_copy_is_refused(cluster: &Cluster, node: NodeId, is_confirmed: bool) {
     let process = cluster.get_process(node);
     let mut config: kupari_node::Config =
         kupari_files::read_toml(&process.get_config_file()).unwrap();
@@ -22,24 +22,38 @@ async fn assert_copy_is_refused(cluster: &Cluster, node: NodeId) {
     cluster.resume(&[node]).unwrap();
     let config_file = process.get_config_file().with_file_name("copy.toml");
     kupari_files::write_toml(&config_file, &config).unwrap();
-    // As on a cloned machine. A sole writer's recognized copy would only wait for its sibling.
-    let setup = kupari_node::Setup::new(config).unwrap();
-    kupari_node::storage::confirm_move(&setup.config.data_directory, (&setup).into()).unwrap();
+    if is_confirmed {
+        let setup = kupari_node::Setup::new(config).unwrap();
+        kupari_node::storage::confirm_move(&setup.config.data_directory, (&setup).into()).unwrap();
+    }
 
     let run = run_kupari(["node", "run", "--config", config_file.to_str().unwrap()]);
-    let output = tokio::time::timeout(TIMEOUT, run).await.expect("the copy keeps running");
+    let output = tokio::time::timeout(TIMEOUT, run).await.unwrap_or_else(|_| {
+        panic!("the copy of {node} keeps running, is_confirmed={is_confirmed}")
+    });
     let log = String::from_utf8_lossy(&output.stderr);
     let expected = format!("another process already runs as replica {}", node.replica);
     assert!(!output.status.success() && log.contains(&expected), "{log}");
+    // The next copy must not inherit a restore marker.
+    std::fs::remove_dir_all(process.get_data_directory().with_extension("copy")).unwrap();
 }
 
 #[tokio::test]
 async fn copy_of_a_node_is_refused_and_named() {
+    assert_copies_are_refused_and_named(false).await;
+}
+
+#[tokio::test]
+async fn confirmed_copy_of_a_node_is_refused_and_named() {
+    assert_copies_are_refused_and_named(true).await;
+}
+
+async fn assert_copies_are_refused_and_named(is_confirmed: bool) {
     let cluster = Cluster::start_uniform(2).await;
     let scenario = async || {
         for node in cluster.list_member_nodes(MEMBER) {
             cluster.wait_until_in_sync(MEMBER).await;
-            assert_copy_is_refused(&cluster, node).await;
+            assert_copy_is_refused(&cluster, node, is_confirmed).await;
             let sibling = cluster.list_siblings(node)[0];
             let expected = format!("duplicate of node {} at 127.0.0.1", node.replica);
             let has_warning =
@@ -57,7 +71,8 @@ async fn copy_of_a_node_is_refused_and_named() {
         let follower = cluster.list_siblings(sole_writer);
         cluster.kill(&follower).unwrap();
         cluster.wait_for_payments(MEMBER).await;
-        assert_copy_is_refused(&cluster, sole_writer).await;
+        // As on a cloned machine. A sole writer's recognized copy would only wait for its sibling.
+        assert_copy_is_refused(&cluster, sole_writer, true).await;
         cluster.restart_and_wait(&follower).await;
     };
     cluster.run_under_load(scenario).await;

@@ -39,11 +39,15 @@ fn corrupt_logs(data_directory: &Path) {
 }
 
 /// Without its index, the node has to copy its whole state.
-fn truncate_history(data_directory: &Path) {
+fn truncate_history_and_remove_index(data_directory: &Path) {
     let index_directory = data_directory.join("index");
     if index_directory.exists() {
         fs::remove_dir_all(index_directory).unwrap();
     }
+    truncate_history(data_directory);
+}
+
+fn truncate_history(data_directory: &Path) {
     damage_files(data_directory, &["history"], |contents| contents.truncate(1_000));
 }
 
@@ -100,8 +104,21 @@ async fn corrupt_log_is_repaired_from_siblings() {
 
 #[tokio::test]
 async fn truncated_history_is_repaired_from_siblings() {
+    // Each node is damaged as soon as the previous one is ready, so early readiness loses the feed.
     for member in [THREE_NODE_MEMBER, TWO_NODE_MEMBER] {
-        assert_damage_is_repaired(member, truncate_history, Some("history is corrupt")).await;
+        assert_damage_is_repaired(member, truncate_history, None).await;
+    }
+}
+
+#[tokio::test]
+async fn truncated_history_without_an_index_is_repaired_from_siblings() {
+    for member in [THREE_NODE_MEMBER, TWO_NODE_MEMBER] {
+        assert_damage_is_repaired(
+            member,
+            truncate_history_and_remove_index,
+            Some("history is corrupt"),
+        )
+        .await;
     }
 }
 
