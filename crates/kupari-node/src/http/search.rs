@@ -61,7 +61,7 @@ async fn check_no_match_is_forgotten(api: &Api, filter: &Filter) -> Result<(), A
         return Ok(());
     }
     match (&filter.id, filter.text_match, filter.status) {
-        (Some(id), TextMatch::Exact, None) => has_payment(api, id).await.map(drop)?,
+        (Some(id), TextMatch::Exact, None) if has_payment(api, id).await? => {}
         _ => fetch_listing(api, ListQuery::default())
             .await?
             .1

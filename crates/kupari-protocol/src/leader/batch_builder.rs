@@ -235,7 +235,11 @@ impl BatchBuilder {
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         self.remove_stale_entries(state.outbox());
         let find_failure = |queue_index| {
-            let failure = find_failure(context, now_ms, queue.get(&queue_index)?)?;
+            let payment = queue.get(&queue_index)?;
+            let failure = find_failure(context, now_ms, payment).or_else(|| {
+                let is_released = holds.find_reason(queue_index, &payment.request).is_none();
+                is_released.then(|| context.failure_key.find_failure(state, payment.id()))?
+            })?;
             Some((queue_index, failure))
         };
         let mut failures = Vec::new();

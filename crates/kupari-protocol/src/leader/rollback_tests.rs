@@ -9,19 +9,23 @@ use super::batch_builder::BatchBuilder;
 use super::context::Context;
 use super::failures::{decide_failure, finish_failures};
 use super::recovery::LockRecovery;
-use crate::api::{Failure, MissingRange, PaymentRequest};
+use crate::api::{Failure, HoldReason, MissingRange, PaymentRequest};
 use crate::history::AcceptedPayment;
-use crate::message::{Direction, LockReport};
+use crate::message::{Direction, FailedId, FailureLog, LockReport};
 use crate::state::Record;
 
 /// Returns a context whose queue has one payment, at index 0.
 fn create_context(network: &TestNetwork) -> Context {
     let mut context = Context::from_test_network(network);
-    let remittance = Remittance::new("id".to_owned(), String::new());
+    accept_payment(&mut context, "id");
+    context
+}
+
+fn accept_payment(context: &mut Context, id: &str) {
+    let remittance = Remittance::new(id.to_owned(), String::new());
     let request =
         PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };
     context.record(Record::Accept(vec![Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })]));
-    context
 }
 
 #[test]
@@ -80,5 +84,37 @@ fn restored_payment_fails_as_a_possible_duplicate_while_ids_are_forgotten() {
     ] {
         context.record(record);
         assert_eq!(context.state().get_holds().qualify_failure(0, Failure::Expired), expected);
+    }
+}
+
+#[test]
+fn reconciliation_of_forgotten_failures_releases_no_held_payment() {
+    let mut context = create_context(&TestNetwork::new(4, 100));
+    let (mut copy, capacity) = (FailureLog::default(), context.state().get_failure_capacity());
+    (0..=capacity as u64).for_each(|fingerprint| copy.push(FailedId { fingerprint }, capacity));
+    context.record(Record::RecoverFailedIds(copy));
+    accept_payment(&mut context, "confirmed");
+    context.record(Record::ConfirmPayment(1));
+    context.record(Record::ReconcilePayee(context.member));
+    accept_payment(&mut context, "later");
+    context.record(Record::ReconcilePayee(context.member));
+    let (holds, queue) = (context.state().get_holds(), context.state().outbox().queue());
+    let reasons = [0, 1, 2].map(|index| holds.find_reason(index, &queue[&index].request));
+    assert_eq!(reasons, [Some(HoldReason::Confirmation), None, None]);
+}
+
+#[test]
+fn confirmed_payment_with_a_recovered_failure_fails_without_a_batch() {
+    let mut context = create_context(&TestNetwork::new(4, 100));
+    let (mut copy, capacity) = (FailureLog::default(), context.state().get_failure_capacity());
+    copy.push(context.failure_key.compute_failed_id("id", Failure::Cancelled), capacity);
+    context.record(Record::ReportRollback);
+    for (record, expected) in [
+        (Record::RecoverFailedIds(copy), None),
+        (Record::ConfirmPayment(0), Some(&Failure::Cancelled)),
+    ] {
+        context.record(record);
+        BatchBuilder::default().fail_payments(&mut context);
+        assert_eq!(context.state().decided_failures().get(&0), expected);
     }
 }

@@ -112,9 +112,12 @@ impl MemberState {
         self.unrecovered.retain(|range| range.counterparty != payee);
     }
 
-    /// The member itself is no payee, and stands for its forgotten failures.
+    /// The member itself is no payee, and stands for its forgotten failures. A payment that they hold
+    /// may be a retry of one, so it still needs a confirmation afterwards.
     pub(super) fn reconcile_payee(&mut self, payee: MemberId) {
-        self.failures.has_gap &= payee != self.member;
+        if payee == self.member && std::mem::take(&mut self.failures.has_gap) {
+            self.outbox.mark_queue_unconfirmed(&self.confirmed);
+        }
         self.remove_unrecovered(payee);
         self.reconciled_payees.insert(payee);
     }

@@ -39,8 +39,8 @@ pub(crate) struct Outbox {
     #[borsh(skip)]
     queue_indexes_by_id: QueuedIds,
     next_queue_index: QueueIndex,
-    /// The payments from before a rollback that no client has confirmed. A lost write may
-    /// have cancelled or refused any of them.
+    /// The payments from before a rollback, or before the reconciliation of forgotten failures, that no
+    /// client has confirmed. A lost write may have cancelled or refused any of them.
     unconfirmed: BTreeSet<QueueIndex>,
     /// Whether a payment was accepted or failed after the last header was built. Until the next
     /// header, the chain would not reveal a rollback of that change.
@@ -145,6 +145,12 @@ impl Outbox {
     /// Makes every unfinished payment unconfirmed. A pending one is held only if it is requeued.
     pub(super) fn require_confirmation(&mut self) {
         self.unconfirmed = self.queue_indexes_by_id.iter_queue_indexes().collect();
+    }
+
+    /// Makes every queued payment unconfirmed, except those at `confirmed_indexes`.
+    pub(super) fn mark_queue_unconfirmed(&mut self, confirmed_indexes: &BTreeSet<QueueIndex>) {
+        let indexes = self.queue.keys().filter(|index| !confirmed_indexes.contains(index));
+        self.unconfirmed.extend(indexes);
     }
 
     pub(super) fn confirm(&mut self, queue_index: QueueIndex) {

@@ -242,6 +242,19 @@ fn status_without_its_cause_is_found() {
 }
 
 #[test]
+fn paid_id_that_was_denied_needs_a_rollback_and_a_new_request() {
+    for operation in [SUBMIT, Operation::Lookup] {
+        for (stopped_ms, expected) in [(8, &[][..]), (15, &[FailedButReceived])] {
+            assert_violations(expected, |transcript| {
+                add_call(transcript, 2, PAID, Operation::Cancel, Answer::Unknown);
+                add_call(transcript, 2, PAID, operation, create_answer(PAID, Status::Cancelled));
+                add_rollback(transcript, 0, stopped_ms);
+            });
+        }
+    }
+}
+
+#[test]
 fn no_rollback_excuses_a_paid_id_whose_cancellation_was_confirmed() {
     for answer in [Answer::NotFound, create_answer(PAID, Status::Cancelled)] {
         for stopped_ms in [8, 15] {

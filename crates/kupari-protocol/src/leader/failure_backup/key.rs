@@ -40,7 +40,11 @@ impl FailureKey {
             HistoryBody::CancelledId(id) => (id.as_str(), Failure::Cancelled),
             _ => return None,
         };
-        Some(self.hash_id(id)(encode(&failure)[0]))
+        Some(self.compute_failed_id(id, failure))
+    }
+
+    pub fn compute_failed_id(&self, id: &str, failure: Failure) -> FailedId {
+        self.hash_id(id)(encode(&failure)[0])
     }
 
     /// `u32::MAX` is the length of no id, so no tag is the hash of one.
