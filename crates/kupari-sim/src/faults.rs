@@ -179,7 +179,11 @@ impl Simulation {
                 self.hosts[host].disk_stalled_until_ms = end_ms.min(self.config.fault_phase_ms);
                 "fault: disk stall"
             }
-            FaultKind::LoseDisk if self.is_disk_redundant(host) => {
+            FaultKind::LoseDisk
+                if self.is_disk_redundant(host)
+                    && (!self.has_unfilled_sibling(host)
+                        || self.checker.permit_rollback(member)) =>
+            {
                 self.lose_random_disks(&[host], "fault: disk loss")
             }
             FaultKind::LoseAllDisks if self.checker.permit_rollback(member) => {
@@ -278,15 +282,19 @@ impl Simulation {
     fn is_disk_redundant(&self, host_id: HostId) -> bool {
         let host = &self.hosts[host_id];
         let mut siblings = self.groups[host.group].hosts.iter().filter(|&&other| other != host_id);
-        // Until the first start has promoted a trio's third node, its empty disk looks like a lost one.
-        let was_voter = |host: HostId| self.hosts[host].voter_ballot > 0;
-        let voter_count = siblings.clone().filter(|&&sibling| was_voter(sibling)).count();
-        let is_second_loss =
-            was_voter(host_id) && (voter_count, siblings.clone().count()) == (1, 2);
         siblings.clone().count() > 0
-            && !is_second_loss
             && siblings.all(|&sibling| !self.hosts[sibling].has_lost_writes)
             && self.is_register_shared(host_id)
+    }
+
+    /// Until the first start has promoted a trio's third node, its empty disk looks like a lost one.
+    /// Losing the disk of `host_id` is then a rollback.
+    fn has_unfilled_sibling(&self, host_id: HostId) -> bool {
+        let hosts = &self.groups[self.hosts[host_id].group].hosts;
+        let was_voter = |host: HostId| self.hosts[host].voter_ballot > 0;
+        was_voter(host_id)
+            && hosts.len() == 3
+            && hosts.iter().filter(|&&host| was_voter(host)).count() == 2
     }
 
     fn lose_random_disks(&mut self, hosts: &[HostId], name: &'static str) -> &'static str {
