@@ -16,4 +16,5 @@ for the other, so the manual calls that case unsafe.
 
 Cost: a client that sends a quoted key cancels an accepted payment by the `id` of the response, without the quotes.
 
-Tests: `api::cancellation` in the cluster tests, and the scenarios `cancellation_hits_other_id` and `upgrade_pays_cancelled_quoted_key`.
+Tests: `api::cancellation` in the cluster tests, and the scenario `cancellation_hits_other_id`. The script that showed the
+second bug passed with 7c15b4f as the old program. It is not in CI, whose old program is 0.1.0, which stored nothing for a 404.
