@@ -5,7 +5,7 @@ A model that used the console while it paused and killed nodes found these.
 | How it showed | Cause | Fix |
 |---|---|---|
 | A reload during "Sending" left an empty form, and nothing was paid | The payment was stored after its second check | It is stored on confirmation, and removed once its answer is on an open page |
-| Retry, Dismiss and a new entry paid twice | A retry showed no state, and Dismiss only deleted the record | No button is shown during a request. Dismiss cancels the id, since a search cannot see a delayed request |
+| Retry, Dismiss and a new entry paid twice | A retry showed no state, and Dismiss only deleted the record | No button is shown during a request. Dismiss [uses up the id](bug-dismiss-cancels-another-payment.md), since a search cannot see a delayed request |
 | Edit and Queue dropped the id, date and priority | The form was filled from the node's answer | The stored record has the user's input |
 | A second tab paid an unanswered payment again | Storage was read only at load | It is read when the page opens, before a review and on confirmation |
 | Every retry said "may have been made" | The check's `existing` and `error` were ignored | A taken id leads to a new review |
@@ -18,7 +18,7 @@ another member's node, and a payment could be retried on another network's membe
 
 ## Cost
 
-Dismiss needs the node and a quorum. A dismissed invoice that is entered again takes two reviews. Tabs sign in again after the upgrade.
+Dismiss needs the node and a quorum. Tabs sign in again after the upgrade.
 
 ## Tests
 

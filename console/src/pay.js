@@ -12,15 +12,36 @@
 /** @import { Balance, ListedPayment, Payment, PaymentCheck, PaymentDraft, Status } from "./types.js" */
 /** @import { StoredPayment } from "./unanswered.js" */
 import { ApiError, describeError } from "./api.js";
-import { createPaymentDetails, createPaymentSummary, isFailed, isUncertain } from "./details.js";
+import {
+  canBePaid,
+  createPaymentDetails,
+  createPaymentSummary,
+  isFailed,
+  isUncertain,
+} from "./details.js";
 import { createButton, createElement, delayPointerEvents, getElement, setText } from "./dom.js";
 import { checkPayment } from "./duplicates.js";
 import { fillForm, readPayment } from "./pay-form.js";
-import { getPaymentPath, waitForChange } from "./payments.js";
+import { waitForChange } from "./payments.js";
 import { showReview } from "./review.js";
 import { UnansweredPayments } from "./unanswered.js";
 
 const ID_TAKEN_TEXT = "Not sent, because another payment has been submitted with its id.";
+const DISMISSED_TEXT = "Not paid, because its id was cancelled or dismissed.";
+/** A payment with these fields is never paid, because `expires_at` is in the past. */
+const DISMISSAL_FIELDS = {
+  memo: "Dismissed in the console",
+  process_after: null,
+  expires_at: "2000-01-01T00:00:00Z",
+};
+
+/**
+ * @param {unknown} error
+ * @param {string} code
+ */
+function hasErrorCode(error, code) {
+  return error instanceof ApiError && error.code === code;
+}
 
 /**
  * Returns whether the node has rejected a request, which then had no effect.
@@ -213,12 +234,12 @@ export class PaymentForm {
       /** @type {{result: Payment, isReplay: boolean}} */
       const { result, isReplay } = await this.#client.postJson("payments", { wait: "3s" }, payment);
       if (!isRetry && result.status === "cancelled") {
-        this.#repeatReview(stored, "Not paid, because its id was cancelled or dismissed.");
+        this.#repeatReview(stored, DISMISSED_TEXT);
       } else {
         void this.#followPayment(stored, result, isReplay && !isRetry);
       }
     } catch (error) {
-      if (error instanceof ApiError && error.code === "id_conflict") {
+      if (hasErrorCode(error, "id_conflict")) {
         this.#repeatReview(stored, ID_TAKEN_TEXT);
       } else {
         this.#showUnknownOutcome(stored, describeError(error));
@@ -231,14 +252,21 @@ export class PaymentForm {
    * No button is shown meanwhile, so that a retry and a dismissal cannot overlap.
    * @param {StoredPayment} stored
    * @param {(earlier: ListedPayment | undefined) => Promise<void>} onAbsent
+   * @param {(error: unknown) => void} onError Called if the check or `onAbsent` fails.
    */
-  async #resolvePayment(stored, onAbsent) {
+  async #resolvePayment(
+    stored,
+    onAbsent,
+    onError = (error) => this.#showUnknownOutcome(stored, describeError(error)),
+  ) {
     this.#showOutcome("Checking…", [createPaymentSummary(stored.payment)], []);
     try {
       /** @type {{result: {data: [PaymentCheck]}}} */
       const { result } = await this.#client.postJson("payment-checks", {}, [stored.payment]);
       const [{ existing, duplicate_of, error }] = result.data;
-      if (existing && error) {
+      if (existing?.memo === DISMISSAL_FIELDS.memo && !canBePaid(existing)) {
+        this.#restoreForm(stored, DISMISSED_TEXT);
+      } else if (existing && error) {
         this.#repeatReview(stored, ID_TAKEN_TEXT);
       } else if (existing) {
         void this.#followPayment(stored, existing, false);
@@ -248,7 +276,7 @@ export class PaymentForm {
         await onAbsent(duplicate_of);
       }
     } catch (error) {
-      this.#showUnknownOutcome(stored, describeError(error));
+      onError(error);
     }
   }
 
@@ -274,34 +302,40 @@ export class PaymentForm {
   }
 
   /**
-   * Cancels the id of a payment that has not arrived, because its request may still be on its way.
+   * Uses up the id of a payment that has not arrived, because its request may still be in flight.
+   * It submits an expired payment, which the node rejects if the id is in use. A cancellation names
+   * only the id, so it would cancel a payment that another clerk has submitted since the check.
    * @param {StoredPayment} stored
    */
   #dismissPayment(stored) {
-    return this.#resolvePayment(stored, async () => {
-      const removePayment = () => {
-        this.#unanswered.removePayment(stored);
-        this.#startNextPayment();
-      };
+    const removePayment = () => {
+      this.#unanswered.removePayment(stored);
+      this.#startNextPayment();
+    };
+    const submitDismissal = async () => {
       try {
-        const { result } = await this.#client.postJson(`${getPaymentPath(stored.payment)}/cancel`);
-        void this.#followPayment(stored, result, false);
+        const dismissal = { ...stored.payment, ...DISMISSAL_FIELDS };
+        /** @type {{result: Payment}} */
+        const { result } = await this.#client.postJson("payments", { wait: "3s" }, dismissal);
+        if (canBePaid(result)) {
+          void this.#followPayment(stored, result, false);
+        } else {
+          removePayment();
+        }
       } catch (error) {
-        if (!isRejection(error)) {
+        if (!hasErrorCode(error, "id_conflict")) {
           throw error;
         }
-        if (error.code === "not_found") {
-          removePayment();
-        } else if (error.code === "not_cancellable") {
-          await this.#resolvePayment(stored, () => Promise.reject(error));
-        } else {
-          const cause = `Its id could not be cancelled, so it may be paid even after you dismiss it. ${describeError(error)}`;
-          this.#showUnknownOutcome(
-            stored,
-            cause,
-            createButton("Dismiss anyway", "", removePayment),
-          );
-        }
+        await this.#resolvePayment(stored, () => Promise.reject(error));
+      }
+    };
+    return this.#resolvePayment(stored, submitDismissal, (error) => {
+      // After a rollback, `not_ready` lasts as long as the payee is offline.
+      if (isRejection(error) || hasErrorCode(error, "not_ready")) {
+        const cause = `It could not be stopped. It may have been paid, or be paid even after you dismiss it. ${describeError(error)}`;
+        this.#showUnknownOutcome(stored, cause, createButton("Dismiss anyway", "", removePayment));
+      } else {
+        this.#showUnknownOutcome(stored, describeError(error));
       }
     });
   }

@@ -83,7 +83,7 @@ export function createPaymentTable(client, payments) {
 }
 
 /** @param {{id: string | null}} payment An outgoing one. */
-export function getPaymentPath({ id }) {
+function getPaymentPath({ id }) {
   return `payments/${encodeURIComponent(String(id))}`;
 }
 

@@ -3,7 +3,10 @@
 import assert from "node:assert/strict";
 import {
   assertStopped,
+  clickOutcomeButton,
+  confirmPayment,
   devnet,
+  dropSubmission,
   enterPayment,
   findPayButton,
   testSignedIn,
@@ -45,4 +48,24 @@ testSpending("an invoice is not paid again while its payment is forgotten", 200n
   await devnet.waitForStatus(`${devnet.getNode().url}/v1/payments/unused`, 404);
   await page.getByRole("button", { name: "Review" }).click();
   await assertStopped(page);
+});
+
+testSignedIn("an unanswered payment to an offline payee blocks no other payee", async (page) => {
+  await devnet.runCommand("pay --member 0 --payee member-2 --amount 2 --invoice EARLIER-1");
+  await enterPayment(page, { amount: "3", payee: "member-2", invoice: "LOST-1" });
+  await dropSubmission(page);
+  await devnet.runCommand("devnet kill --node 2");
+  await devnet.runCommand("devnet wipe --node 0");
+  await devnet.runCommand("devnet restart --node 0");
+  await devnet.waitForStatus(`${devnet.getNode().url}/readyz`, 200);
+  await devnet.runCommand("reconcile --member 0 --payee member-2 --yes");
+  await clickOutcomeButton(page, "Dismiss");
+  await page.locator("#pay-outcome").getByText("cannot answer right now").waitFor();
+  assert.deepEqual(await page.locator("#pay-outcome .actions button").allTextContents(), [
+    "Retry",
+    "Dismiss anyway",
+  ]);
+  await clickOutcomeButton(page, "Dismiss anyway");
+  await enterPayment(page, { amount: "1", payee: "member-3", invoice: "NEXT-1" });
+  await confirmPayment(page);
 });

@@ -6,6 +6,7 @@ import { EventEmitter, once } from "node:events";
 import { after, before, test } from "node:test";
 import { Devnet, launchBrowser, openConsole, TIMEOUT_MS } from "./fixture.js";
 
+export const SUBMISSION = /payments\?wait/;
 export const devnet = new Devnet();
 /** @type {Browser} */
 export let browser;
@@ -125,4 +126,25 @@ export async function holdRequest(page, pattern) {
   );
   await page.route(pattern, (route) => emitter.emit("route", route), { times: 1 });
   return { held };
+}
+
+/**
+ * Confirms the open review, and fails its submission before it reaches the node. Returns that request.
+ * @param {Page} page
+ */
+export async function dropSubmission(page) {
+  const { held } = await holdRequest(page, SUBMISSION);
+  await findPayButton(page).click();
+  const route = await held;
+  await route.abort();
+  await page.getByText("may have been made").waitFor();
+  return route.request();
+}
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+export function clickOutcomeButton(page, name) {
+  return page.locator("#pay-outcome").getByRole("button", { name, exact: true }).click();
 }

@@ -5,38 +5,20 @@ import assert from "node:assert/strict";
 import { openConsole } from "./fixture.js";
 import {
   assertStopped,
+  browser,
+  clickOutcomeButton,
   confirmPayment,
   devnet,
+  dropSubmission,
   enterPayment,
   findPayButton,
   holdRequest,
+  SUBMISSION,
   searchPayments,
   testSpending,
 } from "./steps.js";
 
-const SUBMISSION = /payments\?wait/;
 const CHECK = /payment-checks/;
-
-/**
- * Confirms the open review, and fails its submission before it reaches the node. Returns that request.
- * @param {Page} page
- */
-async function dropSubmission(page) {
-  const { held } = await holdRequest(page, SUBMISSION);
-  await findPayButton(page).click();
-  const route = await held;
-  await route.abort();
-  await page.getByText("may have been made").waitFor();
-  return route.request();
-}
-
-/**
- * @param {Page} page
- * @param {string} name
- */
-function clickOutcomeButton(page, name) {
-  return page.locator("#pay-outcome").getByRole("button", { name, exact: true }).click();
-}
 
 /** @param {Page} page */
 async function retryPayment(page) {
@@ -99,7 +81,7 @@ for (const invoice of ["", "DISMISSED-1"]) {
       const request = await dropSubmission(page);
       await clickOutcomeButton(page, "Dismiss");
       await page.locator("#pay-form").waitFor();
-      assert.equal((await (await page.request.fetch(request)).json()).status, "cancelled");
+      assert.equal((await (await page.request.fetch(request)).json()).code, "id_conflict");
       await enterPayment(page, { amount: "3", invoice });
       await confirmPayment(page);
     },
@@ -114,11 +96,52 @@ testSpending(
     await dropSubmission(page);
     await clickOutcomeButton(page, "Dismiss");
     await enterPayment(page, { amount: "3", invoice: "DISMISSED-2" });
-    await findPayButton(page).click();
     await page.getByRole("dialog").getByText(/\/2$/).waitFor();
     await confirmPayment(page);
   },
 );
+
+for (const [dismissed, scheduled] of [
+  [{ invoice: "INV-1001" }, { invoice: "INV-1010" }],
+  [{ reference: "Rent" }, { reference: "Rent" }],
+]) {
+  testSpending(
+    `a dismissal does not cancel another clerk's ${JSON.stringify(scheduled)}`,
+    0n,
+    async (page) => {
+      const { page: otherPage } = await openConsole(browser, devnet.getNode(1));
+      await otherPage.getByRole("link", { name: "New payment" }).click();
+      await otherPage.getByLabel("Not before").fill("2999-01-02T03:04");
+      await enterPayment(otherPage, { amount: "900", ...scheduled });
+      await enterPayment(page, { amount: "5", ...dismissed });
+      const { id } = (await dropSubmission(page)).postDataJSON();
+      const { held } = await holdRequest(page, /payments\?wait|\/cancel/);
+      await clickOutcomeButton(page, "Dismiss");
+      const dismissal = await held;
+      await findPayButton(otherPage).click();
+      await otherPage.getByText("when its time comes").waitFor();
+      await otherPage.close();
+      await dismissal.continue();
+      await page.getByRole("heading", { name: "Checking…" }).waitFor({ state: "hidden" });
+      const url = `${devnet.getNode().url}/v1/payments/${encodeURIComponent(id)}`;
+      const { status, amount_minor } = await (await devnet.sendRequest(url)).json();
+      assert.deepEqual([status, amount_minor], ["queued", "90000"]);
+      await page.getByText("Not sent, because another payment").waitFor();
+    },
+  );
+}
+
+testSpending("a dismissal whose response is lost can be repeated", 0n, async (page) => {
+  await enterPayment(page, { amount: "4" });
+  await dropSubmission(page);
+  const { held } = await holdRequest(page, SUBMISSION);
+  await clickOutcomeButton(page, "Dismiss");
+  const dismissal = await held;
+  assert.equal((await (await dismissal.fetch()).json()).status, "expired");
+  await dismissal.abort();
+  await clickOutcomeButton(page, "Dismiss");
+  await page.getByText("its id was cancelled or dismissed").waitFor();
+});
 
 testSpending("dismissing a payment that has arrived shows it", 400n, async (page) => {
   await enterPayment(page, { amount: "4" });
