@@ -68,7 +68,9 @@ def check_importer(directory: Path, number: int) -> None:
     statement = Iso20022Parser(str(path), iban="member-0").parse()
     for line in statement.lines:
         line.assert_valid()
-    assert statement.start_balance + sum(line.amount for line in statement.lines) == statement.end_balance
+    amounts = [line.amount for line in statement.lines if line.amount is not None]
+    assert statement.start_balance is not None and len(amounts) == len(statement.lines)
+    assert statement.start_balance + sum(amounts) == statement.end_balance
     lines = [(line.amount, line.memo, line.check_no) for line in statement.lines]
     assert (Decimal("-12.50"), REFERENCE, REFERENCE) in lines, lines
 
