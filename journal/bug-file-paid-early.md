@@ -13,3 +13,5 @@ shows that it is about something else. A time without an offset in an unknown zo
 **Cost.** `3/5/2027` is refused until 3 May, unless another row shows the order of day and month. The test `date_is_future_only_in_all_of_its_readings` asserted the opposite, and is replaced.
 
 **Tests.** `row_is_never_paid_before_a_reading_of_its_date`, `clients/future_date_paid_now`, `outside/unknown_time_zone_pays_early`.
+
+A model that tested this fix had `NetDueDate` refused. Names are now split at capitals too (`known/due_date_column_refused`).

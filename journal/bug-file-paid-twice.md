@@ -12,3 +12,6 @@ Other legs of an invoice in the same file do not count, so an interrupted run re
 **Cost.** A recurring payment with one amount and one reference needs the option, or a reference that names its period.
 
 **Tests.** `likely_duplicate_stops_an_unattended_run`, `known/payment_file_misreadings`.
+
+A model that tested this fix had a renumbered leg paid twice. A file with a conflicting id, or a new one before a used one, now resumes no run
+(`known/renumbered_leg_paid_twice`). A leg that is both renumbered and moved to the end still gets only the warning.

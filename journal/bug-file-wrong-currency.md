@@ -11,3 +11,5 @@ Found by a model that tested the clients.
 **Cost.** A file with a column of other currency codes, or with one in its title, needs a `currency` column.
 
 **Tests.** `other_currency_is_rejected_wherever_the_file_states_it`, `clients/currency_symbol_in_header`.
+
+A model that tested this fix had TRY, RUB and MAD paid, which were excepted as words (`known/word_currency_paid`). Only ALL, BOB, KGS and TOP still are.

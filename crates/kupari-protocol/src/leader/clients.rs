@@ -189,7 +189,12 @@ impl Clients {
                 Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
             }
             Request::Cancel { ref mut id, may_cancel_withdrawal } => {
-                cancel_payment(context, committed, id, may_cancel_withdrawal)?;
+                if let Err(error) =
+                    catch_damage(cancel_payment(context, committed, id, may_cancel_withdrawal))?
+                {
+                    context.respond(origin, Err(error));
+                    return Ok(());
+                }
                 Work::Other(request)
             }
             Request::Reconcile { payee } if payee > context.committee.ledger_payee() => {

@@ -13,7 +13,10 @@ pub fn list_duplicate_lines(
     checks: &[PaymentCheck],
     suspect_lines: &BTreeSet<u64>,
 ) -> Vec<u64> {
-    let submitted_rows = rows.iter().zip(checks).filter(|(_, check)| check.error.is_none());
+    // A run submits in order. A conflicting id, or a new one before a used one, shows a changed file.
+    let is_unchanged = checks.iter().all(|check| check.error.is_none())
+        && checks.is_sorted_by_key(|check| check.existing.is_none());
+    let submitted_rows = rows.iter().zip(checks).filter(|_| is_unchanged);
     let payments_by_id: HashMap<_, _> = submitted_rows
         .filter_map(|(row, check)| Some((&check.existing.as_ref()?.id, &row.payment)))
         .collect();

@@ -62,7 +62,7 @@ impl<'a> Constraints<'a> {
             } else if !is_required {
                 validator.warnings.push(format!("column {:?} is ignored", header.get_field(index)));
             }
-            let lowercase_name = header.get_field(index).to_lowercase();
+            let lowercase_name = separate_words(header.get_field(index)).to_lowercase();
             let mut words = lowercase_name.split(|character: char| !character.is_alphabetic());
             if !words.any(|word| UNRELATED_NAME_PARTS.iter().any(|part| word.starts_with(part))) {
                 date_columns.push(DateColumn {
@@ -145,6 +145,17 @@ impl<'a> Constraints<'a> {
         );
         latest.map(|reading| convert_local_time(reading, zone)).transpose()
     }
+}
+
+/// Inserts a space before each later word of a name such as `NetDueDate`.
+fn separate_words(name: &str) -> String {
+    name.chars().fold(String::new(), |mut text, character| {
+        if character.is_uppercase() && text.ends_with(char::is_lowercase) {
+            text.push(' ');
+        }
+        text.push(character);
+        text
+    })
 }
 
 #[cfg(test)]

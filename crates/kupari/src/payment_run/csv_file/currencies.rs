@@ -12,8 +12,7 @@ use kupari_files::table::{Record, Records};
 const MAGNITUDES: [&str; 8] = ["k", "m", "mn", "mio", "bn", "thousand", "million", "billion"];
 
 /// Codes that are more often a word, a name or a unit. They count only where a currency is expected.
-const WORD_CODES: [&str; 12] =
-    ["ALL", "BOB", "CUP", "GEL", "KGS", "MAD", "MOP", "PEN", "RUB", "SOS", "TOP", "TRY"];
+const WORD_CODES: [&str; 4] = ["ALL", "BOB", "KGS", "TOP"];
 /// A column with one of these in its name is expected to have a currency.
 const CURRENCY_NAME_PARTS: [&str; 8] =
     ["currency", "ccy", "valuta", "valuutta", "waluta", "währung", "devise", "moneda"];
@@ -74,8 +73,9 @@ pub fn check_caption(text: &str, currency: Currency) -> Result<()> {
         !matches.is_empty() && matches.iter().all(|entry| entry.code() != currency.as_str())
     };
     // As in `amounts in US dollars`.
-    let mut name_words =
-        iter_words(text).skip_while(|word| !word.eq_ignore_ascii_case("in")).take(3);
+    let mut name_words = iter_words(text)
+        .skip_while(|word| !["in", "currency"].contains(&&*word.to_lowercase()))
+        .take(3);
     ensure!(
         !remainder.contains(is_symbol)
             && !iter_words(text).any(is_other_code)
