@@ -7,6 +7,7 @@
 mod budget;
 mod filter;
 
+use std::cmp::max_by_key;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
@@ -147,13 +148,13 @@ impl Search {
                         self.cursor.history_end = history_end;
                     }
                     self.cursor.queue_index = None;
-                    self.scan_history(reports, &settled_next_sequences)?
+                    self.scan_history(reports, history_end, &settled_next_sequences)?
                 }
                 flow => flow,
             }
         } else {
             self.cursor.history_end = history_end;
-            match self.scan_history(reports, &settled_next_sequences)? {
+            match self.scan_history(reports, history_end, &settled_next_sequences)? {
                 Continue(()) => self.scan_unfinished(unfinished),
                 flow => flow,
             }
@@ -185,15 +186,18 @@ impl Search {
         Continue(())
     }
 
+    /// `listed_end` is the end of the history that has the statements of `settled_next_sequences`.
     fn scan_history(
         &mut self,
         reports: &Reports,
+        listed_end: HistoryPosition,
         settled_next_sequences: &[u64],
     ) -> Result<ControlFlow<()>, ReportError> {
         if self.filter.list_classes().is_empty() {
             return Ok(Continue(()));
         }
-        let view = reports.open_view(self.cursor.history_end)?;
+        let view =
+            reports.open_view(max_by_key(self.cursor.history_end, listed_end, |end| end.offset))?;
         let flow = self.scan_segments(&view, settled_next_sequences)?;
         let mut catalog = StatementCatalog::new(&view);
         self.rows.iter_mut().try_for_each(|row| catalog.fill_statement(row))?;
