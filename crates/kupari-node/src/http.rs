@@ -31,6 +31,7 @@ mod search;
 mod server;
 mod slots;
 mod statements;
+mod threads;
 mod token;
 mod token_info;
 mod views;
@@ -45,6 +46,7 @@ use anyhow::Context;
 use axum::Router;
 use axum::routing::{get, post, put};
 use kupari_client::api::Status;
+use kupari_pool::Pool;
 use kupari_protocol::api::{Request, RequestError, Response};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, Semaphore};
@@ -57,6 +59,7 @@ use self::metrics::RequestMetrics;
 use self::quota::Quota;
 use self::request_log::RequestLog;
 use self::slots::count_anonymous_connections;
+use self::threads::ThreadLimit;
 pub use self::token::{Scope, TokenRecord, TokenSettings, create_token};
 pub use self::volumes::Volume;
 use crate::handle::{NodeHandle, create_stopping_error};
@@ -85,14 +88,18 @@ struct Api {
     request_log: RequestLog,
     /// For request bodies and bulk results.
     write_budget: MemoryBudget,
-    /// For events and receipts. It is separate so that readers cannot keep payments out.
+    /// For searches, checks and receipts. It is separate so that readers cannot keep payments out.
     read_budget: MemoryBudget,
-    /// One permit for each event request that the core holds.
-    event_calls: Arc<Semaphore>,
-    /// One permit for each search that reads the history.
-    search_threads: Arc<Semaphore>,
-    /// One permit for each export of a statement.
-    exports: Arc<Semaphore>,
+    /// For events. It is separate because an idle long poll holds its share for up to a minute.
+    event_budget: MemoryBudget,
+    /// One unit for each event request that the core holds.
+    event_calls: Pool,
+    /// For searches, checks and lists of statements.
+    search_threads: ThreadLimit,
+    /// One unit for each export of a statement.
+    exports: Pool,
+    /// One permit for each thread of an export, which may outlive an evicted one.
+    export_threads: Arc<Semaphore>,
     /// The latest status for callers without a token, and when it was collected.
     shared_status: Mutex<Option<(Instant, Status)>>,
     metrics: RequestMetrics,
@@ -174,9 +181,11 @@ pub async fn serve_listener(
         request_log: RequestLog::new(),
         write_budget: MemoryBudget::new(WRITE_BUDGET_BYTES),
         read_budget: MemoryBudget::new(READ_BUDGET_BYTES),
-        event_calls: Arc::new(Semaphore::new(events::MAX_CALLS)),
-        search_threads: Arc::new(Semaphore::new(search::MAX_THREADS)),
-        exports: Arc::new(Semaphore::new(statements::MAX_EXPORTS)),
+        event_budget: MemoryBudget::new(READ_BUDGET_BYTES),
+        event_calls: Pool::new(events::MAX_CALLS),
+        search_threads: ThreadLimit::new(search::MAX_THREADS),
+        exports: Pool::new(statements::MAX_EXPORTS),
+        export_threads: Arc::new(Semaphore::new(2 * statements::MAX_EXPORTS)),
         shared_status: Mutex::default(),
         metrics: RequestMetrics::new(),
         volumes: environment.volumes,

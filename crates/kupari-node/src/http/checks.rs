@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{BulkRequest, Direction, Order, PaymentCheck, PaymentCheckList};
 use kupari_protocol::api::{
-    Failure, ListQuery, PaymentError, PaymentRequest, PaymentStatus, is_path_safe,
+    Failure, ListQuery, Listing, PaymentError, PaymentRequest, PaymentStatus, is_path_safe,
 };
 
 use super::authorization::Caller;
@@ -26,6 +26,8 @@ const PAGE_LIMIT: usize = 2_000;
 /// The newest payment with each fingerprint.
 type Matches = HashMap<Fingerprint, Arc<Row<'static>>>;
 
+type ParsedRows = Vec<Result<PaymentRequest, ApiError>>;
+
 /// Check payments against earlier ones
 ///
 /// Takes the body of a bulk submission, and pays nothing. Each result says whether the row's id is
@@ -43,18 +45,41 @@ pub(super) async fn check_payments(
     body: Body,
 ) -> Result<HttpResponse, ApiError> {
     let (body, _reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.read_budget).await?;
-    let rows = split_rows(&body)?;
-    let _reservation = api.read_budget.reserve((rows.len() + PAGE_LIMIT) * ROW_BYTES)?;
-    let requests: Vec<_> = (rows.iter())
-        .map(|row| convert_request(&api, &caller, parse_object(row.get().as_bytes())?))
-        .collect();
-    let fingerprints = requests.iter().flatten().flat_map(list_fingerprints).collect();
+    let row_count = split_rows(&body)?.len();
+    let _reservation = api.read_budget.reserve((row_count + PAGE_LIMIT) * ROW_BYTES)?;
+    // Folding the texts of a request can take seconds, so no step that does it runs on this thread.
+    let (permit, shared_api) = (api.search_threads.acquire_permit().await?, api.0.clone());
+    let (requests, fingerprints) =
+        permit.run_blocking(move || parse_rows(&shared_api, &caller, &body)).await??;
     // It precedes the search, so the search finds every payment that it shows as recovered.
     let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
     let matches = find_matches(&api, Arc::new(fingerprints)).await?;
+    let (permit, shared_api) = (api.search_threads.acquire_permit().await?, api.0.clone());
+    let data = permit.run_blocking(move || check_rows(&shared_api, requests, &listing, &matches));
+    api.read_budget.create_json_response(&PaymentCheckList { data: data.await?? })
+}
+
+fn parse_rows(
+    api: &Api,
+    caller: &Caller,
+    body: &[u8],
+) -> Result<(ParsedRows, FingerprintSet), ApiError> {
+    let requests: Vec<_> = (split_rows(body)?.iter())
+        .map(|row| convert_request(api, caller, parse_object(row.get().as_bytes())?))
+        .collect();
+    let fingerprints = requests.iter().flatten().flat_map(list_fingerprints).collect();
+    Ok((requests, fingerprints))
+}
+
+fn check_rows(
+    api: &Api,
+    requests: ParsedRows,
+    listing: &Listing,
+    matches: &Matches,
+) -> Result<Vec<PaymentCheck>, ApiError> {
     let checks = requests.into_iter().map(|request| match request {
         Ok(request) => {
-            let check = check_request(&api, &request, &matches);
+            let check = check_request(api, &request, matches);
             if check.existing.is_none() {
                 listing.check_recovered(None)?;
                 listing.check_recovered(Some(request.payee))?;
@@ -65,8 +90,7 @@ pub(super) async fn check_payments(
             Ok(PaymentCheck { error: Some(problem.into()), ..PaymentCheck::default() })
         }
     });
-    let data = checks.collect::<Result<_, ApiError>>()?;
-    api.read_budget.create_json_response(&PaymentCheckList { data })
+    checks.collect()
 }
 
 fn list_fingerprints(request: &PaymentRequest) -> Vec<Fingerprint> {
@@ -84,19 +108,30 @@ async fn find_matches(api: &Api, fingerprints: Arc<FingerprintSet>) -> Result<Ma
         let rows;
         (rows, next_cursor) =
             fetch_page(api, Search::new(filter.clone(), cursor, PAGE_LIMIT)).await?;
-        for row in rows.into_iter().map(Arc::new) {
-            for fingerprint in row.list_fingerprints() {
-                // A failed payment keeps its id, but has paid no invoice.
-                let is_relevant = matches!(fingerprint, Fingerprint::Id(_))
-                    || row.status == PaymentStatus::Failed(Failure::PossibleDuplicate)
-                    || !row.get_public_status().is_failed();
-                for fingerprint in fingerprints.iter_matches(fingerprint).filter(|_| is_relevant) {
-                    matches.entry(fingerprint).or_insert_with(|| row.clone());
-                }
+        let (permit, fingerprints) =
+            (api.search_threads.acquire_permit().await?, fingerprints.clone());
+        matches = permit.run_blocking(move || add_matches(matches, rows, &fingerprints)).await?;
+    }
+    Ok(matches)
+}
+
+fn add_matches(
+    mut matches: Matches,
+    rows: Vec<Row<'static>>,
+    fingerprints: &FingerprintSet,
+) -> Matches {
+    for row in rows.into_iter().map(Arc::new) {
+        for fingerprint in row.list_fingerprints() {
+            // A failed payment keeps its id, but has paid no invoice.
+            let is_relevant = matches!(fingerprint, Fingerprint::Id(_))
+                || row.status == PaymentStatus::Failed(Failure::PossibleDuplicate)
+                || !row.get_public_status().is_failed();
+            for fingerprint in fingerprints.iter_matches(fingerprint).filter(|_| is_relevant) {
+                matches.entry(fingerprint).or_insert_with(|| row.clone());
             }
         }
     }
-    Ok(matches)
+    matches
 }
 
 fn check_request(api: &Api, request: &PaymentRequest, matches: &Matches) -> PaymentCheck {

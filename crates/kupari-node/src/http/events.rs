@@ -20,6 +20,7 @@ use super::authorization::Caller;
 use super::budget::Reservation;
 use super::error::ApiError;
 use super::extract::{Query, WaitMs, check_limit};
+use super::slots::try_acquire_lease;
 use super::views::{convert_event, format_cursor, parse_cursor};
 use super::{Api, ApiState};
 
@@ -86,7 +87,7 @@ async fn fetch_page(
     wait_ms: u32,
 ) -> Result<Page, ApiError> {
     // A client that disconnects drops its handler, and the core then ends the call too.
-    let _permit = api.event_calls.try_acquire().map_err(|_| RequestError::Overloaded)?;
+    let _lease = try_acquire_lease(&api.event_calls, 1).ok_or(RequestError::Overloaded)?;
     match api.call(Request::GetEvents { after, limit, wait_ms }).await? {
         Response::Events { events, next_cursor } => Ok(Page { events, next_cursor }),
         _ => Err(ApiError::unexpected_response()),
@@ -107,7 +108,7 @@ pub(super) async fn get_events(
 ) -> Result<HttpResponse, ApiError> {
     let limit = check_limit(parameters.limit, MAX_EVENT_LIMIT)?;
     let after = parse_start("after", &parameters.after)?;
-    let reservation = api.read_budget.reserve(limit as usize * EVENT_BYTES)?;
+    let reservation = api.event_budget.reserve(limit as usize * EVENT_BYTES)?;
     let page = fetch_page(&api, after, limit, parameters.wait.0).await?;
     Ok(reservation.into_json_response(&EventPage {
         data: page.events.into_iter().map(|event| convert_event(&api.node, event)).collect(),
@@ -168,7 +169,7 @@ async fn open_stream(
         _ => header_caller?,
     };
     let after = after?;
-    let reservation = api.read_budget.reserve(STREAM_PAGE_LIMIT as usize * EVENT_BYTES)?;
+    let reservation = api.event_budget.reserve(STREAM_PAGE_LIMIT as usize * EVENT_BYTES)?;
     // The first page precedes the response's headers, so a bad cursor gets an error status.
     let first_page = fetch_page(&api, after, STREAM_PAGE_LIMIT, 0).await?;
     let mut subscription = Subscription { api, caller, cursor: None, _reservation: reservation };

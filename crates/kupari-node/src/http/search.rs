@@ -8,7 +8,6 @@ use kupari_protocol::api::ListQuery;
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::fold_text;
-use tokio::task::spawn_blocking;
 
 use super::authorization::Caller;
 use super::error::ApiError;
@@ -18,7 +17,7 @@ use super::reports::fetch_listing;
 use super::views::convert_payment;
 use super::{Api, ApiState};
 use crate::handle::NodeHandle;
-use crate::reports::{Filter, Progress, ReportError, Row, Search, SearchCursor};
+use crate::reports::{Filter, Progress, Row, Search, SearchCursor};
 
 /// The number of searches that read the history at once. Further ones wait.
 pub(super) const MAX_THREADS: usize = 16;
@@ -76,12 +75,12 @@ pub(super) async fn fetch_page(
     mut search: Search,
 ) -> Result<(Vec<Row<'static>>, Option<SearchCursor>), ApiError> {
     loop {
+        // The permit precedes the listing, so it also bounds the copies of the queue.
+        let permit = api.search_threads.acquire_permit().await?;
         let (reports, listing) = fetch_listing(api, search.get_list_query()).await?;
-        // The permit moves to the thread, which outlives a cancelled request.
-        let permit = api.search_threads.clone().acquire_owned().await;
-        let step = spawn_blocking(move || (search.advance(&reports, listing), search, permit));
         let progress;
-        (progress, search, _) = step.await.map_err(|error| ReportError::Io(error.into()))?;
+        (progress, search) =
+            permit.run_blocking(move || (search.advance(&reports, listing), search)).await?;
         if let Progress::Complete(next_cursor) = progress? {
             return Ok((search.rows, next_cursor));
         }

@@ -81,6 +81,11 @@ pub(super) fn try_acquire_lease(pool: &Pool, units: usize) -> Option<Lease> {
     update_slot(|slot| pool.for_owner(slot.owner_id?).try_acquire_lease(units, &slot.eviction))
 }
 
+/// Returns the number that identifies the token of the calling task's request.
+pub(super) fn get_owner_id() -> Option<u64> {
+    update_slot(|slot| slot.owner_id)
+}
+
 fn update_slot<T>(operation: impl FnOnce(&mut Slot) -> T) -> T {
     SLOT.with(|slot| operation(&mut slot.borrow_mut()))
 }

@@ -24,12 +24,13 @@ use super::authorization::Caller;
 use super::error::ApiError;
 use super::extract::{Path, Query, check_limit};
 use super::reports::{fetch_listing, get_reports};
+use super::slots::try_acquire_lease;
 use super::{Api, ApiState};
 use crate::reports::{
     Period, ReportError, StatementCatalog, can_export, export_statement, summarize_statement,
 };
 
-/// The number of exports at once. Each has a thread.
+/// The number of exports at once, which tokens share. Each has a thread.
 pub(super) const MAX_EXPORTS: usize = 4;
 const CHUNK_BYTES: usize = 64 << 10;
 /// The number of chunks by which an export may be ahead of its client.
@@ -114,7 +115,9 @@ pub(super) async fn stream_statement(
     format: StatementFormat,
     version: Version,
 ) -> Result<Response, ApiError> {
-    let permit = api.exports.clone().try_acquire_owned().map_err(|_| RequestError::Overloaded)?;
+    let thread = api.export_threads.clone().try_acquire_owned().ok();
+    let permit = thread.and_then(|thread| Some((thread, try_acquire_lease(&api.exports, 1)?)));
+    let permit = permit.ok_or(RequestError::Overloaded)?;
     let (committee, member, number) =
         (api.node.committee(), api.node.member(), statement.get_id().number);
     let period = Period::new(committee.clone(), statement);
@@ -196,14 +199,11 @@ pub(super) async fn read_catalog<T: Send + 'static>(
         sleep(FETCH_POLL_INTERVAL).await;
         (reports, listing) = fetch_listing(api, ListQuery::default()).await?;
     }
-    // The permit moves to the thread, which outlives a cancelled request.
-    let permit = api.search_threads.clone().acquire_owned().await;
-    let task = spawn_blocking(move || {
-        let _permit = permit;
+    let task = api.search_threads.acquire_permit().await?.run_blocking(move || {
         let mut catalog = StatementCatalog::new(&reports.open_view(listing.history_end)?);
         Ok::<_, ReportError>(read(&mut catalog, listing)?)
     });
-    Ok(task.await.map_err(|error| ReportError::Io(error.into()))??)
+    Ok(task.await??)
 }
 
 /// Counts bytes and discards them.
