@@ -210,7 +210,11 @@ impl Leader {
         self.context.now = now;
     }
 
-    pub fn get_deadline_ms(&self) -> u64 {
+    pub fn get_deadline_ms(&self, replica: &Replica, applied_index: u64) -> u64 {
+        // A node that writes alone confirms a round by itself, so no sibling's answer wakes it.
+        if self.context.gate.has_releasable_action(replica, applied_index) {
+            return 0;
+        }
         self.context.deadline_ms.min(self.context.gate.get_deadline_ms())
     }
 

@@ -324,7 +324,9 @@ impl<H: HistoryStore> Node<H> {
             self.uplink.get_deadline_ms(),
             self.height_poller.get_deadline_ms(),
             self.ledger_view.as_ref().map_or(u64::MAX, |_| self.watcher.get_deadline_ms()),
-            self.leader.as_ref().map_or(u64::MAX, Leader::get_deadline_ms),
+            (self.leader.as_ref()).map_or(u64::MAX, |leader| {
+                leader.get_deadline_ms(&self.replica, self.applied_index)
+            }),
             self.repair_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
             self.page_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
         ];

@@ -20,14 +20,13 @@ def measure_mean_latency(node):
 def reproduce_bug():
     with Cluster() as cluster:
         node, sibling = cluster.members[1]
-        latency_before = measure_mean_latency(node)
-        require_value(latency_before < 0.015, "the machine is fast enough")
+        require_value(wait_until(lambda: measure_mean_latency(node) < 0.015, 120), "the machine is fast enough")
         if not IS_CONTROL:
             sibling.kill()
             cluster.declare_node_lost(sibling)
             require_value(cluster.wait_until_ready([node], 90), "the remaining node is ready")
         latency_after = measure_mean_latency(node)
-        print(f"mean time of a read: {latency_before:.3f} s before, {latency_after:.3f} s after")
+        print(f"mean time of a read: {latency_after:.3f} s")
         if latency_after > 0.06:
             return f"an idle node answers {1 / latency_after:.1f} sequential reads per second"
 

@@ -43,6 +43,16 @@ struct Waiting {
     round: u64,
 }
 
+/// An answer reads the committed state, so it also waits until that state, which is at
+/// `applied_index`, has every committed entry.
+fn create_release_condition(replica: &Replica, applied_index: u64) -> impl Fn(&Waiting) -> bool {
+    let (index, round) = (replica.get_committed_index(), replica.get_confirmed_round());
+    move |waiting| {
+        let lacks_state = matches!(waiting.action, Action::Answer(_)) && applied_index < index;
+        !lacks_state && (waiting.index <= index && waiting.round <= round)
+    }
+}
+
 pub(super) struct Gate {
     signer: Arc<dyn Signer>,
     /// The index of this term's first entry. Once it is committed, so are all earlier writes.
@@ -133,19 +143,19 @@ impl Gate {
         self.unapplied.len()
     }
 
-    /// Performs the actions whose conditions hold. An answer reads the committed state, so it also
-    /// waits until that state, which is at `applied_index`, has every committed entry.
+    pub fn has_releasable_action(&self, replica: &Replica, applied_index: u64) -> bool {
+        self.waiting.iter().any(create_release_condition(replica, applied_index))
+    }
+
+    /// Performs the actions whose conditions hold.
     pub fn release(
         &mut self,
         committee: &Committee,
         replica: &Replica,
         applied_index: u64,
     ) -> Vec<Released> {
-        let (index, round) = (replica.get_committed_index(), replica.get_confirmed_round());
-        let ready = self.waiting.extract_if(.., |waiting| {
-            let lacks_state = matches!(waiting.action, Action::Answer(_)) && applied_index < index;
-            !lacks_state && (waiting.index <= index && waiting.round <= round)
-        });
+        let is_releasable = create_release_condition(replica, applied_index);
+        let ready = self.waiting.extract_if(.., |waiting| is_releasable(waiting));
         let perform = |waiting: Waiting| match waiting.action {
             Action::Endorse { aggregator, permit } => {
                 let root = permit.root();
