@@ -261,8 +261,8 @@ impl Leader {
         self.statements.handle_settlements(&mut self.context, list);
     }
 
-    pub fn abandon_polls(&mut self, origins: impl Iterator<Item = Origin>) {
-        self.clients.abandon_polls(&mut self.context, &origins.collect());
+    pub fn abandon_calls(&mut self, origins: impl Iterator<Item = Origin>) {
+        self.clients.abandon_calls(&mut self.context, &origins.collect());
     }
 
     pub fn handle_request(

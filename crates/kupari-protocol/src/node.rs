@@ -245,7 +245,7 @@ impl<H: HistoryStore> Node<H> {
             }
             Input::Request { id, request } => self.handle_request(Origin::Local(id), request)?,
             Input::RequestsAbandoned(ids) => match &mut self.leader {
-                Some(leader) => leader.abandon_polls(ids.into_iter().map(Origin::Local)),
+                Some(leader) => leader.abandon_calls(ids.into_iter().map(Origin::Local)),
                 None => self.effects.extend(self.forwarder.abandon_requests(ids)),
             },
             Input::LedgerUpdate(update) => self.handle_ledger_update(update),
@@ -408,7 +408,7 @@ impl<H: HistoryStore> Node<H> {
             }
             SiblingMessage::RequestsAbandoned(tokens) => {
                 if let Some(leader) = &mut self.leader {
-                    leader.abandon_polls(
+                    leader.abandon_calls(
                         tokens.into_iter().map(|token| Origin::Sibling(from, token)),
                     );
                 }

@@ -49,7 +49,7 @@ pub enum Input {
     WitnessTableStored,
     /// The verified answer to an [`Effect::FetchSettlements`].
     Settlements(SettlementList),
-    /// The clients of these calls have disconnected, so long polls among them can end at once.
+    /// The clients of these calls have disconnected, so nobody waits for the answers.
     RequestsAbandoned(Vec<RequestId>),
 }
 

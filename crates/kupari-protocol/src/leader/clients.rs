@@ -44,6 +44,8 @@ use crate::state::{Record, Recovery};
 /// The number of calls, and of payments in them, beyond which submissions are turned away.
 const MAX_CALLS: usize = 20_000;
 const MAX_CALL_PAYMENTS: usize = 250_000;
+/// A submission of up to this many payments has twice that limit, so that large ones cannot keep it out.
+const MAX_SMALL_CALL_PAYMENTS: usize = 150;
 /// The further calls that other requests may use, so that submissions cannot keep readers out.
 /// It exceeds the long polls that the API of three nodes admits.
 const RESERVED_CALLS: usize = 8_192;
@@ -67,6 +69,11 @@ struct Call {
 impl Call {
     fn get_payment_count(&self) -> usize {
         if let Work::Submit(submit) = &self.work { submit.row_count() } else { 0 }
+    }
+
+    /// Returns whether releasing the call does more than answer it.
+    fn has_later_effect(&self) -> bool {
+        matches!(self.work, Work::Other(Request::Cancel { .. } | Request::Settle))
     }
 }
 
@@ -149,8 +156,11 @@ impl Clients {
             _ if self.held_answers.get_row_count() >= MAX_CALL_PAYMENTS => {
                 *request != Request::GetMemberStatus
             }
-            Request::Submit { .. } | Request::SubmitWithQuotedKey { .. } => {
+            Request::Submit { payments, .. } if payments.len() > MAX_SMALL_CALL_PAYMENTS => {
                 call_count >= MAX_CALLS || self.payment_count >= MAX_CALL_PAYMENTS
+            }
+            Request::Submit { .. } | Request::SubmitWithQuotedKey { .. } => {
+                call_count >= MAX_CALLS || self.payment_count >= 2 * MAX_CALL_PAYMENTS
             }
             _ => call_count >= MAX_CALLS + RESERVED_CALLS,
         }
@@ -403,12 +413,13 @@ impl Clients {
         Ok(())
     }
 
-    /// Fails the long polls of `origins`, whose clients have disconnected.
-    pub fn abandon_polls(&mut self, context: &mut Context, origins: &HashSet<Origin>) {
-        let is_abandoned = |call: &mut Call| {
-            matches!(call.work, Work::Events { .. }) && origins.contains(&call.origin)
-        };
-        for call in self.waiting.extract_if(.., is_abandoned) {
+    /// Fails the calls of `origins`, whose clients have disconnected, and frees what they hold.
+    pub fn abandon_calls(&mut self, context: &mut Context, origins: &HashSet<Origin>) {
+        let is_abandoned = |call: &Call| origins.contains(&call.origin) && !call.has_later_effect();
+        let gated = self.gated.extract_if(.., |_, (call, _)| is_abandoned(call));
+        let waiting = self.waiting.extract_if(.., |call| is_abandoned(call));
+        for call in gated.map(|(_, (call, _))| call).chain(waiting) {
+            self.payment_count -= call.get_payment_count();
             context.respond(
                 call.origin,
                 Err(RequestError::NotReady("the client to reconnect".to_owned())),
