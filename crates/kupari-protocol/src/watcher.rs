@@ -498,5 +498,7 @@ fn iter_uncovered_payers(outflows: &[u128], view: &LedgerView) -> impl Iterator<
 }
 
 fn is_covered(outflows: &[u128], view: &LedgerView, unsettleable_payers: &MemberSet) -> bool {
-    iter_uncovered_payers(outflows, view).all(|payer| unsettleable_payers.contains(payer))
+    // A ledger without its cut settles nothing, so it needs a checkpoint even if that has only skips.
+    !view.has_lost_cut()
+        && iter_uncovered_payers(outflows, view).all(|payer| unsettleable_payers.contains(payer))
 }
