@@ -21,7 +21,7 @@ pub(crate) struct Flows {
     /// Includes `withdrawals`.
     outflow: u128,
     withdrawals: u64,
-    next_sequence: u64,
+    pub(crate) next_sequence: u64,
 }
 
 impl Flows {
@@ -32,6 +32,13 @@ impl Flows {
             withdrawals: cut.get_totals(member).get(committee.ledger_payee()),
             next_sequence: cut.get_next_sequence(member),
         }
+    }
+
+    /// Returns whether no amount is smaller than in `other`.
+    pub(crate) fn has_amounts(&self, other: &Self) -> bool {
+        self.inflow >= other.inflow
+            && self.outflow >= other.outflow
+            && self.withdrawals >= other.withdrawals
     }
 
     /// Returns whether these flows, of `member`, are those of a prefix of its chain in `cut`.
@@ -66,7 +73,7 @@ pub(crate) struct Account {
 impl Account {
     /// Rebuilds the account of `view` for a ledger without an accepted cut. The heads and locks
     /// that protected the payees of a closing account are lost, so its window runs again, until
-    /// `closing_height`.
+    /// `closing_height`. A closed account keeps the height of its last seal's header.
     ///
     /// A chain that was ever sealed is sealed again, because nobody may hold the header of its
     /// latest seal. The generation is new, so that no report counts whose candidates are lost, and no
@@ -86,7 +93,10 @@ impl Account {
             deposited: view.deposited,
             released: view.released,
             bond: view.bond,
-            closing_height: view.closing_height.and(Some(closing_height)),
+            closing_height: match view.status {
+                AccountStatus::Closing => Some(closing_height),
+                _ => view.closing_height,
+            },
             generation: view.generation + Generation::from(view.generation > 0),
             seal: (view.generation > 0).then(|| Seal::new(height)),
             next_request_height: 0,
@@ -141,6 +151,16 @@ impl Account {
         }
     }
 
+    /// Moves the window of a seal that is under way by `block_count` blocks.
+    pub(crate) fn postpone_seal(&mut self, block_count: u64) {
+        let Some(seal) = &mut self.seal else { return };
+        seal.start_height += block_count;
+        if self.status == AccountStatus::Closing {
+            self.closing_height =
+                self.closing_height.map(|height| height.saturating_add(block_count));
+        }
+    }
+
     /// Makes the next seal the last. Returns whether the account was active.
     pub(crate) fn start_closing(&mut self, height: u64, closing_height: u64) -> bool {
         let was_active = self.is_active();
@@ -155,7 +175,8 @@ impl Account {
     /// Closes the account at the end of a seal, unless it is active.
     pub(crate) fn finish_closing(&mut self, height: u64) {
         if !self.is_active() {
-            (self.status, self.closing_height) = (AccountStatus::Closed, Some(height));
+            self.status = AccountStatus::Closed;
+            self.closing_height = Some(self.closing_height.unwrap_or(height).min(height));
         }
     }
 

@@ -33,10 +33,13 @@ pub(crate) fn merge_entries(
         }
         merged.merge_entry(entry);
     }
-    // This can fail only while the accepted cut is lost. Every honest member has merged the
-    // matured cut, unless it has seen no block since that cut was accepted.
-    let is_uncovered =
-        |&payer: &MemberId| !accounts[payer.index()].matured.is_covered(&merged, payer);
+    // This can fail only after a restore. Every honest member has merged the matured cut, unless it
+    // has seen no block since that cut was accepted. Nobody may hold the header of a seal, which the
+    // repeated seal then replaces.
+    let is_uncovered = |&payer: &MemberId| {
+        let account = &accounts[payer.index()];
+        account.seal.is_none() && !account.matured.is_covered(&merged, payer)
+    };
     if let Some(payer) = committee.members().find(is_uncovered) {
         return Err(ExecutionError::BehindMaturedCut(payer));
     }

@@ -14,6 +14,7 @@ use kupari_types::{
 };
 
 use crate::account::Account;
+use crate::restore::RestoreState;
 use crate::settlement::{MaturedCut, SettlementQueue};
 use crate::transfers::{TransferLog, merge_transfers};
 use crate::{AuthenticatedTransaction, checkpoint};
@@ -72,6 +73,8 @@ pub struct ContractState {
     /// The merge of every accepted checkpoint.
     pub(crate) accepted: Cut,
     pub(crate) settlements: SettlementQueue,
+    #[borsh(deserialize_with = "RestoreState::decode_suffix")]
+    pub(crate) restore: RestoreState,
 }
 
 /// The result of [`Contract::execute_block`].
@@ -137,6 +140,7 @@ impl Contract {
                 is_window_due: view.height > 0,
                 ..SettlementQueue::default()
             },
+            restore: RestoreState::from_view(view),
         };
         Self::from_state(committee, signer, state, merge_transfers(earlier_transfers, view))
     }
@@ -210,6 +214,7 @@ impl Contract {
         (self.state.height, self.state.time_ms) = (height, time_ms);
         let mut block = Block { height, time_ms, previous, transactions: Vec::new() };
         let mut statuses = Vec::with_capacity(transactions.len());
+        self.execute_pending_transfers();
         for AuthenticatedTransaction { id, signed, .. } in transactions {
             let outcome = match self.execute_transaction(&signed) {
                 Ok(true) => {
@@ -224,9 +229,7 @@ impl Contract {
         self.state.block_digest = block.compute_digest(&self.committee);
         let (mut matured, mut has_started_window) = (None, false);
         if !self.state.is_halted {
-            if !previous_view.has_lost_cut() {
-                self.finish_seals();
-            }
+            self.finish_seals(previous_view.has_lost_cut());
             matured = self.pay_out_funds();
             has_started_window = self.start_window(&previous_view, matured.is_some());
         }
@@ -271,6 +274,13 @@ impl Contract {
         &mut self,
         entries: &[CutEntry],
     ) -> Result<bool, ExecutionError> {
+        let has_advanced = self.merge_with_backup(entries) || self.merge_entries(entries)?;
+        self.prune_backup_heads();
+        Ok(has_advanced)
+    }
+
+    /// Like [`Contract::merge_checkpoint`], without the heads of a backup.
+    pub(crate) fn merge_entries(&mut self, entries: &[CutEntry]) -> Result<bool, ExecutionError> {
         let ContractState { accepted, accounts, height, checkpoint_height, .. } = &mut self.state;
         let (committee, verifier) = (&self.committee, &mut self.verifier);
         let has_advanced =
@@ -281,7 +291,7 @@ impl Contract {
         Ok(has_advanced)
     }
 
-    fn execute_transfer(
+    pub(crate) fn execute_transfer(
         &mut self,
         kind: TransferKind,
         member: MemberId,
@@ -357,10 +367,13 @@ impl Contract {
         let previous_funds = previous_view.accounts.iter().map(get_funds);
         let have_funds_moved = view.accounts.iter().map(get_funds).ne(previous_funds);
         let LedgerView { height, checkpoint_height, .. } = view;
+        let is_cut_whole = !view.has_lost_cut()
+            && self.has_matured_amounts(&self.state.accepted)
+            && !self.committee.members().any(|payer| self.is_behind_matured_cut(payer));
         let ContractState { accepted, settlements, .. } = &mut self.state;
         settlements.is_window_due |= checkpoint_height == height
             || have_funds_moved && !has_settled && settlements.pending.is_empty();
-        !view.has_lost_cut()
+        is_cut_whole
             && settlements.start_window(&self.committee, accepted, checkpoint_height, height)
     }
 }

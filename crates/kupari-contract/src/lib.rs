@@ -11,6 +11,7 @@ mod contract;
 mod limits;
 mod memory_ledger;
 mod mempool;
+mod restore;
 mod seal;
 mod settlement;
 mod transaction;

@@ -148,30 +148,72 @@ impl Contract {
         has_changed
     }
 
-    /// Ends the seals that have a quorum of reports, or whose closing window ends in this block.
-    pub(crate) fn finish_seals(&mut self) {
-        let (committee, state) = (&self.committee, &mut self.state);
+    /// Ends the seals that have enough reports, or whose closing window ends in this block. A block
+    /// does not count toward a window if the seal could not take the members' heads and locks in it.
+    pub(crate) fn finish_seals(&mut self, has_lost_cut: bool) {
+        let (committee, height) = (self.committee.clone(), self.state.height);
         let window = committee.genesis().parameters.closing_window_blocks;
-        for (payer, account) in committee.members().zip(&mut state.accounts) {
-            let is_finished = |seal: &mut Seal| {
-                seal.reporters.len() >= committee.quorum_size()
-                    || seal.start_height.saturating_add(window) <= state.height
-            };
-            let Some(seal) = account.seal.take_if(is_finished) else { continue };
-            account.finish_closing(state.height);
-            if account.reservation.is_some() {
+        let payers = if has_lost_cut { Vec::new() } else { self.list_unblocked_payers() };
+        for payer in committee.members() {
+            let account = &mut self.state.accounts[payer.index()];
+            let Some(seal) = &account.seal else { continue };
+            if payers.binary_search(&payer).is_err() {
+                account.postpone_seal((seal.start_height < height).into());
                 continue;
             }
-            let candidates = seal.candidates.iter().map(Arc::as_ref);
-            let tip = state.accepted.get_tip(payer).append_checked(candidates);
-            let header = tip.create_seal_header(account.generation, state.height);
-            if header.outflow > state.accepted.get_outflow(payer) {
-                state.checkpoint_height = state.height;
+            let required_count = match self.state.restore.interrupted_payers.contains(&payer) {
+                true => committee.member_count(),
+                false => committee.quorum_size(),
+            };
+            if seal.reporters.len() >= required_count
+                || seal.start_height.saturating_add(window) <= height
+            {
+                self.finish_seal(payer);
             }
-            let head = Arc::new(Head::sign_seal(committee, self.signer.as_ref(), header));
-            let entry = CutEntry { head, totals: Arc::new(tip.totals().clone()) };
-            state.accepted.merge_entry(&entry);
         }
+    }
+
+    /// Returns the payers whose seals may end, in order. While the accepted cut lacks matured amounts,
+    /// which may fund locks, those are only the seals whose outcomes together supply them.
+    fn list_unblocked_payers(&self) -> Vec<MemberId> {
+        if self.has_matured_amounts(&self.state.accepted) {
+            return self.committee.members().collect();
+        }
+        let is_behind = |&payer: &MemberId| self.is_behind_matured_cut(payer);
+        let payers = Vec::from_iter(self.committee.members().filter(is_behind));
+        let mut outcome = self.state.accepted.clone();
+        for entry in payers.iter().filter_map(|&payer| self.create_seal_entry(payer)) {
+            outcome.merge_entry(&entry);
+        }
+        if self.has_matured_amounts(&outcome) { payers } else { Vec::new() }
+    }
+
+    fn finish_seal(&mut self, payer: MemberId) {
+        let (entry, state) = (self.create_seal_entry(payer), &mut self.state);
+        let account = &mut state.accounts[payer.index()];
+        account.seal = None;
+        account.finish_closing(state.height);
+        state.restore.interrupted_payers.retain(|&other| other != payer);
+        let Some(entry) = entry else { return };
+        if entry.head.header().outflow > state.accepted.get_outflow(payer) {
+            state.checkpoint_height = state.height;
+        }
+        state.accepted.merge_entry(&entry);
+    }
+
+    /// Returns the outcome of the seal of `payer` if it ends in this block. A fork has none.
+    fn create_seal_entry(&self, payer: MemberId) -> Option<CutEntry> {
+        let account = &self.state.accounts[payer.index()];
+        let seal = account.seal.as_ref().filter(|_| account.reservation.is_none())?;
+        let candidates = seal.candidates.iter().map(Arc::as_ref);
+        let tip = self.state.accepted.get_tip(payer).append_checked(candidates);
+        let mut header = tip.create_seal_header(account.generation, self.state.height);
+        // The headers that a restore has lost may have used up more sequence numbers.
+        let lost_count = account.matured.next_sequence.saturating_sub(header.first_sequence);
+        header.sequence_count =
+            header.sequence_count.max(lost_count.try_into().unwrap_or(u32::MAX));
+        let head = Arc::new(Head::sign_seal(&self.committee, self.signer.as_ref(), header));
+        Some(CutEntry { head, totals: Arc::new(tip.totals().clone()) })
     }
 }
 

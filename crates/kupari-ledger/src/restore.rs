@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use kupari_contract::Contract;
 use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
-use kupari_types::ledger::LedgerView;
+use kupari_types::ledger::{BlockId, LedgerView};
 use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -95,11 +95,19 @@ impl Restore {
             Some(contract) => contract,
             None => self.rebuild_contract(&view, may_forget_ids)?,
         };
-        let mut discarded_block_count = 0;
+        let (mut discarded_block_count, mut max_height) = (0, view.height);
         for fork in election.candidates().iter().filter(|&fork| *fork != view) {
             let fork_height = find_fork_height(&view, fork);
-            contract.lineage_mut().discard_fork(&fork.lineage, fork_height);
+            contract.discard_fork(fork, fork_height);
             discarded_block_count += fork.height + 1 - fork_height;
+            max_height = max_height.max(fork.height);
+        }
+        // Nodes take only increasing heights, so the holder of a longer fork would ignore the next blocks.
+        if max_height > view.height {
+            let run_id = rand::random_range(1..=u64::MAX);
+            contract.lineage_mut().start_run(BlockId { run_id, height: view.height + 1 });
+            contract.skip_blocks(max_height - view.height);
+            self.storage.discard_chain(None)?;
         }
         let (height, forgotten_id_count) = (view.height, contract.count_forgotten_ids());
         // The restored state differs from the published one at this height, so it takes a new block.
@@ -119,8 +127,11 @@ impl Restore {
             None => self.storage.read_intact_transfers(view),
         };
         transfers.retain(|transfer| transfer.height < fork_height.unwrap_or(view.height + 1));
-        let contract =
+        let mut contract =
             Contract::from_view(self.committee.clone(), self.keys.clone(), view, transfers);
+        if let Some((stored, fork_height)) = self.stored.as_ref().zip(fork_height) {
+            contract.keep_backup_heads(stored, view, fork_height);
+        }
         let missing_count = contract.count_forgotten_ids();
         ensure!(
             missing_count == 0 || may_forget_ids,

@@ -1,30 +1,46 @@
 //! A contract that is rebuilt from a view.
 
 use kupari_contract::{Contract, MemoryLedger};
-use kupari_types::MemberId;
-use kupari_types::ledger::{BlockId, LedgerView, Transaction};
+use kupari_types::ledger::{AccountStatus, BlockId, LedgerView, Transaction};
+use kupari_types::{Cut, MemberId};
 
 use crate::fixture::*;
+
+const ALL_MEMBERS: [MemberId; 4] = [PAYER, PAYEE, ACCOMPLICE, ENDORSER];
 
 fn rebuild_from_latest_view(fixture: &mut Fixture) {
     rebuild_from_view(fixture, &fixture.ledger.view().clone());
 }
 
 fn rebuild_from_view(fixture: &mut Fixture, view: &LedgerView) {
+    rebuild_and_update(fixture, view, |_, _| {});
+}
+
+/// `update_contract` gets the rebuilt contract, and the one that it replaces.
+fn rebuild_and_update(
+    fixture: &mut Fixture,
+    view: &LedgerView,
+    update_contract: impl FnOnce(&mut Contract, &Contract),
+) {
     let committee = fixture.network.committee.clone();
-    let contract = Contract::from_view(
+    let mut contract = Contract::from_view(
         committee.clone(),
         fixture.network.ledger_keys.clone(),
         view,
         Vec::new(),
     );
+    update_contract(&mut contract, fixture.ledger.contract());
     fixture.ledger = MemoryLedger::from_contract(committee, contract);
     assert!(fixture.produce_block().view.may_follow(view));
 }
 
 /// Produces a block in which a quorum reports on the seal that starts `generation` of `PAYER`.
 fn report_seal(fixture: &mut Fixture, generation: u32) {
-    for member in [PAYEE, ACCOMPLICE, ENDORSER] {
+    submit_reports(fixture, generation, &[PAYEE, ACCOMPLICE, ENDORSER]);
+}
+
+fn submit_reports(fixture: &mut Fixture, generation: u32, reporters: &[MemberId]) {
+    for &member in reporters {
         let report = Transaction::ReportSeals(vec![(PAYER, generation)]);
         fixture.submit_transaction(member, report).unwrap();
     }
@@ -95,9 +111,9 @@ fn report_from_before_a_restore_does_not_end_a_seal_that_lost_its_candidates() {
     fixture.assert_applied(ENDORSER, locks.clone());
     rebuild_from_latest_view(&mut fixture);
     fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut));
-    report_seal(&mut fixture, 1);
+    submit_reports(&mut fixture, 1, &ALL_MEMBERS);
     fixture.assert_applied(ENDORSER, locks);
-    report_seal(&mut fixture, 2);
+    submit_reports(&mut fixture, 2, &ALL_MEMBERS);
     assert_eq!(fixture.get_account(PAYER).released, 850);
 }
 
@@ -114,7 +130,7 @@ fn member_that_holds_the_seal_of_a_discarded_block_takes_the_repeated_one() {
     rebuild_from_view(&mut fixture, &view);
     fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
     let generation = fixture.get_account(PAYER).generation;
-    report_seal(&mut fixture, generation);
+    submit_reports(&mut fixture, generation, &ALL_MEMBERS);
     let seal = fixture.ledger.contract().accepted_cut().get_entry(PAYER).unwrap();
     assert!(seal.head.header().is_seal() && member_cut.merge_entry(&seal));
 }
@@ -130,4 +146,131 @@ fn generation_follows_a_head_whose_whole_seal_was_discarded() {
     rebuild_from_view(&mut fixture, &view);
     fixture.assert_applied(PAYEE, checkpoint);
     assert_eq!(fixture.get_account(PAYER).generation, 1);
+}
+
+#[test]
+fn interrupted_seal_waits_for_the_only_holder_of_its_discarded_outcome() {
+    let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    let view = fixture.ledger.view().clone();
+    let locks = create_locks(&[fixture.network.create_batch(&cut, PAYER, &[(PAYEE, 50)])]);
+    fixture.assert_applied(PAYER, locks);
+    report_seal(&mut fixture, 1);
+    let checkpoint = fixture.create_checkpoint(fixture.ledger.contract().accepted_cut());
+
+    rebuild_from_view(&mut fixture, &view);
+    fixture.assert_applied(PAYER, fixture.create_checkpoint(&cut));
+    submit_reports(&mut fixture, 2, &[PAYER, ACCOMPLICE, ENDORSER]);
+    fixture.assert_applied(PAYEE, checkpoint);
+    submit_reports(&mut fixture, 2, &[PAYEE]);
+    assert_eq!(fixture.get_account(PAYER).released, 850);
+}
+
+#[test]
+fn closing_window_does_not_run_without_the_cut_or_in_skipped_blocks() {
+    let mut fixture = Fixture::new(4);
+    let old_cut = fixture.create_cut(&[(PAYEE, ENDORSER, 100)]);
+    fixture.settle_cut(&old_cut);
+    let cut = fixture.extend_cut(&old_cut, &[(PAYER, PAYEE, 700)]);
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    let view = fixture.ledger.view().clone();
+    rebuild_and_update(&mut fixture, &view, |contract, _| contract.skip_blocks(CLOSING_WINDOW));
+    fixture.produce_blocks(CLOSING_WINDOW);
+    fixture.assert_applied(PAYER, fixture.create_checkpoint(&old_cut));
+    fixture.produce_blocks(CLOSING_WINDOW - 2);
+    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
+    fixture.produce_block();
+    let account = fixture.get_account(PAYER);
+    assert_eq!((account.released, account.closing_height), (300, Some(fixture.get_height())));
+}
+
+/// Settles a seal of `PAYER` that executes a lock. Returns the members' cut, and that lock.
+fn settle_unseen_seal(fixture: &mut Fixture) -> (Cut, Transaction) {
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    let locks = create_locks(&[fixture.network.create_batch(&cut, PAYER, &[(PAYEE, 50)])]);
+    fixture.assert_applied(PAYER, locks.clone());
+    fixture.produce_blocks(CLOSING_WINDOW + CHALLENGE_WINDOW);
+    assert_eq!(fixture.get_account(PAYEE).settled, 1_150);
+    (fixture.extend_cut(&cut, &[(ENDORSER, PAYEE, 5)]), locks)
+}
+
+#[test]
+fn repeated_seal_replaces_a_settled_header_that_no_member_holds() {
+    let mut fixture = Fixture::new(4);
+    let (cut, locks) = settle_unseen_seal(&mut fixture);
+    rebuild_from_latest_view(&mut fixture);
+    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
+    report_seal(&mut fixture, 2);
+    fixture.produce_blocks(CLOSING_WINDOW);
+    assert_eq!(fixture.get_account(PAYEE).settled, 1_150);
+    fixture.assert_applied(PAYER, locks);
+    fixture.produce_blocks(CHALLENGE_WINDOW);
+    assert_eq!(fixture.get_account(PAYEE).settled, 1_155);
+    assert_eq!(fixture.get_account(PAYER).released, 850);
+}
+
+#[test]
+fn backup_supplies_a_settled_header_that_no_member_holds() {
+    let mut fixture = Fixture::new(4);
+    let (cut, _) = settle_unseen_seal(&mut fixture);
+    let view = fixture.ledger.view().clone();
+    rebuild_and_update(&mut fixture, &view, |contract, backup| {
+        contract.keep_backup_heads(backup, &view, view.height + 1)
+    });
+    assert!(fixture.ledger.view().has_lost_cut());
+    fixture.settle_cut(&cut);
+    assert_eq!(fixture.get_account(PAYEE).settled, 1_155);
+}
+
+#[test]
+fn repeated_seal_uses_up_the_sequence_numbers_of_lost_headers() {
+    let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYER, Transaction::RequestSeal { generation: 0 });
+    report_seal(&mut fixture, 1);
+    fixture.produce_blocks(8);
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    report_seal(&mut fixture, 2);
+    fixture.produce_blocks(CHALLENGE_WINDOW);
+    let view = fixture.ledger.view().clone();
+
+    rebuild_from_view(&mut fixture, &view);
+    fixture.settle_cut(&fixture.extend_cut(&cut, &[(ENDORSER, PAYEE, 5)]));
+    report_seal(&mut fixture, 3);
+    fixture.produce_blocks(CHALLENGE_WINDOW);
+    assert_eq!(fixture.get_account(PAYEE).settled, 1_105);
+    assert!(fixture.ledger.view().may_follow(&view));
+}
+
+#[test]
+fn transfers_closings_and_slashings_of_a_discarded_fork_are_kept() {
+    let mut fixture = Fixture::new(4);
+    fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 70));
+    let view = fixture.ledger.view().clone();
+    let cut = fixture.create_cut(&[(PAYER, fixture.network.committee.ledger_payee(), 300)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(MemberId::ISSUER, create_credit(2, PAYER, 5));
+    fixture.assert_applied(PAYER, create_deposit(1, 375));
+    fixture.assert_applied(ENDORSER, Transaction::CloseAccount);
+    fixture.assert_applied(PAYEE, fixture.create_double_spend(ACCOMPLICE, 0));
+    let fork = fixture.ledger.view().clone();
+
+    rebuild_and_update(&mut fixture, &view, |contract, _| {
+        (0..2).for_each(|_| contract.discard_fork(&fork, view.height + 1))
+    });
+    assert_eq!(fixture.get_account(PAYER).wallet, 75);
+    fixture.settle_cut(&cut);
+    fixture.produce_block();
+    let list_funds = |view: &LedgerView| {
+        let accounts = view.accounts.iter();
+        Vec::from_iter(accounts.map(|it| (it.wallet, it.deposited, it.bond, it.rewarded)))
+    };
+    assert_eq!(list_funds(fixture.ledger.view()), list_funds(&fork));
+    assert_eq!(fixture.get_account(ENDORSER).status, AccountStatus::Closing);
+    fixture.assert_redundant(PAYER, create_deposit(1, 375));
 }

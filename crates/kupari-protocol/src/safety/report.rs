@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::ledger::Transaction;
+use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{Batch, Generation, MemberId};
 
 use super::Voter;
@@ -25,12 +25,23 @@ impl Voter<'_> {
         let reportable = accounts.filter(|&(payer, account)| {
             account.seal.as_ref().is_some_and(|seal| !seal.reporters.contains(member))
                 && !self.is_rollback_unchecked
-                && !self.abstains_on(payer)
+                && (!self.abstains_on(payer) || self.has_final_head(payer))
                 && self.is_chain_on_ledger(payer)
         });
         let reports: Vec<_> =
             reportable.map(|(payer, account)| (payer, account.generation)).collect();
         (!reports.is_empty()).then_some(ReportPermit(reports))
+    }
+
+    /// Returns whether the head of `payer` is from the seal that closed its account, or a later one.
+    /// No honest member has endorsed anything above it, so a rollback has lost nothing.
+    fn has_final_head(&self, payer: MemberId) -> bool {
+        let account = self.view.get_account(payer);
+        account.status == AccountStatus::Closed
+            && self.cut.get_head(payer).is_some_and(|head| head.header().is_seal())
+            && account
+                .closing_height
+                .is_some_and(|height| height <= self.cut.get_block_height(payer))
     }
 
     fn is_chain_on_ledger(&self, payer: MemberId) -> bool {

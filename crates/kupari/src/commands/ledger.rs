@@ -100,7 +100,7 @@ async fn restore_ledger(config_file: &Path, options: RestoreOptions, is_json: bo
         summary;
     println!("restored block {height}, which {member_count} members follow; start the ledger");
     if discarded_block_count > 0 {
-        println!("discarded {discarded_block_count} blocks of forks; repeat their credits");
+        println!("discarded {discarded_block_count} blocks of forks, and kept their transfers");
     }
     if forgotten_id_count > 0 {
         println!("forgot the ids of {forgotten_id_count} deposits and credits");

@@ -1,0 +1,135 @@
+//! What a contract keeps from a backup and from discarded forks, and when its cut is whole again.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::encoding::decode;
+use kupari_types::ledger::{AccountStatus, LedgerView, WalletTransfer};
+use kupari_types::{Cut, CutEntry, MemberId};
+
+use crate::account::Flows;
+use crate::contract::compute_closing_height;
+use crate::{Contract, ExecutionError};
+
+/// The work that a restore leaves to later blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RestoreState {
+    /// The heads of the backup, which are merged with the first checkpoint. No member may hold them.
+    backup_entries: Vec<CutEntry>,
+    /// The payers whose seals were under way in the restored block. A lost block may have ended one,
+    /// and any single member may have saved its payments, so a quorum of reports does not end it.
+    pub(crate) interrupted_payers: Vec<MemberId>,
+    /// The deposits and credits of discarded blocks. A deposit stays here until its wallet funds it.
+    pending_transfers: Vec<WalletTransfer>,
+}
+
+impl RestoreState {
+    pub(crate) fn from_view(view: &LedgerView) -> Self {
+        let accounts = (0..).map(MemberId).zip(&view.accounts);
+        let payers = accounts.filter(|(_, account)| account.seal.is_some()).map(|(payer, _)| payer);
+        Self { interrupted_payers: payers.collect(), ..Self::default() }
+    }
+
+    /// Decodes the rest of `reader`, which is empty in a state up to format version 4.
+    pub(crate) fn decode_suffix(reader: &mut impl Read) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes)?;
+        if bytes.is_empty() { Ok(Self::default()) } else { decode(&bytes) }
+    }
+}
+
+impl Contract {
+    /// Keeps the heads of `backup` that the accepted cut of `view` contains. This contract is the
+    /// result of [`Contract::from_view`], and shares the blocks below `fork_height` with `backup`.
+    pub fn keep_backup_heads(&mut self, backup: &Self, view: &LedgerView, fork_height: u64) {
+        let get_entry = |payer| {
+            let mut earlier_entries = backup.state.restore.backup_entries.iter();
+            (backup.state.accepted.get_entry(payer))
+                .or_else(|| earlier_entries.find(|entry| entry.payer() == payer).cloned())
+        };
+        let is_accepted = |entry: &CutEntry| {
+            let header = entry.head.header();
+            header.index <= view.get_account(header.payer).accepted_index
+                && header.block_height < fork_height
+        };
+        let entries = self.committee.members().filter_map(get_entry);
+        self.state.restore.backup_entries = entries.filter(is_accepted).collect();
+    }
+
+    /// Discards the blocks of `fork` from `fork_height` on, but keeps what they confirmed and no
+    /// member submits again: deposits, credits, closings, slashings and a halt.
+    pub fn discard_fork(&mut self, fork: &LedgerView, fork_height: u64) {
+        let closing_height = compute_closing_height(&self.committee, self.state.height);
+        let state = &mut self.state;
+        state.lineage.discard_fork(&fork.lineage, fork_height);
+        let transfers = fork.recent_transfers.iter();
+        let pending_transfers = &mut state.restore.pending_transfers;
+        pending_transfers.extend(transfers.filter(|transfer| transfer.height >= fork_height));
+        let mut slashed_amount = 0;
+        for (account, discarded) in state.accounts.iter_mut().zip(&fork.accounts) {
+            if discarded.is_slashed {
+                let bond = account.slash_bond(state.height, closing_height);
+                slashed_amount += bond.map_or(0, u128::from);
+            } else if discarded.status != AccountStatus::Active {
+                account.start_closing(state.height, closing_height);
+            }
+        }
+        state.settlements.is_window_due |= slashed_amount > 0;
+        for (account, discarded) in state.accounts.iter_mut().zip(&fork.accounts) {
+            let reward = discarded.rewarded.saturating_sub(account.rewarded).min(slashed_amount);
+            account.rewarded += reward;
+            slashed_amount -= reward;
+        }
+        state.forfeited += slashed_amount;
+        state.is_halted |= fork.is_halted;
+    }
+
+    /// Adds `block_count` to the height, without shortening the window of any seal.
+    pub fn skip_blocks(&mut self, block_count: u64) {
+        self.state.height += block_count;
+        self.state.accounts.iter_mut().for_each(|account| account.postpone_seal(block_count));
+    }
+
+    pub(crate) fn execute_pending_transfers(&mut self) {
+        let mut transfers = std::mem::take(&mut self.state.restore.pending_transfers);
+        transfers.retain(|&WalletTransfer { kind, member, id, amount, .. }| {
+            let result = self.execute_transfer(kind, member, id, amount);
+            matches!(result, Err(ExecutionError::InsufficientWallet { .. }))
+        });
+        self.state.restore.pending_transfers = transfers;
+    }
+
+    /// Merges the later of `entries` and the backup's heads, if there are any of both. Returns whether
+    /// it did. If not, `entries` may still be valid alone.
+    pub(crate) fn merge_with_backup(&mut self, entries: &[CutEntry]) -> bool {
+        let backup_entries = &self.state.restore.backup_entries;
+        if backup_entries.is_empty() || entries.is_empty() {
+            return false;
+        }
+        let mut merged = [entries, backup_entries].concat();
+        merged.sort_by_key(|entry| (entry.payer(), u64::MAX - entry.head.header().index));
+        merged.dedup_by_key(|entry| entry.payer());
+        self.merge_entries(&merged).is_ok_and(|has_advanced| has_advanced)
+    }
+
+    /// Drops the backup's heads once the accepted cut has them.
+    pub(crate) fn prune_backup_heads(&mut self) {
+        let accepted = &self.state.accepted;
+        (self.state.restore.backup_entries)
+            .retain(|entry| entry.head.header().index > accepted.get_index(entry.payer()));
+    }
+
+    /// Returns whether `cut` has every amount of the matured cut. The accepted cut lacks one only after
+    /// a restore, until a checkpoint or a repeated seal supplies it.
+    pub(crate) fn has_matured_amounts(&self, cut: &Cut) -> bool {
+        let mut accounts = self.committee.members().zip(&self.state.accounts);
+        accounts.all(|(member, account)| {
+            Flows::from_cut(&self.committee, cut, member).has_amounts(&account.matured)
+        })
+    }
+
+    /// Returns whether the accepted head of `payer` is below its matured one.
+    pub(crate) fn is_behind_matured_cut(&self, payer: MemberId) -> bool {
+        !self.state.accounts[payer.index()].matured.is_covered(&self.state.accepted, payer)
+    }
+}
