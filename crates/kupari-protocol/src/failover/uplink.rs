@@ -29,6 +29,8 @@ const MAX_MINORITY_TICKS: u32 = 12;
 /// While the quorum needs the members without a connected leader, those that have not answered are
 /// pinged at doubling intervals. After this many ticks, all are asked again.
 const STANDBY_PERIOD_TICKS: u32 = 128;
+/// A node without a quorum stops counting as connecting after this many ticks without a further member.
+const MAX_CONNECTING_TICKS: u32 = 28;
 
 #[derive(Default)]
 pub(crate) struct UplinkMonitor {
@@ -37,6 +39,9 @@ pub(crate) struct UplinkMonitor {
     /// The other members of which a standby node has answered.
     answered: BTreeSet<MemberId>,
     has_had_quorum: bool,
+    /// The largest size of `connected` at any tick, and the ticks since it grew.
+    peak_connected_count: usize,
+    ticks_since_peak: u32,
     /// Whether any other message has arrived since the last tick.
     pub has_traffic: bool,
     quiet_tick_count: u32,
@@ -57,9 +62,11 @@ impl UplinkMonitor {
         self.answered.remove(&member);
     }
 
-    /// Returns whether some members are connected, but no quorum has been since the measurement began.
+    /// Returns whether the number of connected members is still growing toward a first quorum.
     pub fn is_connecting(&self) -> bool {
-        !self.has_had_quorum && !self.connected.is_empty()
+        !self.has_had_quorum
+            && !self.connected.is_empty()
+            && self.ticks_since_peak < MAX_CONNECTING_TICKS
     }
 
     /// Takes the index of the member's own batch that awaits a certificate, if any.
@@ -95,6 +102,10 @@ impl UplinkMonitor {
         let leader_count = 1 + self.connected.len();
         if self.next_tick_ms.is_none_or(|tick_ms| tick_ms <= now_ms) {
             self.next_tick_ms = Some(now_ms + TICK_MS);
+            self.ticks_since_peak = self.ticks_since_peak.saturating_add(1);
+            if self.connected.len() > self.peak_connected_count {
+                (self.peak_connected_count, self.ticks_since_peak) = (self.connected.len(), 0);
+            }
             let has_traffic = std::mem::take(&mut self.has_traffic);
             self.quiet_tick_count = if has_traffic { 0 } else { self.quiet_tick_count + 1 };
             self.pending_tick_count += u32::from(self.pending_index.is_some());

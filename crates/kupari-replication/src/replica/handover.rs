@@ -31,8 +31,8 @@ impl Replica {
         self.health.is_uplink_lost &= !has_uplink;
     }
 
-    /// Records whether this node reaches some members, but has not reached a quorum since it began
-    /// to dial. Its uplink works then, and siblings that dialed too would only slow the network down.
+    /// Records whether this node reaches more and more members, but has not reached a quorum since it
+    /// began to dial. Its uplink works then, and siblings that dialed too would only slow the network down.
     pub fn set_connecting(&mut self, is_connecting: bool) {
         self.health.is_connecting = is_connecting;
     }
