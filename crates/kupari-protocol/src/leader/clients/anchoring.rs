@@ -82,8 +82,8 @@ fn count_queue_rows(answer: &Answer) -> usize {
             .count(),
         // A search goes on to read the failed payments in the history.
         Ok(Response::Listing(listing)) => 1 + listing.unfinished.len(),
-        // A cancellation of an unused id has this answer too.
-        Err(RequestError::NotFound) => 1,
+        // A cancellation of an unused id has the last answer too.
+        Ok(Response::Balance(_)) | Err(RequestError::NotFound) => 1,
         _ => 0,
     }
 }
