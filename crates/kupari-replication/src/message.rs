@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{ReplicaId, WriterRecord};
 
-use crate::replica::{Exclusion, Fitness};
+use crate::replica::{Exclusion, Fitness, LedgerRelay};
 use crate::{Entry, Position, Snapshot, Term, WitnessQuorum, WitnessRequest};
 
 /// A message between two nodes of one member. It may be lost, duplicated or reordered.
@@ -21,6 +21,7 @@ pub struct Message {
     pub(crate) needs_standby: bool,
     /// The sender has no uplink, and asks the recipient to send this to the witnesses.
     pub(crate) relayed_request: Option<WitnessRequest>,
+    pub(crate) ledger_relay: LedgerRelay,
     pub(crate) body: Body,
 }
 

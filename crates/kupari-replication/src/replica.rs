@@ -9,6 +9,7 @@ mod follower;
 mod handover;
 mod join;
 mod leader;
+mod ledger_relay;
 mod overload;
 mod progress;
 mod register;
@@ -35,6 +36,7 @@ use self::follower::FollowerState;
 use self::handover::Health;
 use self::join::Sharing;
 use self::leader::Leadership;
+pub(crate) use self::ledger_relay::LedgerRelay;
 use self::overload::Overload;
 use self::register::Register;
 use self::rollback::LogOrigin;
@@ -98,6 +100,7 @@ struct Sibling {
     pre_vote: Option<PreVote>,
     comparison: Comparison,
     relayed_request: Option<WitnessRequest>,
+    ledger_relay: LedgerRelay,
 }
 
 /// One run of one node's replication.
@@ -327,6 +330,7 @@ impl Replica {
             self.highest_ballot = self.highest_ballot.max(term.ballot);
             self.highest_number = self.highest_number.max(term.number);
             self.follower = FollowerState::default();
+            self.takeover.withdrawal_term = None;
         }
     }
 }

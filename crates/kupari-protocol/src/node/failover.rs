@@ -6,7 +6,11 @@ use kupari_types::MemberId;
 use super::Node;
 use crate::history::HistoryStore;
 use crate::message::FailoverMessage;
+use crate::watcher::SettlementStall;
 use crate::{Effect, PeerMessage, WitnessTable};
+
+/// A pair stops waiting for the ledger once it has missed this many blocks.
+const LEDGER_STALL_BLOCK_COUNT: u64 = 3;
 
 impl<H: HistoryStore> Node<H> {
     /// Takes, before the first input, the table of the last completed [`Effect::StoreWitnessTable`].
@@ -78,7 +82,14 @@ impl<H: HistoryStore> Node<H> {
             self.uplink.stop();
         }
         self.replica.set_uplink(has_uplink);
+        self.replica.set_ledger_stalled(self.is_ledger_stalled());
         self.replica.set_connecting(self.uplink.is_connecting());
+    }
+
+    fn is_ledger_stalled(&self) -> bool {
+        let block_interval_ms = self.committee.genesis().parameters.block_interval_ms;
+        self.get_block_age_ms() / block_interval_ms >= LEDGER_STALL_BLOCK_COUNT
+            || matches!(self.find_settlement_stall(), Some(SettlementStall::FetchFailed(_)))
     }
 
     /// Returns the replica's status, with the number of connected members if those are too few.

@@ -7,7 +7,8 @@
 //!   takeover the record is, because nobody else can have written under it.
 //! - The record's sole writer has the only disk that can be complete. After a restart that disk may
 //!   be old too, so it resumes as a recovery. A log that is known to be restored does not: the sibling's
-//!   may be newer, or the process that it was copied from may still run.
+//!   may be newer, or the process that it was copied from may still run. Nor does the log of a takeover
+//!   that never began a term: its voter may have withdrawn it, and written more with the sibling.
 //! - Otherwise both nodes recover jointly, and the better log wins.
 //!
 //! A node whose siblings are all declared lost recovers from whatever log it has. It claims the register
@@ -52,8 +53,10 @@ impl Replica {
     pub fn is_registered_writer(&self) -> bool {
         let (highest, last) = (&self.register.highest, self.log.get_last_position());
         // A log that ends in any other term is from an abandoned history.
+        let is_interrupted_recovery =
+            highest.kind != ClaimKind::Takeover && last.term == highest.position.term;
         let has_position = last >= highest.position
-            && (last.term == highest.position.term || last.term.ballot == highest.ballot);
+            && (is_interrupted_recovery || last.term.ballot == highest.ballot);
         highest.get_sole_writer() == Some(self.config.replica)
             && has_position
             && !self.is_log_restored()

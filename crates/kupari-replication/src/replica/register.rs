@@ -7,7 +7,7 @@
 use kupari_types::Time;
 use kupari_types::ledger::WriterRecord;
 
-use super::{Output, Replica, Role};
+use super::{LedgerRelay, Output, Replica, Role};
 use crate::message::Body;
 use crate::{WitnessQuorum, WitnessRequest};
 
@@ -16,10 +16,12 @@ use crate::{WitnessQuorum, WitnessRequest};
 pub(super) struct Register {
     /// The highest record that was sent to a witness or that the ledger holds.
     pub highest: WriterRecord,
-    /// The record in the latest block that this process has read.
+    /// The record in the latest block that this process or its sibling has read.
     pub ledger_record: Option<WriterRecord>,
-    /// The record that was submitted to the ledger since that block.
-    submitted: Option<WriterRecord>,
+    /// This process's latest block, and the swap that it has submitted since `ledger_record` was set.
+    pub relay: LedgerRelay,
+    /// The record that this process has submitted for its sibling since its own latest block.
+    pub relayed_record: Option<WriterRecord>,
 }
 
 /// One request, and the quorum that has answered it so far.
@@ -78,8 +80,14 @@ impl Replica {
     pub fn handle_ledger_block(&mut self, now: Time, height: u64, record: WriterRecord) {
         self.update_clocks(now);
         self.health.ledger_height = height;
+        self.register.relay.block = Some((height, record));
+        self.register.relayed_record = None;
+        self.handle_ledger_record(record);
+    }
+
+    pub(super) fn handle_ledger_record(&mut self, record: WriterRecord) {
         self.register.ledger_record = Some(record);
-        self.register.submitted = None;
+        self.register.relay.swap = None;
         self.learn_record(record);
     }
 
@@ -158,7 +166,9 @@ impl Replica {
     }
 
     pub(super) fn submit_record(&mut self, expected: WriterRecord, record: WriterRecord) {
-        if self.register.submitted.replace(record) != Some(record) {
+        if self.register.relay.swap.replace((expected, record)) != Some((expected, record)) {
+            // The sibling gets it with the next message.
+            self.next_broadcast_ms = 0;
             self.outputs.push_back(Output::SwapWriterRecord { expected, record });
         }
     }

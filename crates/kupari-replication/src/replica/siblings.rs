@@ -42,6 +42,7 @@ impl Replica {
 
         // The body is validated under the sender's record or a higher one.
         self.learn_record(record);
+        self.handle_ledger_relay(from, message.ledger_relay);
         self.observe_term(sender.promised);
         if is_new_boot {
             self.restart_progress(from);
@@ -119,6 +120,7 @@ impl Replica {
             fitness: self.get_fitness(),
             needs_standby: self.needs_standby(),
             relayed_request: relayed_call.map(|call| call.request),
+            ledger_relay: if self.is_pair() { self.register.relay } else { Default::default() },
             body,
         };
         self.outputs.push_back(Output::Send { to, message: Box::new(message) });

@@ -11,6 +11,10 @@
 //! A partial quorum may have missed a record that only the ledger orders. A record that rests on
 //! one goes to the witnesses only after the ledger has swapped it for the record that was read, or
 //! after the quorum has become complete.
+//!
+//! Until then nothing has been written under the new ballot. So a voter may withdraw its takeover,
+//! and share the old ballot with its sibling again. The ledger may still execute the swap. That record
+//! licenses only the process that proposed it (`eligibility.rs`), which holds every committed entry.
 
 use kupari_types::ledger::{ClaimKind, ReplicaId, WriterRecord};
 use rand::RngExt;
@@ -37,6 +41,8 @@ pub(super) struct Takeover {
     pub claim_count: u32,
     /// Until then, this node lets a higher claim finish, or the witnesses catch up.
     next_claim_ms: u64,
+    /// What this voter had promised before its takeovers, while none of their records has been stored.
+    pub withdrawal_term: Option<Term>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -101,6 +107,7 @@ impl Replica {
 
     pub(super) fn advance_takeover(&mut self, is_broadcast_due: bool) {
         self.publish_survivor_record();
+        self.withdraw_takeover();
         if let Some(claim) = self.takeover.claim {
             self.advance_claim(claim, is_broadcast_due);
         }
@@ -116,6 +123,25 @@ impl Replica {
             self.takeover.next_claim_ms =
                 self.clock.get_ms() + backoff_factor * self.config.timeouts.heartbeat_ms;
             self.takeover.claim_count += 1;
+        }
+    }
+
+    /// Withdraws a takeover that waits for a stalled ledger, if the sibling is back as a voter of the
+    /// same ballot. While the ledger works, its next block would depose the leader of that ballot.
+    fn withdraw_takeover(&mut self) {
+        let Some(term) = self.takeover.withdrawal_term else { return };
+        let Some((&replica, sibling)) = self.siblings.first_key_value() else { return };
+        let is_in_ballot =
+            |state: NodeState| state.is_voter && state.last.term.ballot == term.ballot;
+        if self.register.relay.is_stalled
+            && sibling.ledger_relay.is_stalled
+            && self.register.highest.ballot <= term.ballot
+            && is_in_ballot(self.get_node_state())
+            && self.get_pre_vote(replica).is_some_and(is_in_ballot)
+        {
+            self.promised = term;
+            (self.takeover.claim, self.takeover.withdrawal_term) = (None, None);
+            self.register.relay.swap = None;
         }
     }
 
@@ -203,12 +229,15 @@ impl Replica {
 
     fn propose_record(&mut self, call: Call, kind: ClaimKind, expected: Option<WriterRecord>) {
         let ballot = call.request.get_ballot();
+        let withdrawal_term = self.takeover.withdrawal_term.unwrap_or(self.promised);
         self.promise_term(Term { ballot, ..Term::default() });
         self.become_leaderless();
         let (owner, position) = (self.config.replica, self.log.get_durable_position());
         let record = WriterRecord { ballot, is_shared: false, owner, position, kind };
         match expected {
             Some(expected) => {
+                self.takeover.withdrawal_term =
+                    (kind == ClaimKind::Takeover).then_some(withdrawal_term);
                 self.takeover.claim =
                     Some(Claim { call, phase: Phase::Swapping { expected, record } });
                 self.submit_record(expected, record);
@@ -218,6 +247,7 @@ impl Replica {
     }
 
     fn start_store(&mut self, record: WriterRecord) {
+        self.takeover.withdrawal_term = None;
         self.learn_record(record);
         let call = Call::new(WitnessRequest::Store(record));
         self.takeover.claim = Some(Claim { call, phase: Phase::Storing });

@@ -379,8 +379,10 @@ impl Cluster {
     fn advance_process(&mut self, node: usize) {
         let now = self.get_time(node);
         let has_uplink = self.has_uplink(node);
+        let is_ledger_stalled = self.ledger.is_down || self.nodes[node].is_ledger_cut;
         let process = self.nodes[node].process.as_mut().unwrap();
         process.replica.set_uplink(has_uplink);
+        process.replica.set_ledger_stalled(is_ledger_stalled);
         if !std::mem::take(&mut process.has_input)
             && now.monotonic_ms < process.replica.get_deadline_ms()
         {

@@ -127,6 +127,50 @@ fn claim_stops_waiting_for_the_ledger_once_its_quorum_is_complete() {
 }
 
 #[test]
+fn voter_without_the_ledger_claims_through_its_restarted_sibling() {
+    let mut cluster = Cluster::start(2);
+    cluster.witnesses.availability = Availability::Partial(0);
+    cluster.nodes[1].is_ledger_cut = true;
+    cluster.restart(0);
+    cluster.wait_for_sync(3 * BLOCK_MS);
+    assert_eq!(cluster.checker.recovery_count, 1);
+}
+
+/// Returns a pair that was partitioned during a ledger outage, and whose swaps the ledger has yet to execute.
+fn start_after_withdrawal() -> (Cluster, [StoredLog; 2]) {
+    let mut cluster = Cluster::start(2);
+    (cluster.witnesses.availability, cluster.ledger.is_down) = (Availability::Partial(0), true);
+    cluster.isolate(0);
+    cluster.run_for(10_000);
+    let disks = [0, 1].map(|node| cluster.nodes[node].disk.clone());
+    cluster.cut_links.clear();
+    let leader = cluster.wait_for_sync(1_000);
+    cluster.commit(leader, 1);
+    (cluster, disks)
+}
+
+#[test]
+fn reunited_voters_continue_without_the_ledger_and_survive_their_late_swap() {
+    let (mut cluster, _) = start_after_withdrawal();
+    cluster.ledger.is_down = false;
+    cluster.wait_until(BLOCK_MS, |cluster| cluster.ledger.swap_count > 0);
+    cluster.run_step();
+    cluster.wait_for_sync(3 * BLOCK_MS);
+    assert_eq!((cluster.checker.lost_count, cluster.checker.recovery_count), (0, 1));
+}
+
+#[test]
+fn late_swap_of_a_withdrawn_takeover_does_not_let_an_old_disk_lead() {
+    let (mut cluster, disks) = start_after_withdrawal();
+    (0..2).for_each(|node| cluster.crash(node));
+    cluster.ledger.is_down = false;
+    cluster.run_for(BLOCK_MS);
+    let node = usize::from(cluster.ledger.record.get_sole_writer().unwrap());
+    cluster.restart_with_disk(node, disks[node].clone());
+    assert_stays_leaderless(&mut cluster);
+}
+
+#[test]
 fn writes_continue_while_a_join_waits_for_the_ledger() {
     let mut cluster = start_after_takeover();
     cluster.witnesses.availability = Availability::Partial(0);

@@ -1,0 +1,47 @@
+//! Lets the nodes of a pair use each other's link to the ledger.
+//!
+//! Only one of them may be able to claim the register, and its link may be the one that has failed.
+//! A relayed block or swap is like a delayed one, which the compare-and-swap tolerates.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::ledger::{ReplicaId, WriterRecord};
+
+use super::{Output, Replica};
+
+/// What a node of a pair tells its sibling about the ledger.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LedgerRelay {
+    /// The height of the latest block that the sender has read itself, and the record in it.
+    pub block: Option<(u64, WriterRecord)>,
+    /// The expected and the new record of the swap that the sender waits for.
+    pub swap: Option<(WriterRecord, WriterRecord)>,
+    /// The sender gets no new blocks.
+    pub is_stalled: bool,
+}
+
+impl Replica {
+    /// Records whether this node gets no new blocks from the ledger.
+    pub fn set_ledger_stalled(&mut self, is_stalled: bool) {
+        self.register.relay.is_stalled = is_stalled && self.is_pair();
+    }
+
+    pub(super) fn handle_ledger_relay(&mut self, from: ReplicaId, relay: LedgerRelay) {
+        let is_pair = self.is_pair();
+        let Some(sibling) = self.siblings.get_mut(&from).filter(|_| is_pair) else { return };
+        let previous = std::mem::replace(&mut sibling.ledger_relay, relay);
+        let own_block = self.register.relay.block;
+        // Each block counts once, so a sibling that is stuck at a discarded one does not hide later ones.
+        if let Some((height, record)) = relay.block
+            && relay.block != previous.block
+            && own_block.is_none_or(|(own_height, _)| own_height < height)
+        {
+            self.handle_ledger_record(record);
+        }
+        if let Some((expected, record)) = relay.swap
+            && own_block.is_some_and(|(_, own_record)| own_record == expected)
+            && self.register.relayed_record.replace(record) != Some(record)
+        {
+            self.outputs.push_back(Output::SwapWriterRecord { expected, record });
+        }
+    }
+}
