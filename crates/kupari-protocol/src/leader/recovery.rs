@@ -5,6 +5,11 @@
 //! signature on a header that it has not locked. It then abstains and holds its queue. A member whose rollback nothing
 //! reveals counts toward f.
 //!
+//! A report counts once the cut has reached its heads. Only what the reporter held at some time after
+//! the query matters, so heads that it reports later do not raise that target: they may advance faster
+//! than the member follows. The member's own chain is the exception, because the reported lock must
+//! follow its head. That chain advances only by the few headers that the member signed before.
+//!
 //! A forgotten header that others have locked is finished before the next skip, which would
 //! otherwise split the locks and need a seal.
 //!
@@ -21,19 +26,32 @@ use rand::RngExt;
 use super::catch_up::{handle_announcement, list_head_indexes};
 use super::context::Context;
 use super::failure_backup::{find_copy_for_recovery, recover_failed_ids};
+use super::fetch_queue::FetchReason;
 use super::invalid::InvalidData;
 use crate::message::{FailurePosition, LockReport, PeerMessage};
 use crate::state::Record;
 
 /// How long the member waits for the remaining reports once it has enough.
 const GRACE_MS: u64 = 250;
-/// The delay before asking again a peer whose report was ahead of the cut.
-const REQUERY_MS: u64 = 100;
+/// The interval at which the heads of the pending reports are requested.
+const FETCH_INTERVAL_MS: u64 = 100;
 const QUERY_TIMEOUT_MS: u64 = 2_000;
+
+/// A report that does not count yet.
+struct PendingReport {
+    /// The reported heads that the cut has not reached, in payer order.
+    heads: Vec<(MemberId, u64)>,
+    /// A batch of this member, whose signature is unverified.
+    lock: Option<Arc<Batch>>,
+}
 
 pub(super) struct LockRecovery {
     nonce: u64,
     reporters: MemberSet,
+    pending_reports: BTreeMap<MemberId, PendingReport>,
+    /// The cut version that `pending_reports` were last compared with.
+    checked_cut_version: u64,
+    next_fetch_ms: u64,
     /// By peer: when it is asked next.
     query_ms: Vec<u64>,
     next_query_ms: u64,
@@ -48,6 +66,9 @@ impl LockRecovery {
         Self {
             nonce: context.rng.random(),
             reporters: MemberSet::from_iter([context.member]),
+            pending_reports: BTreeMap::new(),
+            checked_cut_version: context.cut_version(),
+            next_fetch_ms: 0,
             query_ms: vec![0; context.committee.member_count()],
             next_query_ms: 0,
             finish_ms: None,
@@ -70,13 +91,41 @@ impl LockRecovery {
             return Ok(());
         }
         report.failed_ids.map_or(Ok(()), |copy| recover_failed_ids(context, *copy))?;
-        if handle_announcement(context, from, report.later_heads)? {
-            self.schedule_query(from, context.now_ms() + REQUERY_MS);
+        let (mut heads, lock) = (report.later_heads, report.lock);
+        handle_announcement(context, from, heads.clone())?;
+        if lock.as_ref().is_some_and(|batch| batch.header().payer != context.member) {
+            return Err(InvalidData("reported lock is of another payer"));
+        }
+        // The later report may also be the lower one, if its sender has been rolled back since.
+        if let Some(earlier) = self.pending_reports.remove(&from) {
+            for (payer, index) in heads.iter_mut().filter(|(payer, _)| *payer != context.member) {
+                let position = earlier.heads.binary_search_by_key(payer, |&(payer, _)| payer);
+                *index = position.map_or(0, |position| earlier.heads[position].1.min(*index));
+            }
+        }
+        self.count_report(context, from, PendingReport { heads, lock })
+    }
+
+    /// Counts `report` if the cut has reached its heads, and otherwise keeps it pending.
+    fn count_report(
+        &mut self,
+        context: &Context,
+        from: MemberId,
+        mut report: PendingReport,
+    ) -> Result<(), InvalidData> {
+        report.heads.retain(|&(payer, index)| index > context.state().cut().get_index(payer));
+        // If the cut has passed the lock since the query, the sender may hold another one above it.
+        let is_lock_applied = report.lock.as_ref().is_some_and(|batch| context.is_applied(batch));
+        if !report.heads.is_empty() || is_lock_applied {
+            if report.heads.is_empty() {
+                let query_ms = context.now_ms() + FETCH_INTERVAL_MS;
+                self.schedule_query(from, query_ms.min(self.query_ms[from.index()]));
+            }
+            self.pending_reports.insert(from, report);
             return Ok(());
         }
         if let Some(batch) = report.lock {
-            if batch.header().payer != context.member || !batch.signed().verify(&context.committee)
-            {
+            if !batch.signed().verify(&context.committee) {
                 return Err(InvalidData("reported lock is not signed by this member"));
             }
             if context.state().cut().check_extension(&batch).is_ok() {
@@ -91,6 +140,7 @@ impl LockRecovery {
     /// Returns whether the recovery has finished.
     pub fn advance(&mut self, context: &mut Context) -> bool {
         report_due_rollback(context);
+        self.advance_pending_reports(context);
         if context.poll_deadline(self.next_query_ms) {
             self.send_queries(context);
         }
@@ -105,6 +155,23 @@ impl LockRecovery {
         self.adopt_own_batch(context);
         context.record(Record::FinishLockRecovery);
         true
+    }
+
+    fn advance_pending_reports(&mut self, context: &mut Context) {
+        let cut_version = context.cut_version();
+        if std::mem::replace(&mut self.checked_cut_version, cut_version) != cut_version {
+            for (peer, report) in std::mem::take(&mut self.pending_reports) {
+                if let Err(InvalidData(reason)) = self.count_report(context, peer, report) {
+                    context.ban(peer, reason);
+                }
+            }
+        }
+        if !self.pending_reports.is_empty() && context.poll_deadline(self.next_fetch_ms) {
+            self.next_fetch_ms = context.schedule(FETCH_INTERVAL_MS);
+            for (&peer, report) in &self.pending_reports {
+                context.fetch_queue.push(peer, FetchReason::Heads(report.heads.clone()));
+            }
+        }
     }
 
     fn adopt_own_batch(&mut self, context: &mut Context) {
@@ -179,5 +246,58 @@ pub(super) fn create_lock_report(
         later_heads: heads.filter(|&(payer, index)| index > indexes[payer.index()]).collect(),
         lock: locks.find(|lock| lock.header().index > indexes[peer.index()]).cloned(),
         failed_ids: find_copy_for_recovery(context, peer, failure_end).map(Box::new),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Cut;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::leader::apply::apply_certified;
+
+    const REPORTER: MemberId = MemberId(1);
+
+    fn merge_head(context: &mut Context, cut: &Cut, payer: MemberId) {
+        apply_certified(context, Vec::from_iter(cut.get_entry(payer)), Vec::new()).unwrap();
+    }
+
+    #[test]
+    fn report_counts_once_the_cut_reaches_the_lowest_reported_heads() {
+        for reported_indexes in [[2, 9], [9, 2]] {
+            let (network, payer) = (TestNetwork::new(4, 0), MemberId(3));
+            let mut context = Context::from_test_network(&network);
+            let (mut recovery, mut cut) =
+                (LockRecovery::new(&mut context), Cut::new(&network.committee));
+            for index in reported_indexes {
+                let (nonce, later_heads) = (recovery.nonce, vec![(payer, index)]);
+                let report = LockReport { nonce, later_heads, lock: None, failed_ids: None };
+                recovery.handle_report(&mut context, REPORTER, report).unwrap();
+            }
+            for is_counted in [false, true] {
+                network.pay(&mut cut, payer, &[]);
+                merge_head(&mut context, &cut, payer);
+                recovery.advance(&mut context);
+                assert_eq!(recovery.reporters.contains(REPORTER), is_counted);
+            }
+        }
+    }
+
+    #[test]
+    fn report_whose_lock_is_applied_counts_only_with_the_next_lock() {
+        let network = TestNetwork::new(4, 0);
+        let mut context = Context::from_test_network(&network);
+        let (mut recovery, member) = (LockRecovery::new(&mut context), context.member);
+        let mut cut = Cut::new(&network.committee);
+        let applied_lock = network.pay(&mut cut, member, &[]);
+        merge_head(&mut context, &cut, member);
+        for (lock, expected_count) in [(applied_lock, 0), (network.pay(&mut cut, member, &[]), 1)] {
+            let (nonce, lock) = (recovery.nonce, Some(lock.into()));
+            let report = LockReport { nonce, later_heads: Vec::new(), lock, failed_ids: None };
+            recovery.handle_report(&mut context, REPORTER, report).unwrap();
+            assert_eq!(recovery.reporters.len(), 1 + expected_count);
+            assert_eq!(recovery.own_batches.len(), expected_count);
+        }
     }
 }
