@@ -32,6 +32,3 @@ would not do, because a Byzantine batch can also be alone in a shared round.
 **Cost.** One digest per payer.
 
 **Tests.** `certified_round_between_two_failed_rounds_does_not_prevent_isolation`, and `known/repro_certified_round_prevents_isolation.py`.
-
-**Still open.** Isolation does not help an honest payer whose own batch spends an inflow that a fork hides from a quorum. It waits for the next
-checkpoint (`known/repro_fork_stops_honest_payee.py`).

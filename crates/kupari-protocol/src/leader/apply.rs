@@ -157,12 +157,17 @@ fn skips_awaited_seal(context: &Context, header: &Header) -> bool {
 /// Returns whether no release that the member has missed can have taken the funds of `header`.
 /// Otherwise its funds may be inflow that the cut lacks, and the ledger would reject the whole cut.
 /// A refused header arrives again once the ledger has reserved or accepted it.
+///
+/// A reservation that outlasts its seal is final, and every release leaves its outflow. So it funds a
+/// header at any index, such as a skip above the fork, which no seal takes as a candidate.
 fn is_safe_from_release(context: &Context, header: &Header) -> bool {
     let account = context.state().ledger().get_account(header.payer);
     header.outflow <= context.state().cut().get_outflow(header.payer)
         || (account.status == AccountStatus::Active || account.seal.is_some())
             && !context.get_voter().is_view_stale()
         || account.has_candidate(header)
+        || account.seal.is_none()
+            && account.reservation.is_some_and(|reservation| header.outflow <= reservation.outflow)
 }
 
 /// Merges `entries` and then applies `batches`, which together leave the cut solvent.
@@ -226,9 +231,29 @@ fn queue_incoming(context: &mut Context, batches: &[AppliedBatch]) {
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::ledger::Reservation;
     use kupari_types::testing::TestNetwork;
 
     use super::*;
+
+    #[test]
+    fn skip_above_a_fork_is_merged_if_the_reservation_covers_its_outflow() {
+        for (reserved_outflow, expected_index) in [(4, 0), (5, 3)] {
+            let (network, payer) = (TestNetwork::new(4, 100), MemberId(1));
+            let mut context = Context::from_test_network(&network);
+            let (mut cut, mut view) =
+                (context.state().cut().clone(), context.state().ledger().as_ref().clone());
+            let account = &mut view.accounts[payer.index()];
+            account.status = AccountStatus::Closed;
+            account.reservation = Some(Reservation { index: 2, outflow: reserved_outflow });
+            context.record(Record::ObserveView(view.into()));
+            network.pay(&mut cut, payer, &[(MemberId(2), 5)]);
+            network.pay(&mut cut, payer, &[]);
+            let entries = Vec::from_iter(cut.get_entry(payer));
+            apply_certified(&mut context, entries, Vec::new()).unwrap();
+            assert_eq!(context.state().cut().get_index(payer), expected_index);
+        }
+    }
 
     #[test]
     fn executed_lock_keeps_its_total_when_later_batches_arrive_with_its_seal() {
