@@ -1,6 +1,6 @@
 //! Finds the payments of a period in the history, each once and with all of its known details.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::ops::Range;
 
@@ -52,12 +52,14 @@ impl Period {
                     return Ok(());
                 }
             }
-            let mut late_rows: HashMap<_, _> =
+            let mut late_rows: BTreeMap<_, _> =
                 late_entries.iter().flat_map(|late| self.iter_rows(late)).collect();
             self.iter_rows(entry).try_for_each(|(key, row)| {
-                let remittance = row.remittance.or_else(|| late_rows.remove(&key)?.remittance);
-                visit_row(key.1, Row { remittance, ..row })
-            })
+                let late_remittance = late_rows.remove(&key).and_then(|late| late.remittance);
+                visit_row(key.1, Row { remittance: row.remittance.or(late_remittance), ..row })
+            })?;
+            // A dishonest payer's first receipt may have had only some of the batch's payments.
+            late_rows.into_iter().try_for_each(|(key, row)| visit_row(key.1, row))
         })
     }
 
