@@ -46,7 +46,7 @@ pub use log_position::{Position, Term};
 pub use merkle::{MerkleProof, MerkleTree};
 pub use payment::{MAX_BATCH_PAYMENTS, Payment, PaymentChunk, PaymentList};
 pub use rate::RateLimit;
-pub use receipt::{Receipt, ReceiptError, Transfer};
+pub use receipt::{MAX_RECEIPT_BYTES, Receipt, ReceiptError, Transfer};
 pub use receipt_group::ReceiptGroup;
 pub use remittance::{
     MAX_BATCH_REMITTANCE_BYTES, MAX_ID_BYTES, REMITTANCE_TEXTS, Remittance, RemittanceGroup,

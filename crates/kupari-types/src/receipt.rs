@@ -8,6 +8,10 @@ use crate::{
     PaymentChunk, PaymentList, Remittance, RemittanceProof,
 };
 
+/// Above the encoded size of any valid receipt. Lengths, rows and paths add less than 64 bytes per payment.
+pub const MAX_RECEIPT_BYTES: usize =
+    crate::MAX_BATCH_REMITTANCE_BYTES + 64 * crate::MAX_BATCH_PAYMENTS;
+
 /// Proves the payments from one batch to one payee, to anyone who has the genesis file.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {

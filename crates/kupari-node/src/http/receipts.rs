@@ -4,13 +4,17 @@ use axum::body::Body;
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{Acknowledgement, ErrorCode, ReceiptDocument};
 use kupari_protocol::api::{Request, RequestError, Response};
+use kupari_types::MAX_RECEIPT_BYTES;
 
 use super::account::call_for_acknowledgement;
 use super::authorization::Caller;
 use super::error::ApiError;
-use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Path, Query, read_body};
+use super::extract::{NoParameters, Path, Query, read_body};
 use super::json::parse_object;
 use super::{ApiState, Scope};
+
+/// The largest receipt in Base64, with room for the other fields and for escaped characters.
+const MAX_DOCUMENT_BYTES: usize = MAX_RECEIPT_BYTES * 3 / 2;
 
 /// Get the receipt of a payment that the member sent or received
 #[utoipa::path(
@@ -62,7 +66,7 @@ pub(super) async fn import_receipt(
     body: Body,
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_scope(Scope::Pay)?;
-    let (body, _reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.write_budget).await?;
+    let (body, _reservation) = read_body(body, MAX_DOCUMENT_BYTES, &api.write_budget).await?;
     let receipt = parse_object::<ReceiptDocument>(&body)?
         .decode_proof(api.node.committee())
         .map_err(|error| ApiError::new(ErrorCode::InvalidReceipt, error.get_field(), error))?;
