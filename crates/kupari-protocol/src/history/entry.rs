@@ -263,12 +263,16 @@ impl HistoryEntry {
 
     /// Estimates the entry's memory, which can be many times its stored size.
     pub fn estimate_memory_bytes(&self) -> usize {
-        let plain_bytes = match &self.body {
+        size_of::<Self>() + 2 * self.count_decoded_bytes()
+    }
+
+    /// Returns the size of the entry's encoding without compression.
+    pub(crate) fn count_decoded_bytes(&self) -> usize {
+        match &self.body {
             HistoryBody::Sent(batch) => get_encoded_size(&(&batch.certified, &batch.payments)),
             HistoryBody::Received(group) => get_encoded_size(group.as_slice()),
             body => get_encoded_size(body),
-        };
-        size_of::<Self>() + 2 * plain_bytes
+        }
     }
 
     /// Returns the keys under which a [`HistoryStore`](super::HistoryStore) indexes this entry.

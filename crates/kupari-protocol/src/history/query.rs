@@ -22,9 +22,9 @@ use crate::api::{
 const PAGE_SCAN_LIMIT: usize = 256;
 /// The number of receipts in one page.
 pub(crate) const PAGE_RECEIPT_LIMIT: usize = 96;
-/// A receipt page ends once the history that it read and its receipts add up to this. Both count,
-/// because a receipt can be many times larger than its stored form.
-const PAGE_BYTE_LIMIT: u64 = 1 << 20;
+/// A receipt page ends once the decoded size of the history that it read reaches this. Its receipts
+/// exceed it only if there is just one, so that the page fits in a message that a member carries.
+const PAGE_BYTE_LIMIT: usize = 1 << 20;
 
 /// One of the member's own payments.
 #[derive(Clone)]
@@ -315,12 +315,12 @@ pub(crate) fn read_receipts(
     from_sequence: u64,
 ) -> io::Result<(Vec<Receipt>, Option<u64>)> {
     let (mut receipts, mut byte_count, mut scan_count) = (Vec::new(), 0, 0);
-    let mut next_sequence = from_sequence;
+    let (mut next_sequence, mut receipt_bytes) = (from_sequence, 0);
     let mut limit = PAGE_SCAN_LIMIT;
     loop {
         let starts = find_batches(history, payer, from_sequence, limit)?;
         for &start in &starts[scan_count..] {
-            let (entry, end) = history.read(start)?;
+            let (entry, _) = history.read(start)?;
             let Some(header) = entry.find_header(payer) else { continue };
             let is_full = receipts.len() >= PAGE_RECEIPT_LIMIT
                 || byte_count >= PAGE_BYTE_LIMIT
@@ -333,10 +333,21 @@ pub(crate) fn read_receipts(
                 HistoryBody::Sent(batch) => batch.create_receipt(payee),
                 _ => entry.find_receipt(payer).filter(|receipt| receipt.payee == payee).cloned(),
             };
-            byte_count += end.offset - start.offset + get_encoded_size(&receipt) as u64;
-            receipts.extend(receipt);
+            if let Some(receipt) = receipt {
+                receipt_bytes += get_encoded_size(&receipt);
+                if receipt_bytes > PAGE_BYTE_LIMIT && !receipts.is_empty() {
+                    return Ok((receipts, Some(header.first_sequence)));
+                }
+                receipts.push(receipt);
+            }
+            byte_count += entry.count_decoded_bytes();
             next_sequence = header.next_sequence();
             scan_count += 1;
+            // No other entry has this batch, so the page can end without decoding the next one.
+            if byte_count >= PAGE_BYTE_LIMIT && matches!(entry.body, HistoryBody::Sent(_)) {
+                let has_more = scan_count < starts.len() || starts.len() == limit;
+                return Ok((receipts, has_more.then_some(next_sequence)));
+            }
         }
         if starts.len() < limit {
             return Ok((receipts, None));
@@ -356,9 +367,11 @@ mod tests {
     use crate::MAX_PEER_MESSAGE_BYTES;
     use crate::history::{MemoryHistory, SentBatch};
 
-    #[test]
-    fn page_of_highly_compressed_batches_fits_in_a_message() -> io::Result<()> {
-        let (network, [payer, payee]) = (TestNetwork::new(4, 1 << 30), [0, 1].map(MemberId));
+    const PAIR: [MemberId; 2] = [MemberId(0), MemberId(1)];
+
+    /// Returns a history of highly compressed batches of `PAIR`, with these `payment_counts`.
+    fn create_history(payment_counts: &[usize]) -> io::Result<MemoryHistory> {
+        let (network, [payer, payee]) = (TestNetwork::new(4, 1 << 30), PAIR);
         let (mut cut, mut history) = (Cut::new(&network.committee), MemoryHistory::default());
         let create_payment = |index: usize| {
             let remittance = Remittance::new(format!("{index:0200}"), "r".repeat(140));
@@ -366,16 +379,32 @@ mod tests {
             let request = PaymentRequest { remittance, payee, amount: 1, options };
             Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })
         };
-        for _ in 0..4 {
-            network.pay(&mut cut, payer, &[(payee, 1); MAX_BATCH_PAYMENTS]);
+        for &payment_count in payment_counts {
+            network.pay(&mut cut, payer, &vec![(payee, 1); payment_count]);
             let Head { certified, signature } = Head::clone(cut.get_head(payer).unwrap());
             let first_index = certified.header.first_sequence as usize;
-            let payments = (first_index..).take(MAX_BATCH_PAYMENTS).map(create_payment).collect();
+            let payments = (first_index..).take(payment_count).map(create_payment).collect();
             let batch = SentBatch { certified, signature, salt_seed: [0; 16], payments };
             history
                 .append(Arc::new(HistoryEntry { time_ms: 0, body: HistoryBody::Sent(batch) }))?;
         }
-        let (receipts, next_sequence) = read_receipts(&mut history, [payer, payee], 0)?;
+        Ok(history)
+    }
+
+    #[test]
+    fn page_ends_before_a_large_receipt_and_after_a_large_entry() -> io::Result<()> {
+        let mut history = create_history(&[100, 10_000, 100, 100])?;
+        let (receipts, next_sequence) = read_receipts(&mut history, PAIR, 0)?;
+        assert_eq!((receipts.len(), next_sequence), (1, Some(101)));
+        let (receipts, next_sequence) = read_receipts(&mut history, [PAIR[0], MemberId(2)], 0)?;
+        assert_eq!((receipts.len(), next_sequence), (0, Some(10_101)));
+        Ok(())
+    }
+
+    #[test]
+    fn page_of_highly_compressed_batches_fits_in_a_message() -> io::Result<()> {
+        let mut history = create_history(&[MAX_BATCH_PAYMENTS; 4])?;
+        let (receipts, next_sequence) = read_receipts(&mut history, PAIR, 0)?;
         assert!(get_encoded_size(&receipts) < MAX_PEER_MESSAGE_BYTES);
         assert_eq!(
             next_sequence,

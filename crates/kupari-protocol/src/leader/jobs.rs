@@ -1,5 +1,6 @@
 //! Peer messages that are expensive but not urgent.
 
+mod meter;
 mod runner;
 mod update;
 
@@ -33,10 +34,12 @@ pub(super) enum Job {
 
 /// The share of one step of the leader that each kind of job takes, out of this total.
 const STEP_BUDGET: u32 = 32;
+/// Decoding this much of the history takes one more unit of [`STEP_BUDGET`].
+const HISTORY_BYTES_PER_COST: usize = 128 << 10;
 /// The encoded size of all queued jobs. Beyond it a large job of a peer that has sent much is
 /// dropped, as if it had been lost.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_PEER_MESSAGE_BYTES;
-/// The bytes of answers.
+/// The bytes of answers, or of the history that was decoded for them if that is more.
 const ANSWER_LIMITS: ShareLimits = ShareLimits {
     reserved_per_second: 16 << 20,
     reserved_burst: 1 << 20,

@@ -4,7 +4,8 @@ use std::io;
 
 use kupari_types::encoding::get_encoded_size;
 
-use super::{Job, JobQueue, PendingUpdate, STEP_BUDGET};
+use super::meter::MeteredHistory;
+use super::{HISTORY_BYTES_PER_COST, Job, JobQueue, PendingUpdate, STEP_BUDGET};
 use crate::history::catch_damage;
 use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, compare_head, compare_headers};
 use crate::leader::backfill::create_receipt_page;
@@ -15,6 +16,9 @@ use crate::leader::invalid::InvalidData;
 use crate::leader::recovery::create_lock_report;
 use crate::leader::{CheckedPage, Committed, Leader};
 use crate::message::PeerMessage;
+
+/// An audit continues in a later step once it has been charged this much.
+const MAX_AUDIT_STEP_BYTES: usize = 16 << 20;
 
 impl Leader {
     /// Takes the result of a check, which an earlier leader on this node may have started.
@@ -70,12 +74,14 @@ impl Leader {
                     None => Ok(()),
                 },
                 Job::AnswerReceiptQuery(query) => {
-                    let Ok(page) = catch_damage(create_receipt_page(committed, peer, query))?
-                    else {
-                        continue;
-                    };
-                    self.jobs.charge_answer(now_ms, peer, get_encoded_size(&page));
-                    context.send(peer, PeerMessage::ReceiptPage(page));
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        create_receipt_page(committed, peer, query)
+                    });
+                    let page = catch_damage(result)?.ok();
+                    self.jobs.charge_answer(now_ms, peer, read_bytes.max(get_encoded_size(&page)));
+                    if let Some(page) = page {
+                        context.send(peer, PeerMessage::ReceiptPage(page));
+                    }
                     Ok(())
                 }
                 Job::StoreFailedIds { suffix, is_urgent } => {
@@ -83,14 +89,28 @@ impl Leader {
                         .map(|byte_count| self.jobs.charge_answer(now_ms, peer, byte_count))
                 }
                 Job::Audit(headers) => {
-                    self.jobs.charge_answer(now_ms, peer, headers.len() * AUDIT_BYTES_PER_HEADER);
-                    catch_damage(compare_headers(context, committed, peer, &headers))?
-                        .unwrap_or_default();
+                    let (mut remaining, mut byte_count) = (headers.as_slice(), 0);
+                    while byte_count < MAX_AUDIT_STEP_BYTES
+                        && let Some(header) = remaining.split_off(..1)
+                    {
+                        let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                            compare_headers(context, committed, peer, header)
+                        });
+                        byte_count += read_bytes.max(AUDIT_BYTES_PER_HEADER);
+                        catch_damage(result)?.unwrap_or_default();
+                    }
+                    self.jobs.charge_answer(now_ms, peer, byte_count);
+                    if !remaining.is_empty() {
+                        self.jobs.push(peer, Job::Audit(remaining.to_vec().into()));
+                    }
                     Ok(())
                 }
                 Job::AuditHead(head) => {
-                    self.jobs.charge_answer(now_ms, peer, AUDIT_BYTES_PER_HEADER);
-                    catch_damage(compare_head(context, committed, peer, head))?.unwrap_or(Ok(()))
+                    let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        compare_head(context, committed, peer, head)
+                    });
+                    self.jobs.charge_answer(now_ms, peer, read_bytes.max(AUDIT_BYTES_PER_HEADER));
+                    catch_damage(result)?.unwrap_or(Ok(()))
                 }
                 Job::CheckReceiptPage(page)
                     if self.backfill.is_expected(context, peer, page.query) =>
@@ -114,6 +134,19 @@ impl Leader {
         context.wake_at(self.jobs.get_deadline_ms());
         Ok(())
     }
+}
+
+/// Returns the result of `operation` and the decoded size of the history that it read, which it also
+/// adds to `step_cost`.
+fn meter_reads<T>(
+    committed: &mut Committed<'_>,
+    step_cost: &mut u32,
+    operation: impl FnOnce(&mut Committed<'_>) -> T,
+) -> (T, usize) {
+    let mut history = MeteredHistory::new(committed.history);
+    let result = operation(&mut Committed { history: &mut history, ..*committed });
+    *step_cost += (history.byte_count() / HISTORY_BYTES_PER_COST) as u32;
+    (result, history.byte_count())
 }
 
 fn queue_page(jobs: &mut JobQueue, context: &mut Context, checked: CheckedPage) {
