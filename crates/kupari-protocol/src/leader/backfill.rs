@@ -7,10 +7,12 @@
 mod late_details;
 mod lost_payments;
 mod pages;
+mod progress;
 
 use std::collections::BTreeMap;
 use std::io;
 
+use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, MemberSet};
 
 use self::late_details::deliver_late_details;
@@ -19,6 +21,7 @@ pub(super) use self::lost_payments::refuse_possible_duplicates;
 use self::lost_payments::{finish_outgoing, recover_payments};
 pub(super) use self::pages::create_receipt_page;
 use self::pages::trim_page;
+use self::progress::Progress;
 use super::Committed;
 use super::context::Context;
 use super::invalid::InvalidData;
@@ -40,12 +43,13 @@ const MAX_ACTIVE_QUERIES: usize = 64;
 const MAX_OVERLOADED_QUERIES: usize = 8;
 /// How long an unanswered query counts as active, so that silent peers do not hold up the others.
 const ACTIVE_QUERY_MS: u64 = 500;
+/// The grace period after a rollback, when the payer may have to scan its whole history, as a multiple
+/// of `details_timeout_ms`. Otherwise it is 1.
+const ROLLBACK_GRACE_FACTOR: u64 = 60;
 
 struct Fetch {
     /// The counterparty has no receipt between the coverage and this sequence number.
     scanned_sequence: u64,
-    /// When a page last raised `scanned_sequence`.
-    scanned_ms: u64,
     /// For outgoing payments: the end of the part of the chain that the member has lost.
     lost_until_sequence: u64,
     /// What the counterparty's latest page said that it lacks.
@@ -56,8 +60,7 @@ struct Fetch {
     /// Until when the outstanding query counts toward `MAX_ACTIVE_QUERIES`.
     active_until_ms: u64,
     empty_page_count: u32,
-    /// The position at which the fetch last made progress, and when.
-    progress: (u64, u64),
+    progress: Progress,
 }
 
 #[derive(Default)]
@@ -68,24 +71,30 @@ pub(super) struct Backfill {
     /// By payer, the `from_sequence` of the latest query for the details in a hole of its feed.
     hole_queries: BTreeMap<MemberId, u64>,
     next_hole_scan_ms: u64,
+    /// By payer, a recent sequence number below which the feed lacked nothing. A fetch starts there,
+    /// because the latest receipt may be far back in the payer's history.
+    complete_sequences: BTreeMap<MemberId, u64>,
 }
 
 impl Backfill {
     /// Keeps fetching from `payer` until its feed is complete. Returns since when that has stalled.
     pub fn require_incoming(&mut self, context: &mut Context, payer: MemberId) -> u64 {
-        let covered_sequence = context.state().get_coverage(Incoming, payer).next_sequence;
-        let fetch = self.get_fetch(context, Incoming, payer);
-        let position = fetch.scanned_sequence.max(covered_sequence);
-        if position > fetch.progress.0 {
-            fetch.progress = (position, context.now_ms());
-        }
-        fetch.progress.1
+        let progress = &mut self.get_fetch(context, Incoming, payer).progress;
+        let covered_total = context.state().get_coverage(Incoming, payer).total;
+        let uncovered_amount = context.state().get_uncovered_amount(Incoming, payer);
+        progress.update_target(context.now_ms(), covered_total, uncovered_amount);
+        progress.start_ms()
+    }
+
+    /// Notes that the feed has reported payments of `payer` as a sum.
+    pub fn handle_reported_gap(&mut self, context: &mut Context, payer: MemberId) {
+        self.get_fetch(context, Incoming, payer).progress.handle_reported_gap(context.now_ms());
     }
 
     /// Returns when the pages of `payer` last advanced, unless they have passed `sequence`.
     pub fn get_approach_ms(&self, payer: MemberId, sequence: u64) -> Option<u64> {
         let fetch = self.fetches.get(&(Incoming, payer))?;
-        (fetch.scanned_sequence <= sequence).then_some(fetch.scanned_ms)
+        (fetch.scanned_sequence <= sequence).then_some(fetch.progress.page_ms())
     }
 
     /// Returns where `payer` says that it lacks receipts.
@@ -96,8 +105,7 @@ impl Backfill {
     /// Returns the counterparties from which the member has waited in vain for `details_timeout_ms`.
     pub fn list_silent_counterparties(&self, context: &Context) -> MemberSet {
         let is_silent = |fetch: &Fetch| {
-            fetch.progress.1.max(fetch.scanned_ms) + context.tuning.details_timeout_ms
-                <= context.now_ms()
+            fetch.progress.start_ms() + context.tuning.details_timeout_ms <= context.now_ms()
         };
         self.fetches.iter().filter(|(_, fetch)| is_silent(fetch)).map(|(key, _)| key.1).collect()
     }
@@ -108,16 +116,21 @@ impl Backfill {
         direction: Direction,
         peer: MemberId,
     ) -> &mut Fetch {
+        let complete_sequence =
+            self.complete_sequences.get(&peer).filter(|_| direction == Incoming);
+        let [payer, payee] = context.state().get_pair(direction, peer);
         self.fetches.entry((direction, peer)).or_insert_with(|| Fetch {
-            scanned_sequence: 0,
-            scanned_ms: 0,
+            scanned_sequence: complete_sequence.copied().unwrap_or(0),
             lost_until_sequence: context.state().cut().get_next_sequence(context.member),
             gap: None,
             outstanding: None,
             query_ms: context.schedule(FIRST_QUERY_DELAY_MS),
             active_until_ms: 0,
             empty_page_count: 0,
-            progress: (0, context.now_ms()),
+            progress: Progress::new(
+                context.now_ms(),
+                context.state().cut().get_totals(payer).get(payee),
+            ),
         })
     }
 
@@ -139,7 +152,14 @@ impl Backfill {
         self.send_queries(context);
         if context.poll_deadline(self.next_hole_scan_ms) {
             self.next_hole_scan_ms = context.schedule(context.tuning.details_timeout_ms / 4);
-            context.committee.members().for_each(|payer| self.query_hole(context, payer));
+            for payer in context.committee.members() {
+                self.query_hole(context, payer);
+                if context.state().get_uncovered_amount(Incoming, payer) == 0
+                    && let sequence @ 2.. = context.state().cut().get_next_sequence(payer)
+                {
+                    self.complete_sequences.insert(payer, sequence);
+                }
+            }
         }
     }
 
@@ -262,6 +282,7 @@ impl Fetch {
         let ReceiptPage { query, mut receipts, mut next_sequence, gap } = page;
         let direction = query.direction;
         let coverage = context.state().get_coverage(direction, peer);
+        let covered_total = coverage.total;
         self.gap = gap;
         // The feed reports the sum of a gap before any later payment.
         if let Some(gap) = gap
@@ -277,6 +298,7 @@ impl Fetch {
                 >= state.get_coverage(direction, peer).next_sequence
                 && receipt.compute_amount() <= state.get_uncovered_amount(direction, peer).into()
             {
+                self.progress.credit_receipt(context.now_ms(), get_encoded_size(&receipt));
                 match direction {
                     Incoming => context.record(Record::Deliver(receipt)),
                     Outgoing => recover_payments(context, receipt),
@@ -284,9 +306,15 @@ impl Fetch {
             }
         }
         (self.outstanding, self.active_until_ms) = (None, 0);
-        if next_sequence > self.scanned_sequence {
-            (self.scanned_sequence, self.scanned_ms) = (next_sequence, context.now_ms());
-        }
+        let factor = if context.state().may_repeat_events() { ROLLBACK_GRACE_FACTOR } else { 1 };
+        // Nobody can verify a page without receipts. It earns 1 ms for each sequence number.
+        let credit_ms = match context.state().get_coverage(direction, peer).total > covered_total {
+            true => u64::MAX,
+            false => next_sequence.saturating_sub(query.from_sequence),
+        };
+        let grace_ms = factor * context.tuning.details_timeout_ms;
+        self.progress.credit_grace(context.now_ms(), credit_ms, grace_ms);
+        self.scanned_sequence = self.scanned_sequence.max(next_sequence);
         self.query_ms = if next_sequence > query.from_sequence {
             self.empty_page_count = 0;
             context.now_ms()

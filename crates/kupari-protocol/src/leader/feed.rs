@@ -189,7 +189,7 @@ impl Inbox {
     /// Gives up on the payments up to the end of the payer's gap, the first undelivered batch or the
     /// head. A payer that lies about its gap moves amounts between its own events, whose sum never
     /// exceeds its certified total.
-    fn report_gap(&mut self, context: &mut Context, backfill: &Backfill, payer: MemberId) {
+    fn report_gap(&mut self, context: &mut Context, backfill: &mut Backfill, payer: MemberId) {
         let (cut, coverage) =
             (context.state().cut(), context.state().get_coverage(Incoming, payer));
         let (end_sequence, total) = match self.undelivered.front() {
@@ -217,6 +217,7 @@ impl Inbox {
                 amount: total - coverage.total,
             };
             context.record(Record::ReportRange(Incoming, range));
+            backfill.handle_reported_gap(context, payer);
             context.wake_at(0);
         }
     }
