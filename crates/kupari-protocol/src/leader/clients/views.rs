@@ -167,7 +167,9 @@ impl<'a> PaymentLookup<'a> {
         state: &'a MemberState,
         finished: HashMap<String, OwnPayment>,
     ) -> Self {
-        let unix_ms = context.clock.get_bounds(context.now).earliest_ms;
+        // Without other clocks the lower bound is near 0, and would call every overdue payment scheduled.
+        let earliest_ms = context.clock.get_bounds(context.now).earliest_ms;
+        let unix_ms = earliest_ms.max(context.get_timestamp_ms());
         Self { state, holds: state.get_holds(), unix_ms, finished }
     }
 
