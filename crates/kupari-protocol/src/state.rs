@@ -102,6 +102,8 @@ pub struct MemberState {
     revisions: Revisions,
     /// The queued payments that are never batched, and fail once that decision is committed.
     decided_failures: BTreeMap<QueueIndex, Failure>,
+    /// By payee, the next queue index at its reconciliation. It counts only for `reconciled_payees`.
+    reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
 }
 
 impl MemberState {
@@ -135,6 +137,7 @@ impl MemberState {
             failures: Failures::default(),
             revisions: Revisions::default(),
             decided_failures: BTreeMap::new(),
+            reconciliation_indexes: BTreeMap::new(),
         }
     }
 

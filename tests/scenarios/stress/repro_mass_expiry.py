@@ -10,27 +10,26 @@ from support import *
 
 PAYMENT_COUNT = 240000
 METADATA_ENTRY_COUNT = int(os.environ.get("METADATA_ENTRY_COUNT", 8))
-EXPIRY_DELAY = 45
+EXPIRY_DELAYS = (45, 150)
 MAX_FINALITY = 2.0
 
 
-def reproduce():
+def measure_expiry(expiry_delay):
     with create_network("--block-interval", "1s") as network:
         network.start_all()
-        nodes, expiry_time = network.list_nodes(0), time.time() + EXPIRY_DELAY
+        nodes, expiry_time = network.list_nodes(0), time.time() + expiry_delay
         metadata = {f"key-{index}": "v" * 19 for index in range(METADATA_ENTRY_COUNT)}
         fields = {
             "payee": "member-2",
             "amount_minor": str(10**14),
-            "expires_at": format_time(EXPIRY_DELAY + 3600 * IS_CONTROL),
+            "expires_at": format_time(expiry_delay + 3600 * IS_CONTROL),
             "metadata": metadata,
         }
         for start in range(0, PAYMENT_COUNT, 10000):
-            submit_rows(
-                network, 0, [{"id": f"run-{index}", **fields} for index in range(start, start + 10000)], ("queued",)
-            )
-        if time.time() > expiry_time - 5:
-            return INCONCLUSIVE, f"filling the queue took more than {EXPIRY_DELAY - 5} s"
+            rows = [{"id": f"run-{index}", **fields} for index in range(start, start + 10000)]
+            submit_rows(network, 0, rows, ("queued", "expired"))
+            if time.time() > expiry_time - 5:
+                return INCONCLUSIVE, f"filling the queue took more than {expiry_delay - 5} s"
         time.sleep(expiry_time - 4 - time.time())
         initial_term_count, probe = count_log_lines(network, nodes, "started leading"), FinalityProbe(network, 0, 3)
         time.sleep(35)
@@ -40,6 +39,14 @@ def reproduce():
         return (
             BUG_EXISTS if max_finality > MAX_FINALITY else PROMISE_HOLDS
         ), f"a funded payment waited {max_finality:.1f} s; {change_count} leader changes"
+
+
+def reproduce():
+    for expiry_delay in EXPIRY_DELAYS:
+        verdict, message = measure_expiry(expiry_delay)
+        if verdict != INCONCLUSIVE:
+            break
+    return verdict, message
 
 
 run_reproduction(reproduce)

@@ -8,7 +8,7 @@ use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, Re
 use rand::RngExt;
 
 use super::context::Context;
-use super::failures::decide_failure;
+use super::failures::{decide_failure, get_decision_capacity};
 use crate::api::{Failure, FundsPolicy, Priority};
 use crate::history::{AcceptedPayment, split_payments};
 use crate::state::{Outbox, PendingBatch, QueueIndex, Record};
@@ -36,6 +36,8 @@ pub(super) struct BatchBuilder {
     first_without_expiry: QueueIndex,
     expiries: Timers,
     next_expiry_check_ms: u64,
+    /// The failures that a scan has found, until [`get_decision_capacity`] lets them be decided.
+    undecided_failures: BTreeMap<QueueIndex, Failure>,
     /// Whether the member had forgotten ids during a scan since the last reset.
     had_forgotten_ids: bool,
     /// The latest header that was built here, and the parts that it commits to.
@@ -97,9 +99,7 @@ impl BatchBuilder {
     /// A payment gets its sequence number only here, so an unfunded one never blocks the chain.
     pub fn build_batch(&mut self, context: &mut Context) -> bool {
         let (mut queue_indexes, failures) = self.scan_queue(context);
-        for (queue_index, failure) in failures {
-            decide_failure(context, queue_index, failure);
-        }
+        self.undecided_failures.extend(failures);
         if queue_indexes.is_empty() {
             return false;
         }
@@ -222,6 +222,25 @@ impl BatchBuilder {
 
     /// Fails the queued payments that can never be paid, even while no batch can be built.
     pub fn fail_payments(&mut self, context: &mut Context) {
+        self.collect_failures(context);
+        if self.undecided_failures.is_empty() {
+            return;
+        }
+        let mut capacity = get_decision_capacity(context.state());
+        while capacity > 0
+            && let Some((queue_index, failure)) = self.undecided_failures.pop_first()
+        {
+            if context.state().outbox().queue().contains_key(&queue_index) {
+                decide_failure(context, queue_index, failure);
+                capacity -= 1;
+            }
+        }
+        if capacity == 0 {
+            context.schedule(EXPIRY_CHECK_INTERVAL_MS);
+        }
+    }
+
+    fn collect_failures(&mut self, context: &mut Context) {
         if context.state().outbox().queue().is_empty()
             || !context.poll_deadline(self.next_expiry_check_ms)
         {
@@ -252,9 +271,7 @@ impl BatchBuilder {
         }
         failures
             .extend(std::iter::from_fn(|| self.expiries.pop_due(now_ms)).filter_map(find_failure));
-        for (queue_index, failure) in failures {
-            decide_failure(context, queue_index, failure);
-        }
+        self.undecided_failures.extend(failures);
         self.next_expiry_check_ms = context.schedule(EXPIRY_CHECK_INTERVAL_MS);
     }
 
@@ -278,7 +295,8 @@ fn is_account_active(context: &Context) -> bool {
 
 /// Returns why the queued `payment` fails at the Unix time `now_ms`, whatever the member's funds are.
 fn find_failure(context: &Context, now_ms: u64, payment: &AcceptedPayment) -> Option<Failure> {
-    let failure = if context.state().is_possible_duplicate(&payment.request) {
+    let (state, request) = (context.state(), &payment.request);
+    let failure = if state.is_possible_duplicate(request) && !state.is_held_for_recovery(request) {
         Failure::PossibleDuplicate
     } else if !is_account_active(context) {
         Failure::AccountClosed
@@ -287,5 +305,5 @@ fn find_failure(context: &Context, now_ms: u64, payment: &AcceptedPayment) -> Op
     } else {
         return None;
     };
-    (!context.state().is_held_for_recovery(&payment.request)).then_some(failure)
+    (!state.is_failure_deferred(request)).then_some(failure)
 }

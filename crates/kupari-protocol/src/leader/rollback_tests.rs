@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use kupari_types::ledger::AccountStatus;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, MemberId, Remittance};
+use kupari_types::{Batch, Cut, MemberId, Remittance};
 
 use super::batch_builder::BatchBuilder;
 use super::context::Context;
@@ -116,5 +117,47 @@ fn confirmed_payment_with_a_recovered_failure_fails_without_a_batch() {
         context.record(record);
         BatchBuilder::default().fail_payments(&mut context);
         assert_eq!(context.state().decided_failures().get(&0), expected);
+    }
+}
+
+/// Returns a context that has forgotten a payment of `amount` to member 1, which has not answered.
+fn create_context_with_silent_payee(amount: u64) -> Context {
+    let network = TestNetwork::new(4, 100);
+    let (mut context, mut cut) = (create_context(&network), Cut::new(&network.committee));
+    network.pay(&mut cut, MemberId(0), &[(MemberId(1), amount)]);
+    let entries = Vec::from_iter(cut.get_entry(MemberId(0)));
+    context.record(Record::Advance { entries, batches: Vec::new() });
+    context
+}
+
+#[test]
+fn possible_retry_to_a_silent_payee_fails_as_a_possible_duplicate_after_the_reconciliation() {
+    let mut context = create_context_with_silent_payee(1);
+    decide_failure(&mut context, 0, Failure::Expired);
+    for expected in [true, false] {
+        let committed = context.state().clone();
+        finish_failures(&mut context, &committed);
+        assert_eq!(context.state().outbox().contains("id"), expected);
+        context.record(Record::ReconcilePayee(MemberId(1)));
+    }
+    let expected = context.failure_key.compute_failed_id("id", Failure::PossibleDuplicate);
+    assert_eq!(context.state().get_failure_log(context.member).ids, [expected]);
+}
+
+#[test]
+fn failures_of_a_long_queue_take_several_log_entries() {
+    let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
+    (0..3_000).for_each(|index| accept_payment(&mut context, &index.to_string()));
+    let mut view = context.state().ledger().as_ref().clone();
+    view.accounts[0].status = AccountStatus::Closed;
+    context.record(Record::ObserveView(view.into()));
+    let mut builder = BatchBuilder::default();
+    (0..2).for_each(|_| builder.fail_payments(&mut context));
+    assert_eq!(context.state().decided_failures().len(), 512);
+    (0..3_000).for_each(|index| decide_failure(&mut context, index, Failure::Cancelled));
+    for expected_count in [1_976, 952, 0] {
+        let committed = context.state().clone();
+        (0..2).for_each(|_| finish_failures(&mut context, &committed));
+        assert_eq!(context.state().outbox().queue().len(), expected_count);
     }
 }

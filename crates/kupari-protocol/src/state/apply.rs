@@ -75,6 +75,7 @@ impl MemberState {
             }
             Record::Reconcile(payee) => self.remove_unrecovered(*payee),
             Record::ReconcilePayee(payee) => self.reconcile_payee(*payee),
+            Record::SetReconciliationIndex(payee) => self.set_reconciliation_index(*payee),
             Record::ReportRange(direction, range) => self.report_range(*direction, *range, history),
             Record::ConfirmPayment(queue_index) => self.confirm_payment(*queue_index),
             Record::AddStatements { settlements, last_number } => {

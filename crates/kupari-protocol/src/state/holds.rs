@@ -48,7 +48,11 @@ impl Holds<'_> {
     /// A restored payment may have a forgotten one's id too: it may have been accepted after an earlier
     /// rollback, or by a log entry that was never committed.
     pub fn qualify_failure(&self, queue_index: QueueIndex, failure: Failure) -> Failure {
-        if self.may_reuse_id(queue_index) { Failure::PossibleDuplicate } else { failure }
+        let request = &self.state.outbox.queue()[&queue_index].request;
+        match self.may_reuse_id(queue_index) || self.state.may_be_unanswered_retry(request) {
+            true => Failure::PossibleDuplicate,
+            false => failure,
+        }
     }
 
     fn may_reuse_id(&self, queue_index: QueueIndex) -> bool {
@@ -93,10 +97,32 @@ impl MemberState {
         ranges.any(|range| range.counterparty == request.payee && request.amount <= range.amount)
     }
 
-    /// Returns whether `request` may be in a batch whose ids the member has lost, and can still get
-    /// back. Such a payment must neither be batched nor fail.
+    /// Returns whether the payee of `request` has yet to return ids that the member has lost. No
+    /// payment to it is batched until then.
     pub(crate) fn is_held_for_recovery(&self, request: &PaymentRequest) -> bool {
         self.get_uncovered_amount(Outgoing, request.payee) > 0
+    }
+
+    /// Returns whether `request` may repeat a payment whose id its payee has yet to return.
+    fn may_be_unanswered_retry(&self, request: &PaymentRequest) -> bool {
+        request.amount <= self.get_uncovered_amount(Outgoing, request.payee)
+    }
+
+    /// Returns whether `request` must not fail yet, because the payee's receipt may replace it. A
+    /// reconciliation ends that wait, so that a payee that never answers cannot fill the queue.
+    pub(crate) fn is_failure_deferred(&self, request: &PaymentRequest) -> bool {
+        self.may_be_unanswered_retry(request) && !self.reconciled_payees.contains(&request.payee)
+    }
+
+    /// Returns the queue index of the first payment after the reconciliation of `payee`, if there
+    /// has been one since the latest rollback.
+    pub(crate) fn get_reconciliation_index(&self, payee: MemberId) -> Option<QueueIndex> {
+        let queue_index = self.reconciliation_indexes.get(&payee);
+        queue_index.copied().filter(|_| self.reconciled_payees.contains(&payee))
+    }
+
+    pub(super) fn set_reconciliation_index(&mut self, payee: MemberId) {
+        self.reconciliation_indexes.insert(payee, self.outbox.next_queue_index());
     }
 
     pub(super) fn confirm_payment(&mut self, queue_index: QueueIndex) {

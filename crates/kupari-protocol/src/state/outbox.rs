@@ -69,6 +69,10 @@ impl Outbox {
         self.queued_text_bytes
     }
 
+    pub fn next_queue_index(&self) -> QueueIndex {
+        self.next_queue_index
+    }
+
     pub fn pending(&self) -> Option<&PendingBatch> {
         self.pending.as_ref()
     }

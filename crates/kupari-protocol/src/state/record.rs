@@ -121,6 +121,8 @@ pub(crate) enum Record {
     StartRevision(Option<Arc<Settlement>>),
     /// Keeps a queued payment out of every batch. Its `Fail` follows once this is committed.
     DecideFailure(QueueIndex, Failure),
+    /// Notes that the payments accepted from now on repeat no forgotten payment to this payee.
+    SetReconciliationIndex(MemberId),
 }
 
 impl Record {

@@ -196,6 +196,11 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
         // The retry outlasts a reconciliation and a failover, while payments to other members pass it.
         let retry = create_retry(&to_offline);
         client.call(|node| node.submit_payment(&retry, Duration::ZERO)).await.unwrap();
+        // It is still queued, so the failure of a cancellation is not permanent.
+        let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
+        let error = leader.cancel_payment(&retry.id).await.unwrap_err();
+        let names_the_hold = error.to_string().contains("whether it has paid this id");
+        assert!(error.is_retryable() && names_the_hold, "{error}");
         client.call(|node| node.reconcile_payee(&retry.payee)).await.unwrap();
         let leader = cluster.wait_until_in_sync(MEMBER).await;
         cluster.restart(&[leader]).await.unwrap();
@@ -203,11 +208,6 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
         let held = client.call(|node| node.get_payment(&retry.id)).await.unwrap();
         let expected = (PaymentStatus::Queued, Some(WaitingOn::Recovery));
         assert_eq!((held.status, held.waiting_on), expected);
-        // It is still queued, so the failure of a cancellation is not permanent.
-        let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
-        let error = leader.cancel_payment(&retry.id).await.unwrap_err();
-        let names_the_hold = error.to_string().contains("whether it has paid this id");
-        assert!(error.is_retryable() && names_the_hold, "{error}");
 
         cluster.restart_and_wait(&cluster.list_member_nodes(3)).await;
         assert_eq!(cluster.pay(&retry.id, MEMBER, 3, 30).await.sequence, Some(sequence));

@@ -8,7 +8,7 @@ use crate::api::{Failure, MissingRange};
 use crate::history::HistoryBody;
 use crate::leader::context::Context;
 use crate::message::Direction::Outgoing;
-use crate::state::{Record, Stage};
+use crate::state::{QueueIndex, Record, Stage};
 
 /// Records the verified `receipt`. Its payments replace their queued retries, and a queued payment
 /// that has one of their ids with other fields, or in another spelling, is refused.
@@ -42,17 +42,23 @@ pub(super) fn finish_outgoing(context: &mut Context, payee: MemberId, sequences:
         context.record(Record::ReportRange(Outgoing, range));
     }
     refuse_possible_duplicates(context, payee);
+    // A reconciliation that preceded the answer covers the range that the answer leaves.
+    if context.state().get_reconciliation_index(payee).is_some() {
+        context.record(Record::ReconcilePayee(payee));
+    }
 }
 
-/// Refuses the queued payments to `payee` that may repeat an unrecovered one, and has the batch
-/// builder examine the others again.
+/// Refuses the queued payments to `payee` that may repeat an unrecovered one, unless they follow its
+/// reconciliation, and has the batch builder examine the others again.
 pub(in crate::leader) fn refuse_possible_duplicates(context: &mut Context, payee: MemberId) {
     let state = context.state();
-    let duplicates = state.outbox().queue().iter().filter(|(_, payment)| {
+    let end_index = state.get_reconciliation_index(payee).unwrap_or(QueueIndex::MAX);
+    let duplicates = state.outbox().queue().range(..end_index).filter(|(_, payment)| {
         payment.request.payee == payee && state.is_possible_duplicate(&payment.request)
     });
     for queue_index in Vec::from_iter(duplicates.map(|(&queue_index, _)| queue_index)) {
-        context.record(Record::Fail(queue_index, Failure::PossibleDuplicate));
+        // This replaces an earlier decision, which would call the id unpaid.
+        context.record(Record::DecideFailure(queue_index, Failure::PossibleDuplicate));
     }
     context.is_queue_unblocked = true;
     context.wake_at(0);

@@ -28,7 +28,7 @@ pub(super) fn cancel_payment(
     if id_state == IdState::Unused && id.len() <= MAX_NORMALIZED_ID_BYTES {
         context.record(Record::CancelId(id.to_owned()));
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
-        && !state.is_held_for_recovery(&payment.request)
+        && !state.is_failure_deferred(&payment.request)
         && (may_cancel_withdrawal || payment.request.payee != context.committee.ledger_payee())
     {
         decide_failure(context, queue_index, Failure::Cancelled);
@@ -68,6 +68,9 @@ pub(super) fn confirm_payment(context: &mut Context, id: &str) {
 
 /// Refuses the retries that are queued already, because nothing identifies them afterwards.
 pub(super) fn reconcile_payee(context: &mut Context, payee: MemberId) {
+    if context.state().get_reconciliation_index(payee).is_none() {
+        context.record(Record::SetReconciliationIndex(payee));
+    }
     refuse_possible_duplicates(context, payee);
     context.record(Record::ReconcilePayee(payee));
 }
