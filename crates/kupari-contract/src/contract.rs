@@ -259,6 +259,14 @@ impl Contract {
             Transaction::Credit { id, member, amount } => {
                 self.execute_transfer(TransferKind::Credit, *member, *id, *amount)
             }
+            &Transaction::AliasedTransfer { credited_member, ids, amount } => {
+                let (kind, member) = match credited_member {
+                    Some(member) => (TransferKind::Credit, member),
+                    None => (TransferKind::Deposit, get_sender()),
+                };
+                let used_id = ids.into_iter().find(|&id| self.transfers.is_used(member, kind, id));
+                self.execute_transfer(kind, member, used_id.unwrap_or(ids[0]), amount)
+            }
             Transaction::CloseAccount => {
                 Ok(accounts[get_sender().index()].start_closing(height, closing_height))
             }

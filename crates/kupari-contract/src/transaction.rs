@@ -59,7 +59,11 @@ impl AuthenticatedTransaction {
         match (&signed.transaction, signed.authorization) {
             (Transaction::SubmitFraudProof(_), None) => {}
             (_, None) => return Err(AdmissionError::Unsigned),
-            (&Transaction::Credit { member, .. }, Some((sender, signature))) => {
+            (
+                &(Transaction::Credit { member, .. }
+                | Transaction::AliasedTransfer { credited_member: Some(member), .. }),
+                Some((sender, signature)),
+            ) => {
                 let issuer_key = committee.genesis().get_issuer_key();
                 if sender != MemberId::ISSUER || !issuer_key.verify(&id, &signature) {
                     return Err(AdmissionError::NotIssuer);

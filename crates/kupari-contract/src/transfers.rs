@@ -80,6 +80,14 @@ impl TransferLog {
         }
     }
 
+    /// Returns whether an executed transfer has taken `id` for `member` and `kind`.
+    pub(crate) fn is_used(&self, member: MemberId, kind: TransferKind, id: Digest) -> bool {
+        match kind {
+            TransferKind::Deposit => self.amounts.contains_key(&(member, kind, id)),
+            TransferKind::Credit => self.credited_members.contains_key(&id),
+        }
+    }
+
     /// Appends `transfer`, unless its id is known.
     pub(crate) fn insert(&mut self, transfer: WalletTransfer) {
         let WalletTransfer { member, kind, id, amount, .. } = transfer;

@@ -221,4 +221,13 @@ pub enum Transaction {
     /// States, for each payer in order, that the sender endorses no header below this generation
     /// any more, and that the ledger has its head and its locks.
     ReportSeals(Vec<(MemberId, Generation)>),
+    /// A `Deposit` or `Credit` whose id has several spellings. Earlier releases did not normalize ids.
+    AliasedTransfer {
+        /// The `member` of a credit, or `None` for a deposit.
+        credited_member: Option<MemberId>,
+        /// Any of these makes the transaction a repeat. A new transfer is stored under the first.
+        ids: [Digest; 3],
+        /// Minor units.
+        amount: u64,
+    },
 }

@@ -17,6 +17,11 @@ pub fn normalize_text(text: &str) -> Cow<'_, str> {
     ComposingNormalizerBorrowed::new_nfc().normalize(text)
 }
 
+/// Returns the NFD form.
+pub fn decompose_text(text: &str) -> Cow<'_, str> {
+    DecomposingNormalizerBorrowed::new_nfd().normalize(text)
+}
+
 /// Returns the NFC form unless it is `text` itself.
 pub fn find_other_normal_form(text: &str) -> Option<String> {
     match normalize_text(text) {

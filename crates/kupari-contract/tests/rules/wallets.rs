@@ -108,3 +108,23 @@ fn coalition_that_reports_its_own_fraud_owns_less_and_can_spend_no_more() {
         assert!(spendable <= honest_spendable && total < honest_total, "block {fraud_height}");
     }
 }
+
+#[test]
+fn transfer_is_a_repeat_if_any_spelling_of_its_id_is_used() {
+    let mut fixture = Fixture::new(4);
+    let create_transfer = |credited_member, ids: [u64; 3]| Transaction::AliasedTransfer {
+        credited_member,
+        ids: ids.map(create_id),
+        amount: 20,
+    };
+    fixture.assert_applied(MemberId::ISSUER, create_credit(3, PAYER, 20));
+    fixture.assert_redundant(MemberId::ISSUER, create_transfer(Some(PAYER), [1, 2, 3]));
+    fixture.assert_rejected(MemberId::ISSUER, create_transfer(Some(PAYEE), [1, 2, 3]), "already");
+    assert!(fixture.submit_transaction(PAYER, create_transfer(Some(PAYER), [4, 5, 6])).is_err());
+    assert!(
+        fixture.submit_transaction(MemberId::ISSUER, create_transfer(None, [4, 5, 6])).is_err()
+    );
+    fixture.assert_applied(PAYER, create_transfer(None, [1, 2, 3]));
+    fixture.assert_redundant(PAYER, create_transfer(None, [1, 4, 3]));
+    assert_eq!(fixture.get_account(PAYER).deposited, 1_020);
+}

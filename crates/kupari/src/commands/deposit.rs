@@ -4,7 +4,8 @@ use anyhow::Result;
 use kupari_client::LedgerError;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_types::ledger::Transaction;
-use kupari_types::{Digest, Domain};
+use kupari_types::text::{decompose_text, normalize_text};
+use kupari_types::{Digest, Domain, MemberId};
 use serde_json::json;
 
 use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs};
@@ -31,17 +32,17 @@ pub struct TransferArgs {
 }
 
 impl TransferArgs {
-    /// Executes the transaction of an id and an amount, and prints that the `kind` is `state`.
+    /// Executes a credit to `credited_member`, or else a deposit, and prints that the `kind` is `state`.
     pub async fn execute_transfer(
         &self,
         session: &LedgerSession<'_>,
         [kind, state]: [&str; 2],
-        create_transaction: impl FnOnce(Digest, u64) -> Transaction,
+        credited_member: Option<MemberId>,
     ) -> Result<()> {
         let id = self.id.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()));
         // Printed first, so that an interrupted command can be repeated safely.
         eprintln!("submitting the {kind} with --id {id:?}");
-        let transaction = create_transaction(Digest::compute(Domain::DepositId, &id), self.amount);
+        let transaction = create_transaction(credited_member, &id, self.amount);
         let height = session.execute_transaction(&transaction).await.map_err(|error| {
             let context = match error.downcast_ref() {
                 Some(LedgerError::Rejected { .. }) => format!("{kind} {id:?} is rejected"),
@@ -62,10 +63,19 @@ impl TransferArgs {
     }
 }
 
+fn create_transaction(credited_member: Option<MemberId>, id: &str, amount: u64) -> Transaction {
+    let spellings = [normalize_text(id), id.into(), decompose_text(id)];
+    let ids = spellings.map(|spelling| Digest::compute(Domain::DepositId, &spelling.into_owned()));
+    match credited_member {
+        _ if ids != [ids[0]; 3] => Transaction::AliasedTransfer { credited_member, ids, amount },
+        Some(member) => Transaction::Credit { id: ids[0], member, amount },
+        None => Transaction::Deposit { id: ids[0], amount },
+    }
+}
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { transfer, member }: Args) -> Result<()> {
     let setup = member.load_setup()?;
     let session = LedgerSession::for_member(&transfer.ledger, &setup)?;
-    let create_deposit = |id, amount| Transaction::Deposit { id, amount };
-    transfer.execute_transfer(&session, ["deposit", "spendable"], create_deposit).await
+    transfer.execute_transfer(&session, ["deposit", "spendable"], None).await
 }

@@ -7,7 +7,6 @@ use anyhow::{Context, Result, ensure};
 use kupari_client::amount::format_decimal;
 use kupari_files::read_key_file;
 use kupari_ledger::{Config, RestoreOptions, RestoreSummary, restore_directory, run_ledger};
-use kupari_types::ledger::Transaction;
 use kupari_types::ledger::api::AccountList;
 
 use super::deposit::TransferArgs;
@@ -120,8 +119,7 @@ async fn credit_wallet(args: &CreditArgs) -> Result<()> {
     let member = (committee.find_member(&args.member))
         .with_context(|| format!("member {:?} is not in {genesis_name}", args.member))?;
     let session = LedgerSession::for_key_holder(&args.transfer.ledger, committee, &keys)?;
-    let create_credit = |id, amount| Transaction::Credit { id, member, amount };
-    args.transfer.execute_transfer(&session, ["credit", "in the wallet"], create_credit).await
+    args.transfer.execute_transfer(&session, ["credit", "in the wallet"], Some(member)).await
 }
 
 async fn print_accounts(args: &AccountsArgs) -> Result<()> {
