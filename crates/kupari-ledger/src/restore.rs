@@ -95,6 +95,7 @@ impl Restore {
             Some(contract) => contract,
             None => self.rebuild_contract(&view, may_forget_ids)?,
         };
+        contract.lineage_mut().mark_restore(view.height + 1);
         let (mut discarded_block_count, mut max_height) = (0, view.height);
         for fork in election.candidates().iter().filter(|&fork| *fork != view) {
             let fork_height = find_fork_height(&view, fork);

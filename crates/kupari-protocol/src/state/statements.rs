@@ -91,13 +91,25 @@ impl MemberState {
                 self.revisions.openings.truncate(MAX_OPENING_COUNT);
             }
             let opening = opening.map(Arc::unwrap_or_clone);
+            let revision = self.get_statement_revision(closing.block.height);
             let statement = Box::new(Statement { member: self.member, opening, closing });
-            history.push(self.time_ms, || match self.revisions.current {
+            history.push(self.time_ms, || match revision {
                 0 => HistoryBody::Statement(statement),
                 revision => HistoryBody::RevisedStatement(statement, revision),
             });
         }
         self.statements.count = last_number;
+    }
+
+    /// Returns what distinguishes the statement of the block at `height` from discarded ones with its
+    /// number. After a restore that depends only on the block, so the member's rollback cannot change it.
+    fn get_statement_revision(&self, height: u64) -> Revision {
+        let lineage = &self.ledger.lineage;
+        match lineage.follows_restore(height) {
+            // The top bit separates these values from those of the counter.
+            true => lineage.get_block_id(height).run_id as Revision | 1 << (Revision::BITS - 1),
+            false => self.revisions.current,
+        }
     }
 
     pub(super) fn update_settled_view(&mut self) {

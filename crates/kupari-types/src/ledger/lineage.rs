@@ -8,6 +8,9 @@ use std::iter::once;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// Marks a restore in a [`Lineage`]. The next run starts at the same height, so this one has no block.
+const RESTORE_RUN_ID: u64 = u64::MAX;
+
 /// Identifies a block among those of all forks. The default is genesis.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockId {
@@ -30,6 +33,18 @@ impl Lineage {
     /// Starts the run of `first_block`, which is the next block of the chain.
     pub fn start_run(&mut self, first_block: BlockId) {
         self.first_blocks.push(first_block);
+    }
+
+    /// Notes a restore whose first block is at `height`. The run of that block must start next.
+    pub fn mark_restore(&mut self, height: u64) {
+        self.start_run(BlockId { run_id: RESTORE_RUN_ID, height });
+    }
+
+    /// Returns whether the block at `height` follows a marked restore.
+    pub fn follows_restore(&self, height: u64) -> bool {
+        self.first_blocks
+            .iter()
+            .any(|first| first.run_id == RESTORE_RUN_ID && first.height <= height)
     }
 
     /// Returns the id of the chain's block at `height`, if the chain is that long.
