@@ -28,8 +28,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::{Payload, StoredLog};
+use kupari_types::crypto::Signature;
 use kupari_types::encoding::decode;
-use kupari_types::ledger::{FraudProof, LedgerView};
+use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
 use kupari_types::{Committee, Cut, MemberId, RemittanceProof};
 
 pub(crate) use coverage::Coverage;
@@ -104,6 +105,8 @@ pub struct MemberState {
     decided_failures: BTreeMap<QueueIndex, Failure>,
     /// By payee, the next queue index at its reconciliation. It counts only for `reconciled_payees`.
     reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
+    /// The ledger's signature of `ledger`, with which any node or backup can prove that block.
+    view_signature: Option<Signature>,
 }
 
 impl MemberState {
@@ -138,6 +141,7 @@ impl MemberState {
             revisions: Revisions::default(),
             decided_failures: BTreeMap::new(),
             reconciliation_indexes: BTreeMap::new(),
+            view_signature: None,
         }
     }
 
@@ -195,8 +199,13 @@ impl MemberState {
         &self.ledger
     }
 
+    /// Returns that block with its signature.
+    pub fn get_observed_view(&self) -> ObservedView {
+        ObservedView { view: self.ledger.clone(), signature: self.view_signature }
+    }
+
     fn observe_view(&mut self, view: Arc<LedgerView>) {
-        self.ledger = view;
+        (self.ledger, self.view_signature) = (view, None);
         self.remove_resolved_evidence();
     }
 

@@ -25,7 +25,9 @@ pub use self::settlement::{
 pub use self::signed::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer,
 };
-pub use self::update::{AcceptedHeads, LedgerUpdate, SignedView, UpdateAnswer, UpdateQuery};
+pub use self::update::{
+    AcceptedHeads, LedgerUpdate, ObservedView, SignedView, UpdateAnswer, UpdateQuery,
+};
 pub use self::view::{BlockStamp, LedgerView};
 pub use self::writer_record::{ClaimKind, WriterRecord};
 use crate::{Batch, CutEntry, Digest, Generation, Header, MemberId, MemberSet, SignedHeader};

@@ -105,8 +105,9 @@ impl MemberState {
             Record::ObserveLedger(view) => self.observe_view(view.migrate().into()),
             Record::ObserveView(view) => self.observe_view(view.clone()),
             Record::ObserveUnchangedView(stamp) => {
-                self.ledger = self.ledger.with_stamp(*stamp).into()
+                (self.ledger, self.view_signature) = (self.ledger.with_stamp(*stamp).into(), None)
             }
+            &Record::SetViewSignature(signature) => self.view_signature = Some(signature),
             Record::FinishLockRecovery => {
                 self.raise_floors();
                 // Only a log of an earlier release can leave a rollback unreported here.

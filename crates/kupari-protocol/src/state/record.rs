@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::crypto::Signature;
 use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, Settlement, v1};
 use kupari_types::{
     Batch, Certificate, CutEntry, Head, Header, MemberId, PaymentChunk, Receipt, RemittanceProof,
@@ -123,6 +124,8 @@ pub(crate) enum Record {
     DecideFailure(QueueIndex, Failure),
     /// Notes that the payments accepted from now on repeat no forgotten payment to this payee.
     SetReconciliationIndex(MemberId),
+    /// Keeps the ledger's signature of the observed view.
+    SetViewSignature(Signature),
 }
 
 impl Record {

@@ -127,6 +127,11 @@ impl<T: LedgerStatement> LedgerSigned<T> {
         Self { signature: signer.sign(&value.compute_digest(committee)), value }
     }
 
+    /// Returns the signature.
+    pub fn signature(&self) -> Signature {
+        self.signature
+    }
+
     /// Returns the value if the signature is valid for the genesis file's `ledger_key`.
     pub fn verify(self, committee: &Committee) -> Option<T> {
         let digest = self.value.compute_digest(committee);

@@ -90,6 +90,23 @@ impl LedgerStatement for AcceptedHeads {
     const DOMAIN: Domain = Domain::LedgerHeads;
 }
 
+/// A view that a node or a member has acted on.
+#[derive(Clone, Debug)]
+pub struct ObservedView {
+    /// The view, which is verified.
+    pub view: Arc<LedgerView>,
+    /// The ledger's signature of `view`, unless that is genesis or an earlier release stored it.
+    pub signature: Option<Signature>,
+}
+
+impl ObservedView {
+    /// Returns the view as the ledger published it, if it has its signature.
+    pub fn to_signed(&self) -> Option<LedgerSigned<LedgerView>> {
+        let value = || LedgerView::clone(&self.view);
+        self.signature.map(|signature| LedgerSigned { value: value(), signature })
+    }
+}
+
 /// An [`UpdateAnswer`] whose signatures are verified.
 #[derive(Clone, Debug)]
 pub struct LedgerUpdate {
