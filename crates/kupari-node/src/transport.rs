@@ -257,6 +257,12 @@ impl Transport {
         std::mem::take(&mut self.connector.handshaker.lock_policy().stopped_siblings)
     }
 
+    /// Returns whether part of a large message has arrived from `sibling` since the last call.
+    pub fn take_is_receiving(&self, sibling: ReplicaId) -> bool {
+        let state = self.endpoints.get(&Endpoint::Sibling(sibling));
+        state.and_then(EndpointState::get_sending_link).is_some_and(Link::take_is_receiving)
+    }
+
     /// Queues a small message for each connected node of `member`, whether or not it leads.
     pub fn send_to_all_nodes(&mut self, member: MemberId, traffic: Traffic, bytes: &Bytes) {
         self.send_on_all_links(member, |link| link.send_message(traffic, bytes.clone(), None));

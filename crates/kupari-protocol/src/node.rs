@@ -21,7 +21,7 @@ use rand::{RngExt, SeedableRng};
 use forwarder::Forwarder;
 use height_poller::HeightPoller;
 use ledger::LedgerHealth;
-use transfer::PageRequest;
+use transfer::Transfer;
 
 use crate::Tuning;
 use crate::api::{Request, RequestError};
@@ -106,7 +106,7 @@ pub struct Node<H> {
     watcher: Watcher,
     /// While there is no leader, the last index of the log and the state after it, for the watcher.
     leaderless_state: Option<(u64, MemberState)>,
-    page_request: Option<PageRequest>,
+    transfer: Transfer,
     repair_request: Option<history_repair::RepairRequest>,
     write_count: u64,
     /// After a reset, the history stays as it is until this many writes are durable, because the
@@ -160,7 +160,7 @@ impl<H: HistoryStore> Node<H> {
             leaderless_state: None,
             snapshot_threshold: 0,
             leader: None,
-            page_request: None,
+            transfer: Transfer::default(),
             repair_request: None,
             write_count: 0,
             reset_write_count: None,
@@ -229,6 +229,14 @@ impl<H: HistoryStore> Node<H> {
                 }
             }
             Input::SiblingStopped(replica) => self.replica.note_stopped_sibling(replica),
+            Input::SiblingReceiving(replica) => {
+                if self.replica.handle_partial_message(now, replica) {
+                    self.transfer.postpone_retry(now.monotonic_ms, replica);
+                    if let Some(request) = &mut self.repair_request {
+                        request.postpone_retry(now.monotonic_ms);
+                    }
+                }
+            }
             Input::WitnessTableStored => self.witness.handle_table_stored(),
             Input::RoundTrips(mut round_trips_ms) => {
                 round_trips_ms.retain(|&(member, _)| is_peer(member));
@@ -277,6 +285,7 @@ impl<H: HistoryStore> Node<H> {
     /// Acts on the inputs so far and on the time.
     pub fn advance(&mut self, now: Time) -> Result {
         self.set_time(now);
+        self.advance_transfer(now.monotonic_ms)?;
         self.replica.advance(now);
         self.update_leadership()?;
         let write_count = self.write_count;
@@ -300,7 +309,6 @@ impl<H: HistoryStore> Node<H> {
         self.update_leadership()?;
         self.watch_ledger()?;
         self.take_snapshot_if_due();
-        self.advance_transfer(now.monotonic_ms);
         self.advance_history_repair(now.monotonic_ms);
         self.forwarder.advance(now.monotonic_ms, &mut self.effects);
         self.drain_replica();
@@ -328,7 +336,7 @@ impl<H: HistoryStore> Node<H> {
                 leader.get_deadline_ms(&self.replica, self.applied_index)
             }),
             self.repair_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
-            self.page_request.as_ref().map_or(u64::MAX, |request| request.retry_ms),
+            self.transfer.get_deadline_ms(),
         ];
         if self.can_apply() { 0 } else { deadlines.into_iter().min().unwrap_or(u64::MAX) }
     }
@@ -416,11 +424,11 @@ impl<H: HistoryStore> Node<H> {
             SiblingMessage::Response { token, result } => {
                 self.effects.extend(self.forwarder.handle_response(token, result));
             }
-            SiblingMessage::FetchHistory { nonce, start } => {
-                self.answer_history_fetch(from, nonce, start)?
+            SiblingMessage::FetchHistory { nonce, start, position } => {
+                self.answer_history_fetch(from, nonce, start, position)?
             }
-            SiblingMessage::HistoryPage { nonce, entries, install } => {
-                self.handle_history_page(nonce, entries, install)?;
+            SiblingMessage::HistoryPage { nonce, position, bytes, is_last } => {
+                self.transfer.handle_chunk(nonce, position, &bytes, is_last);
             }
             SiblingMessage::Witness(message) => {
                 self.witness.set_exclusion(self.replica.get_exclusion());

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_replication::{Install, Write};
+use bytes::Bytes;
+use kupari_replication::Write;
 use kupari_types::MemberId;
 use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList, Transaction};
@@ -31,6 +32,8 @@ pub enum Input {
     SiblingLink { replica: ReplicaId, is_connected: bool },
     /// Another node of this member refused a connection, so its process has probably ended.
     SiblingStopped(ReplicaId),
+    /// Part of a large message has arrived from another node of this member.
+    SiblingReceiving(ReplicaId),
     /// A client's call.
     Request { id: RequestId, request: Request },
     /// A ledger block that this process fetched, and whose signature it verified.
@@ -95,10 +98,10 @@ pub enum SiblingMessage {
     Request { token: ForwardToken, request: Request },
     /// The leader's answer to it.
     Response { token: ForwardToken, result: Result<Response, RequestError> },
-    /// Asks the leader for the history after `start`.
-    FetchHistory { nonce: u64, start: HistoryPosition },
-    /// The next entries and, if they are the last ones, the snapshot that goes with them.
-    HistoryPage { nonce: u64, entries: Vec<Arc<HistoryEntry>>, install: Option<Box<Install>> },
+    /// Asks the leader for the chunk at `position` of the page of history after `start`.
+    FetchHistory { nonce: u64, start: HistoryPosition, position: PagePosition },
+    /// That chunk or, if the leader no longer has that encoding of the page, the first of another.
+    HistoryPage { nonce: u64, position: PagePosition, bytes: Bytes, is_last: bool },
     /// The requested position is not in the leader's history.
     HistoryDiverged { nonce: u64 },
     /// The other members' registers.
@@ -109,6 +112,13 @@ pub enum SiblingMessage {
     FetchIntactEntry { start: HistoryPosition },
     /// The answer of a node that has it.
     IntactEntry(Arc<HistoryEntry>),
+}
+
+/// An offset in one encoding of a page of history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PagePosition {
+    pub(crate) page_id: u64,
+    pub(crate) offset: u64,
 }
 
 /// Identifies a forwarded request, even across restarts of the node that forwarded it.

@@ -8,7 +8,7 @@ use crate::{Entry, Payload, Position, Snapshot, StoredLog, Write};
 
 /// Applied entries stay in memory up to this size, for followers that lag briefly.
 const TAIL_BYTES: u64 = 1 << 20;
-/// The limit on the same tail while a follower is known to need more of it.
+/// The limit on the same tail while a follower is known to need more of it, besides `install_bytes`.
 const MAX_TAIL_BYTES: u64 = 32 << 20;
 /// Added to each payload when sizing the tail and messages, so that tiny entries are bounded too.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
@@ -45,6 +45,9 @@ pub(crate) struct Log {
     completed_write_count: u64,
     /// The duration of the latest completed write.
     latest_write_ms: u64,
+    /// The size of the latest snapshot for a follower. A log that grows more slowly than the link
+    /// carries adds less than this during the transfer.
+    pub install_bytes: u64,
 }
 
 impl Log {
@@ -181,7 +184,11 @@ impl Log {
         self.applied_index = index.clamp(self.applied_index, self.committed_index);
         while self.base.index < self.applied_index.min(self.written_index) {
             let first_index = self.base.index + 1;
-            let limit = if first_index > retained_index { MAX_TAIL_BYTES } else { TAIL_BYTES };
+            let limit = if first_index > retained_index {
+                MAX_TAIL_BYTES + self.install_bytes
+            } else {
+                TAIL_BYTES
+            };
             if self.measure_bytes(first_index, self.applied_index) <= limit {
                 break;
             }

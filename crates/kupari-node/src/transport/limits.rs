@@ -10,7 +10,7 @@ use crate::backoff::Backoff;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-/// The largest message on a sibling link, which carries snapshots.
+/// The largest message on a sibling link, which carries log entries and forwarded calls.
 const MAX_SIBLING_MESSAGE_BYTES: usize = 256 * MIB;
 
 /// A link is closed when its socket takes nothing for this long, though its remote end keeps sending.

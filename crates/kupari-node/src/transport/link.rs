@@ -3,10 +3,11 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use kupari_pool::{Lease, Pool};
-use kupari_protocol::scheduler::{Class, Traffic};
+use kupari_protocol::scheduler::{CHUNK_BYTES, Class, FrameHeader, Traffic};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -77,6 +78,8 @@ pub(super) struct Link {
     send_capacity: Arc<Semaphore>,
     /// Cancelled when a pool needs the memory of one of the link's messages.
     eviction: CancellationToken,
+    /// Set by each chunk of a message but its last.
+    is_receiving: Arc<AtomicBool>,
     _close_signal: oneshot::Sender<Infallible>,
 }
 
@@ -106,8 +109,10 @@ impl LinkGroup {
             scheduler: self.scheduler.clone(),
             send_capacity: Arc::new(Semaphore::new(self.limits.max_send_queue_bytes)),
             eviction: CancellationToken::new(),
+            is_receiving: Arc::default(),
             _close_signal,
         };
+        let is_receiving = link.is_receiving.clone();
         let (limits, scheduler) = (self.limits, self.scheduler.clone());
         let (eviction, reports) = (link.eviction.clone(), self.report_sender.clone());
         let budget = self.budget.clone().map(|budget| (budget, remote.member));
@@ -120,6 +125,11 @@ impl LinkGroup {
                 read_frames(reader, limits, budget, &eviction, |received| match received {
                     Received::Header(header) => {
                         process.note_frame();
+                        if let FrameHeader::Chunk { remaining_bytes, .. } = header
+                            && remaining_bytes as usize > CHUNK_BYTES
+                        {
+                            is_receiving.store(true, Ordering::Relaxed);
+                        }
                         scheduler.handle_header(id, header);
                     }
                     Received::Message(message) => report(Ok(message)),
@@ -143,6 +153,11 @@ impl LinkGroup {
 }
 
 impl Link {
+    /// Returns whether part of a large message has arrived since the last call.
+    pub fn take_is_receiving(&self) -> bool {
+        self.is_receiving.swap(false, Ordering::Relaxed)
+    }
+
     /// Tells the remote node whether this one leads.
     pub fn announce_role(&self, is_leading: bool) -> io::Result<()> {
         self.send_message(ROLE_TRAFFIC, vec![ROLE_TAG, is_leading.into()].into(), None)

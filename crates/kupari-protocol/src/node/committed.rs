@@ -13,8 +13,13 @@ impl<H: HistoryStore> Node<H> {
         if self.reset_write_count.is_some() {
             return Ok(());
         }
-        // A transfer that was abandoned leaves the history ahead of the state.
-        if self.history.get_end() != self.history_end && !self.replica.needs_snapshot() {
+        // A transfer leaves the history ahead of the state. It may resume until this node appends itself.
+        let will_append = self.applied_index < self.replica.get_committed_index()
+            || self.replica.get_leading_term().is_some();
+        if self.history.get_end() != self.history_end
+            && will_append
+            && !self.replica.needs_snapshot()
+        {
             self.history.truncate(self.history_end)?;
         }
         if self.history.get_end() != self.history_end {
@@ -58,7 +63,9 @@ impl<H: HistoryStore> Node<H> {
     }
 
     pub(super) fn take_snapshot_if_due(&mut self) {
-        if self.replica.get_log_bytes() >= self.snapshot_threshold && !self.replica.needs_snapshot()
+        if self.replica.get_log_bytes() >= self.snapshot_threshold
+            && !self.replica.needs_snapshot()
+            && self.history.get_end() == self.history_end
         {
             let state = self.committed.encode_snapshot(self.history_end);
             let state_bytes = state.len();

@@ -17,6 +17,13 @@ pub(super) struct RepairRequest {
     pub retry_ms: u64,
 }
 
+impl RepairRequest {
+    /// Delays the repeat of the request, because the answer may be arriving.
+    pub fn postpone_retry(&mut self, now_ms: u64) {
+        self.retry_ms = now_ms + RETRY_INTERVAL_MS;
+    }
+}
+
 impl<H: HistoryStore> Node<H> {
     pub(super) fn advance_history_repair(&mut self, now_ms: u64) {
         let damaged_position = self.history.get_damaged_position();

@@ -1,51 +1,145 @@
 //! Copies the leader's history and state to a node that its log cannot bring up to date.
+//!
+//! The follower fetches one **page** after another: the next entries of the history and, with the last
+//! of them, the snapshot. An entry or a snapshot can take minutes on a slow link. So the leader encodes
+//! each page once, and the follower fetches it in **chunks**, of which a stall or a new link repeats one.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use kupari_replication::Install;
+use bytes::Bytes;
+use kupari_replication::{Install, Term};
+use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::ReplicaId;
 use rand::RngExt;
 
 use super::Node;
 use crate::history::{HistoryEntry, HistoryPosition, HistoryStore, catch_damage};
-use crate::node_io::{Effect, SiblingMessage};
+use crate::node_io::{Effect, PagePosition, SiblingMessage};
 use crate::state::MemberState;
 
-const PAGE_TIMEOUT_MS: u64 = 2_000;
+const CHUNK_TIMEOUT_MS: u64 = 2_000;
+/// The leader frees a page of which no chunk has been requested for this long.
+const PAGE_LIFETIME_MS: u64 = 60_000;
+const MIN_CHUNK_BYTES: u64 = 4 << 10;
 
-/// A follower's outstanding request.
-pub(super) struct PageRequest {
+/// The next entries and, if they are the last ones, the snapshot that goes with them.
+type Page = (Vec<Arc<HistoryEntry>>, Option<Install>);
+
+#[derive(Default)]
+pub(super) struct Transfer {
+    request: Option<PageRequest>,
+    outgoing_pages: BTreeMap<ReplicaId, OutgoingPage>,
+}
+
+/// A follower's outstanding request. It outlives a timeout of its leader.
+struct PageRequest {
     nonce: u64,
     leader: ReplicaId,
     start: HistoryPosition,
-    pub retry_ms: u64,
+    /// 0 while the request for the next chunk has not been sent.
+    retry_ms: u64,
+    /// The encoding of which `received` is a prefix, and whether it is all of it.
+    page_id: u64,
+    received: Vec<u8>,
+    is_complete: bool,
+}
+
+/// The leader's answer to the latest `nonce` of one follower.
+struct OutgoingPage {
+    nonce: u64,
+    page_id: u64,
+    term: Term,
+    encoded: Bytes,
+    expiry_ms: u64,
+}
+
+impl Transfer {
+    pub fn get_deadline_ms(&self) -> u64 {
+        self.request.as_ref().map_or(u64::MAX, |request| request.retry_ms)
+    }
+
+    /// Delays the repeat of the request, because the answer may be arriving from `sender`.
+    pub fn postpone_retry(&mut self, now_ms: u64, sender: ReplicaId) {
+        if let Some(request) = &mut self.request
+            && request.leader == sender
+            && request.retry_ms > 0
+        {
+            request.retry_ms = now_ms + CHUNK_TIMEOUT_MS;
+        }
+    }
+
+    pub fn handle_chunk(
+        &mut self,
+        nonce: u64,
+        position: PagePosition,
+        bytes: &[u8],
+        is_last: bool,
+    ) {
+        let Some(request) = self.request.as_mut().filter(|request| request.nonce == nonce) else {
+            return;
+        };
+        if position.offset == 0 && position.page_id != request.page_id {
+            request.page_id = position.page_id;
+            request.received.clear();
+        }
+        if position == request.get_position() {
+            request.received.extend_from_slice(bytes);
+            (request.is_complete, request.retry_ms) = (is_last, 0);
+        }
+    }
+}
+
+impl PageRequest {
+    fn get_position(&self) -> PagePosition {
+        PagePosition { page_id: self.page_id, offset: self.received.len() as u64 }
+    }
 }
 
 impl<H: HistoryStore> Node<H> {
-    pub(super) fn advance_transfer(&mut self, now_ms: u64) {
-        let is_needed = self.replica.needs_snapshot() && self.reset_write_count.is_none();
-        let Some(leader) = self.replica.get_leader().filter(|_| is_needed) else {
-            self.page_request = None;
-            return;
+    pub(super) fn advance_transfer(&mut self, now_ms: u64) -> io::Result<()> {
+        let term = self.replica.get_leading_term();
+        let pages = &mut self.transfer.outgoing_pages;
+        pages.retain(|_, page| Some(page.term) == term && now_ms < page.expiry_ms);
+
+        let Some(leader) = self.replica.get_leader() else {
+            if let Some(request) = &mut self.transfer.request {
+                request.retry_ms = now_ms + CHUNK_TIMEOUT_MS;
+            }
+            return Ok(());
         };
-        let start = self.history.get_end();
-        let earlier = self
-            .page_request
-            .take()
-            .filter(|request| (request.leader, request.start) == (leader, start));
-        let mut request = earlier.unwrap_or_else(|| PageRequest {
+        let mut retry_ms = 0;
+        if let Some(request) = self.take_current_request() {
+            if request.is_complete {
+                self.apply_page(decode(&request.received)?)?;
+                // The leader would encode another snapshot only to have it refused too.
+                if self.history.get_end() == request.start {
+                    retry_ms = now_ms + CHUNK_TIMEOUT_MS;
+                }
+            } else {
+                self.transfer.request = Some(request);
+            }
+        }
+        if !self.needs_transfer() {
+            return Ok(());
+        }
+        let request = self.transfer.request.get_or_insert_with(|| PageRequest {
             nonce: self.rng.random(),
             leader,
-            start,
-            retry_ms: 0,
+            start: self.history.get_end(),
+            retry_ms,
+            page_id: 0,
+            received: Vec::new(),
+            is_complete: false,
         });
         if request.retry_ms <= now_ms {
-            request.retry_ms = now_ms + PAGE_TIMEOUT_MS;
-            let message = SiblingMessage::FetchHistory { nonce: request.nonce, start };
+            request.retry_ms = now_ms + CHUNK_TIMEOUT_MS;
+            let (nonce, start, position) = (request.nonce, request.start, request.get_position());
+            let message = SiblingMessage::FetchHistory { nonce, start, position };
             self.effects.push_back(Effect::SendSibling { to: leader, message });
         }
-        self.page_request = Some(request);
+        Ok(())
     }
 
     pub(super) fn answer_history_fetch(
@@ -53,67 +147,100 @@ impl<H: HistoryStore> Node<H> {
         follower: ReplicaId,
         nonce: u64,
         start: HistoryPosition,
+        requested: PagePosition,
     ) -> io::Result<()> {
-        if self.leader.is_none() || self.reset_write_count.is_some() {
+        let Some(term) = self.replica.get_leading_term() else { return Ok(()) };
+        if self.reset_write_count.is_some() {
             return Ok(());
         }
-        let message = if self.history.contains(start)? {
-            let (mut entries, mut position) = (Vec::new(), start);
-            while position != self.history_end
-                && position.offset - start.offset < self.options.tuning.history_page_bytes
-            {
-                let Ok((entry, next_position)) = catch_damage(self.history.read(position))? else {
-                    // The follower asks again.
+        let cached = self.transfer.outgoing_pages.remove(&follower);
+        let (page_id, encoded) =
+            match cached.filter(|page| (page.nonce, page.term) == (nonce, term)) {
+                Some(page) => (page.page_id, page.encoded),
+                None if !self.history.contains(start)? => {
+                    let message = SiblingMessage::HistoryDiverged { nonce };
+                    self.effects.push_back(Effect::SendSibling { to: follower, message });
                     return Ok(());
-                };
-                entries.push(entry);
-                position = next_position;
-            }
-            let state =
-                (position == self.history_end).then(|| self.committed.encode_snapshot(position));
-            let install =
-                state.and_then(|state| self.replica.create_install(follower, state.into()));
-            SiblingMessage::HistoryPage { nonce, entries, install: install.map(Box::new) }
-        } else {
-            SiblingMessage::HistoryDiverged { nonce }
+                }
+                None => match self.read_page(follower, start)? {
+                    Some(page) => (self.rng.random(), Bytes::from(encode(&page))),
+                    // The follower asks again.
+                    None => return Ok(()),
+                },
+            };
+        // A page ends after the entry that exceeds `history_page_bytes`, and most fit one chunk.
+        let chunk_bytes = MIN_CHUNK_BYTES.max(2 * self.options.tuning.history_page_bytes);
+        let page_bytes = encoded.len() as u64;
+        let offset =
+            if requested.page_id == page_id { requested.offset.min(page_bytes) } else { 0 };
+        let end = page_bytes.min(offset + chunk_bytes);
+        let message = SiblingMessage::HistoryPage {
+            nonce,
+            position: PagePosition { page_id, offset },
+            bytes: encoded.slice(offset as usize..end as usize),
+            is_last: end == page_bytes,
         };
         self.effects.push_back(Effect::SendSibling { to: follower, message });
+        let expiry_ms = self.now.monotonic_ms + PAGE_LIFETIME_MS;
+        let page = OutgoingPage { nonce, page_id, term, encoded, expiry_ms };
+        self.transfer.outgoing_pages.insert(follower, page);
         Ok(())
     }
 
-    fn is_current_request(&self, nonce: u64) -> bool {
-        self.replica.needs_snapshot()
-            && self.reset_write_count.is_none()
-            && self.page_request.as_ref().is_some_and(|request| {
-                request.nonce == nonce
-                    && request.start == self.history.get_end()
-                    && Some(request.leader) == self.replica.get_leader()
-            })
+    /// Returns the page at `start`, unless one of its entries is damaged.
+    fn read_page(
+        &mut self,
+        follower: ReplicaId,
+        start: HistoryPosition,
+    ) -> io::Result<Option<Page>> {
+        let (mut entries, mut position) = (Vec::new(), start);
+        while position != self.history_end
+            && position.offset - start.offset < self.options.tuning.history_page_bytes
+        {
+            let Ok((entry, next_position)) = catch_damage(self.history.read(position))? else {
+                return Ok(None);
+            };
+            entries.push(entry);
+            position = next_position;
+        }
+        let state =
+            (position == self.history_end).then(|| self.committed.encode_snapshot(position));
+        let install = state.and_then(|state| self.replica.create_install(follower, state.into()));
+        Ok(Some((entries, install)))
     }
 
-    pub(super) fn handle_history_page(
-        &mut self,
-        nonce: u64,
-        entries: Vec<Arc<HistoryEntry>>,
-        install: Option<Box<Install>>,
-    ) -> io::Result<()> {
-        if !self.is_current_request(nonce) {
-            return Ok(());
-        }
+    fn needs_transfer(&self) -> bool {
+        self.replica.needs_snapshot() && self.reset_write_count.is_none()
+    }
+
+    fn is_current_request(&self, request: &PageRequest) -> bool {
+        self.needs_transfer()
+            && request.start == self.history.get_end()
+            && Some(request.leader) == self.replica.get_leader()
+    }
+
+    fn take_current_request(&mut self) -> Option<PageRequest> {
+        self.transfer.request.take().filter(|request| self.is_current_request(request))
+    }
+
+    fn apply_page(&mut self, (entries, install): Page) -> io::Result<()> {
         entries.into_iter().try_for_each(|entry| self.history.append(entry))?;
         if let Some(install) = install.filter(|install| self.replica.can_install(install)) {
             let snapshot = Some(&install.snapshot);
             (self.history_end, self.committed) =
                 MemberState::from_snapshot(&self.committee, self.options.member, snapshot)?;
             self.applied_index = install.snapshot.position.index;
-            self.replica.install(self.now, *install);
+            self.replica.install(self.now, install);
         }
         Ok(())
     }
 
     /// The history belongs to a timeline that the member abandoned when it was restored.
     pub(super) fn handle_history_diverged(&mut self, nonce: u64) -> io::Result<()> {
-        if !self.is_current_request(nonce) {
+        let request = self.transfer.request.as_ref();
+        if !request
+            .is_some_and(|request| request.nonce == nonce && self.is_current_request(request))
+        {
             return Ok(());
         }
         if self.history.get_end() != self.history_end {

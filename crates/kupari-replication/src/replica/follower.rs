@@ -21,7 +21,7 @@ pub(super) struct FollowerState {
     /// The leader's offer of promotion.
     promotion_index: Option<u64>,
     mismatch: Option<Mismatch>,
-    is_ack_due: bool,
+    pub is_ack_due: bool,
 }
 
 impl Replica {

@@ -62,6 +62,7 @@ impl Replica {
             return None;
         }
         let recipient_boot_id = self.siblings[&follower].boot_id?;
+        self.log.install_bytes = state.len() as u64;
         let (snapshot, entries) = self.log.create_snapshot(state);
         progress.record_install(&self.log);
         Some(Install { snapshot, entries, term: self.promised, recipient_boot_id })
@@ -251,13 +252,11 @@ impl Replica {
         })
     }
 
-    fn iter_answering(&self) -> impl Iterator<Item = &Progress> {
-        self.iter_followers().filter(|progress| self.is_answering(progress))
-    }
-
-    /// Returns the index after which an answering follower still needs this leader's entries.
+    /// Returns the index after which a follower still needs this leader's entries.
     pub(super) fn get_retained_index(&self) -> u64 {
-        (self.iter_answering().map(|progress| progress.acknowledged_index))
+        (self.iter_followers())
+            .filter(|progress| progress.has_install || self.is_answering(progress))
+            .map(|progress| progress.acknowledged_index)
             .filter(|&index| index >= self.log.get_base_index())
             .min()
             .unwrap_or(u64::MAX)

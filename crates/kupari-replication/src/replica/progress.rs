@@ -26,6 +26,8 @@ pub(super) struct Progress {
     pub acknowledged_index: u64,
     rewind_count: u64,
     pub needs_snapshot: bool,
+    /// A snapshot was sent, so the entries after it are worth retaining while the follower is silent.
+    pub has_install: bool,
     pub sent_round: u64,
     /// The next message is sent even if it has no entries and no new round.
     pub is_heartbeat_due: bool,
@@ -48,6 +50,7 @@ impl Progress {
             acknowledged_index: sent_index,
             rewind_count: 0,
             needs_snapshot: false,
+            has_install: false,
             sent_round: 0,
             is_heartbeat_due: false,
             durable_index: 0,
@@ -117,6 +120,7 @@ impl Progress {
     /// Retains the entries that are added during the transfer of a snapshot. If the follower
     /// repeats its request, the first snapshot may still arrive, and it needs more of them.
     pub fn record_install(&mut self, log: &Log) {
+        self.has_install = true;
         if self.acknowledged_index < log.get_base_index() {
             self.acknowledged_index = log.get_last_index();
         }

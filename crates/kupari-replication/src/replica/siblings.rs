@@ -4,7 +4,7 @@ use kupari_types::Time;
 use kupari_types::ledger::ReplicaId;
 
 use super::fitness::Comparison;
-use super::{Output, Replica, Sibling};
+use super::{Output, Replica, Role, Sibling};
 use crate::Message;
 use crate::message::{Body, NodeState};
 
@@ -67,6 +67,38 @@ impl Replica {
             }
             Body::Handover { .. } => {}
         }
+    }
+
+    /// Handles a hint that part of a large message has arrived from `replica`. Its heartbeats or
+    /// acknowledgements wait behind that message, so the hint replaces them. Returns whether one was due.
+    pub fn handle_partial_message(&mut self, now: Time, replica: ReplicaId) -> bool {
+        self.update_clocks(now);
+        let (now_ms, is_excluded) = (self.clock.get_ms(), self.is_excluded(replica));
+        let Some(sibling) = self.siblings.get_mut(&replica) else { return false };
+        if !self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.heartbeat_ms) {
+            return false;
+        }
+        sibling.heard_ms = now_ms;
+        match &mut self.role {
+            Role::Follower { leader, heard_ms } if *leader == replica => {
+                *heard_ms = now_ms;
+                self.follower.is_ack_due = true;
+            }
+            Role::Leader(leadership) => {
+                if let Some(progress) = leadership.followers.get_mut(&replica)
+                    && let Some((state, received_ms)) = &mut progress.last_ack
+                {
+                    *received_ms = now_ms;
+                    if state.is_voter && !is_excluded
+                        || leadership.partner_boot_id == Some(state.boot_id)
+                    {
+                        leadership.voter_heard_ms = now_ms;
+                    }
+                }
+            }
+            _ => {}
+        }
+        true
     }
 
     /// Handles a hint about the connection to `replica`. It saves waiting for a timeout.

@@ -77,7 +77,8 @@ fn delayed_install_never_moves_a_follower_backwards() {
         install
     });
     cluster.run_for(1_500);
-    (0..8).for_each(|_| _ = cluster.commit(0, LARGE_ENTRY_BYTES));
+    // More than the leader retains for a follower that it has sent a snapshot.
+    (0..120).for_each(|_| _ = cluster.commit(0, LARGE_ENTRY_BYTES));
 
     let now = cluster.get_time(2);
     let process = cluster.get_process(2);
@@ -101,6 +102,37 @@ fn leader_retains_the_entries_added_during_a_slow_transfer() {
     cluster.held_links.clear();
     cluster.wait_for_sync(1_000);
     assert_eq!(cluster.install_count, 1);
+}
+
+#[test]
+fn leader_retains_the_entries_added_while_a_transfer_is_stalled() {
+    let mut cluster = start_with_lagging_follower();
+    cluster.held_links.clear();
+    cluster.run_step();
+    cluster.held_links.extend([(0, 2), (2, 0)]);
+    cluster.run_for(2_500);
+    (0..20).for_each(|_| _ = cluster.commit(0, LARGE_ENTRY_BYTES));
+    cluster.held_links.clear();
+    cluster.wait_for_sync(1_000);
+    assert_eq!(cluster.install_count, 1);
+}
+
+#[test]
+fn large_message_on_a_slow_link_causes_no_timeout_in_either_direction() {
+    for (from, to) in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::start(2);
+        cluster.held_links.insert((from, to));
+        let position = cluster.append(0, LARGE_ENTRY_BYTES);
+        for _ in 0..100 {
+            cluster.run_for(100);
+            let now = cluster.get_time(to);
+            let process = cluster.get_process(to);
+            process.has_input |= process.replica.handle_partial_message(now, from as u8);
+        }
+        cluster.held_links.clear();
+        cluster.wait_until(100, |cluster| cluster.checker.is_committed(position));
+        assert_eq!(cluster.checker.term_count, 1);
+    }
 }
 
 #[test]
