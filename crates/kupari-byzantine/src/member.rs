@@ -21,7 +21,7 @@ use kupari_protocol::history::MemoryHistory;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, Tuning};
 use kupari_sim::{Behavior, is_censored};
 use kupari_types::encoding::decode;
-use kupari_types::ledger::LedgerView;
+use kupari_types::ledger::{LedgerView, ObservedView};
 use tokio::time::{Instant, sleep_until};
 
 use self::attacks::Attacker;
@@ -94,9 +94,9 @@ impl Member {
         };
         let cores = (0..core_count).map(create_core).collect::<Result<_>>()?;
         let client = LedgerClient::new(&setup.config.ledger_url, setup.committee.clone())?;
-        let genesis_view = LedgerView::from_genesis(&setup.committee).into();
-        let ledger =
-            LedgerLink::start(client.with_keys(setup.keys.clone()), setup.clone(), genesis_view);
+        let ledger = LedgerLink::start(client.with_keys(setup.keys.clone()), setup.clone(), 0);
+        let view = LedgerView::from_genesis(&setup.committee).into();
+        ledger.set_observed_view(ObservedView { view, signature: None });
         Ok(Self { cores, links, ledger, attacker: Attacker::new(setup.clone(), plan), origin })
     }
 

@@ -167,9 +167,14 @@ impl LedgerClient {
         let head_indexes = vec![0; committee.member_count()];
         let query = UpdateQuery { after, head_indexes, time_ms, ..UpdateQuery::default() };
         let verify_answer = |answer: UpdateAnswer| {
-            let view = answer.view.expand(None)?.verify(committee)?;
+            let signed_view = answer.view.expand(None)?;
+            let (signature, view) = (signed_view.signature(), signed_view.verify(committee)?);
             let entries = answer.heads?.verify_entries(committee, &view)?;
-            view.contains_block(after).then(|| LedgerUpdate { view: view.into(), entries })
+            view.contains_block(after).then(|| LedgerUpdate {
+                view: view.into(),
+                signature,
+                entries,
+            })
         };
         self.fetch_update(&query)
             .await?
@@ -181,6 +186,13 @@ impl LedgerClient {
     /// refuses the call and stops.
     pub async fn confirm_view(&self, view: &LedgerSigned<LedgerView>) -> Result<(), LedgerError> {
         let request = self.connection.create_post_request("view/confirm", encode(view));
+        self.connection.send_request(request).await.map(drop)
+    }
+
+    /// States that the member has acted on `view`, whose signature it lacks. A ledger that no longer
+    /// has that block stops once f + 1 members agree.
+    pub async fn attest_view(&self, view: &LedgerView) -> Result<(), LedgerError> {
+        let request = self.connection.create_post_request("view/attest", encode(view));
         self.connection.send_request(request).await.map(drop)
     }
 

@@ -1,5 +1,6 @@
 //! The ledger process: the contract of `kupari-contract` with a clock, a disk and an HTTP API.
 
+mod attestations;
 mod block_files;
 mod clock;
 mod config;

@@ -91,7 +91,13 @@ impl Restore {
         may_forget_ids: bool,
     ) -> Result<RestoreSummary> {
         let (view, member_count) = election.find_winner().context("no node presented a view")?;
-        let mut contract = match self.stored.take_if(|stored| stored.create_view() == *view) {
+        let stored = self.stored.take_if(|stored| stored.create_view() == *view);
+        let unsigned_blocks = || election.attestations.iter_blocks();
+        // One member could name any run, and so hide a later block that a stopped node holds. So a
+        // restore from a signed view leaves this to a second one.
+        let discards_unsigned_blocks =
+            stored.is_some() || unsigned_blocks().any(|block| block == view.get_block_id());
+        let mut contract = match stored {
             Some(contract) => contract,
             None => self.rebuild_contract(&view, may_forget_ids)?,
         };
@@ -102,6 +108,10 @@ impl Restore {
             contract.discard_fork(fork, fork_height);
             discarded_block_count += fork.height + 1 - fork_height;
             max_height = max_height.max(fork.height);
+        }
+        if discards_unsigned_blocks {
+            let lost_blocks = unsigned_blocks().filter(|&block| !view.contains_block(block));
+            contract.lineage_mut().truncate_runs(lost_blocks.map(|block| block.run_id));
         }
         // Nodes take only increasing heights, so the holder of a longer fork would ignore the next blocks.
         if max_height > view.height {
@@ -128,6 +138,12 @@ impl Restore {
             None => self.storage.read_intact_transfers(view),
         };
         transfers.retain(|transfer| transfer.height < fork_height.unwrap_or(view.height + 1));
+        let mut view = view.clone();
+        if view.get_block_id().run_id == 0 {
+            let genesis_view = LedgerView::from_genesis(&self.committee);
+            view.complete_version_1(&genesis_view, stored_view.as_ref(), transfers.len() as u64);
+        }
+        let view = &view;
         let mut contract =
             Contract::from_view(self.committee.clone(), self.keys.clone(), view, transfers);
         if let Some((stored, fork_height)) = self.stored.as_ref().zip(fork_height) {

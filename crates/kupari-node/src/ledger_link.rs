@@ -13,7 +13,7 @@ use kupari_protocol::Input;
 use kupari_protocol::watcher::LedgerLinkEvent;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::api::{Outcome, Problem, SettlementQuery, TransactionStatus};
-use kupari_types::ledger::{HeightAnswer, LedgerView, SettlementList, Transaction};
+use kupari_types::ledger::{HeightAnswer, ObservedView, SettlementList, Transaction};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio_util::task::AbortOnDropHandle;
@@ -33,11 +33,12 @@ const LARGE_SUBMISSION_BYTES: usize = 32 << 10;
 
 /// The connection to the ledger of one run of the core. Dropping it cancels its requests.
 pub struct LedgerLink {
-    /// What the core must be told. The first block is fetched after [`LedgerLink::start`], and each
-    /// descends from the one before.
+    /// What the core must be told. The first block is fetched after
+    /// [`LedgerLink::set_observed_view`], and each descends from the one before.
     pub inputs: mpsc::Receiver<Input>,
     input_sender: mpsc::Sender<Input>,
     head_requests: watch::Sender<Vec<u64>>,
+    observed_views: watch::Sender<Option<ObservedView>>,
     client: LedgerClient,
     setup: Arc<Setup>,
     submissions: JoinSet<()>,
@@ -53,23 +54,24 @@ pub struct LedgerLink {
 }
 
 impl LedgerLink {
-    /// `observed` is the latest view in the member's state.
-    pub fn start(client: LedgerClient, setup: Arc<Setup>, observed: Arc<LedgerView>) -> Self {
+    /// `observed_height` is that of the latest view in the member's state.
+    pub fn start(client: LedgerClient, setup: Arc<Setup>, observed_height: u64) -> Self {
         let (input_sender, inputs) = mpsc::channel(1);
-        let head_requests = watch::Sender::default();
+        let (head_requests, observed_views) = (watch::Sender::default(), watch::Sender::default());
         let (directory, network_id) = (&setup.config.data_directory, *setup.committee.network_id());
-        let height_store = HeightStore::new(directory, network_id, observed.height);
+        let height_store = HeightStore::new(directory, network_id, observed_height);
         if let Some((height, age_ms)) = height_store.read_height() {
             input_sender
                 .try_send(Input::StoredLedgerHeight { height, age_ms })
                 .expect("the channel is empty");
         }
-        let follower = Follower::new(client.clone(), &setup, observed);
+        let follower = Follower::new(client.clone(), &setup, observed_views.subscribe());
         let task = tokio::spawn(follower.run(head_requests.subscribe(), input_sender.clone()));
         Self {
             inputs,
             input_sender,
             head_requests,
+            observed_views,
             client,
             setup,
             submissions: JoinSet::new(),
@@ -80,6 +82,11 @@ impl LedgerLink {
             height_store: height_store.into(),
             _follower: AbortOnDropHandle::new(task),
         }
+    }
+
+    /// Sets the latest view that the member has acted on. Only a ledger that has its block is followed.
+    pub fn set_observed_view(&self, observed: ObservedView) {
+        self.observed_views.send_if_modified(|earlier| earlier.replace(observed).is_none());
     }
 
     /// Fetches the latest block with the accepted heads above `head_indexes`.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use kupari_replication::{Config, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::{LedgerUpdate, LedgerView, ReplicaId, Transaction};
+use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
 use kupari_types::{Committee, Digest, MemberId, MemberSet, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -112,8 +112,8 @@ pub struct Node<H> {
     /// After a reset, the history stays as it is until this many writes are durable, because the
     /// snapshot on disk still refers to it.
     reset_write_count: Option<u64>,
-    /// The latest block that this process has fetched.
-    ledger_view: Option<Arc<LedgerView>>,
+    /// The latest block that this process has fetched, without heads.
+    ledger_update: Option<LedgerUpdate>,
     ledger_clock: LedgerClock,
     height_poller: HeightPoller,
     ledger_health: LedgerHealth,
@@ -164,7 +164,7 @@ impl<H: HistoryStore> Node<H> {
             repair_request: None,
             write_count: 0,
             reset_write_count: None,
-            ledger_view: None,
+            ledger_update: None,
             ledger_health: LedgerHealth::default(),
             height_poller: HeightPoller::default(),
             ledger_clock: LedgerClock::new(&committee),
@@ -331,7 +331,7 @@ impl<H: HistoryStore> Node<H> {
             self.witness_caller.get_deadline_ms(),
             self.uplink.get_deadline_ms(),
             self.height_poller.get_deadline_ms(),
-            self.ledger_view.as_ref().map_or(u64::MAX, |_| self.watcher.get_deadline_ms()),
+            self.ledger_update.as_ref().map_or(u64::MAX, |_| self.watcher.get_deadline_ms()),
             (self.leader.as_ref()).map_or(u64::MAX, |leader| {
                 leader.get_deadline_ms(&self.replica, self.applied_index)
             }),
@@ -501,9 +501,8 @@ impl<H: HistoryStore> Node<H> {
         let leader =
             self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
         leader.set_height_bound(self.height_poller.bound);
-        if let Some(view) = &self.ledger_view {
-            let update = LedgerUpdate { view: view.clone(), entries: Vec::new() };
-            leader.handle_ledger_update(&update, &self.ledger_clock);
+        if let Some(update) = &self.ledger_update {
+            leader.handle_ledger_update(update, &self.ledger_clock);
         }
         self.uplink.connected.iter().for_each(|&member| leader.handle_peer_link(member, true));
         self.effects.push_back(Effect::SetLeading(true));

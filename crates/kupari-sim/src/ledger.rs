@@ -7,9 +7,11 @@ use std::sync::Arc;
 
 use kupari_contract::{AdmissionError, Contract, MemoryLedger};
 use kupari_protocol::Input;
+use kupari_types::crypto::{Signature, Signer};
 use kupari_types::ledger::api::Outcome as TransactionOutcome;
 use kupari_types::ledger::{
-    AcceptedHeads, HeightAnswer, LedgerUpdate, LedgerView, SignedTransaction, Transaction,
+    AcceptedHeads, HeightAnswer, LedgerStatement, LedgerUpdate, LedgerView, SignedTransaction,
+    Transaction,
 };
 use kupari_types::{Committee, Digest, MemberId};
 use rand::RngExt;
@@ -26,6 +28,8 @@ const OPENING_WALLET: u128 = u64::MAX as u128;
 
 pub(crate) struct Ledger {
     pub server: MemoryLedger,
+    /// Of the latest view.
+    pub signature: Signature,
     pub settlements: Settlements,
     pub is_down: bool,
     pub clock_offset_ms: i64,
@@ -41,6 +45,7 @@ impl Ledger {
         let contract = Contract::from_view(committee.clone(), get_ledger_keys(), &view, Vec::new());
         Self {
             server: MemoryLedger::from_contract(committee.clone(), contract),
+            signature: sign_view(committee, &view),
             settlements: Settlements::default(),
             is_down: false,
             clock_offset_ms: 0,
@@ -58,6 +63,10 @@ impl Ledger {
     }
 }
 
+pub(crate) fn sign_view(committee: &Committee, view: &LedgerView) -> Signature {
+    get_ledger_keys().sign(&view.compute_digest(committee))
+}
+
 impl Simulation {
     pub fn produce_block(&mut self) -> Outcome {
         self.queue.schedule(self.config.parameters.block_interval_ms, Event::ProduceBlock);
@@ -68,6 +77,7 @@ impl Simulation {
             (START_UNIX_MS + self.queue.now_ms())
                 .saturating_add_signed(self.ledger.clock_offset_ms),
         );
+        self.ledger.signature = sign_view(&self.committee, &executed.view);
         let accepted = self.ledger.server.contract().accepted_cut();
         self.ledger.settlements.record_block(&self.committee, &executed, accepted);
         for status in executed.statuses {
@@ -90,10 +100,11 @@ impl Simulation {
             && self.ledger.is_reachable(host)
         {
             let view = self.corrupt_ledger_view(self.hosts[host].member, self.ledger.view());
-            let accepted = self.ledger.server.contract().accepted_cut();
+            let (accepted, signature) =
+                (self.ledger.server.contract().accepted_cut(), self.ledger.signature);
             let entries =
                 AcceptedHeads::select(view.get_block_id(), accepted, head_indexes).entries;
-            let input = Input::LedgerUpdate(LedgerUpdate { view, entries });
+            let input = Input::LedgerUpdate(LedgerUpdate { view, signature, entries });
             let event = Event::Deliver(process.id, input.into());
             self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
         }

@@ -9,6 +9,7 @@ mod tests;
 mod workload;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use kupari_contract::MemoryLedger;
 use kupari_protocol::api::{Cursor, EventBody, EventStart, Request, Response};
@@ -16,12 +17,13 @@ use kupari_protocol::history::MemoryHistory;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate};
-use kupari_types::{MemberId, Time};
+use kupari_types::{Committee, MemberId, Time};
 use rand::{RngExt, SeedableRng};
 
 pub use self::runs::{LoadOptions, check_recovery, measure_load};
 use self::workload::{Finality, Payment, Workload};
 use crate::crypto::{RecordingSigner, get_ledger_keys};
+use crate::ledger::sign_view;
 use crate::links::{LinkOutput, Links, NetworkShape};
 use crate::queue::EventQueue;
 use crate::simulation::{START_UNIX_MS, create_committee};
@@ -56,6 +58,7 @@ struct LoadSimulation {
     links: Links<PeerMessage>,
     /// A member's index is also its host's.
     members: Vec<Member>,
+    committee: Arc<Committee>,
     ledger: MemoryLedger,
     block_interval_ms: u64,
     workload: Workload,
@@ -97,7 +100,8 @@ impl LoadSimulation {
             rewriter: None,
             members: committee.members().map(create_member).collect(),
             links: Links::new(shape, &Vec::from_iter(0..member_count), rng.random()),
-            ledger: MemoryLedger::new(committee, get_ledger_keys()),
+            ledger: MemoryLedger::new(committee.clone(), get_ledger_keys()),
+            committee,
             block_interval_ms: config.parameters.block_interval_ms,
             workload: Workload::new(member_count, rng.random()),
             delayed_inputs: EventQueue::new(),
@@ -139,7 +143,9 @@ impl LoadSimulation {
             if now_ms.is_multiple_of(self.block_interval_ms) {
                 self.ledger.produce_block(START_UNIX_MS + now_ms);
                 let view = self.ledger.view().clone();
-                let input = Input::LedgerUpdate(LedgerUpdate { view, entries: Vec::new() });
+                let signature = sign_view(&self.committee, &view);
+                let input =
+                    Input::LedgerUpdate(LedgerUpdate { view, signature, entries: Vec::new() });
                 self.members.iter_mut().for_each(|member| member.inbox.push(input.clone()));
             }
             if now_ms.is_multiple_of(CLIENT_INTERVAL_MS) {

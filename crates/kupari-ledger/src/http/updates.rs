@@ -1,4 +1,4 @@
-//! The two calls by which nodes follow the ledger, for a running ledger and for a restore.
+//! The calls by which nodes follow the ledger, for a running ledger and for a restore.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -74,7 +74,7 @@ struct RestoreServer {
     upload_memory: Pool,
 }
 
-/// Returns a router that takes the same two calls as input to `election`, and publishes nothing.
+/// Returns a router that takes the same calls as input to `election`, and publishes nothing.
 pub(crate) fn create_restore_router(
     access: Arc<AccessControl>,
     election: Arc<Mutex<ChainElection>>,
@@ -82,7 +82,9 @@ pub(crate) fn create_restore_router(
     let authorization = from_fn_with_state(access.clone(), require_reader);
     let server = RestoreServer { access, election, upload_memory: Pool::new(MAX_BUFFERED_BYTES) };
     Router::new()
-        .route("/v1/updates", post(add_vote).route_layer(authorization))
+        .route("/v1/updates", post(add_vote))
+        .route("/v1/view/attest", post(add_attestation))
+        .route_layer(authorization)
         .route("/v1/view/confirm", post(add_candidate))
         .fallback(async || ApiError::Restoring)
         .with_state(Arc::new(server))
@@ -106,6 +108,22 @@ async fn add_candidate(
     let view = read_view(&server.access.committee, &server.upload_memory, body).await?;
     server.election.lock().await.add_candidate(view);
     Err(ApiError::Restoring)
+}
+
+async fn add_attestation(
+    State(server): State<Arc<RestoreServer>>,
+    Extension(reader): Extension<Reader>,
+    body: Body,
+) -> Result<(), ApiError> {
+    let member = server.access.require_member(reader)?;
+    let view = read_unsigned_view(&server.upload_memory, body).await?;
+    server.election.lock().await.add_attestation(&server.access.committee, member, view);
+    Err(ApiError::Restoring)
+}
+
+async fn read_unsigned_view(memory: &Pool, body: Body) -> Result<LedgerView, ApiError> {
+    let view = decode(&Upload::new(memory).read_body(body, MAX_VIEW_BYTES).await?);
+    view.map_err(|_| ApiError::InvalidRequest("body is not an encoded view".to_owned()))
 }
 
 async fn read_query(

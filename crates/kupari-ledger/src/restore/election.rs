@@ -2,23 +2,30 @@
 
 use std::sync::Arc;
 
-use kupari_types::MemberId;
 use kupari_types::ledger::{BlockId, LedgerView};
+use kupari_types::{Committee, MemberId};
+
+use crate::attestations::Attestations;
 
 /// The chains that the ledger has published, and which of them each member follows.
 ///
-/// A candidate is signed by the ledger, so a Byzantine member can neither invent one nor fill the
-/// memory. Among a quorum of supporters, most are honest.
+/// A candidate is signed by the ledger or attested by f + 1 members, so a Byzantine member can neither
+/// invent one nor fill the memory. Among a quorum of supporters, most are honest.
 pub(crate) struct ChainElection {
     /// The latest known view of each fork.
     candidates: Vec<Arc<LedgerView>>,
     /// By member: the highest block that one of its nodes has acted on.
     votes: Vec<BlockId>,
+    pub(crate) attestations: Attestations,
 }
 
 impl ChainElection {
     pub(crate) fn new(member_count: usize) -> Self {
-        Self { candidates: Vec::new(), votes: vec![BlockId::default(); member_count] }
+        Self {
+            candidates: Vec::new(),
+            votes: vec![BlockId::default(); member_count],
+            attestations: Attestations::new(member_count),
+        }
     }
 
     /// Returns whether a candidate contains `block`. If not, the node must present its view.
@@ -33,6 +40,18 @@ impl ChainElection {
         if !self.contains_block(view.get_block_id()) {
             self.candidates.retain(|candidate| !view.contains_block(candidate.get_block_id()));
             self.candidates.push(view.into());
+        }
+    }
+
+    /// Takes a `view` without a signature, on which `member` says that it has acted.
+    pub(crate) fn add_attestation(
+        &mut self,
+        committee: &Committee,
+        member: MemberId,
+        view: LedgerView,
+    ) {
+        if self.attestations.insert_view(committee, member, &view) {
+            self.add_candidate(view);
         }
     }
 

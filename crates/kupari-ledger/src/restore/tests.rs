@@ -140,3 +140,26 @@ fn id_of_an_uncommitted_block_is_not_restored() {
         assert_eq!(backup.execute_credits(0..2).accounts[0].wallet, 2, "{is_state_damaged}");
     }
 }
+
+#[test]
+fn unsigned_view_counts_once_an_honest_member_must_have_attested_it() {
+    let (lost_directory, directory) = (Directory::new(), Directory::new());
+    let view = LedgerView::clone(&lost_directory.execute_credits(0..1));
+    let later_view = LedgerView { height: view.height + 1, ..view.clone() };
+    let mut invented_view = view.clone();
+    invented_view.accounts[0].wallet += 1;
+    let restore = directory.open();
+    let mut election = restore.create_election();
+    let mut attest_view = |member, view: &LedgerView| {
+        election.add_vote(MemberId(member), view.get_block_id());
+        election.add_attestation(&directory.committee, MemberId(member), view.clone());
+        election.find_winner().map_or(0, |(_, supporter_count)| supporter_count)
+    };
+    assert_eq!([0; 2].map(|member| attest_view(member, &invented_view)), [0, 0]);
+    assert_eq!(attest_view(1, &later_view), 0);
+    assert_eq!(attest_view(2, &view), 2);
+    restore.commit_winner(&election, false).unwrap();
+    let next_view = directory.execute_credits(0..0);
+    assert!(next_view.may_follow(&view) && next_view.may_follow(&later_view));
+    assert_eq!(next_view.accounts[0].wallet, 1);
+}

@@ -1,7 +1,8 @@
 //! Fetches the ledger's blocks, and passes on only descendants of the stored one.
 //!
 //! A view is durable before the core sees it. So the node never acts on a ledger that has lost a
-//! block that the node has acted on, and can always prove that loss to the ledger.
+//! block that the node has acted on, and can always prove that loss to the ledger. The same holds
+//! for a block that only its member has acted on, whose signature is in the replicated state.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,10 +13,10 @@ use kupari_protocol::Input;
 use kupari_protocol::watcher::{LedgerLinkEvent, SettlementStall};
 use kupari_types::Committee;
 use kupari_types::ledger::api::Problem;
-use kupari_types::ledger::{LedgerSigned, LedgerUpdate, LedgerView, UpdateAnswer, UpdateQuery};
+use kupari_types::ledger::{LedgerUpdate, LedgerView, ObservedView, UpdateAnswer, UpdateQuery};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 
 use super::ViewStore;
 use crate::Setup;
@@ -30,20 +31,24 @@ pub(super) struct Follower {
     client: LedgerClient,
     committee: Arc<Committee>,
     store: ViewStore,
-    /// The latest view that this node or its member has acted on.
-    view: Arc<LedgerView>,
-    /// The same with its signature, if `store` has it.
-    signed_view: Option<LedgerSigned<LedgerView>>,
+    /// The latest view in `store`, or genesis.
+    stored: ObservedView,
+    observed_views: watch::Receiver<Option<ObservedView>>,
 }
 
 impl Follower {
-    pub fn new(client: LedgerClient, setup: &Setup, observed: Arc<LedgerView>) -> Self {
-        let store = ViewStore::new(setup);
-        let (view, signed_view) = match store.read_view() {
-            Some((view, signed)) if view.height >= observed.height => (view.into(), Some(signed)),
-            _ => (observed, None),
+    pub fn new(
+        client: LedgerClient,
+        setup: &Setup,
+        observed_views: watch::Receiver<Option<ObservedView>>,
+    ) -> Self {
+        let (store, committee) = (ViewStore::new(setup), setup.committee.clone());
+        let (view, signature) = match store.read_view() {
+            Some((view, signed)) => (view, Some(signed.signature())),
+            None => (LedgerView::from_genesis(&committee), None),
         };
-        Self { client, committee: setup.committee.clone(), store, view, signed_view }
+        let stored = ObservedView { view: view.into(), signature };
+        Self { client, committee, store, stored, observed_views }
     }
 
     /// Runs until the receiver of `inputs` is dropped.
@@ -52,6 +57,9 @@ impl Follower {
         mut head_requests: watch::Receiver<Vec<u64>>,
         inputs: mpsc::Sender<Input>,
     ) {
+        if self.observed_views.wait_for(Option::is_some).await.is_err() {
+            return;
+        }
         let (mut backoff, mut is_failing) = (POLL_BACKOFF, false);
         // The core needs an answer at once at the start, after a failure, and for missing heads.
         let (mut wait_ms, mut head_indexes) = (0, Vec::new());
@@ -96,36 +104,70 @@ impl Follower {
         }
     }
 
-    /// Presents the signed view if the ledger lacks its block.
+    /// Returns the view that the member has acted on, unless the stored one is that or follows it.
+    fn find_unstored_view(&self) -> Option<ObservedView> {
+        let observed = self.observed_views.borrow().clone();
+        observed.filter(|observed| !self.stored.view.may_follow(&observed.view))
+    }
+
+    /// Names the latest block that the node or its member has acted on, which is its vote in a restore.
+    /// Presents that view if the ledger lacks its block.
     async fn fetch_answer(
         &self,
         wait_ms: u64,
         head_indexes: Vec<u64>,
     ) -> Result<Option<UpdateAnswer>, LedgerError> {
-        let (after, has_view) = (self.view.get_block_id(), self.signed_view.is_some());
-        let time_ms = read_unix_time_ms();
-        let query = UpdateQuery { after, has_view, wait_ms, head_indexes, time_ms };
+        let unstored = self.find_unstored_view();
+        let latest = unstored.as_ref().unwrap_or(&self.stored);
+        if !latest.view.may_follow(&self.stored.view)
+            && let Err(error) = self.present_view(&self.stored).await
+        {
+            // A restore answers every call with an error, and still needs the vote.
+            debug!(%error, "cannot confirm a block of another fork than the member's");
+        }
+        let query = UpdateQuery {
+            after: latest.view.get_block_id(),
+            has_view: unstored.is_none() && latest.signature.is_some(),
+            wait_ms: if unstored.is_some() { 0 } else { wait_ms },
+            head_indexes,
+            time_ms: read_unix_time_ms(),
+        };
         let result = self.client.fetch_update(&query).await;
-        if let (Err(LedgerError::Refused(problem)), Some(view)) = (&result, &self.signed_view)
+        if let Err(LedgerError::Refused(problem)) = &result
             && problem.code == Problem::UNKNOWN_BLOCK
         {
-            self.client.confirm_view(view).await?;
+            self.present_view(latest).await?;
         }
         result
+    }
+
+    async fn present_view(&self, observed: &ObservedView) -> Result<(), LedgerError> {
+        match observed.to_signed() {
+            Some(signed) => self.client.confirm_view(&signed).await,
+            None => self.client.attest_view(&observed.view).await,
+        }
     }
 
     /// Verifies `answer` and makes its view durable.
     async fn store_answer(&mut self, answer: UpdateAnswer, is_next: bool) -> Result<LedgerUpdate> {
         let committee = &self.committee;
-        let earlier = self.signed_view.as_ref().map(|_| &*self.view);
+        let earlier = self.stored.signature.map(|_| &*self.stored.view);
         let signed_view = answer.view.expand(earlier).ok_or(LedgerError::InvalidSignature)?;
-        let view = signed_view.clone().verify(committee).ok_or(LedgerError::InvalidSignature)?;
-        let (height, stored_height) = (view.height, self.view.height);
+        let signature = signed_view.signature();
+        let view = signed_view.verify(committee).ok_or(LedgerError::InvalidSignature)?;
+        let (height, stored_height) = (view.height, self.stored.view.height);
         ensure!(
             height >= stored_height + u64::from(is_next),
             "the answer has block {height}, but this node already has block {stored_height}"
         );
-        ensure!(view.may_follow(&self.view), SettlementStall::LostBlock(stored_height));
+        ensure!(view.may_follow(&self.stored.view), SettlementStall::LostBlock(stored_height));
+        if let Some(ObservedView { view: observed, .. }) = self.find_unstored_view() {
+            // A sibling may have fetched a later block since the query.
+            ensure!(
+                view.may_follow(&observed) || observed.contains_block(view.get_block_id()),
+                SettlementStall::LostBlock(observed.height)
+            );
+        }
         let mut entries = Vec::new();
         if let Some(heads) = answer.heads {
             entries =
@@ -134,7 +176,7 @@ impl Follower {
         let store = self.store.clone();
         let result = spawn_blocking(move || store.write_view(&answer.view)).await?;
         result.with_context(|| format!("cannot store block {height} in data_directory"))?;
-        (self.view, self.signed_view) = (view.into(), Some(signed_view));
-        Ok(LedgerUpdate { view: self.view.clone(), entries })
+        self.stored = ObservedView { view: view.into(), signature: Some(signature) };
+        Ok(LedgerUpdate { view: self.stored.view.clone(), signature, entries })
     }
 }

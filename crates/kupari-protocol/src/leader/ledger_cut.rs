@@ -18,7 +18,8 @@ use crate::state::Record;
 
 /// Observes the block of `update`, or asks for the accepted heads that the cut and `update` lack.
 pub(super) fn observe_update(context: &mut Context, update: &LedgerUpdate) {
-    let (LedgerUpdate { view, entries }, observed) = (update, context.state().ledger().clone());
+    let (LedgerUpdate { view, signature, entries }, observed) =
+        (update, context.state().ledger().clone());
     if view.height <= observed.height || !view.may_follow(&observed) {
         return;
     }
@@ -35,6 +36,7 @@ pub(super) fn observe_update(context: &mut Context, update: &LedgerUpdate) {
         true => Record::ObserveUnchangedView(view.get_stamp()),
         false => Record::ObserveView(view.clone()),
     });
+    context.record_lazily(Record::SetViewSignature(*signature));
 }
 
 /// The ledger's signature makes `entries` valid, so neither certificates nor funds are checked.

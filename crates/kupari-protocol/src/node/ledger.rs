@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use kupari_types::ledger::{HeightAnswer, LedgerUpdate, LedgerView};
+use kupari_types::ledger::{HeightAnswer, LedgerUpdate, LedgerView, ObservedView};
 
 use super::{Effect, Node, Result};
 use crate::history::HistoryStore;
 use crate::leader::{HeightBound, Leader};
-use crate::state::HistorySink;
+use crate::state::{HistorySink, MemberState};
 use crate::watcher::{LedgerLinkEvent, STALL_BLOCK_COUNT, SettlementStall};
 
 /// A missing block or submission counts as a stall after [`STALL_BLOCK_COUNT`] block intervals, and
@@ -26,10 +26,19 @@ pub(super) struct LedgerHealth {
 }
 
 impl<H: HistoryStore> Node<H> {
+    /// Returns the latest view that the member may have acted on. Without a leader, this node cannot
+    /// tell which entries of its log are committed, so it counts all.
+    pub fn get_observed_view(&self) -> ObservedView {
+        self.get_watched_state().get_observed_view()
+    }
+
+    fn get_watched_state(&self) -> &MemberState {
+        self.leaderless_state.as_ref().map_or(&self.committed, |(_, state)| state)
+    }
+
     pub(super) fn get_latest_ledger_view(&self) -> &Arc<LedgerView> {
         let replicated = self.committed.ledger();
-        self.ledger_view
-            .as_ref()
+        (self.ledger_update.as_ref().map(|update| &update.view))
             .filter(|view| view.height > replicated.height)
             .unwrap_or(replicated)
     }
@@ -38,7 +47,8 @@ impl<H: HistoryStore> Node<H> {
     /// fetch is dated by its timestamp.
     pub(super) fn get_block_age_ms(&self) -> u64 {
         let latest = self.get_latest_ledger_view();
-        match self.ledger_view.as_ref().is_some_and(|view| view.height == latest.height) {
+        match self.ledger_update.as_ref().is_some_and(|update| update.view.height == latest.height)
+        {
             true => self.now.monotonic_ms.saturating_sub(self.ledger_health.block_arrival_ms),
             false => self.now.unix_ms.saturating_sub(latest.time_ms),
         }
@@ -56,7 +66,7 @@ impl<H: HistoryStore> Node<H> {
         }
         self.ledger_health.fetch_stall = None;
         self.height_poller.retry_query();
-        if self.ledger_view.as_ref().is_none_or(|previous| previous.height < view.height) {
+        if self.ledger_update.as_ref().is_none_or(|previous| previous.view.height < view.height) {
             self.ledger_health.block_arrival_ms = self.now.monotonic_ms;
         }
         let record = view.get_account(self.options.member).writer_record;
@@ -66,7 +76,7 @@ impl<H: HistoryStore> Node<H> {
             leader.handle_ledger_update(&update, &self.ledger_clock);
         }
         self.watcher.handle_heads(&update.entries);
-        self.ledger_view = Some(update.view);
+        self.ledger_update = Some(LedgerUpdate { entries: Vec::new(), ..update });
     }
 
     pub(super) fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
@@ -128,7 +138,7 @@ impl<H: HistoryStore> Node<H> {
             self.leaderless_state =
                 Some((last_index, self.replay_unapplied_entries(HistorySink::Discard)?));
         }
-        if let Some(view) = &self.ledger_view {
+        if let Some(LedgerUpdate { view, .. }) = &self.ledger_update {
             let state = self.leaderless_state.as_ref().map_or(&self.committed, |(_, state)| state);
             let transactions = self.watcher.advance(self.now, state, view);
             self.effects.extend(transactions.into_iter().map(Effect::SubmitTransaction));

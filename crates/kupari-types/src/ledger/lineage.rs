@@ -65,6 +65,11 @@ impl Lineage {
         let run_ids = once(fork.get_block_id(fork_height).run_id)
             .chain(later_runs.map(|first| first.run_id))
             .chain(fork.truncated_run_ids.iter().copied());
+        self.truncate_runs(run_ids);
+    }
+
+    /// Discards the blocks of `run_ids` that are outside this chain.
+    pub fn truncate_runs(&mut self, run_ids: impl Iterator<Item = u64>) {
         self.truncated_run_ids.extend(run_ids);
         self.truncated_run_ids.sort_unstable();
         self.truncated_run_ids.dedup();

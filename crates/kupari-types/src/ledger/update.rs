@@ -112,6 +112,8 @@ impl ObservedView {
 pub struct LedgerUpdate {
     /// The view of the block.
     pub view: Arc<LedgerView>,
+    /// The ledger's signature of `view`.
+    pub signature: Signature,
     /// The requested part of that block's accepted cut, in payer order.
     pub entries: Vec<CutEntry>,
 }
