@@ -250,6 +250,7 @@ impl Leader {
 
     pub fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
         self.abstainer.handle_height(answer);
+        self.payer.batch_builder.funds_check.handle_height(answer);
     }
 
     /// Sets what the member's status says. It is this node that submits a client's checkpoint.

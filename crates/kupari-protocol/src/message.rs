@@ -7,6 +7,7 @@ mod bundle;
 mod catch_up;
 mod failover;
 mod failures;
+mod funds;
 mod links;
 mod receipts;
 mod recovery;
@@ -26,6 +27,7 @@ use kupari_types::{
 pub use self::bundle::*;
 pub use self::catch_up::*;
 pub use self::failures::*;
+pub use self::funds::*;
 pub use self::links::*;
 pub use self::receipts::*;
 pub use self::recovery::*;
@@ -187,5 +189,17 @@ pub enum PeerMessage {
         nonce: u64,
         /// An upper bound on the ledger's height times the block interval.
         height_ms: u64,
+    },
+    /// Asks for the sender's funds, before it refuses a payment for lack of them.
+    FundsQuery {
+        /// Shows that the answer is younger than the payment.
+        nonce: u64,
+    },
+    /// Answers a `FundsQuery`.
+    FundsReport {
+        /// The nonce of the query.
+        nonce: u64,
+        /// The receiver's funds.
+        report: FundsReport,
     },
 }

@@ -1,5 +1,7 @@
 //! Chooses the queued payments for the next batch, and fails those that will never be paid.
 
+mod funds_check;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -7,6 +9,8 @@ use kupari_types::ledger::AccountStatus;
 use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, RemittanceSet};
 use rand::RngExt;
 
+use self::funds_check::FundsCheck;
+pub(super) use self::funds_check::answer_funds_query;
 use super::context::Context;
 use super::failures::{decide_failure, get_decision_capacity};
 use crate::api::{Failure, FundsPolicy, Priority};
@@ -38,6 +42,7 @@ pub(super) struct BatchBuilder {
     next_expiry_check_ms: u64,
     /// The failures that a scan has found, until [`get_decision_capacity`] lets them be decided.
     undecided_failures: BTreeMap<QueueIndex, Failure>,
+    pub funds_check: FundsCheck,
     /// Whether the member had forgotten ids during a scan since the last reset.
     had_forgotten_ids: bool,
     /// The latest header that was built here, and the parts that it commits to.
@@ -49,8 +54,8 @@ pub(super) struct BatchBuilder {
 struct Candidate {
     priority: Priority,
     queue_index: QueueIndex,
-    /// The amount if the payment has been passed over, and otherwise 0. With less available, a scan
-    /// passes it over again without reading it.
+    /// The amount if the payment has been passed over under [`FundsPolicy::Queue`], and otherwise 0.
+    /// With less available, a scan passes it over again without reading it.
     required_amount: u64,
 }
 
@@ -84,7 +89,7 @@ pub(super) fn record_batch(
 impl BatchBuilder {
     /// Makes the next scans read the whole queue.
     pub fn reset(&mut self) {
-        *self = Self::default();
+        *self = Self { funds_check: std::mem::take(&mut self.funds_check), ..Self::default() };
     }
 
     /// Returns whether a payment is due, and was passed over for lack of funds.
@@ -166,14 +171,13 @@ impl BatchBuilder {
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
         let mut totals = BTreeMap::<MemberId, u64>::new();
         let (mut remittance_bytes, mut examined_count) = (0, self.ready.len());
-        let mut pass_over = |candidate: Candidate| {
-            let amount = candidate.required_amount;
+        let mut pass_over = |candidate: Candidate, amount: u64| {
             self.smallest_unfunded = Some(self.smallest_unfunded.unwrap_or(amount).min(amount));
             self.unfunded.push(candidate);
         };
         for (index, &candidate) in self.ready.iter().enumerate() {
             if u128::from(candidate.required_amount) > available {
-                pass_over(candidate);
+                pass_over(candidate, candidate.required_amount);
                 continue;
             }
             let queue_index = candidate.queue_index;
@@ -203,9 +207,12 @@ impl BatchBuilder {
                 self.scheduled.push(0, queue_index);
             } else if u128::from(amount) > available {
                 match request.options.on_insufficient_funds {
-                    FundsPolicy::Refuse => failures.push((queue_index, Failure::InsufficientFunds)),
+                    FundsPolicy::Refuse => {
+                        self.funds_check.request_round(queue_index);
+                        pass_over(candidate, amount);
+                    }
                     FundsPolicy::Queue => {
-                        pass_over(Candidate { required_amount: amount, ..candidate })
+                        pass_over(Candidate { required_amount: amount, ..candidate }, amount)
                     }
                 }
             } else if let Some(new_total) = total.checked_add(amount) {
@@ -223,6 +230,14 @@ impl BatchBuilder {
     /// Fails the queued payments that can never be paid, even while no batch can be built.
     pub fn fail_payments(&mut self, context: &mut Context) {
         self.collect_failures(context);
+        for queue_index in self.funds_check.advance(context) {
+            let state = context.state();
+            if let Some(payment) = state.outbox().queue().get(&queue_index)
+                && u128::from(payment.request.amount) > state.get_available_balance()
+            {
+                self.undecided_failures.entry(queue_index).or_insert(Failure::InsufficientFunds);
+            }
+        }
         if self.undecided_failures.is_empty() {
             return;
         }

@@ -16,6 +16,7 @@ use self::bounds::{Work, get_bound};
 use super::Leader;
 use super::abstention::{answer_height_query, handle_block_request};
 use super::audit::check_page;
+use super::batch_builder::answer_funds_query;
 use super::catch_up::{EarlyBundle, handle_announcement, handle_certified};
 use super::failure_backup;
 use super::invalid::{InvalidData, check_member_list};
@@ -198,6 +199,10 @@ impl Leader {
             PeerMessage::HeightBoundQuery { nonce } => answer_bound_query(context, from, nonce),
             PeerMessage::HeightBound { nonce, height_ms } => {
                 handle_bound(context, from, nonce, height_ms)
+            }
+            PeerMessage::FundsQuery { nonce } => answer_funds_query(context, from, nonce),
+            PeerMessage::FundsReport { nonce, report } => {
+                self.payer.batch_builder.funds_check.handle_report(from, nonce, report)
             }
             PeerMessage::Time { unix_ms } => {
                 context.clock.handle_peer_time(context.now, from, unix_ms)

@@ -22,7 +22,7 @@ fn create_context(network: &TestNetwork) -> Context {
     context
 }
 
-fn accept_payment(context: &mut Context, id: &str) {
+pub(super) fn accept_payment(context: &mut Context, id: &str) {
     let remittance = Remittance::new(id.to_owned(), String::new());
     let request =
         PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };

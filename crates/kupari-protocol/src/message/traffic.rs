@@ -44,6 +44,8 @@ impl PeerMessage {
             Self::ReceiptQuery(_) => ("receipt_query", Control, LIFETIME_MS),
             Self::ReceiptPage(_) => ("receipt_page", Repair, LIFETIME_MS),
             Self::NameBlock { .. } => ("name_block", Control, ROUND_LIFETIME_MS),
+            Self::FundsQuery { .. } => ("funds_query", Control, ROUND_LIFETIME_MS),
+            Self::FundsReport { .. } => ("funds_report", Control, ROUND_LIFETIME_MS),
             Self::HeightQuery { .. } => ("height_query", Control, ROUND_LIFETIME_MS),
             Self::HeightReport { .. } => ("height_report", Control, LIFETIME_MS),
             Self::Failover(_) => ("failover", Control, LIFETIME_MS),

@@ -17,6 +17,7 @@ use crate::message::{
 const FIXED_BYTES: usize = 4 << 10;
 /// Enough for a signed header.
 const LIST_ITEM_BYTES: usize = 512;
+const FUNDS_QUERY_COST_US: u64 = 100;
 const BATCH_BYTES: usize = 12 * MAX_BATCH_PAYMENTS;
 const FAILURE_LOG_BYTES: usize = 8 * MAX_FAILURE_CAPACITY;
 /// The texts of one batch, and their lengths.
@@ -90,6 +91,10 @@ pub(super) fn get_bound(message: &PeerMessage, member_count: usize) -> Bound {
         Message::MissingShards { .. } => (0, Linear),
         // The answer has a fixed size, and counts once per sender and query.
         Message::HeightBoundQuery { .. } | Message::HeightBound { .. } => (0, Linear),
+        // The answer sums the locked payments to the sender.
+        Message::FundsQuery { .. } => (0, Verification { base_cost_us: FUNDS_QUERY_COST_US }),
+        // Dropped unless asked for. One is kept per sender.
+        Message::FundsReport { .. } => (list_bytes, Linear),
         // Gets one answer of two bytes.
         Message::Probe => (0, Linear),
         // Any number of them cause one header per block.
