@@ -103,7 +103,12 @@ pub enum Request {
         payee: MemberId,
     },
     /// Replaces or removes the low-balance alert. Answered with [`Response::Balance`].
-    SetBalanceAlert(Option<BalanceAlert>),
+    SetBalanceAlert {
+        /// The new alert.
+        alert: Option<BalanceAlert>,
+        /// If set, any other [`Balance::alert_version`] causes [`RequestError::AlertChanged`].
+        expected_version: Option<AlertVersion>,
+    },
     /// Ends the [`HoldReason::Confirmation`] of a payment. Answered with [`Response::Payment`] in any status.
     Confirm {
         /// The payment's id.
@@ -120,6 +125,9 @@ pub enum Request {
         /// How long to wait for a final status.
         wait_ms: u32,
     },
+    /// Answered with [`Response::IdFailures`]: for each id that has no payment, how a payment with
+    /// it would fail at once.
+    FindIdFailures(Vec<String>),
 }
 
 impl Request {
@@ -146,6 +154,7 @@ pub enum Response {
     MemberStatus(MemberStatus),
     Listing(Listing),
     Done,
+    IdFailures(Vec<Option<Failure>>),
 }
 
 /// Why a [`Request`] failed as a whole.
@@ -167,6 +176,9 @@ pub enum RequestError {
     UnknownCursor,
     #[error("invalid receipt: {0}")]
     InvalidReceipt(String),
+    /// Retryable. Nothing took effect.
+    #[error("another request has changed the alert meanwhile")]
+    AlertChanged,
 }
 
 impl RequestError {

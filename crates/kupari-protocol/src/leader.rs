@@ -181,7 +181,7 @@ impl Leader {
             auditor: Auditor::new(&mut context),
             head_gossip: HeadGossip::default(),
             lock_recovery: needs_locks.then(|| LockRecovery::new(&mut context)),
-            clients: Clients::default(),
+            clients: Clients::new(term),
             jobs: JobQueue::new(member_count),
             settlement_stall: None,
             context,

@@ -266,7 +266,9 @@ impl Simulation {
                 let available = client.latest_balance.map_or(0, |balance| balance.available as u64);
                 let low_below = available.saturating_sub(AMOUNT_UNIT);
                 let alert = BalanceAlert { low_below, restored_at: available + AMOUNT_UNIT };
-                (Request::SetBalanceAlert(Some(alert)), CallKind::Other)
+                let request =
+                    Request::SetBalanceAlert { alert: Some(alert), expected_version: None };
+                (request, CallKind::Other)
             }
             _ => return,
         };

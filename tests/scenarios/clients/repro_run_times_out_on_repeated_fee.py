@@ -36,7 +36,7 @@ def reproduce_bug():
                 time.monotonic(),
             )
             result = results[reference] = run_command(
-                cluster, 0, "pay", "--file", path.name, "--yes", "--retry-timeout", "45s"
+                cluster, 0, "pay", "--file", path.name, "--yes", "--allow-duplicates", "--retry-timeout", "45s"
             )
             print(
                 f"{reference}: exit code {result.returncode} after {time.monotonic() - start_time:.1f} s: {result.stderr.strip()[-150:]!r}"

@@ -1,7 +1,7 @@
 """A result file says `rejected` for a row that the run's own request gets paid.
 
-Trigger: a proxy answers the first submission with 504 and delivers it late. The retry gets `queue_full`, and the queue
-has capacity again before the first request arrives. With --control, the proxy delays nothing.
+Trigger: a proxy answers the first submission with 504 and delivers it late. The retry is unfunded and gets `queue_full`.
+The queue has capacity again before the first request arrives. With --control, the proxy delays nothing.
 """
 
 import csv
@@ -48,7 +48,7 @@ def reproduce_bug():
             is_queued = wait_until(lambda: node.call_api("POST", "/v1/payments/bulk", rows, 30).status == 200, 60)
             require_value(is_queued, "the rows are queued")
         path = pathlib.Path(cluster.root_directory, "run.csv")
-        path.write_text("id,payee,amount\ninvoice-1,member-1,12.50\n")
+        path.write_text(f"id,payee,amount\ninvoice-1,member-1,{(DEPOSIT + 1250) / 100:.2f}\n")
         os.environ["KUPARI_TOKEN"] = node.token
         url = start_proxy(node, delayed_requests)
         result = cluster.run_command("pay", "--file", path, "--yes", "--wait", "0s", "--url", url)
@@ -56,6 +56,7 @@ def reproduce_bug():
         require_value(cancel_payment(node, "unfunded-0").status == 200, "one queued payment is cancelled")
         for request in delayed_requests:
             node.call_api(*request, 30)
+        submit_saved_payment(cluster.members[2][0], "top-up", "member-0", 1250)
         with open(path.with_suffix(".result.csv"), encoding="utf-8-sig") as result_file:
             status = next(csv.DictReader(result_file))["status"]
         if status == "rejected" and wait_until(lambda: node.get_payment_status("invoice-1") in PAID_STATUSES, 5):

@@ -1,6 +1,6 @@
 """The result file says `rejected`, and the summary "failed", for a row that the run's own request got paid.
 
-The row first gets `queue_full`. The run's next request is accepted, and the node is killed before it answers.
+The row is unfunded at first, and gets `queue_full`. The run's next request is accepted, and the node is killed before it answers.
 `--control` leaves the queue empty: the row is then `unknown`.
 """
 
@@ -25,7 +25,7 @@ def reproduce_bug():
             )
         cluster.partition_members([0], [1, 2, 3])
         time.sleep(1)
-        path = write_file(cluster, "run.csv", "id,payee,amount\ninvoice-1,member-1,12.50\n")
+        path = write_file(cluster, "run.csv", f"id,payee,amount\ninvoice-1,member-1,{(DEPOSIT + 1250) / 100:.2f}\n")
         run = executor.submit(
             run_client,
             cluster,
@@ -52,6 +52,7 @@ def reproduce_bug():
         print(result.stdout, result.stderr[-300:])
         cluster.partition_members()
         start_member(cluster, 0)
+        submit_saved_payment(cluster.members[2][0], "top-up", "member-0", 1250)
         require_value(wait_until(lambda: node.get_payment_status("invoice-1") in PAID_STATUSES, 30), "the row is paid")
         row = read_result_rows(path)[0]
         if row["status"] == "rejected":

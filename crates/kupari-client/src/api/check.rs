@@ -19,7 +19,8 @@ pub struct PaymentCheck {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub error: Option<Box<Problem>>,
-    /// The payment that has this id. A submission would create no other.
+    /// The payment that has this id. A submission would create no other. If the id was cancelled
+    /// or failed without a payment on record, it is the failed payment that a submission returns.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub existing: Option<Box<ListedPayment>>,

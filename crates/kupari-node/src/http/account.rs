@@ -1,5 +1,7 @@
 //! The member's balance, its counterparties and settlement.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
@@ -7,7 +9,7 @@ use axum::response::IntoResponse;
 use kupari_client::api::{
     self as json, Acknowledgement, Balance, ErrorCode, Member, MemberList, NewBalanceAlert,
 };
-use kupari_protocol::api::{BalanceAlert, Request, Response};
+use kupari_protocol::api::{self as core, BalanceAlert, Request, RequestError, Response};
 
 use super::authorization::Caller;
 use super::error::ApiError;
@@ -27,7 +29,7 @@ pub(super) async fn get_balance(
     _: Caller,
     _: Query<NoParameters>,
 ) -> Result<Json<Balance>, ApiError> {
-    call_for_balance(&api, Request::GetBalance).await
+    Ok(convert_balance(&api, fetch_balance(&api).await?))
 }
 
 /// Set the low-balance alert
@@ -59,7 +61,7 @@ pub(super) async fn set_balance_alert(
         return Err(ApiError::new(ErrorCode::InvalidField, "restored_at_minor", detail));
     }
     let alert = BalanceAlert { low_below, restored_at };
-    call_for_balance(&api, Request::SetBalanceAlert(Some(alert))).await
+    replace_alert(&api, Some(alert)).await
 }
 
 /// Remove the low-balance alert
@@ -75,14 +77,35 @@ pub(super) async fn remove_balance_alert(
     _: Query<NoParameters>,
 ) -> Result<Json<Balance>, ApiError> {
     caller.require_scope(Scope::Admin)?;
-    call_for_balance(&api, Request::SetBalanceAlert(None)).await
+    replace_alert(&api, None).await
 }
 
-async fn call_for_balance(api: &Api, request: Request) -> Result<Json<Balance>, ApiError> {
-    let Response::Balance(balance) = api.call(request).await? else {
-        return Err(ApiError::unexpected_response());
-    };
-    Ok(Json(Balance {
+/// Reads the alert's version first, so that an attempt that its client has abandoned cannot undo that
+/// client's later call. Such a call changes the version, or precedes the read. In that case the
+/// connection is closed already, and the server drops this future before it goes on.
+async fn replace_alert(api: &Api, alert: Option<BalanceAlert>) -> Result<Json<Balance>, ApiError> {
+    loop {
+        let expected_version = Some(fetch_balance(api).await?.alert_version);
+        // A timer fires only after the runtime has polled its sockets. The read's answer may not wait for that.
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        match api.call(Request::SetBalanceAlert { alert, expected_version }).await {
+            Err(RequestError::AlertChanged) => {}
+            result => return Ok(convert_balance(api, expect_balance(result?)?)),
+        }
+    }
+}
+
+async fn fetch_balance(api: &Api) -> Result<core::Balance, ApiError> {
+    expect_balance(api.call(Request::GetBalance).await?)
+}
+
+fn expect_balance(response: Response) -> Result<core::Balance, ApiError> {
+    let Response::Balance(balance) = response else { return Err(ApiError::unexpected_response()) };
+    Ok(balance)
+}
+
+fn convert_balance(api: &Api, balance: core::Balance) -> Json<Balance> {
+    Json(Balance {
         currency: api.node.committee().currency(),
         available_minor: balance.available,
         pending_out_minor: balance.pending_out,
@@ -102,7 +125,7 @@ async fn call_for_balance(api: &Api, request: Request) -> Result<Json<Balance>, 
             restored_at_minor: alert.restored_at,
             is_low,
         }),
-    }))
+    })
 }
 
 /// List the members of the network

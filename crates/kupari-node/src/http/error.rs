@@ -59,7 +59,9 @@ impl IntoResponse for ApiError {
 impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         match error {
-            RequestError::NotReady(_) => Self(Problem::new(ErrorCode::NotReady, error)),
+            RequestError::NotReady(_) | RequestError::AlertChanged => {
+                Self(Problem::new(ErrorCode::NotReady, error))
+            }
             RequestError::Overloaded => Self(Problem::new(ErrorCode::Overloaded, error)),
             RequestError::NotFound => Self(Problem::new(ErrorCode::NotFound, error)),
             RequestError::UnknownCursor => Self::new(ErrorCode::UnknownCursor, "after", error),

@@ -103,6 +103,17 @@ impl FingerprintSet {
         })
     }
 
+    /// Iterates over the set.
+    pub fn iter(&self) -> impl Iterator<Item = Fingerprint> {
+        self.masks.iter().flat_map(|(fingerprint, masks)| {
+            masks.iter().map(|&mask| {
+                let mut fingerprint = fingerprint.clone();
+                fingerprint.replace_mask(mask);
+                fingerprint
+            })
+        })
+    }
+
     pub(super) fn matches(&self, row: &Row<'_>) -> bool {
         let mut fingerprints = row.list_fingerprints().into_iter();
         fingerprints.any(|fingerprint| self.iter_matches(fingerprint).next().is_some())

@@ -1,6 +1,7 @@
 //! The member's funds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_replication::Term;
 
 use super::{BalanceAlert, Cursor};
 
@@ -31,4 +32,9 @@ pub struct Balance {
     pub time_ms: u64,
     /// The low-balance alert, and whether the balance is low.
     pub alert: Option<(BalanceAlert, bool)>,
+    /// Changes whenever the alert is set or removed.
+    pub alert_version: AlertVersion,
 }
+
+/// The leader's term, and the number of times that it has set or removed the alert.
+pub type AlertVersion = (Term, u64);

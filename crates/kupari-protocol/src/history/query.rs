@@ -156,20 +156,49 @@ pub(crate) fn find_payments<'a>(
     history: &mut dyn HistoryStore,
     ids: impl IntoIterator<Item = &'a str>,
 ) -> io::Result<HashMap<String, OwnPayment>> {
-    let mut ids_by_entry = BTreeMap::<HistoryPosition, Vec<&str>>::new();
-    for id in ids {
-        if let Some(start) = history.find(&create_id_key(id))? {
-            ids_by_entry.entry(start).or_default().push(id);
+    let mut search = PaymentSearch::new(history, ids)?;
+    while let Some(start) = search.get_next_position() {
+        search.scan_next_entry(&history.read(start)?.0);
+    }
+    Ok(search.found)
+}
+
+/// [`find_payments`], one entry at a time.
+#[derive(Default)]
+pub(crate) struct PaymentSearch {
+    /// The ids in the entries that are not read yet.
+    ids_by_entry: BTreeMap<HistoryPosition, Vec<String>>,
+    pub found: HashMap<String, OwnPayment>,
+}
+
+impl PaymentSearch {
+    /// Reads only the index.
+    pub fn new<'a>(
+        history: &mut dyn HistoryStore,
+        ids: impl IntoIterator<Item = &'a str>,
+    ) -> io::Result<Self> {
+        let mut search = Self::default();
+        for id in ids {
+            if let Some(start) = history.find(&create_id_key(id))? {
+                search.ids_by_entry.entry(start).or_default().push(id.to_owned());
+            }
         }
+        Ok(search)
     }
-    let mut found = HashMap::new();
-    for (start, mut ids) in ids_by_entry {
+
+    /// Returns the start of the next entry to read, unless the search is complete.
+    pub fn get_next_position(&self) -> Option<HistoryPosition> {
+        self.ids_by_entry.keys().next().copied()
+    }
+
+    /// Takes the `entry` at [`PaymentSearch::get_next_position`].
+    pub fn scan_next_entry(&mut self, entry: &HistoryEntry) {
+        let Some((_, mut ids)) = self.ids_by_entry.pop_first() else { return };
         ids.sort_unstable();
-        let (entry, _) = history.read(start)?;
-        let payments = iter_own_payments(&entry, 0, |id| ids.binary_search(&id).is_ok());
-        found.extend(payments.map(|payment| (payment.view.remittance.id.clone(), payment)));
+        let is_selected = |id: &str| ids.binary_search_by(|other| other.as_str().cmp(id)).is_ok();
+        let payments = iter_own_payments(entry, 0, is_selected);
+        self.found.extend(payments.map(|payment| (payment.view.remittance.id.clone(), payment)));
     }
-    Ok(found)
 }
 
 /// Returns the statement with the member's own payment at `sequence`, and all of its own sequence

@@ -10,6 +10,8 @@
 mod aliases;
 mod anchoring;
 mod cancellations;
+mod capacity;
+mod lookups;
 mod queue_changes;
 mod submit;
 mod views;
@@ -17,14 +19,17 @@ mod views;
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 
+use kupari_replication::Term;
 use kupari_types::text::may_have_equivalent;
 
 use aliases::{find_alias_payment, resolve_quoted_key};
-use anchoring::HeldAnswers;
+use anchoring::{Answer, HeldAnswers};
 use cancellations::{Cancellations, needs_backup};
+use capacity::ReservedFunds;
+use lookups::Lookups;
 use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
 use submit::Submit;
-use views::{create_listing, get_balance, get_payment, get_receipt};
+use views::{create_listing, find_id_failures, get_balance, get_payment, get_receipt};
 
 use super::Committed;
 use super::backfill::Backfill;
@@ -33,10 +38,10 @@ use super::failures::has_uncommitted_failure;
 use super::gate::Action;
 use super::imports::import_receipt;
 use crate::api::{
-    COMMIT_TIMEOUT_MS, Cursor, EventStart, MAX_EVENT_LIMIT, MemberStatus, Request, RequestError,
-    Response,
+    AlertVersion, COMMIT_TIMEOUT_MS, Cursor, EventStart, MAX_EVENT_LIMIT, MemberStatus, Request,
+    RequestError, Response,
 };
-use crate::history::query::{contains_cursor, read_events};
+use crate::history::query::{PaymentSearch, contains_cursor, read_events};
 use crate::history::{HistoryPosition, catch_damage};
 use crate::node_io::Origin;
 use crate::state::{Record, Recovery};
@@ -55,6 +60,7 @@ pub(super) type CallId = u64;
 enum Work {
     Submit(Submit),
     Events { after: EventStart, limit: u32 },
+    Answer(Answer),
     Other(Request),
 }
 
@@ -64,11 +70,24 @@ struct Call {
     wait_until_ms: u64,
     /// Whether the gate has released the call.
     is_confirmed: bool,
+    /// For the finished payments that the call names.
+    search: PaymentSearch,
 }
 
 impl Call {
     fn get_payment_count(&self) -> usize {
         if let Work::Submit(submit) = &self.work { submit.row_count() } else { 0 }
+    }
+
+    /// Returns the ids that may have had their final status for any length of time.
+    fn list_known_ids(&self) -> Vec<&str> {
+        match &self.work {
+            Work::Submit(submit) => submit.iter_repeated_ids().collect(),
+            Work::Other(
+                Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
+            ) => vec![id],
+            _ => Vec::new(),
+        }
     }
 
     /// Returns whether releasing the call does more than answer it.
@@ -82,6 +101,7 @@ pub(super) struct Clients {
     next_id: CallId,
     /// Calls that wait at the gate, oldest first, with the time at which each fails.
     gated: BTreeMap<CallId, (Call, u64)>,
+    lookups: Lookups,
     /// Calls that wait for the history to grow, or for their time to pass.
     waiting: Vec<Call>,
     /// The history's end when `waiting` was last examined.
@@ -89,6 +109,8 @@ pub(super) struct Clients {
     /// The earliest `wait_until_ms` in `waiting`.
     next_deadline_ms: u64,
     payment_count: usize,
+    reserved_funds: ReservedFunds,
+    alert_version: AlertVersion,
     cancellations: Cancellations,
     pub held_answers: HeldAnswers,
     pub is_settlement_requested: bool,
@@ -111,7 +133,8 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
         | Request::Cancel { .. }
         | Request::Confirm { .. }
         | Request::Reconcile { .. }
-        | Request::SetBalanceAlert(_) => false,
+        | Request::FindIdFailures(_)
+        | Request::SetBalanceAlert { .. } => false,
     }
 }
 
@@ -147,9 +170,14 @@ fn create_recovery_error() -> RequestError {
 }
 
 impl Clients {
+    pub fn new(term: Term) -> Self {
+        Self { alert_version: (term, 0), ..Self::default() }
+    }
+
     fn is_overloaded(&self, request: &Request) -> bool {
         let call_count = self.gated.len()
             + self.waiting.len()
+            + self.lookups.calls.len()
             + self.cancellations.get_answer_count()
             + self.held_answers.get_answer_count();
         match request {
@@ -188,12 +216,16 @@ impl Clients {
         }
         let wait_until_ms = context.now_ms() + request.get_wait_ms();
         let work = match request {
-            Request::Submit { payments, .. } => {
-                Work::Submit(Submit::accept(context, committed, payments)?)
-            }
+            Request::Submit { payments, .. } => Work::Submit(Submit::accept(
+                context,
+                committed,
+                &mut self.reserved_funds,
+                payments,
+            )?),
             Request::SubmitWithQuotedKey { mut payment, quoted_key, .. } => {
                 resolve_quoted_key(context, committed, &mut payment.remittance.id, quoted_key)?;
-                Work::Submit(Submit::accept(context, committed, vec![*payment])?)
+                let funds = &mut self.reserved_funds;
+                Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
             }
             Request::GetEvents { after, limit, .. } => {
                 Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
@@ -237,13 +269,23 @@ impl Clients {
                 }
                 Work::Other(request)
             }
-            Request::SetBalanceAlert(alert) => {
+            Request::SetBalanceAlert { alert, expected_version } => {
+                if expected_version.is_some_and(|version| version != self.alert_version) {
+                    context.respond(origin, Err(RequestError::AlertChanged));
+                    return Ok(());
+                }
+                self.alert_version.1 += 1;
                 context.record(Record::SetBalanceAlert(alert));
                 Work::Other(request)
             }
+            // The registry includes uncommitted records, so it is read before the call enters the gate.
+            Request::FindIdFailures(ids) => Work::Answer(
+                catch_damage(find_id_failures(context, committed, ids))?.map(Response::IdFailures),
+            ),
             request => Work::Other(request),
         };
-        let call = Call { origin, work, wait_until_ms, is_confirmed: false };
+        let search = PaymentSearch::default();
+        let call = Call { origin, work, wait_until_ms, is_confirmed: false, search };
         self.payment_count += call.get_payment_count();
         if let Work::Events { after: EventStart::Cursor(cursor), .. } = call.work
             && catch_damage(contains_cursor(committed.history, cursor))? == Ok(true)
@@ -284,10 +326,18 @@ impl Clients {
             Work::Other(
                 Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
             ) => is_failing(id),
-            Work::Events { .. } | Work::Other(_) => false,
+            _ => false,
         };
         if needs_commit {
             self.wait_at_gate(context, call);
+            return Ok(());
+        }
+        let ids = call.list_known_ids().into_iter();
+        let finished_ids = ids.filter(|id| !committed.state.outbox().contains(id));
+        call.search = PaymentSearch::new(committed.history, finished_ids)?;
+        if call.search.get_next_position().is_some() {
+            self.lookups.calls.push_back(call);
+            context.wake_at(0);
             return Ok(());
         }
         let result = match &mut call.work {
@@ -297,19 +347,12 @@ impl Clients {
             {
                 result.and(Err(RequestError::UnknownCursor))
             }
-            Work::Submit(_) | Work::Events { .. } => {
-                return self.answer_or_wait(context, committed, call);
-            }
-            Work::Other(Request::Cancel { id, .. }) => {
-                let result = get_payment(context, committed, id).and_then(|result| match result {
-                    Err(RequestError::NotFound) => find_alias_payment(context, committed, id),
-                    result => Ok(result),
-                });
-                catch_damage(result)?.flatten().map(Response::Payment)
-            }
-            Work::Other(Request::GetPayment { id } | Request::Confirm { id }) => {
-                catch_damage(get_payment(context, committed, id))?.flatten().map(Response::Payment)
-            }
+            Work::Events { .. } => return self.answer_or_wait(context, committed, call),
+            Work::Submit(_)
+            | Work::Other(
+                Request::GetPayment { .. } | Request::Cancel { .. } | Request::Confirm { .. },
+            ) => return self.answer_payment_call(context, committed, call),
+            Work::Answer(answer) => answer.clone(),
             Work::Other(Request::GetReceipt { payer, sequence }) => {
                 catch_damage(get_receipt(context, committed, *payer, *sequence))?
                     .flatten()
@@ -318,8 +361,8 @@ impl Clients {
             Work::Other(Request::List(query)) => {
                 Ok(Response::Listing(create_listing(context, committed, backfill, *query)))
             }
-            Work::Other(Request::GetBalance | Request::SetBalanceAlert(_)) => {
-                Ok(Response::Balance(get_balance(context, committed)))
+            Work::Other(Request::GetBalance | Request::SetBalanceAlert { .. }) => {
+                Ok(Response::Balance(get_balance(context, committed, self.alert_version)))
             }
             Work::Other(Request::GetMemberStatus) => {
                 Ok(Response::MemberStatus(get_status(context)))
@@ -329,9 +372,31 @@ impl Clients {
                 Ok(Response::Done)
             }
         };
-        if matches!(call.work, Work::Other(Request::Cancel { .. }))
-            && needs_backup(context, committed.state, &result)
-        {
+        self.held_answers.send_answer(context, committed.state, call.origin, result);
+        Ok(())
+    }
+
+    /// Continues a call about the member's own payments, whose `search` is complete.
+    fn answer_payment_call(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        call: Call,
+    ) -> io::Result<()> {
+        let (id, is_cancellation) = match &call.work {
+            Work::Other(Request::GetPayment { id } | Request::Confirm { id }) => (id, false),
+            Work::Other(Request::Cancel { id, .. }) => (id, true),
+            _ => return self.answer_or_wait(context, committed, call),
+        };
+        let result = get_payment(context, committed, id, call.search.found);
+        let result = result.and_then(|result| match result {
+            Err(RequestError::NotFound) if is_cancellation => {
+                find_alias_payment(context, committed, id)
+            }
+            result => Ok(result),
+        });
+        let result = catch_damage(result)?.flatten().map(Response::Payment);
+        if is_cancellation && needs_backup(context, committed.state, &result) {
             self.cancellations.hold_answer(context, committed.state, call.origin, result);
         } else {
             self.held_answers.send_answer(context, committed.state, call.origin, result);
@@ -348,7 +413,10 @@ impl Clients {
         let is_due = context.poll_deadline(call.wait_until_ms);
         let response = match &mut call.work {
             Work::Submit(submit) => (is_due || submit.is_finished(committed.state))
-                .then(|| catch_damage(submit.create_response(context, committed)))
+                .then(|| {
+                    let finished = std::mem::take(&mut call.search.found);
+                    catch_damage(submit.create_response(context, committed, finished))
+                })
                 .transpose()?,
             Work::Events { after, limit } => {
                 let cursor = match *after {
@@ -373,7 +441,7 @@ impl Clients {
                 (is_due || !events.is_empty())
                     .then_some(Ok(Response::Events { events, next_cursor }))
             }
-            Work::Other(_) => None,
+            Work::Answer(_) | Work::Other(_) => None,
         };
         if let Some(response) = response {
             self.payment_count -= call.get_payment_count();
@@ -390,6 +458,14 @@ impl Clients {
         context: &mut Context,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
+        for (call, error) in self.lookups.advance(context, committed.history)? {
+            if let Some(error) = error {
+                self.payment_count -= call.get_payment_count();
+                context.respond(call.origin, Err(error));
+            } else {
+                self.answer_payment_call(context, committed, call)?;
+            }
+        }
         while let Some((origin, answer)) = self.cancellations.pop_answer(context) {
             self.held_answers.send_answer(context, committed.state, origin, answer);
         }
@@ -418,7 +494,10 @@ impl Clients {
         let is_abandoned = |call: &Call| origins.contains(&call.origin) && !call.has_later_effect();
         let gated = self.gated.extract_if(.., |_, (call, _)| is_abandoned(call));
         let waiting = self.waiting.extract_if(.., |call| is_abandoned(call));
-        for call in gated.map(|(_, (call, _))| call).chain(waiting) {
+        let calls = std::mem::take(&mut self.lookups.calls).into_iter();
+        let (reading, remaining): (Vec<_>, Vec<_>) = calls.partition(is_abandoned);
+        self.lookups.calls = remaining.into();
+        for call in gated.map(|(_, (call, _))| call).chain(waiting).chain(reading) {
             self.payment_count -= call.get_payment_count();
             context.respond(
                 call.origin,
@@ -430,6 +509,7 @@ impl Clients {
     /// Fails every open call, because this node no longer leads.
     pub fn abort(self, context: &mut Context) {
         let calls = self.gated.into_values().map(|(call, _)| call).chain(self.waiting);
+        let calls = calls.chain(self.lookups.calls);
         let held_origins =
             self.cancellations.into_origins().chain(self.held_answers.into_origins());
         for origin in calls.map(|call| call.origin).chain(held_origins) {

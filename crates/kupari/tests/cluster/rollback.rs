@@ -175,14 +175,14 @@ async fn repeated_payment_run_pays_no_row_that_was_cancelled_before_a_rollback()
     expect_success(run_rows(&["kept", "held"], "").await);
     wait_until_idle(&cluster).await;
     cluster.copy_disks(&nodes);
-    expect_success(run_rows(&["kept", "held", "forgotten"], "").await);
+    expect_success(run_rows(&["kept", "held", "forgotten", "cancelled"], "").await);
     cancel_payment(&cluster, "held").await;
-    cancel_payment(&cluster, "forgotten").await;
+    cancel_payment(&cluster, "cancelled").await;
     wait_until_idle(&cluster).await;
     cluster.roll_back_disks(&nodes);
     cluster.restart_and_wait(&nodes).await;
 
-    let error = expect_failure(run_rows(&["new", "held", "forgotten"], "").await);
+    let error = expect_failure(run_rows(&["new", "held", "forgotten", "cancelled"], "").await);
     let row_errors: Vec<_> = error.lines().filter(|line| line.starts_with("error: line")).collect();
     let expected = [
         r#"error: line 3: id "held" is held"#,
@@ -195,6 +195,10 @@ async fn repeated_payment_run_pays_no_row_that_was_cancelled_before_a_rollback()
     assert_eq!(get_waiting_on("kept").await, Some(WaitingOn::ProcessAfter));
     assert_eq!(get_waiting_on("held").await, Some(WaitingOn::Confirmation));
     assert_eq!(get_waiting_on("forgotten").await, None);
+    // The member has recovered this cancellation, so the row needs no decision.
+    expect_failure(run_rows(&["cancelled"], "--confirm-rolled-back ").await);
+    let payment = client.call(|node| node.get_payment("cancelled")).await.unwrap();
+    assert_eq!(payment.status, PaymentStatus::Cancelled);
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 //! They are different ids, so a cancellation changes only the one that it names. But it does not
 //! answer "never paid" while an alias has a payment that may be paid.
 
+use std::collections::HashMap;
 use std::io;
 
 use super::views::get_payment;
@@ -21,7 +22,7 @@ pub(super) fn find_alias_payment(
 ) -> io::Result<Result<PaymentView, RequestError>> {
     for mut alias in iter_path_aliases(id).chain(parse_quoted_key(id)) {
         if context.ids.resolve_id(committed.history, &mut alias)? == IdState::Used
-            && let Ok(payment) = get_payment(context, committed, &alias)?
+            && let Ok(payment) = get_payment(context, committed, &alias, HashMap::new())?
             && !matches!(payment.status, PaymentStatus::Failed(failure) if failure != Failure::PossibleDuplicate)
         {
             return Ok(Ok(payment));

@@ -1,19 +1,19 @@
 //! Accepts payments, each id once.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
+use super::capacity::{QueueSize, ReservedFunds};
 use super::views::PaymentLookup;
 use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
+use crate::history::query::OwnPayment;
 use crate::history::{AcceptedPayment, IdState};
 use crate::leader::Committed;
 use crate::leader::context::Context;
 use crate::leader::failures::decide_failure;
 use crate::state::{MemberState, Record};
 
-/// The ids, texts and metadata in the queue beyond which new payments are turned away. It keeps a
-/// snapshot within one message to a sibling.
-const MAX_QUEUED_TEXT_BYTES: usize = 96 << 20;
 /// This many payments are worth a sync of their own. They would otherwise lengthen the one that
 /// the next endorsement or batch waits for.
 const MIN_EAGER_PAYMENT_COUNT: usize = 256;
@@ -31,12 +31,11 @@ impl Submit {
     pub fn accept(
         context: &mut Context,
         committed: &mut Committed<'_>,
+        reserved_funds: &mut ReservedFunds,
         payments: Vec<PaymentRequest>,
     ) -> io::Result<Self> {
         let accepted_at_ms = context.get_timestamp_ms();
-        let outbox = context.state().outbox();
-        let room = context.tuning.max_queued_payments.saturating_sub(outbox.queue().len());
-        let mut text_bytes = outbox.queued_text_bytes();
+        let mut queue_size = QueueSize::new(context);
         let mut accepted = Vec::new();
         let mut rows = Vec::with_capacity(payments.len());
         for mut request in payments {
@@ -61,12 +60,11 @@ impl Submit {
                 }
                 IdState::Unused if !is_path_safe(payment.id()) => Err(PaymentError::InvalidId),
                 IdState::Unused
-                    if accepted.len() == room || text_bytes >= MAX_QUEUED_TEXT_BYTES =>
+                    if !queue_size.admit_payment(context, reserved_funds, &payment.request) =>
                 {
                     Err(PaymentError::QueueFull)
                 }
                 IdState::Unused => {
-                    text_bytes += payment.request.count_text_bytes();
                     context.ids.note_accepted(payment.id());
                     accepted.push(payment.clone());
                     Ok(false)
@@ -86,6 +84,12 @@ impl Submit {
         self.rows.iter().flatten().map(|(payment, _)| payment.id())
     }
 
+    /// Iterates over the ids that had been accepted before.
+    pub fn iter_repeated_ids(&self) -> impl Iterator<Item = &str> {
+        let rows = self.rows.iter().flatten();
+        rows.filter(|(_, is_replay)| *is_replay).map(|(payment, _)| payment.id())
+    }
+
     pub fn row_count(&self) -> usize {
         self.rows.len()
     }
@@ -99,13 +103,15 @@ impl Submit {
         self.finished_count == self.rows.len()
     }
 
-    /// Returns the result of each row. The acceptance must be committed.
+    /// Returns the result of each row. The acceptance must be committed. `finished` has the payments
+    /// that are read already.
     pub fn create_response(
         &self,
         context: &Context,
         committed: &mut Committed<'_>,
+        finished: HashMap<String, OwnPayment>,
     ) -> io::Result<Response> {
-        let lookup = PaymentLookup::new(context, committed, self.iter_ids())?;
+        let lookup = PaymentLookup::new(context, committed, self.iter_ids(), finished)?;
         let results = self.rows.iter().map(|row| match row {
             Ok((payment, is_replay)) => lookup.create_submission(&payment.request, *is_replay),
             Err(error) => Some(Err(error.clone())),

@@ -7,18 +7,22 @@ use kupari_types::ledger::AccountStatus;
 use kupari_types::{MemberId, Receipt};
 
 use crate::api::{
-    Balance, Cursor, ListQuery, Listing, MAX_LIST_LIMIT, PaymentError, PaymentRequest,
-    PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
+    AlertVersion, Balance, Cursor, Failure, ListQuery, Listing, MAX_LIST_LIMIT, PaymentError,
+    PaymentRequest, PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
 };
-use crate::history::AcceptedPayment;
 use crate::history::query::{OwnPayment, find_payments, find_receipt, find_statement};
+use crate::history::{AcceptedPayment, IdState};
 use crate::leader::Committed;
 use crate::leader::backfill::Backfill;
 use crate::leader::context::Context;
 use crate::message::Direction;
 use crate::state::{Holds, MemberState, QueueIndex, Stage};
 
-pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balance {
+pub(super) fn get_balance(
+    context: &Context,
+    committed: &Committed<'_>,
+    alert_version: AlertVersion,
+) -> Balance {
     let (state, ledger) = (committed.state, committed.state.ledger());
     let (account, settled_view) =
         (ledger.get_account(context.member), &state.statements().settled_view);
@@ -38,15 +42,34 @@ pub(super) fn get_balance(context: &Context, committed: &Committed<'_>) -> Balan
         cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
         time_ms: context.get_timestamp_ms(),
         alert: state.balance_alert(),
+        alert_version,
     }
 }
 
+/// Returns, for each of `ids` that has no payment, how a payment with it would fail at once.
+pub(super) fn find_id_failures(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    ids: Vec<String>,
+) -> io::Result<Vec<Option<Failure>>> {
+    let find_failure = |mut id| {
+        Ok(match context.ids.resolve_id(committed.history, &mut id)? {
+            IdState::Used => None,
+            IdState::Cancelled => Some(Failure::Cancelled),
+            IdState::Unused => context.failure_key.find_failure(context.state(), &id),
+        })
+    };
+    ids.into_iter().map(find_failure).collect()
+}
+
+/// `finished` has the payments that are read already.
 pub(super) fn get_payment(
     context: &Context,
     committed: &mut Committed<'_>,
     id: &str,
+    finished: HashMap<String, OwnPayment>,
 ) -> io::Result<Result<PaymentView, RequestError>> {
-    let lookup = PaymentLookup::new(context, committed, [id].into_iter())?;
+    let lookup = PaymentLookup::new(context, committed, [id].into_iter(), finished)?;
     Ok(match lookup.find(id) {
         Some(payment) => Ok(payment.view),
         None if lookup.holds.has_forgotten_ids => Err(RequestError::create_forgotten_payments()),
@@ -150,14 +173,16 @@ pub(super) struct PaymentLookup<'a> {
 }
 
 impl<'a> PaymentLookup<'a> {
+    /// Reads the payments of `ids` that are neither in the outbox nor in `finished`.
     pub fn new<'b>(
         context: &Context,
         committed: &mut Committed<'a>,
         ids: impl Iterator<Item = &'b str>,
+        mut finished: HashMap<String, OwnPayment>,
     ) -> io::Result<Self> {
         let state = committed.state;
-        let mut finished =
-            find_payments(committed.history, ids.filter(|id| !state.outbox().contains(id)))?;
+        let ids = ids.filter(|id| !state.outbox().contains(id) && !finished.contains_key(*id));
+        finished.extend(find_payments(committed.history, ids)?);
         mark_settled(context, committed, finished.values_mut())?;
         Ok(Self::from_parts(context, state, finished))
     }
