@@ -35,6 +35,12 @@ pub(crate) use self::session::{HeaderPermit, Session};
 /// The `view_age_ms` of a member without a bound on the ledger's height. Such a view is stale.
 pub(crate) const UNKNOWN_VIEW_AGE_MS: u64 = u64::MAX;
 
+/// Returns half the closing window, beyond which a view is stale.
+pub(crate) fn compute_max_view_age_ms(committee: &Committee) -> u64 {
+    let parameters = &committee.genesis().parameters;
+    parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms) / 2
+}
+
 /// The state of a member that has found its disks rolled back.
 ///
 /// It cannot know what it endorsed, and no peer can tell it: a Byzantine aggregator may hold its
@@ -89,10 +95,7 @@ impl Voter<'_> {
 
     /// Returns whether a seal may have started unseen, and could time out before the member reports.
     pub fn is_view_stale(&self) -> bool {
-        let parameters = &self.committee.genesis().parameters;
-        let window_ms =
-            parameters.closing_window_blocks.saturating_mul(parameters.block_interval_ms);
-        self.view_age_ms > window_ms / 2
+        self.view_age_ms > compute_max_view_age_ms(self.committee)
     }
 
     fn abstains_on(&self, payer: MemberId) -> bool {

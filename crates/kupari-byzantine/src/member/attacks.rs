@@ -195,6 +195,7 @@ impl Attacker {
         let batch = links.observations.batches.choose(&mut links.rng).cloned();
         let request = match links.rng.random_range(0..5) {
             0 => PeerMessage::CutRequest(CutRequest {
+                view_height: Some(0),
                 indexes: vec![0; member_count],
                 scope: CutScope::Full,
             }),

@@ -16,6 +16,7 @@ use kupari_types::{Batch, Digest, FairShare, MemberId, MemberSet, ShareLimits};
 
 use self::round::Round;
 use self::suspects::Suspects;
+use super::catch_up::note_deferred_batch;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
 use super::invalid::{InvalidData, check_payees};
@@ -104,6 +105,7 @@ impl Aggregator {
             Validation::Invalid => return Err(InvalidData("invalid batch")),
             Validation::Conflict(other) => context.check_double_spend(&other, batch.signed()),
             Validation::Behind if from != context.member => {
+                note_deferred_batch(context, &batch);
                 context.fetch_queue.push(from, FetchReason::Unknown)
             }
             _ => {}

@@ -1,19 +1,26 @@
 //! Moves certified batches and later cuts into the member's cut, keeping it solvent.
+//!
+//! A peer's cut may need a ledger block that the member has missed, so it can come with the peer's
+//! signed view. That is as good as a delayed answer of the ledger. As in `ledger_cut`, the member observes
+//! it only together with a cut that covers its accepted one, and `view_age` does not date it by its arrival.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kupari_types::ledger::AccountStatus;
+use kupari_types::ledger::{AccountStatus, LedgerUpdate, LedgerView};
 use kupari_types::{
-    Batch, Certificate, CertifiedHeader, CutEntry, Head, Header, MemberId, MemberSet, MerkleTree,
+    Batch, Certificate, CertifiedHeader, Cut, CutEntry, Head, Header, MemberId, MemberSet,
+    MerkleTree,
 };
 
 use super::audit::{keep_released_locks, keep_replaced_heads};
 use super::context::Context;
 use super::feed::IncomingBatch;
 use super::invalid::InvalidData;
+use super::ledger_cut::{is_later_view, observe_update};
 use super::recent::AppliedBatch;
 use crate::message::Bundle;
+use crate::safety::Voter;
 use crate::state::Record;
 
 /// How many times an update is retried without the payers that it left insolvent.
@@ -28,12 +35,12 @@ pub(super) fn apply_bundle(
     tree: &MerkleTree,
     certificate: &Arc<Certificate>,
 ) -> Result<(), InvalidData> {
-    let state = context.state();
+    let (state, voter) = (context.state(), context.get_voter());
     let get_funded_lock = |batch: &Arc<Batch>| {
         let header = batch.header();
         let lock = state.get_lock(header.payer).filter(|lock| lock.digest() == batch.digest());
         let is_funded = header.outflow <= state.get_outflow_limit(header.payer);
-        lock.filter(|_| is_funded && is_safe_from_release(context, header)).cloned()
+        lock.filter(|_| is_funded && is_safe_from_release(&voter, header)).cloned()
     };
     // The usual case: the member endorsed this bundle, so its siblings have the batches already.
     if let Some(locks) = bundle.batches.iter().map(get_funded_lock).collect::<Option<Vec<_>>>() {
@@ -85,8 +92,19 @@ pub(super) fn is_unknown(context: &Context, head: &Head) -> bool {
 /// certificates of `batches`, whose payers are members.
 pub(super) fn apply_certified(
     context: &mut Context,
+    entries: Vec<CutEntry>,
+    batches: Vec<(Arc<Batch>, Arc<Head>)>,
+) -> Result<(), InvalidData> {
+    apply_with_view(context, entries, batches, None)
+}
+
+/// Like [`apply_certified`]. Also observes the view of the verified `ledger_update`, if it is a later
+/// one and the resulting cut covers its accepted cut.
+pub(super) fn apply_with_view(
+    context: &mut Context,
     mut entries: Vec<CutEntry>,
     mut batches: Vec<(Arc<Batch>, Arc<Head>)>,
+    ledger_update: Option<LedgerUpdate>,
 ) -> Result<(), InvalidData> {
     // A batch that the ledger has executed enters the cut only through its seal.
     batches.retain(|(_, head)| is_unknown(context, head) && !head.is_from_ledger());
@@ -107,36 +125,72 @@ pub(super) fn apply_certified(
     });
     batches.retain(|(_, head)| !context.check_conflicting_head(head));
     entries.retain(|entry| !skips_awaited_seal(context, entry.head.header()));
-    entries.retain(|entry| is_safe_from_release(context, entry.head.header()));
-    batches.retain(|(_, head)| is_safe_from_release(context, head.header()));
 
+    let with_view =
+        ledger_update.filter(|update| is_later_view(context, &update.view)).and_then(|update| {
+            let selection =
+                select_solvent(context, &update.view, entries.clone(), batches.clone())?;
+            let is_covered = context.committee.members().all(|payer| {
+                update.view.get_account(payer).accepted_index <= selection.cut.get_index(payer)
+            });
+            is_covered.then_some((selection, update))
+        });
+    let (selection, ledger_update) = with_view.unzip();
+    let selection =
+        selection.or_else(|| select_solvent(context, context.state().ledger(), entries, batches));
+    if let Some(Selection { entries, batches, .. }) = selection
+        && entries.len() + batches.len() > 0
+    {
+        if !entries.is_empty() {
+            tracing::info!(payer_count = entries.len(), "merged a peer's cut");
+        }
+        record_advance(context, entries, batches);
+    }
+    if let Some(update) = ledger_update {
+        tracing::info!(height = update.view.height, "observed a peer's ledger block");
+        observe_update(context, &update);
+    }
+    Ok(())
+}
+
+/// Entries and batches that can be applied together, and the resulting cut.
+struct Selection {
+    entries: Vec<CutEntry>,
+    batches: Vec<(Arc<Batch>, Arc<Head>)>,
+    cut: Cut,
+}
+
+/// Selects what leaves the cut solvent under `view`, unless that takes over [`MAX_SOLVENCY_PASSES`].
+fn select_solvent(
+    context: &Context,
+    view: &LedgerView,
+    mut entries: Vec<CutEntry>,
+    mut batches: Vec<(Arc<Batch>, Arc<Head>)>,
+) -> Option<Selection> {
+    let view_age_ms =
+        context.view_age.compute_age_ms(&context.committee, view.height, context.now_ms());
+    let voter = Voter { view, view_age_ms, ..context.get_voter() };
+    entries.retain(|entry| is_safe_from_release(&voter, entry.head.header()));
+    batches.retain(|(_, head)| is_safe_from_release(&voter, head.header()));
     for _ in 0..MAX_SOLVENCY_PASSES {
-        let mut cut = context.state().cut().clone();
+        let mut cut = voter.cut.clone();
         entries.retain(|entry| cut.merge_entry(entry));
         batches.retain(|(batch, head)| {
             let is_next = cut.check_extension(batch).is_ok();
             is_next.then(|| cut.apply_batch(batch, head.clone())).is_some()
         });
         let is_solvent = |payer: MemberId| {
-            let account = context.state().ledger().get_account(payer);
-            let limit = account.compute_outflow_limit(cut.get_inflow(payer));
-            cut.get_outflow(payer) <= limit.max(context.state().cut().get_outflow(payer))
+            let limit = view.get_account(payer).compute_outflow_limit(cut.get_inflow(payer));
+            cut.get_outflow(payer) <= limit.max(voter.cut.get_outflow(payer))
         };
         let count = entries.len() + batches.len();
         entries.retain(|entry| is_solvent(entry.payer()));
         batches.retain(|(batch, _)| is_solvent(batch.header().payer));
-        if count == 0 {
-            break;
-        }
         if count == entries.len() + batches.len() {
-            if !entries.is_empty() {
-                tracing::info!(payer_count = entries.len(), "merged a peer's cut");
-            }
-            record_advance(context, entries, batches);
-            break;
+            return Some(Selection { entries, batches, cut });
         }
     }
-    Ok(())
+    None
 }
 
 /// Returns whether `header` is beyond a seal that the next block will bring, and that may execute a
@@ -160,11 +214,11 @@ fn skips_awaited_seal(context: &Context, header: &Header) -> bool {
 ///
 /// A reservation that outlasts its seal is final, and every release leaves its outflow. So it funds a
 /// header at any index, such as a skip above the fork, which no seal takes as a candidate.
-fn is_safe_from_release(context: &Context, header: &Header) -> bool {
-    let account = context.state().ledger().get_account(header.payer);
-    header.outflow <= context.state().cut().get_outflow(header.payer)
+fn is_safe_from_release(voter: &Voter<'_>, header: &Header) -> bool {
+    let account = voter.view.get_account(header.payer);
+    header.outflow <= voter.cut.get_outflow(header.payer).max(account.accepted_outflow)
         || (account.status == AccountStatus::Active || account.seal.is_some())
-            && !context.get_voter().is_view_stale()
+            && !voter.is_view_stale()
         || account.has_candidate(header)
         || account.seal.is_none()
             && account.reservation.is_some_and(|reservation| header.outflow <= reservation.outflow)

@@ -7,6 +7,7 @@ use kupari_types::{Batch, Certificate, FairShare, MemberId, MerkleTree, Usage};
 
 use super::aggregator::BUNDLE_BYTE_LIMITS;
 use super::apply::apply_bundle;
+use super::catch_up::note_deferred_batch;
 use super::context::Context;
 use super::fetch_queue::FetchReason;
 use super::invalid::{InvalidData, check_payees, check_payer_order};
@@ -241,6 +242,7 @@ impl HeldBundle {
             context.send(self.aggregator, PeerMessage::Defer { root: self.tree.root(), payers });
         }
         if context.poll_deadline(*fetch_ms) {
+            note_deferred_batch(context, &self.bundle.batches[*reached_count]);
             // Anybody can send a bundle that is ahead, so only an expected aggregator goes first.
             if ranking.is_expected(context, self.aggregator) {
                 context.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);

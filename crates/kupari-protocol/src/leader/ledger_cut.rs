@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::ledger::LedgerUpdate;
+use kupari_types::ledger::{LedgerUpdate, LedgerView};
 use kupari_types::{CutEntry, MemberId};
 
 use super::apply::record_advance;
@@ -16,11 +16,17 @@ use super::context::Context;
 use crate::Effect;
 use crate::state::Record;
 
+/// Returns whether `view` may replace the observed one.
+pub(super) fn is_later_view(context: &Context, view: &LedgerView) -> bool {
+    let observed = context.state().ledger();
+    observed.height < view.height && view.may_follow(observed)
+}
+
 /// Observes the block of `update`, or asks for the accepted heads that the cut and `update` lack.
 pub(super) fn observe_update(context: &mut Context, update: &LedgerUpdate) {
     let (LedgerUpdate { view, signature, entries }, observed) =
         (update, context.state().ledger().clone());
-    if view.height <= observed.height || !view.may_follow(&observed) {
+    if !is_later_view(context, view) {
         return;
     }
     let cut = context.state().cut();

@@ -6,6 +6,9 @@
 //!
 //! A node that has not reached the ledger since it booted takes the bound of other members. Of
 //! the f + 1 lowest answers one is honest, so the highest of those is a bound too.
+//!
+//! Views from other members keep a member current that could not submit its locks to a seal. So its
+//! view also counts as stale once the ledger has not answered it for half the closing window.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +17,7 @@ use rand::RngExt;
 
 use super::context::Context;
 use crate::message::PeerMessage;
-use crate::safety::UNKNOWN_VIEW_AGE_MS;
+use crate::safety::{UNKNOWN_VIEW_AGE_MS, compute_max_view_age_ms};
 
 /// How long the answers to one nonce are collected. A bound is too high by at most this time.
 const ROUND_DURATION_MS: u64 = 4_000;
@@ -25,17 +28,23 @@ pub(crate) struct HeightBound {
     height_ms: u64,
     /// A time at which `height_ms` was a bound.
     monotonic_ms: u64,
+    /// For how long the node had been without an answer of the ledger at `monotonic_ms`.
+    outage_ms: u64,
 }
 
 impl HeightBound {
     /// `height` is the ledger's answer to a nonce that was drawn at `monotonic_ms`.
     pub fn from_answer(committee: &Committee, height: u64, monotonic_ms: u64) -> Self {
-        Self { height_ms: convert_to_ms(committee, height), monotonic_ms }
+        Self { height_ms: convert_to_ms(committee, height), monotonic_ms, outage_ms: 0 }
     }
 
     /// Returns the bound for a nonce that was drawn `age_ms` earlier.
     pub fn add_age(self, age_ms: u64) -> Self {
-        Self { height_ms: self.height_ms.saturating_add(age_ms), ..self }
+        Self { height_ms: self.height_ms.saturating_add(age_ms), outage_ms: age_ms, ..self }
+    }
+
+    fn compute_outage_ms(self, now_ms: u64) -> u64 {
+        self.outage_ms.saturating_add(now_ms.saturating_sub(self.monotonic_ms))
     }
 
     fn extrapolate_ms(self, now_ms: u64) -> u64 {
@@ -58,11 +67,14 @@ struct Round {
 }
 
 impl ViewAge {
-    /// Returns the most blocks that the ledger has after `height`, times the block interval.
+    /// Returns the most blocks that the ledger has after `height`, times the block interval, or
+    /// the time since the ledger's last answer if that makes every view stale.
     pub fn compute_age_ms(&self, committee: &Committee, height: u64, now_ms: u64) -> u64 {
-        let subtract_height =
-            |bound_ms: u64| bound_ms.saturating_sub(convert_to_ms(committee, height));
-        self.get_bound_ms(now_ms).map_or(UNKNOWN_VIEW_AGE_MS, subtract_height)
+        let Some(bound) = self.own_bound.or(self.peer_bound) else { return UNKNOWN_VIEW_AGE_MS };
+        match bound.compute_outage_ms(now_ms) {
+            outage_ms if outage_ms > compute_max_view_age_ms(committee) => outage_ms,
+            _ => bound.extrapolate_ms(now_ms).saturating_sub(convert_to_ms(committee, height)),
+        }
     }
 
     fn get_bound_ms(&self, now_ms: u64) -> Option<u64> {
@@ -108,8 +120,9 @@ pub(super) fn handle_bound(context: &mut Context, peer: MemberId, nonce: u64, he
     }
     let mut answers = Vec::from_iter(round.answers.values().copied());
     answers.sort_unstable();
+    let outage_ms = view_age.peer_bound.map_or(0, |bound| bound.compute_outage_ms(round.start_ms));
     let new_bound = (answers.get(context.committee.fault_tolerance()))
-        .map(|&height_ms| HeightBound { height_ms, monotonic_ms: round.start_ms });
+        .map(|&height_ms| HeightBound { height_ms, monotonic_ms: round.start_ms, outage_ms });
     let bounds = view_age.peer_bound.into_iter().chain(new_bound);
     view_age.peer_bound = bounds.min_by_key(|bound| bound.extrapolate_ms(now_ms));
 }
@@ -137,6 +150,15 @@ mod tests {
                 assert_eq!(context.get_voter().is_view_stale(), monotonic_ms > HALF_WINDOW_MS);
             }
         }
+    }
+
+    #[test]
+    fn later_view_does_not_extend_a_ledger_outage() {
+        let committee = TestNetwork::new(4, 0).committee;
+        let own_bound = Some(HeightBound::from_answer(&committee, 0, 0).add_age(1));
+        let view_age = ViewAge { own_bound, ..ViewAge::default() };
+        assert_eq!(view_age.compute_age_ms(&committee, 20, HALF_WINDOW_MS - 1), 0);
+        assert!(view_age.compute_age_ms(&committee, 20, HALF_WINDOW_MS) > HALF_WINDOW_MS);
     }
 
     #[test]

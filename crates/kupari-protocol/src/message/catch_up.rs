@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode_member_list;
+use kupari_types::ledger::{LedgerSigned, LedgerView};
 use kupari_types::{CutEntry, Head, PaymentList};
 
 /// Asks for the part of the receiver's cut that the sender lacks.
@@ -14,6 +15,8 @@ pub struct CutRequest {
     pub indexes: Vec<u64>,
     /// How much of an answer the sender's link can take.
     pub scope: CutScope,
+    /// The height of the sender's ledger view, if it asks for a later one.
+    pub view_height: Option<u64>,
 }
 
 /// Limits the answer to a [`CutRequest`].
@@ -35,4 +38,6 @@ pub struct CutUpdate {
     pub entries: Vec<CutEntry>,
     /// The missing batches of the other payers, in index order for each.
     pub batches: Vec<(Arc<Head>, PaymentList)>,
+    /// The sender's ledger view, if that is above the request's `view_height`.
+    pub view: Option<Box<LedgerSigned<LedgerView>>>,
 }

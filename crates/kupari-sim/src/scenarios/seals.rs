@@ -415,7 +415,7 @@ fn seal_from_a_peer_lets_nobody_spend_released_funds() -> Outcome {
     assert_eq!(simulation.ledger.view().get_account(BYZANTINE).released, DEPOSIT.into());
 
     let seal = simulation.ledger.server.contract().accepted_cut().get_entry(BYZANTINE);
-    let update = CutUpdate { entries: Vec::from_iter(seal), batches: Vec::new() };
+    let update = CutUpdate { entries: Vec::from_iter(seal), ..CutUpdate::default() };
     let heads = vec![(BYZANTINE, simulation.get_certified_index(BYZANTINE))];
     for _ in 0..10 {
         simulation.send_as_member(BYZANTINE, &endorsers, PeerMessage::Announce(heads.clone()));

@@ -127,7 +127,11 @@ impl Fixture {
             PeerMessage::Announce(
                 self.network.committee.members().map(|payer| (payer, 9)).collect(),
             ),
-            PeerMessage::CutRequest(CutRequest { indexes: indexes.clone(), scope: CutScope::Full }),
+            PeerMessage::CutRequest(CutRequest {
+                indexes: indexes.clone(),
+                scope: CutScope::Full,
+                view_height: None,
+            }),
             PeerMessage::LockQuery { nonce: 0, indexes, failure_end: Default::default() },
             PeerMessage::Audit(Arc::new(
                 batches.iter().map(|batch| batch.signed().clone()).collect(),
@@ -152,7 +156,8 @@ impl Fixture {
         let mut cut = Cut::new(&self.network.committee);
         let bundle = Bundle { batches: vec![self.network.pay(&mut cut, honest_peer, &[]).into()] };
         let certificate = cut.get_head(honest_peer).unwrap().certified.certificate.clone();
-        let request = CutRequest { indexes: vec![0; MEMBER_COUNT], scope: CutScope::Full };
+        let request =
+            CutRequest { indexes: vec![0; MEMBER_COUNT], scope: CutScope::Full, view_height: None };
         let mut sequences = sequences.cycle();
         VALIDATED_COUNT.set(0);
         for round in 0..REPEAT_COUNT {

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::vec;
 
 use kupari_types::encoding::get_encoded_size;
+use kupari_types::ledger::LedgerUpdate;
 use kupari_types::{Batch, CutEntry, Head, MemberId, PaymentList};
 
-use crate::leader::apply::{apply_certified, is_unknown};
+use crate::leader::apply::{apply_with_view, is_unknown};
 use crate::leader::catch_up::MAX_UPDATE_BATCHES;
 use crate::leader::context::Context;
 use crate::leader::invalid::{InvalidData, check_payer_order};
@@ -22,6 +23,8 @@ pub(in crate::leader) struct PendingUpdate {
     unverified_batches: vec::IntoIter<(Arc<Head>, PaymentList)>,
     entries: Vec<CutEntry>,
     batches: Vec<(Arc<Batch>, Arc<Head>)>,
+    /// The sender's verified view, without entries.
+    ledger_update: Option<LedgerUpdate>,
     pairing_count: u64,
     pub byte_count: usize,
 }
@@ -40,8 +43,16 @@ impl PendingUpdate {
                 "update with too many batches, or not in order of payer and index",
             ));
         }
+        let byte_count = get_encoded_size(&update);
+        let ledger_update = update.view.map(|signed| {
+            let signature = signed.signature();
+            let view =
+                signed.verify(&context.committee).ok_or(InvalidData("invalid ledger view"))?;
+            Ok(LedgerUpdate { view: view.into(), signature, entries: Vec::new() })
+        });
         Ok(Self {
-            byte_count: get_encoded_size(&update),
+            byte_count,
+            ledger_update: ledger_update.transpose()?,
             unverified_entries: update.entries.into_iter(),
             unverified_batches: update.batches.into_iter(),
             entries: Vec::new(),
@@ -67,8 +78,11 @@ impl PendingUpdate {
         let entry_heads = self.entries.iter().map(|entry| entry.head.clone());
         let heads: Vec<_> =
             entry_heads.chain(self.batches.iter().map(|(_, head)| head.clone())).collect();
-        apply_certified(context, self.entries, self.batches)?;
+        apply_with_view(context, self.entries, self.batches, self.ledger_update)?;
         let unused_count = heads.iter().filter(|head| is_unknown(context, head)).count() as u64;
+        if unused_count > 0 {
+            context.fetch_queue.request_view(context.now.monotonic_ms);
+        }
         let cost_us =
             unused_count.min(self.pairing_count) * PAIRING_COST_US + unused_count * BATCH_COST_US;
         context.peers.verification_us.charge_units(context.now.monotonic_ms, peer, cost_us);
@@ -98,6 +112,7 @@ impl PendingUpdate {
 #[cfg(test)]
 mod tests {
     use kupari_types::Cut;
+    use kupari_types::ledger::{LedgerSigned, LedgerView};
     use kupari_types::testing::TestNetwork;
 
     use super::*;
@@ -111,7 +126,7 @@ mod tests {
             let batch = network.pay(&mut cut, PEER, &[(MemberId(2), 1)][..index.min(1)]);
             (cut.get_head(PEER).unwrap().clone(), batch.payments().clone())
         };
-        CutUpdate { entries: Vec::new(), batches: (0..20).map(create_batch).collect() }
+        CutUpdate { batches: (0..20).map(create_batch).collect(), ..CutUpdate::default() }
     }
 
     #[test]
@@ -131,6 +146,30 @@ mod tests {
         }
     }
 
+    #[test]
+    fn view_is_observed_only_with_the_ledgers_signature_and_its_accepted_cut() {
+        let network = TestNetwork::new(4, 0);
+        for (signer, accepted_index, expected) in [
+            (&network.ledger_keys, 20, Some((20, 1))),
+            (&network.ledger_keys, 21, Some((0, 0))),
+            (&network.keys[PEER.index()], 20, None),
+        ] {
+            let mut context = Context::from_test_network(&network);
+            let mut view = LedgerView { height: 1, ..LedgerView::from_genesis(&network.committee) };
+            let account = &mut view.accounts[PEER.index()];
+            (account.deposited, account.accepted_index) = (19, accepted_index);
+            let view = Some(LedgerSigned::sign(&network.committee, signer.as_ref(), view).into());
+            let update = CutUpdate { view, ..create_update(&network) };
+            let outcome = PendingUpdate::new(&context, update).ok().map(|mut update| {
+                while let Some(rest) = update.advance(&mut context, PEER).unwrap() {
+                    update = rest;
+                }
+                (context.state().cut().get_index(PEER), context.state().ledger().height)
+            });
+            assert_eq!(outcome, expected, "accepted_index {accepted_index}");
+        }
+    }
+
     /// An aggregator can derive thousands of valid certificates for one header from its shares.
     #[test]
     fn update_that_repeats_a_header_or_has_too_many_is_invalid() {
@@ -145,7 +184,7 @@ mod tests {
                 (Arc::new(head), PaymentList::default())
             };
             let batches = indexes.into_iter().map(create_batch).collect();
-            PendingUpdate::new(&context, CutUpdate { entries: Vec::new(), batches }).is_ok()
+            PendingUpdate::new(&context, CutUpdate { batches, ..CutUpdate::default() }).is_ok()
         };
         let max_index = MAX_UPDATE_BATCHES as u64;
         assert!(is_valid((1..=max_index).collect()));
