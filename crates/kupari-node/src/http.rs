@@ -96,6 +96,8 @@ struct Api {
     event_calls: Pool,
     /// For searches, checks and lists of statements.
     search_threads: ThreadLimit,
+    /// For exports of receipts, whose size is unknown until the core has built them.
+    receipt_threads: ThreadLimit,
     /// One unit for each export of a statement.
     exports: Pool,
     /// One permit for each thread of an export, which may outlive an evicted one.
@@ -184,6 +186,7 @@ pub async fn serve_listener(
         event_budget: MemoryBudget::new(READ_BUDGET_BYTES),
         event_calls: Pool::new(events::MAX_CALLS),
         search_threads: ThreadLimit::new(search::MAX_THREADS),
+        receipt_threads: ThreadLimit::new(receipts::MAX_THREADS),
         exports: Pool::new(statements::MAX_EXPORTS),
         export_threads: Arc::new(Semaphore::new(2 * statements::MAX_EXPORTS)),
         shared_status: Mutex::default(),

@@ -12,9 +12,13 @@ use super::error::ApiError;
 use super::extract::{NoParameters, Path, Query, read_body};
 use super::json::parse_object;
 use super::{ApiState, Scope};
+use crate::handle::create_stopping_error;
 
 /// The largest receipt in Base64, with room for the other fields and for escaped characters.
 const MAX_DOCUMENT_BYTES: usize = MAX_RECEIPT_BYTES * 3 / 2;
+
+/// The receipts that are built at once. Each may take the protocol thread for a whole batch.
+pub(super) const MAX_THREADS: usize = 2;
 
 /// Get the receipt of a payment that the member sent or received
 #[utoipa::path(
@@ -38,8 +42,18 @@ pub(super) async fn get_receipt(
     let payer = committee.find_member(&payer_name).ok_or_else(|| {
         ApiError::new(ErrorCode::NotFound, "payer", format!("payer {payer_name:?} is not a member"))
     })?;
-    let document = match api.call(Request::GetReceipt { payer, sequence }).await {
-        Ok(Response::Receipt(receipt)) => ReceiptDocument::new(committee, &receipt, sequence),
+    let permit = api.receipt_threads.acquire_permit().await?;
+    // The task keeps the permit while the core works, even if the client disconnects.
+    let (task_api, request) = (api.0.clone(), Request::GetReceipt { payer, sequence });
+    let call = tokio::spawn(async move { (task_api.call(request).await, permit) });
+    let (result, permit) = call.await.map_err(|_| create_stopping_error())?;
+    let document = match result {
+        Ok(Response::Receipt(receipt)) => {
+            let committee = committee.clone();
+            permit
+                .run_blocking(move || ReceiptDocument::new(&committee, &receipt, sequence))
+                .await?
+        }
         Ok(_) => return Err(ApiError::unexpected_response()),
         Err(RequestError::NotFound) => None,
         Err(error) => return Err(error.into()),
