@@ -107,6 +107,9 @@ pub struct MemberState {
     reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
     /// The ledger's signature of `ledger`, with which any node or backup can prove that block.
     view_signature: Option<Signature>,
+    /// By payer, the totals that the member had received when its latest recovery, which reported a
+    /// rollback, had ended. Empty until a leader records them.
+    repeatable_totals: Vec<u64>,
 }
 
 impl MemberState {
@@ -142,6 +145,7 @@ impl MemberState {
             decided_failures: BTreeMap::new(),
             reconciliation_indexes: BTreeMap::new(),
             view_signature: None,
+            repeatable_totals: Vec::new(),
         }
     }
 

@@ -80,6 +80,9 @@ impl Feed {
 
     pub fn advance(&mut self, context: &mut Context, backfill: &mut Backfill) {
         self.early.store_proofs(context);
+        if context.state().needs_repeatable_totals() {
+            context.record(Record::LimitRepeatableEvents);
+        }
         if let Some((version, deadline_ms)) = self.idle
             && version == context.cut_version()
             && !context.poll_deadline(deadline_ms)
@@ -139,7 +142,7 @@ impl Inbox {
         }
         // A client may have seen these payments before a rollback, and would not recognize their sum
         // by its event id. While no later payment waits behind them, nothing is gained by giving up.
-        self.is_suspended = context.state().may_repeat_events()
+        self.is_suspended = context.state().may_repeat_all_events(payer)
             && self.undelivered.is_empty()
             && !context.peers.is_reachable(payer, context.now_ms());
         let deadline_ms = stalled_since_ms.max(self.resumed_ms) + context.tuning.details_timeout_ms;

@@ -120,6 +120,7 @@ impl MemberState {
             Record::FinishRecovery => self.recovery = None,
             Record::SetBalanceAlert(alert) => self.set_balance_alert(*alert),
             Record::ReportRollback => self.report_rollback(history),
+            Record::LimitRepeatableEvents => self.limit_repeatable_events(),
             Record::ResumeRollback => self.resume_rollback(),
             Record::Confirm(queue_indexes) => {
                 queue_indexes.iter().for_each(|&queue_index| self.outbox.confirm(queue_index))

@@ -126,6 +126,8 @@ pub(crate) enum Record {
     SetReconciliationIndex(MemberId),
     /// Keeps the ledger's signature of the observed view.
     SetViewSignature(Signature),
+    /// Notes that no client saw a later incoming payment than those in the cut before the rollback.
+    LimitRepeatableEvents,
 }
 
 impl Record {

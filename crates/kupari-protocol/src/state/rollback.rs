@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use kupari_types::MemberId;
+
 use super::{HistorySink, MemberState, Recovery};
 use crate::api::{Failure, Rollback};
 use crate::history::HistoryBody;
@@ -12,6 +14,7 @@ impl MemberState {
         self.is_rollback_interrupted = self.recovery == Some(Recovery::Locks)
             && (self.is_rollback_reported || self.is_rollback_interrupted);
         (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
+        self.repeatable_totals.clear();
     }
 
     pub(crate) fn is_rollback_interrupted(&self) -> bool {
@@ -44,6 +47,31 @@ impl MemberState {
         self.is_rollback_reported
     }
 
+    /// Returns whether that holds for the next such payment of `payer`.
+    pub(crate) fn may_repeat_next_event(&self, payer: MemberId) -> bool {
+        let total = self.incoming[payer.index()].total;
+        self.may_repeat_events()
+            && self.repeatable_totals.get(payer.index()).is_none_or(|&limit| total < limit)
+    }
+
+    /// Returns whether that holds for all such payments of `payer`.
+    pub(crate) fn may_repeat_all_events(&self, payer: MemberId) -> bool {
+        let total = self.cut.get_totals(payer).get(self.member);
+        self.may_repeat_events()
+            && self.repeatable_totals.get(payer.index()).is_none_or(|&limit| total <= limit)
+    }
+
+    /// Returns whether [`Record::LimitRepeatableEvents`](super::Record::LimitRepeatableEvents) is due.
+    pub(crate) fn needs_repeatable_totals(&self) -> bool {
+        self.may_repeat_events() && self.recovery.is_none() && self.repeatable_totals.is_empty()
+    }
+
+    pub(super) fn limit_repeatable_events(&mut self) {
+        let payers = (0..).map(MemberId).take(self.incoming.len());
+        self.repeatable_totals =
+            payers.map(|payer| self.cut.get_totals(payer).get(self.member)).collect();
+    }
+
     /// Every other failure tells the client that the payment was never paid, which is unknown for a
     /// possible duplicate. One can expire or be cancelled before the batch builder has examined it.
     pub(super) fn fail_payment(
@@ -62,8 +90,8 @@ impl MemberState {
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::Remittance;
     use kupari_types::testing::TestNetwork;
-    use kupari_types::{MemberId, Remittance};
 
     use super::*;
     use crate::api::{MissingRange, PaymentRequest};
