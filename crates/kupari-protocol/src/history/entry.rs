@@ -12,6 +12,9 @@ use kupari_types::{
     SignedHeader,
 };
 
+use super::forgotten::{
+    UncertifiedReceipt, create_forgotten_head_key, create_uncertified_receipt_key,
+};
 use crate::api::{
     AccountChange, BalanceCrossing, DEFAULT_EXPIRY_MS, DiscardedStatements, Failure, MissingRange,
     PaymentRequest, Revision, Rollback, Statement,
@@ -63,6 +66,10 @@ pub enum HistoryBody {
     RevisedStatement(Box<Statement>, Revision),
     /// The ledger has discarded the settlements of the latest statements.
     StatementsDiscarded(DiscardedStatements),
+    /// The certificate of own payments that the member had lost. This entry has no event.
+    ForgottenHead(Arc<Head>),
+    /// A merge has passed a locked batch whose remittances were stored. This entry has no event.
+    UncertifiedReceipt(Box<UncertifiedReceipt>),
 }
 
 impl HistoryBody {
@@ -286,6 +293,15 @@ impl HistoryEntry {
         }
         if let HistoryBody::StatementsDiscarded(discarded) = &self.body {
             return vec![create_discard_key(discarded.first_number)];
+        }
+        if let HistoryBody::ForgottenHead(head) = &self.body {
+            return vec![create_forgotten_head_key(head.header().next_sequence())];
+        }
+        if let HistoryBody::UncertifiedReceipt(receipt) = &self.body {
+            return vec![create_uncertified_receipt_key(
+                receipt.header.payer,
+                receipt.header.index,
+            )];
         }
         if let Some(statement) = self.body.as_statement() {
             let last_sequence = statement.get_sequences(statement.member).next_back();

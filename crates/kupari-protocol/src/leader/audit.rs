@@ -24,6 +24,7 @@ use kupari_types::{
 pub(super) use self::certificates::{HeadGossip, compare_head};
 pub(super) use self::comparison::compare_headers;
 use super::Committed;
+use super::backfill::keep_stored_remittances;
 use super::context::Context;
 use super::invalid::InvalidData;
 use crate::history::HistoryBody;
@@ -177,7 +178,8 @@ pub(super) fn keep_released_locks(
 }
 
 /// Keeps the heads that pay the member and that `entries` are about to replace, unless an entry is the
-/// child of its head. Nothing else shows that the entry is on the same branch.
+/// child of its head. Nothing else shows that the entry is on the same branch. Also keeps the remittances
+/// that are stored for the children of the replaced heads.
 pub(super) fn keep_replaced_heads(context: &mut Context, entries: &[CutEntry]) {
     let (state, cut) = (context.state(), context.state().cut());
     let replaced = entries.iter().filter_map(|entry| {
@@ -188,6 +190,7 @@ pub(super) fn keep_replaced_heads(context: &mut Context, entries: &[CutEntry]) {
         is_kept.then(|| head.to_signed())
     });
     keep_headers(context, replaced.collect());
+    keep_stored_remittances(context, entries);
 }
 
 /// Has the header of an imported, verified `receipt` compared here and by every peer, unless the history

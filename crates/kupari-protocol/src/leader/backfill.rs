@@ -4,6 +4,7 @@
 //! to get its payment ids back. Receipts verify themselves, and the certified totals show whether
 //! any is missing, so a counterparty can withhold its own payments' details and nothing more.
 
+mod forgotten_batch;
 mod late_details;
 mod lost_payments;
 mod pages;
@@ -15,6 +16,10 @@ use std::io;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, MemberSet};
 
+use self::forgotten_batch::keep_forgotten_head;
+pub(super) use self::forgotten_batch::{
+    complete_receipt, keep_stored_remittances, send_forgotten_head,
+};
 use self::late_details::deliver_late_details;
 pub(super) use self::late_details::import_late_details;
 pub(super) use self::lost_payments::refuse_possible_duplicates;
@@ -68,6 +73,8 @@ pub(super) struct Backfill {
     fetches: BTreeMap<(Direction, MemberId), Fetch>,
     /// The member's head index when its outgoing coverage was last compared with the cut.
     checked_index: Option<u64>,
+    /// The same for the latest head that a recovery has examined.
+    recovered_index: u64,
     /// By payer, the `from_sequence` of the latest query for the details in a hole of its feed.
     hole_queries: BTreeMap<MemberId, u64>,
     next_hole_scan_ms: u64,
@@ -145,6 +152,12 @@ impl Backfill {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
+        let index = context.state().cut().get_index(context.member);
+        if context.state().recovery().is_some()
+            && std::mem::replace(&mut self.recovered_index, index) != index
+        {
+            keep_forgotten_head(context);
+        }
         self.find_lost_payments(context);
         let state = context.state();
         self.fetches
@@ -306,7 +319,8 @@ impl Fetch {
             }
         }
         (self.outstanding, self.active_until_ms) = (None, 0);
-        let factor = if context.state().may_repeat_events() { ROLLBACK_GRACE_FACTOR } else { 1 };
+        let is_repeated = context.state().may_repeat_next_event(peer);
+        let factor = if is_repeated { ROLLBACK_GRACE_FACTOR } else { 1 };
         // Nobody can verify a page without receipts. It earns 1 ms for each sequence number.
         let credit_ms = match context.state().get_coverage(direction, peer).total > covered_total {
             true => u64::MAX,

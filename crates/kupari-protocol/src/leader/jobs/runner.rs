@@ -8,7 +8,7 @@ use super::meter::MeteredHistory;
 use super::{HISTORY_BYTES_PER_COST, Job, JobQueue, PendingUpdate, STEP_BUDGET};
 use crate::history::catch_damage;
 use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, compare_head, compare_headers};
-use crate::leader::backfill::create_receipt_page;
+use crate::leader::backfill::{complete_receipt, create_receipt_page, send_forgotten_head};
 use crate::leader::catch_up::create_update;
 use crate::leader::context::Context;
 use crate::leader::failure_backup::store_suffix;
@@ -75,6 +75,7 @@ impl Leader {
                 },
                 Job::AnswerReceiptQuery(query) => {
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        send_forgotten_head(context, committed, peer, query)?;
                         create_receipt_page(committed, peer, query)
                     });
                     let page = catch_damage(result)?.ok();
@@ -107,6 +108,7 @@ impl Leader {
                 }
                 Job::AuditHead(head) => {
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
+                        complete_receipt(context, committed, &head)?;
                         compare_head(context, committed, peer, head)
                     });
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(AUDIT_BYTES_PER_HEADER));
