@@ -225,8 +225,9 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
         cluster.wait_for_payments(MEMBER).await;
         let node = cluster.wait_until_in_sync(MEMBER).await;
         cluster.pause(&[node]).unwrap();
-        let siblings = cluster.list_siblings(node).into_iter().map(Target::Node).collect();
-        cluster.partition(&[vec![Target::Node(node), Target::Member(3)], siblings]).unwrap();
+        // A witness sends its reply to the successor to every connected node of the member.
+        let others = (0..3).map(Target::Member).collect();
+        cluster.partition(&[vec![Target::Node(node), Target::Member(3)], others]).unwrap();
         assert_ne!(cluster.wait_for_payments(MEMBER).await, node);
 
         let bundle = Bundle { batches: vec![byzantine.sign_skip(0)] };
