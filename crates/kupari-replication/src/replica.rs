@@ -96,6 +96,7 @@ struct Sibling {
     heard_ms: u64,
     is_link_closed: bool,
     is_stopped: bool,
+    is_learner: bool,
     has_different_replicas: bool,
     pre_vote: Option<PreVote>,
     comparison: Comparison,

@@ -1,6 +1,6 @@
 """A trio whose third node crashed at its first write reports a rollback after one disk loss.
 
-`--control` lets the third node start normally.
+`--control` lets the third node start normally. `--restart` also restarts the node that keeps its disk.
 """
 
 import resource
@@ -26,6 +26,8 @@ def reproduce_bug():
         require_value(response.status == 202, "the payment is queued")
         third.kill()
         first.replace_disk()
+        if "--restart" in sys.argv:
+            second.kill()
         start_member(cluster, 0)
         payment = get_payment(second, "queued")
         require_value(payment.get("status") == "queued", f"the payment survives, got {payment}")

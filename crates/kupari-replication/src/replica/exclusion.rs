@@ -61,10 +61,12 @@ impl Replica {
     /// Excludes `follower` once it seems gone, and releases it once it answers again.
     ///
     /// An excluded voter cannot help to replace a node that dies, so silence alone counts only after
-    /// a long time. A stopped process returns as a learner, which could not help anyway.
+    /// a long time. A stopped process returns as a learner, which could not help anyway. Nor
+    /// could a learner whose link has closed, as after a fault of its disk.
     pub(super) fn advance_exclusion(&mut self, follower: ReplicaId) {
         let sibling = &self.siblings[&follower];
         let is_gone = sibling.is_stopped
+            || sibling.is_learner && sibling.is_link_closed
             || self.is_excluded(follower) && !self.is_reachable(sibling)
             || self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.exclusion_ms);
         let Role::Leader(leadership) = &mut self.role else { return };

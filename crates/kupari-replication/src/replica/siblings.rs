@@ -27,6 +27,7 @@ impl Replica {
         }
         sibling.heard_ms = now_ms;
         (sibling.is_link_closed, sibling.is_stopped) = (false, false);
+        sibling.is_learner = !sender.is_voter;
         let is_new_boot = sibling.boot_id.replace(sender.boot_id) != Some(sender.boot_id);
         if is_new_boot || matches!(body, Body::Append(_) | Body::Ack(_)) {
             sibling.pre_vote = None;

@@ -10,6 +10,23 @@ pub fn has_reported_rollback(cluster: &Cluster, node: usize) -> bool {
     entries.any(|entry| matches!(entry.payload, Payload::BeginTerm { is_restored: true, .. }))
 }
 
+#[test]
+fn loss_of_one_disk_is_no_rollback_if_the_third_node_failed_before_its_first_write() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.nodes[2].is_disk_stalled = true;
+    cluster.wait_for_leader(0, 1_000);
+    cluster.crash(2);
+    cluster.run_for(100);
+    cluster.close_links(2);
+    let position = cluster.commit(0, 1);
+    cluster.run_for(100);
+
+    cluster.nodes[2].is_disk_stalled = false;
+    [0, 2].into_iter().for_each(|node| cluster.restart_with_disk(node, StoredLog::default()));
+    let leader = cluster.wait_for_sync(5_000);
+    assert!(cluster.checker.is_committed(position) && !has_reported_rollback(&cluster, leader));
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Disk {
     Intact,
