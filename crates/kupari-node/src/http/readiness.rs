@@ -15,6 +15,9 @@ use super::health::get_shared_status;
 use super::request_log::get_request_id;
 use crate::handle::LocalStatus;
 
+/// Why a leader with damaged history is unready while no sibling repairs it.
+const UNREPAIRABLE_REASON: &str = "an intact copy of this node's damaged history";
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct ReadinessParameters {
@@ -37,12 +40,13 @@ enum ReadinessScope {
 }
 
 impl ReadinessScope {
-    fn includes_check(self, name: CheckName) -> bool {
-        matches!(
-            (self, name),
-            (Self::Member, _)
-                | (_, CheckName::Storage | CheckName::Replication | CheckName::Leader)
-        )
+    fn includes_check(self, check: &ReadinessCheck) -> bool {
+        match (self, check.name) {
+            (Self::Member, _) | (_, CheckName::Replication | CheckName::Leader) => true,
+            // A load balancer may have no other node.
+            (_, CheckName::Storage) => check.waiting_on.as_deref() != Some(UNREPAIRABLE_REASON),
+            _ => false,
+        }
     }
 }
 
@@ -60,7 +64,7 @@ pub(super) async fn check_readiness(
     Query(parameters): Query<ReadinessParameters>,
 ) -> Response {
     let mut checks = get_shared_status(&api).await.checks;
-    checks.retain(|check| parameters.scope.includes_check(check.name));
+    checks.retain(|check| parameters.scope.includes_check(check));
     let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
     let checks = if parameters.verbose.is_some() { checks } else { Vec::new() };
     let Some(reason) = waiting_on else {
@@ -73,12 +77,15 @@ pub(super) async fn check_readiness(
     create_problem_response(&body.problem, &body)
 }
 
-/// A node that lacks history cannot replace its siblings. But a leader that none of them can repair
-/// stays ready, because a load balancer may have no other node.
-fn is_waiting_for_repair(local: &LocalStatus, is_leading: bool) -> bool {
+/// A node that lacks history cannot replace its siblings, one of which may hold the only intact copy.
+fn describe_repair(local: &LocalStatus, is_leading: bool) -> Option<&'static str> {
     let is_repairable = !local.is_history_repair_stalled
         && local.sibling_links.values().any(|&is_connected| is_connected);
-    local.needs_history_repair && (is_repairable || !is_leading)
+    local.needs_history_repair.then_some(if is_repairable || !is_leading {
+        "this node to repair its history from a sibling"
+    } else {
+        UNREPAIRABLE_REASON
+    })
 }
 
 /// Returns every check, in the order in which a starting node passes them. `member_waiting_on` is
@@ -91,8 +98,7 @@ pub(super) fn run_checks(
 ) -> Vec<ReadinessCheck> {
     let unopened = local.node.is_none().then_some("this node to open its data directory");
     let is_leading = local.node.as_ref().is_some_and(|node| node.is_leading);
-    let repair = is_waiting_for_repair(local, is_leading)
-        .then_some("this node to repair its history from a sibling");
+    let repair = describe_repair(local, is_leading);
     let storage = local.fault.as_deref().or(unopened).or(repair);
     let replication =
         local.node.as_ref().map_or(storage, |node| node.replication.waiting_on.as_deref());
@@ -118,7 +124,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_unrepairable_leader_is_ready_with_damaged_history() {
+    fn only_an_unrepairable_leader_is_ready_with_damaged_history_and_only_as_a_node() {
         for (is_connected, is_stalled, expected) in
             [(true, false, true), (true, true, false), (false, false, false)]
         {
@@ -128,8 +134,15 @@ mod tests {
                 sibling_links: [(1, is_connected)].into(),
                 ..LocalStatus::default()
             };
-            assert!(is_waiting_for_repair(&local, false));
-            assert_eq!(is_waiting_for_repair(&local, true), expected);
+            let is_unready = |scope: ReadinessScope, is_leading| {
+                let waiting_on = describe_repair(&local, is_leading).map(str::to_owned);
+                let passed = waiting_on.is_none();
+                let check = ReadinessCheck { name: CheckName::Storage, passed, waiting_on };
+                !passed && scope.includes_check(&check)
+            };
+            assert!(is_unready(ReadinessScope::Node, false));
+            assert!(is_unready(ReadinessScope::Member, true));
+            assert_eq!(is_unready(ReadinessScope::Node, true), expected);
         }
     }
 }

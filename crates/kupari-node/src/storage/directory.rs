@@ -22,6 +22,7 @@ pub(super) const END_RECORD_FILE: &str = "durable-end";
 pub(super) const HISTORY_FILE: &str = "history";
 pub(super) const CATALOG_FILE: &str = "archive.json";
 pub(super) const RESTORE_MARKER_FILE: &str = "restored";
+pub(super) const REPAIR_MARKER_FILE: &str = "history-damaged";
 pub(super) const INDEX_DIRECTORY: &str = "index";
 /// The name of the search index, which is beside the history's index.
 pub const SEARCH_INDEX_FILE: &str = "search-index";

@@ -57,6 +57,7 @@ pub struct DiskHistory {
     repair_progress_time: Instant,
     /// Set if a start or the scrub finds damage, of unknown extent, until the scrub reaches the end.
     needs_verification: bool,
+    has_repair_marker: bool,
     archiver: Option<Archiver>,
     observer: Option<Observer>,
     /// Declared last, so that all threads have stopped when the lock is released.
@@ -88,6 +89,7 @@ impl DiskHistory {
             damage: None,
             repair_progress_time: Instant::now(),
             needs_verification: end_error.is_some(),
+            has_repair_marker: false,
             archiver: None,
             observer: None,
             directory,

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use kupari_client::NodeClient;
 use kupari_client::amount::format_decimal;
-use kupari_client::api::{NodeStatus, Status, Timestamp};
+use kupari_client::api::{CheckName, NodeStatus, Status, Timestamp};
 use serde::Serialize;
 
 use crate::connection::ConnectionArgs;
@@ -78,7 +78,10 @@ async fn query_node(node: &NodeClient) -> NodeReport {
 
 fn print_status(status: &Status, nodes: &[NodeReport]) {
     println!("member    {}", status.member);
-    println!("can pay   {}", if status.ready { "yes" } else { "no" });
+    // A leader with damaged history pays, but is not ready.
+    let can_pay = status.ready
+        || status.checks.iter().any(|check| check.name == CheckName::Payments && check.passed);
+    println!("can pay   {}", if can_pay { "yes" } else { "no" });
     if let Some(member) = &status.member_status {
         println!(
             "quorum    {} of {} members connected, {} required",

@@ -3,13 +3,15 @@
 //! The index still has such an entry's keys, so no id is forgotten, and only reads of it fail. The
 //! core asks the siblings for a copy.
 
-use std::io;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use kupari_protocol::history::{DamagedEntryError, HistoryPosition, HistoryStore};
 
 use super::DiskHistory;
 use super::scrub::Scrub;
+use crate::storage::directory::REPAIR_MARKER_FILE;
+use crate::storage::file::{DataFile, describe_error, sync_directory};
 
 /// How much [`DiskHistory::enable_scrubbing`] verifies before it returns.
 const FOREGROUND_SCRUB_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 64 << 20 };
@@ -21,6 +23,8 @@ impl DiskHistory {
     /// Verifies the whole history now and once a day: the first 64 MiB before returning, and the
     /// rest in the background.
     pub fn enable_scrubbing(&mut self) -> io::Result<()> {
+        self.has_repair_marker = self.directory.get_path().join(REPAIR_MARKER_FILE).try_exists()?;
+        self.needs_verification |= self.has_repair_marker;
         match self.file.verify_frames(HistoryPosition::default(), self.end, FOREGROUND_SCRUB_BYTES)
         {
             Ok(start) => self.start_scrub(start),
@@ -47,7 +51,23 @@ impl DiskHistory {
             },
         }
         self.needs_verification &= !self.is_scrub_complete();
+        self.update_repair_marker()?;
         Ok(self.damage.as_ref().map(ToString::to_string))
+    }
+
+    /// Makes [`Self::needs_repair`] outlast a restart, whose own checks cover only part of the history.
+    fn update_repair_marker(&mut self) -> io::Result<()> {
+        if self.has_repair_marker == self.needs_repair() {
+            return Ok(());
+        }
+        let path = self.directory.get_path().join(REPAIR_MARKER_FILE);
+        if self.needs_repair() {
+            DataFile::open(&path)?.sync()?;
+        } else if path.try_exists()? {
+            fs::remove_file(&path).map_err(describe_error("remove", &path))?;
+        }
+        self.has_repair_marker = !self.has_repair_marker;
+        sync_directory(self.directory.get_path())
     }
 
     /// Returns whether the siblings may have entries that this history has lost. It is false unless

@@ -134,6 +134,36 @@ fn truncated_history_that_the_index_covers_is_refilled_without_losing_the_log() 
     }
 }
 
+#[test]
+fn unfinished_repair_outlasts_a_restart() {
+    let (files, mut model) = create_files();
+    let disk = TestDisk::from_files(&files);
+    TestNode::open(disk.get_path()).unwrap().history.poll_damage().unwrap();
+    // The first entry that a start does not verify in the foreground.
+    let mut starts = read_entries(&mut model.history).unwrap().into_iter().map(|entry| entry.0);
+    let start = starts.find(|start| start.offset > 4 << 10).unwrap();
+    let files =
+        damage_file(&disk.read_files(), "history", |bytes| bytes[start.offset as usize + 10] ^= 1);
+    let disk = TestDisk::from_files(&files);
+    let open_node = || {
+        let mut node = TestNode::open(disk.get_path()).unwrap();
+        node.history.enable_scrubbing().unwrap();
+        node
+    };
+    let mut node = open_node();
+    assert!(!node.history.needs_repair());
+    poll_until(&mut node, DiskHistory::needs_repair);
+    drop(node);
+
+    let mut node = open_node();
+    assert!(node.history.needs_repair());
+    poll_until(&mut node, |history| history.get_damaged_position().is_some());
+    node.history.repair_entry(&model.history.read(start).unwrap().0).unwrap();
+    poll_until(&mut node, |history| !history.needs_repair());
+    drop(node);
+    assert!(!open_node().history.needs_repair());
+}
+
 fn poll_until(node: &mut TestNode, condition: impl Fn(&DiskHistory) -> bool) {
     let start = Instant::now();
     while !condition(&node.history) {
