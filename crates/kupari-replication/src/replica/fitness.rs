@@ -112,6 +112,12 @@ impl Comparison {
         self.sibling_fitness = sibling;
     }
 
+    /// Drops every measurement, except that a slow sibling stays slow if `keeps_slow_disk`.
+    pub fn reset(&mut self, keeps_slow_disk: bool) {
+        let is_slow = keeps_slow_disk && self.sibling.is_slow;
+        *self = Self { sibling: Deficits { is_slow, ..Deficits::default() }, ..Self::default() };
+    }
+
     /// Returns this node's worst impairment, if the sibling has none that is as serious.
     pub fn find_disadvantage(&self, timeouts: &Timeouts, now_ms: u64) -> Option<Impairment> {
         // At the end of an outage, one node reconnects a little before the other.

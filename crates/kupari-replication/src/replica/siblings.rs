@@ -117,11 +117,13 @@ impl Replica {
         }
     }
 
-    /// Drops the comparisons that no recent measurement supports.
+    /// Drops the comparisons that no recent measurement supports. A slow disk may be what silenced a
+    /// sole writer's sibling, which must therefore still show that it keeps up before it joins.
     pub(super) fn forget_silent_siblings(&mut self) {
+        let is_sole_writer = self.is_sole_writer();
         for sibling in self.siblings.values_mut() {
             if self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.election_ms) {
-                sibling.comparison = Comparison::default();
+                sibling.comparison.reset(is_sole_writer);
             }
         }
     }

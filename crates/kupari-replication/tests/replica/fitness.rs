@@ -95,6 +95,19 @@ fn slow_follower_of_a_pair_leaves_the_write_quorum_until_its_disk_recovers() {
 }
 
 #[test]
+fn slow_follower_does_not_rejoin_after_each_silence() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[1].extra_write_ms = SLOW_WRITE_MS;
+    for _ in 0..5 {
+        run_load(&mut cluster, 11_000);
+        cluster.nodes[1].is_paused = true;
+        run_load(&mut cluster, 1_500);
+        cluster.nodes[1].is_paused = false;
+    }
+    assert_eq!(cluster.checker.term_count, 2);
+}
+
+#[test]
 fn leadership_stays_put_when_both_disks_are_slow_by_different_amounts() {
     let mut cluster = Cluster::start(2);
     (cluster.nodes[0].extra_write_ms, cluster.nodes[1].extra_write_ms) =
