@@ -348,6 +348,7 @@ impl Leader {
                         status::get_member_status(
                             context,
                             &self.payer,
+                            &self.abstainer,
                             &self.ranking,
                             self.settlement_stall.as_ref(),
                         )

@@ -82,12 +82,13 @@ pub(crate) struct Voter<'a> {
 impl Voter<'_> {
     /// Returns what the member waits for, if it endorses no payer at present.
     pub fn get_blocker(&self) -> Option<&'static str> {
-        if self.is_rollback_unchecked {
-            Some("lock reports from a quorum of members")
-        } else if self.view_age_ms == UNKNOWN_VIEW_AGE_MS {
+        // The ledger is named first, because a member with a stale view cannot merge the reported heads.
+        if self.view_age_ms == UNKNOWN_VIEW_AGE_MS {
             Some("the ledger's current height")
         } else if self.is_view_stale() {
             Some("a ledger block younger than half the closing window")
+        } else if self.is_rollback_unchecked {
+            Some("lock reports from a quorum of members")
         } else {
             None
         }

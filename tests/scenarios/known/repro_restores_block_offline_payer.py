@@ -1,9 +1,28 @@
 """Three restores, each begun only after the previous member is ready, stop a payer that was offline meanwhile.
 
-No restored member reports the remaining abstention. `--control` restores two members.
+`--control` restores two members. `--status` expects only that each restored member warns of the offline payer, that the payer names them,
+and that it pays once one of them has ended its abstention.
 """
 
 from support import *
+
+
+def check_status(payer, restored_nodes):
+    def has_warnings():
+        return all("1 offline payers" in str(node.get_status().get("warnings")) for node in restored_nodes)
+
+    def names_abstainers():
+        return str(payer.get_status().get("waiting_on")).endswith("rollback: member-0, member-1, member-2")
+
+    if not wait_until(has_warnings, 25):
+        return "a restored member does not warn that it abstains on an offline payer"
+    payer.start()
+    if not wait_until(names_abstainers, 25):
+        return f"member 6 waits on {payer.get_status().get('waiting_on')!r}"
+    response = restored_nodes[0].call_api("POST", "/v1/abstention/end", timeout=20)
+    require_value(200 <= response.status < 300, f"the abstention ends: {response.body}")
+    if not wait_until(lambda: payer.submit_payment("after", "member-5", 5, wait=2).status == 201, 25, 0.5):
+        return "member 6 cannot pay after member 0 has ended its abstention"
 
 
 def reproduce_bug():
@@ -20,6 +39,8 @@ def reproduce_bug():
                 get_member_status(node).get("abstained_payer_count"),
                 node.get_status().get("warnings"),
             )
+        if "--status" in sys.argv:
+            return check_status(payer, restored_nodes)
         payer.start()
         submit_saved_payment(nodes[4], "other", "member-5", 5)
         if not wait_until(lambda: payer.submit_payment("after", "member-5", 5, wait=2).status == 201, 25, 0.5):

@@ -62,10 +62,11 @@ pub(super) async fn get_shared_status(api: &Api) -> Status {
 
 /// Combines this node's own status with the leader's view of the member.
 async fn collect_status(api: &Api) -> Status {
-    let mut leader_stall = None;
+    let (mut leader_stall, mut offline_payer_count) = (None, 0);
     let (member_status, member_waiting_on) = match api.call(Request::GetMemberStatus).await {
         Ok(Response::MemberStatus(status)) => {
             leader_stall.clone_from(&status.settlement_stall);
+            offline_payer_count = status.offline_abstained_payer_count;
             (Some(convert_member_status(&api.node, &status)), status.waiting_on)
         }
         Ok(_) => (None, Some(ApiError::unexpected_response().0.detail)),
@@ -83,6 +84,9 @@ async fn collect_status(api: &Api) -> Status {
     );
     let waiting_on = checks.iter().find_map(|check| check.waiting_on.clone());
     let mut warnings = list_warnings(node.as_ref(), member_status.as_ref());
+    if offline_payer_count > 0 {
+        warnings.push(format!("the member abstains on {offline_payer_count} offline payers after a rollback; start them before more members are restored, or they may find no quorum on their return"));
+    }
     let local_stall = local.node.as_ref().and_then(|node| node.settlement_stall.as_ref());
     let settlement_stall = local_stall.map(ToString::to_string).or(leader_stall);
     warnings

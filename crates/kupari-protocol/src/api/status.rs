@@ -19,6 +19,8 @@ pub struct MemberStatus {
     pub is_endorsing: bool,
     /// The number of connected payers that the member does not endorse, because its disks were rolled back.
     pub abstained_payer_count: u16,
+    /// The number of such payers that are not connected.
+    pub offline_abstained_payer_count: u16,
     /// The number of connected members, including this one.
     pub connected_member_count: u16,
     /// The members that are not connected.

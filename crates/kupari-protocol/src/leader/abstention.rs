@@ -6,7 +6,8 @@
 //! A ledger that has lost blocks answers with too low a height. So the answer counts only if q other
 //! members have observed no later block. They include an honest endorser of every certified header,
 //! which had observed the block that the header names. Certifying any header without this member
-//! takes q others too.
+//! takes q others too. Fewer answers would not do: such a header's other signers may be this member and
+//! f Byzantine ones.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,6 +16,7 @@ use kupari_types::ledger::HeightAnswer;
 use rand::RngExt;
 
 use super::context::Context;
+use super::status::join_names;
 use crate::Effect;
 use crate::message::PeerMessage;
 use crate::safety::Abstention;
@@ -22,6 +24,8 @@ use crate::state::{Record, Recovery};
 
 /// The gossip intervals within which a running honest payer names a block that a quorum names.
 const GRACE_INTERVAL_COUNT: usize = 10;
+/// The gossip intervals for which a request to name a block shows that its sender abstains.
+const REQUEST_LIFETIME_INTERVAL_COUNT: u64 = 5;
 
 /// Asks for what the member's own abstention waits for.
 #[derive(Default)]
@@ -77,6 +81,29 @@ impl Abstainer {
         if let Some(query) = self.find_query(nonce) {
             query.observed_heights.entry(from).or_insert(height);
         }
+    }
+
+    /// Returns what keeps the member from knowing the ledger's height after its rollback.
+    pub fn find_height_blocker(&self, context: &Context) -> Option<String> {
+        let query = self.query.as_ref()?;
+        let Some(height) = query.ledger_height else {
+            return Some("the ledger's current height".to_owned());
+        };
+        let is_unconfirmed = |peer: &MemberId| {
+            *peer != context.member
+                && query.observed_heights.get(peer).is_none_or(|&observed| observed > height)
+        };
+        let unconfirmed = Vec::from_iter(context.committee.members().filter(is_unconfirmed));
+        let (other_count, quorum_size) =
+            (context.committee.member_count() - 1, context.committee.quorum_size());
+        Some(if other_count - unconfirmed.len() < quorum_size {
+            let names = join_names(&context.committee, &unconfirmed);
+            format!(
+                "{quorum_size} other members to confirm the ledger's height (unconfirmed: {names})"
+            )
+        } else {
+            format!("a ledger that has not lost the blocks after {height}")
+        })
     }
 
     fn find_query(&mut self, nonce: u64) -> Option<&mut HeightQuery> {
@@ -155,6 +182,8 @@ pub(super) fn is_abstention_ending(context: &Context) -> bool {
 #[derive(Default)]
 pub(super) struct NamedBlocks {
     requested_height: u64,
+    /// By sender, the height and the expiry time of its latest request. Only the status uses them.
+    requests: BTreeMap<MemberId, (u64, u64)>,
     /// The block that a quorum of heads named at each of the latest intervals, oldest first.
     quorum_heights: VecDeque<u64>,
     next_sample_ms: u64,
@@ -174,10 +203,26 @@ impl NamedBlocks {
 }
 
 /// Takes a request to name the block at `height`. Any number of them cost one header per block.
-pub(super) fn handle_block_request(context: &mut Context, height: u64) {
+pub(super) fn handle_block_request(context: &mut Context, from: MemberId, height: u64) {
+    let expiry_ms = context.now_ms() + REQUEST_LIFETIME_INTERVAL_COUNT * context.tuning.gossip_ms;
+    context.named_blocks.requests.insert(from, (height, expiry_ms));
     if height <= get_nameable_height(context) {
         context.named_blocks.requested_height = context.named_blocks.requested_height.max(height);
     }
+}
+
+/// Returns the members that say that they abstain on this one, if the other connected members are no quorum.
+pub(super) fn find_blocking_abstainers(context: &Context) -> Option<Vec<MemberId>> {
+    let named_height = context.state().cut().get_block_height(context.member);
+    let abstainers =
+        context.named_blocks.requests.iter().filter(|&(&peer, &(height, expiry_ms))| {
+            named_height < height
+                && context.now_ms() < expiry_ms
+                && context.peers.is_connected(peer)
+        });
+    let abstainers = Vec::from_iter(abstainers.map(|(&peer, _)| peer));
+    let voter_count = context.peers.connected_count() - abstainers.len();
+    (!abstainers.is_empty() && voter_count < context.committee.quorum_size()).then_some(abstainers)
 }
 
 pub(super) fn sample_named_blocks(context: &mut Context) {
@@ -240,5 +285,33 @@ mod tests {
             abstainer.advance(&mut context);
             assert_eq!(context.state().abstention(), Some(expected));
         }
+    }
+
+    #[test]
+    fn height_blocker_names_the_members_that_have_not_confirmed() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
+        let mut abstainer = Abstainer::default();
+        context.record(Record::ReportRollback);
+        abstainer.advance(&mut context);
+        assert_eq!(abstainer.find_height_blocker(&context).unwrap(), "the ledger's current height");
+        let nonce = abstainer.query.as_ref().unwrap().nonce;
+        abstainer.handle_height(&HeightAnswer { nonce, height: 5 });
+        abstainer.handle_height_report(MemberId(1), nonce, 5);
+        abstainer.handle_height_report(MemberId(2), nonce, 6);
+        let blocker = abstainer.find_height_blocker(&context).unwrap();
+        assert!(blocker.ends_with("(unconfirmed: member-2, member-3)"), "{blocker}");
+    }
+
+    #[test]
+    fn abstainers_block_a_payer_while_the_other_members_are_no_quorum() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
+        let peers = [1, 2, 3].map(MemberId);
+        peers.into_iter().for_each(|peer| context.peers.set_connected(peer, true));
+        for (peer, expected) in [(peers[0], None), (peers[1], Some(peers[..2].to_vec()))] {
+            handle_block_request(&mut context, peer, 1);
+            assert_eq!(find_blocking_abstainers(&context), expected);
+        }
+        context.now.monotonic_ms += REQUEST_LIFETIME_INTERVAL_COUNT * context.tuning.gossip_ms;
+        assert_eq!(find_blocking_abstainers(&context), None);
     }
 }

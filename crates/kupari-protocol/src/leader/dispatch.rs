@@ -154,7 +154,7 @@ impl Leader {
                     self.jobs.push(from, Job::ApplyUpdate(update));
                 }
             }
-            PeerMessage::NameBlock { height } => handle_block_request(context, height),
+            PeerMessage::NameBlock { height } => handle_block_request(context, from, height),
             PeerMessage::HeightQuery { nonce } => answer_height_query(context, from, nonce),
             PeerMessage::HeightReport { nonce, height } => {
                 self.abstainer.handle_height_report(from, nonce, height)

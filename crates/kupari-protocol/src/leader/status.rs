@@ -1,8 +1,11 @@
 //! Whether the member can pay, and if not, why.
 
 use kupari_types::ledger::AccountStatus;
+use kupari_types::{Committee, MemberId};
 
-use super::abstention::{is_abstention_ending, iter_awaited_payers};
+use super::abstention::{
+    Abstainer, find_blocking_abstainers, is_abstention_ending, iter_awaited_payers,
+};
 use super::context::Context;
 use super::payer::Payer;
 use super::ranking::Ranking;
@@ -12,9 +15,13 @@ use crate::message::Direction::{Incoming, Outgoing};
 use crate::message::LinkQuality;
 use crate::watcher::SettlementStall;
 
+/// The most member names in one reason.
+const MAX_NAME_COUNT: usize = 8;
+
 pub(super) fn get_member_status(
     context: &Context,
     payer: &Payer,
+    abstainer: &Abstainer,
     ranking: &Ranking,
     settlement_stall: Option<&SettlementStall>,
 ) -> MemberStatus {
@@ -33,11 +40,14 @@ pub(super) fn get_member_status(
     });
     let pending_payments = state.outbox().pending().into_iter().flat_map(|batch| &batch.payments);
     MemberStatus {
-        waiting_on: find_payment_blocker(context, payer),
+        waiting_on: find_payment_blocker(context, payer, abstainer),
         settlement_stall: settlement_stall.map(SettlementStall::to_string),
         is_accepting: state.recovery().is_none(),
         is_endorsing: context.get_endorsement_blocker().is_none(),
         abstained_payer_count: iter_awaited_payers(context).count() as u16,
+        offline_abstained_payer_count: (state.iter_abstained_payers())
+            .filter(|&payer| !context.peers.is_connected(payer))
+            .count() as u16,
         connected_member_count: context.peers.connected_count() as u16,
         absent_members: members().filter(|&member| !context.peers.is_connected(member)).collect(),
         link_quality: match context.cadence.is_overloaded() {
@@ -64,8 +74,9 @@ pub(super) fn get_member_status(
     }
 }
 
-fn find_payment_blocker(context: &Context, payer: &Payer) -> Option<String> {
+fn find_payment_blocker(context: &Context, payer: &Payer, abstainer: &Abstainer) -> Option<String> {
     let state = context.state();
+    let needs_skip = !payer.has_open_session(context) || state.recovery().is_some();
     let account = state.ledger().get_account(context.member);
     Some(if account.is_slashed {
         "nothing: the account is slashed after a fraud proof, and makes no further payment"
@@ -83,15 +94,32 @@ fn find_payment_blocker(context: &Context, payer: &Payer) -> Option<String> {
         format!("a quorum: {connected} members are connected, and {needed} are needed")
     } else if let Some(blocker) = context.get_endorsement_blocker() {
         blocker.to_owned()
-    } else if !payer.has_open_session(context) || state.recovery().is_some() {
+    } else if (needs_skip || payer.is_stalled())
+        && let Some(abstainers) = find_blocking_abstainers(context)
+    {
+        let names = join_names(&context.committee, &abstainers);
+        format!("a quorum without the members that abstain on this one after a rollback: {names}")
+    } else if needs_skip {
         let abstains = state.iter_abstained_payers().any(|payer| payer == context.member);
         let suffix = if abstains { "; this member abstains after a rollback" } else { "" };
         format!("a quorum to certify the skip that follows a change of leader{suffix}")
     } else if payer.is_stalled() && !context.cadence.is_overloaded() {
         "a quorum to certify the pending batch".to_owned()
     } else if is_abstention_ending(context) {
-        "the end of its abstention after a rollback".to_owned()
+        let cause = abstainer.find_height_blocker(context);
+        let suffix = cause.map_or_else(String::new, |cause| format!(", which needs {cause}"));
+        format!("the end of its abstention after a rollback{suffix}")
     } else {
         return None;
     })
+}
+
+/// Returns the first [`MAX_NAME_COUNT`] names of `members`, and the number of the others.
+pub(super) fn join_names(committee: &Committee, members: &[MemberId]) -> String {
+    let names = members.iter().take(MAX_NAME_COUNT).map(|&member| committee.get_name(member));
+    let names = Vec::from_iter(names).join(", ");
+    match members.len().saturating_sub(MAX_NAME_COUNT) {
+        0 => names,
+        omitted_count => format!("{names} and {omitted_count} more"),
+    }
 }
