@@ -10,8 +10,9 @@
 wallet depends on a discarded withdrawal waits in the state until that settles. The chain also continues above the fork's height: nodes take only increasing
 heights, so the holder of a longer fork had ignored the next blocks.
 
+A still later block of a discarded run does not stop the ledger again, so its holder presents it to the running ledger, which keeps the same effects. It does
+not if ids were forgotten, or if an earlier release discarded the run: either could move funds twice.
+
 **Cost.** Heights can jump at a restore.
 
-**Not covered.** Once a restore has discarded the end of a run, a still later block of that run no longer stops the ledger. Its transfers must be repeated.
-
-**Tests.** `transfers_closings_and_slashings_of_a_discarded_fork_are_kept`, and the scenario `spent_deposit_discarded`.
+**Tests.** `transfers_closings_and_slashings_of_a_discarded_fork_are_kept`, `restore/tests.rs`, and the scenario `spent_deposit_discarded --stale-disks`.

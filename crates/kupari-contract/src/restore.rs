@@ -59,12 +59,22 @@ impl Contract {
     /// Discards the blocks of `fork` from `fork_height` on, but keeps what they confirmed and no
     /// member submits again: deposits, credits, closings, slashings and a halt.
     pub fn discard_fork(&mut self, fork: &LedgerView, fork_height: u64) {
+        // A fork can be presented again at any time. An operator may have replaced the transfers that
+        // an earlier release discarded, and one whose id is forgotten would be executed twice.
+        if self.create_view().has_discarded_block(fork.get_block_id())
+            && (!self.state.lineage.has_restore_at(fork_height) || self.count_forgotten_ids() > 0)
+        {
+            return;
+        }
         let closing_height = compute_closing_height(&self.committee, self.state.height);
         let state = &mut self.state;
         state.lineage.discard_fork(&fork.lineage, fork_height);
-        let transfers = fork.recent_transfers.iter();
         let pending_transfers = &mut state.restore.pending_transfers;
-        pending_transfers.extend(transfers.filter(|transfer| transfer.height >= fork_height));
+        for transfer in &fork.recent_transfers {
+            if transfer.height >= fork_height && !pending_transfers.contains(transfer) {
+                pending_transfers.push(*transfer);
+            }
+        }
         let mut slashed_amount = 0;
         for (account, discarded) in state.accounts.iter_mut().zip(&fork.accounts) {
             if discarded.is_slashed {

@@ -1,5 +1,6 @@
 //! The block loop: select, execute, commit, and only then publish.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::clock::{BlockClock, Reading};
+use crate::restore::find_fork_height;
 use crate::rollback::RollbackDetector;
 use crate::settlements::SettlementDirectory;
 use crate::storage::{BlockDirectory, Storage};
@@ -81,6 +83,8 @@ pub(crate) struct Shared {
     pub(crate) settlements: SettlementDirectory,
     pub(crate) publication: watch::Sender<Arc<Publication>>,
     pub(crate) rollback: RollbackDetector,
+    /// By run, the latest discarded view that was presented since the previous block.
+    discarded_views: Mutex<BTreeMap<u64, LedgerView>>,
     mempool: Mutex<Mempool>,
     clock: Mutex<BlockClock>,
 }
@@ -93,6 +97,19 @@ impl Shared {
     /// Blocks while a fraud proof is verified, so call it outside the asynchronous threads.
     pub(crate) fn lock_mempool(&self) -> MutexGuard<'_, Mempool> {
         self.mempool.lock().expect("no holder of the mempool panics")
+    }
+
+    /// Makes the next block keep the effects of the verified `view`. The restore that discarded its run
+    /// may have seen only an earlier block.
+    pub(crate) fn add_discarded_view(&self, view: LedgerView) {
+        let (mut views, block) = (self.lock_discarded_views(), view.get_block_id());
+        if views.get(&block.run_id).is_none_or(|earlier| earlier.height < block.height) {
+            views.insert(block.run_id, view);
+        }
+    }
+
+    fn lock_discarded_views(&self) -> MutexGuard<'_, BTreeMap<u64, LedgerView>> {
+        self.discarded_views.lock().expect("no holder of the views panics")
     }
 
     pub(crate) fn lock_clock(&self) -> MutexGuard<'_, BlockClock> {
@@ -126,6 +143,7 @@ impl Producer {
             settlements: storage.settlements.clone(),
             blocks: storage.blocks.clone(),
             publication: watch::Sender::new(publication),
+            discarded_views: Mutex::default(),
             mempool: Mutex::new(Mempool::new(committee.clone(), view)),
             clock: Mutex::new(clock),
             committee,
@@ -160,6 +178,10 @@ impl Producer {
     pub(crate) fn produce_block(mut self, time_ms: u64) -> Result<Self> {
         let Shared { committee, keys, settlements, .. } = &*self.shared;
         let start = Instant::now();
+        let forks = std::mem::take(&mut *self.shared.lock_discarded_views());
+        for fork in forks.values() {
+            self.contract.discard_fork(fork, find_fork_height(&self.contract.create_view(), fork));
+        }
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = self.contract.execute_block(time_ms, transactions);
         let height = executed.block.height;

@@ -191,7 +191,7 @@ async fn run_election(
 }
 
 /// Returns the height after the last block that the chains of both views have.
-fn find_fork_height(view: &LedgerView, other: &LedgerView) -> u64 {
+pub(crate) fn find_fork_height(view: &LedgerView, other: &LedgerView) -> u64 {
     let end_height = view.height.min(other.height) + 1;
     view.lineage
         .find_fork_height(&other.lineage)

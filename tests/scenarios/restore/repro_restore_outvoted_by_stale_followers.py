@@ -3,6 +3,7 @@
 One follower of each member cannot reach the ledger. Member 3 closes, its funds are released, and every member has the statement.
 The ledger loses its disk while the other nodes are down. The operator runs `kupari ledger restore` without options, and again once
 all nodes are back with intact disks. No member has acted on a block of the new chain by then. With --control, the followers reach the ledger.
+With --stale-disks, the followers are stopped instead, so that the first restore discards those blocks.
 """
 
 from restore_support import *
@@ -13,8 +14,7 @@ def reproduce_bug():
         leaders, standby_nodes = [network.find_leader(member) for member in range(4)], select_standby_nodes(network)
         submit_saved_payment(leaders[0], "earlier", 1, 100)
         network.wait_for_blocks(2)
-        for node in standby_nodes:
-            node.ledger_proxy.set_connected(IS_CONTROL)
+        isolate_standby_nodes(standby_nodes)
         require_value(
             network.run_member_command(leaders[3], "close", "--yes").returncode == 0, "member 3 starts closing"
         )

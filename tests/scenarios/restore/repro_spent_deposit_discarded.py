@@ -4,6 +4,7 @@ One follower of each member cannot reach the ledger. Member 0 deposits and spend
 acted on that block. The ledger loses its disk while the other nodes are down. The operator runs `kupari ledger restore`
 without options, and again once all nodes are back with intact disks. With --control, the followers reach the ledger.
 With --repeat-deposit, member 0 repeats its deposit afterwards.
+With --stale-disks, the followers are stopped instead, so that the first restore discards those blocks.
 """
 
 from restore_support import *
@@ -16,8 +17,7 @@ def reproduce_bug():
         leaders, standby_nodes = [network.find_leader(member) for member in range(4)], select_standby_nodes(network)
         require_value(network.credit_wallet(0, AMOUNT, "credit-1").returncode == 0, "the credit succeeds")
         network.wait_for_blocks(2)
-        for node in standby_nodes:
-            node.ledger_proxy.set_connected(IS_CONTROL)
+        isolate_standby_nodes(standby_nodes)
         require_value(network.deposit_funds(0, AMOUNT, "deposit-1").returncode == 0, "the deposit succeeds")
         submit_saved_payment(leaders[0], "spends-deposit", 1, OPENING_DEPOSIT + AMOUNT)
         restore_ledger_from_nodes(network, standby_nodes)

@@ -141,6 +141,14 @@ def select_standby_nodes(network):
     ]
 
 
+def isolate_standby_nodes(standby_nodes):
+    """Disconnects `standby_nodes` from the ledger. With --stale-disks, stops them, so that their logs lack later blocks too."""
+    for node in standby_nodes:
+        node.ledger_proxy.set_connected(IS_CONTROL)
+        if "--stale-disks" in sys.argv:
+            node.kill()
+
+
 def restore_ledger_from_nodes(network, surviving_nodes):
     """The ledger loses its disk while only `surviving_nodes` run. Follows docs/ledger.md until every node is back."""
     stopped_nodes = [node for node in network.nodes if node not in surviving_nodes]
@@ -150,6 +158,9 @@ def restore_ledger_from_nodes(network, surviving_nodes):
     network.ledger.replace_disk()
     for node in stopped_nodes:
         node.kill()
+    if "--stale-disks" in sys.argv:
+        for node in surviving_nodes:
+            node.start()
     network.set_ledger_link(range(len(network.members)), True)
     network.require_restore()
     network.ledger.start()

@@ -65,6 +65,9 @@ pub(super) async fn confirm_view(
         shared.rollback.report_lost_view(view);
         return Err(ApiError::RolledBack(block.height));
     }
+    if shared.get_publication().view.has_discarded_block(block) {
+        shared.add_discarded_view(view);
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -97,7 +100,7 @@ async fn add_vote(
 ) -> Result<(), ApiError> {
     let query = read_query(&server.access.committee, &server.upload_memory, body).await?;
     let member = server.access.require_member(reader)?;
-    let is_known = server.election.lock().await.add_vote(member, query.after);
+    let is_known = server.election.lock().await.add_vote(member, query.after, !query.has_view);
     Err(if is_known { ApiError::Restoring } else { ApiError::LostBlock(query.after.height) })
 }
 

@@ -14,23 +14,39 @@ use crate::attestations::Attestations;
 pub(crate) struct ChainElection {
     /// The latest known view of each fork.
     candidates: Vec<Arc<LedgerView>>,
-    /// By member: the highest block that one of its nodes has acted on.
-    votes: Vec<BlockId>,
+    /// By member.
+    votes: Vec<Vote>,
     pub(crate) attestations: Attestations,
+}
+
+/// The highest blocks that the nodes of one member have named.
+#[derive(Clone, Copy, Default)]
+struct Vote {
+    /// From the member's replicated state.
+    observed: BlockId,
+    /// One that a node has fetched itself. A node without its siblings may have followed a fork.
+    fetched: BlockId,
+}
+
+impl Vote {
+    fn get_block(&self) -> Option<BlockId> {
+        [self.observed, self.fetched].into_iter().find(|block| block.height > 0)
+    }
 }
 
 impl ChainElection {
     pub(crate) fn new(member_count: usize) -> Self {
         Self {
             candidates: Vec::new(),
-            votes: vec![BlockId::default(); member_count],
+            votes: vec![Vote::default(); member_count],
             attestations: Attestations::new(member_count),
         }
     }
 
     /// Returns whether a candidate contains `block`. If not, the node must present its view.
-    pub(crate) fn add_vote(&mut self, member: MemberId, block: BlockId) -> bool {
-        let vote = &mut self.votes[member.index()];
+    pub(crate) fn add_vote(&mut self, member: MemberId, block: BlockId, is_observed: bool) -> bool {
+        let Vote { observed, fetched } = &mut self.votes[member.index()];
+        let vote = if is_observed { observed } else { fetched };
         *vote = std::cmp::max_by_key(block, *vote, |block| block.height);
         self.contains_block(block)
     }
@@ -58,7 +74,11 @@ impl ChainElection {
     /// Returns the candidate that most members follow, and their number. A tie goes to the longest.
     pub(crate) fn find_winner(&self) -> Option<(Arc<LedgerView>, usize)> {
         let count_supporters = |view: &LedgerView| {
-            self.votes.iter().filter(|&&vote| vote.height > 0 && view.contains_block(vote)).count()
+            self.votes
+                .iter()
+                .filter_map(Vote::get_block)
+                .filter(|&block| view.contains_block(block))
+                .count()
         };
         let results = self.candidates.iter().map(|view| (view.clone(), count_supporters(view)));
         results.max_by_key(|(view, supporter_count)| (*supporter_count, view.height))

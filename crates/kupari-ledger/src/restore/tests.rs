@@ -69,7 +69,7 @@ impl Directory {
         let restore = self.open();
         let mut election = restore.create_election();
         for (member, view) in self.committee.members().zip(views) {
-            if !election.add_vote(member, view.get_block_id()) {
+            if !election.add_vote(member, view.get_block_id(), true) {
                 election.add_candidate(view.clone());
             }
         }
@@ -151,7 +151,7 @@ fn unsigned_view_counts_once_an_honest_member_must_have_attested_it() {
     let restore = directory.open();
     let mut election = restore.create_election();
     let mut attest_view = |member, view: &LedgerView| {
-        election.add_vote(MemberId(member), view.get_block_id());
+        election.add_vote(MemberId(member), view.get_block_id(), true);
         election.add_attestation(&directory.committee, MemberId(member), view.clone());
         election.find_winner().map_or(0, |(_, supporter_count)| supporter_count)
     };
@@ -162,4 +162,40 @@ fn unsigned_view_counts_once_an_honest_member_must_have_attested_it() {
     let next_view = directory.execute_credits(0..0);
     assert!(next_view.may_follow(&view) && next_view.may_follow(&later_view));
     assert_eq!(next_view.accounts[0].wallet, 1);
+}
+
+#[test]
+fn running_ledger_keeps_the_credits_of_a_later_block_of_a_discarded_run() {
+    let (lost_directory, directory) = (Directory::new(), Directory::new());
+    let common_view = lost_directory.execute_credits(0..1);
+    let discarded_view = lost_directory.execute_credits(1..2);
+    let mut late_view = LedgerView::clone(&lost_directory.execute_credits(2..3));
+    late_view.lineage = discarded_view.lineage.clone();
+    directory.restore([&common_view; 4], false).unwrap();
+    let view = directory.execute_credits(0..0);
+    directory.restore([&view, &view, &view, &discarded_view], false).unwrap();
+
+    let Restore { committee, keys, storage, rollback, stored } = directory.open();
+    let mut producer = Producer::new(committee, keys, stored.unwrap(), storage, rollback).unwrap();
+    let shared = producer.get_shared();
+    assert!(shared.get_publication().view.has_discarded_block(late_view.get_block_id()));
+    for _ in 0..2 {
+        shared.add_discarded_view(late_view.clone());
+        producer = producer.produce_block(1).unwrap();
+        assert_eq!(shared.get_publication().view.accounts[0].wallet, 3);
+    }
+}
+
+#[test]
+fn longer_fork_that_one_node_fetched_does_not_outvote_its_member() {
+    let (directory, fork_directory) = (Directory::new(), Directory::new());
+    let view = directory.execute_credits(0..1);
+    let fork = [1..2, 2..3].map(|ids| fork_directory.execute_credits(ids))[1].clone();
+    let mut election = directory.open().create_election();
+    election.add_candidate(LedgerView::clone(&fork));
+    for member in directory.committee.members() {
+        election.add_vote(member, fork.get_block_id(), false);
+        election.add_vote(member, view.get_block_id(), true);
+    }
+    assert_eq!(election.find_winner(), Some((view, 4)));
 }

@@ -132,13 +132,25 @@ impl Follower {
             head_indexes,
             time_ms: read_unix_time_ms(),
         };
-        let result = self.client.fetch_update(&query).await;
-        if let Err(LedgerError::Refused(problem)) = &result
-            && problem.code == Problem::UNKNOWN_BLOCK
-        {
-            self.present_view(latest).await?;
+        let mut result = self.client.fetch_update(&query).await;
+        if has_problem_code(&result, Problem::UNKNOWN_BLOCK) {
+            result = self.present_view(latest).await.and(result);
+        }
+        if has_problem_code(&result, Problem::RESTORING) && query.has_view {
+            self.send_observed_vote(query).await;
         }
         result
+    }
+
+    /// Tells a restore up to which block the member has acted on the stored view's chain.
+    async fn send_observed_vote(&self, query: UpdateQuery) {
+        let block =
+            self.observed_views.borrow().as_ref().map(|observed| observed.view.get_block_id());
+        if let Some(after) = block.filter(|&block| self.stored.view.contains_block(block)) {
+            let query = UpdateQuery { after, has_view: false, wait_ms: 0, ..query };
+            // A restore answers with an error, and the next attempt repeats the vote.
+            drop(self.client.fetch_update(&query).await);
+        }
     }
 
     async fn present_view(&self, observed: &ObservedView) -> Result<(), LedgerError> {
@@ -155,6 +167,12 @@ impl Follower {
         let signed_view = answer.view.expand(earlier).ok_or(LedgerError::InvalidSignature)?;
         let signature = signed_view.signature();
         let view = signed_view.verify(committee).ok_or(LedgerError::InvalidSignature)?;
+        // The restore may not have seen these blocks, whose transfers the ledger then executes.
+        for earlier in self.find_unstored_view().iter().chain([&self.stored]) {
+            if view.has_discarded_block(earlier.view.get_block_id()) {
+                self.present_view(earlier).await?;
+            }
+        }
         let (height, stored_height) = (view.height, self.stored.view.height);
         ensure!(
             height >= stored_height + u64::from(is_next),
@@ -179,4 +197,8 @@ impl Follower {
         self.stored = ObservedView { view: view.into(), signature: Some(signature) };
         Ok(LedgerUpdate { view: self.stored.view.clone(), signature, entries })
     }
+}
+
+fn has_problem_code<T>(result: &Result<T, LedgerError>, code: &str) -> bool {
+    matches!(result, Err(LedgerError::Refused(problem)) if problem.code == code)
 }

@@ -200,6 +200,8 @@ impl Problem {
     pub const STALE_REFERENCE: &str = "stale_reference_height";
     /// The `code` for a node's block that the ledger lacks. The node must present its signed view.
     pub const UNKNOWN_BLOCK: &str = "unknown_block";
+    /// The `code` for every call while `kupari ledger restore` listens in place of the ledger.
+    pub const RESTORING: &str = "restoring";
     /// The `code` for a transaction whose sender has too many others in the queue.
     pub const QUOTA_EXCEEDED: &str = "quota_exceeded";
 }

@@ -40,6 +40,11 @@ impl Lineage {
         self.start_run(BlockId { run_id: RESTORE_RUN_ID, height });
     }
 
+    /// Returns whether the block at `height` is the first of a marked restore.
+    pub fn has_restore_at(&self, height: u64) -> bool {
+        self.first_blocks.contains(&BlockId { run_id: RESTORE_RUN_ID, height })
+    }
+
     /// Returns whether the block at `height` follows a marked restore.
     pub fn follows_restore(&self, height: u64) -> bool {
         self.first_blocks

@@ -13,7 +13,8 @@ use crate::{Committee, Cut, CutEntry, Domain, MemberId};
 pub struct UpdateQuery {
     /// The latest block that the node has acted on.
     pub after: BlockId,
-    /// Whether the node has the signed view of `after`, and so can take [`SignedView::Unchanged`].
+    /// Whether the node has stored the view of `after`, and so can take [`SignedView::Unchanged`].
+    /// If not, `after` is from its member's state.
     pub has_view: bool,
     /// How long to wait for a block above `after`. With 0 the answer is the latest block.
     pub wait_ms: u64,
