@@ -20,4 +20,4 @@ A snapshot of 104 MB now crosses the link once. With a stall every 30 s, 62 MB o
 **Cost.** The sibling messages changed. The leader holds an encoded snapshot for up to a minute after its last chunk. A new term repeats the snapshot, and a restart of the follower the whole copy.
 
 **Tests.** `leader_retains_the_entries_added_while_a_transfer_is_stalled`, `large_message_on_a_slow_link_causes_no_timeout_in_either_direction`, and the scenarios `operator/large_snapshot_never_installs`,
-`stress/snapshot_never_installs`, `history/snapshot_over_slow_link` and `restore/stall_restarts_history_copy`.
+`stress/snapshot_never_installs`, `history/snapshot_over_slow_link`, `operator/restore_over_slow_link` and `restore/stall_restarts_history_copy`.
