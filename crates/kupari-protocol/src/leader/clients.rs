@@ -165,8 +165,10 @@ fn check_spellings(
     }
 }
 
+const RECOVERY_BLOCKER: &str = "recovery after a restart of its nodes";
+
 fn create_recovery_error() -> RequestError {
-    RequestError::NotReady("recovery after a restart of its nodes".to_owned())
+    RequestError::NotReady(RECOVERY_BLOCKER.to_owned())
 }
 
 impl Clients {
@@ -365,7 +367,13 @@ impl Clients {
                 Ok(Response::Balance(get_balance(context, committed, self.alert_version)))
             }
             Work::Other(Request::GetMemberStatus) => {
-                Ok(Response::MemberStatus(get_status(context)))
+                let mut status = get_status(context);
+                // Calls are refused until the end of a recovery is committed too.
+                if committed.state.recovery().is_some() {
+                    status.is_accepting = false;
+                    status.waiting_on.get_or_insert_with(|| RECOVERY_BLOCKER.to_owned());
+                }
+                Ok(Response::MemberStatus(status))
             }
             Work::Other(request) => {
                 self.is_settlement_requested |= *request == Request::Settle;
