@@ -2,7 +2,7 @@
 
 While only one node runs, its member closes without a quorum. The ledger is backed up after that, and later loses its
 disk. All nodes return with intact disks, and the operator restores the ledger with that backup. With --control, the
-nodes return before the ledger loses its disk.
+nodes return before the ledger loses its disk. With --no-backup, the restore starts from an empty directory.
 """
 
 from ledger_network import *
@@ -26,7 +26,7 @@ def reproduce_fault():
             for node in network.nodes:
                 node.start()
             require_value(network.wait_until_ready(network.members[0], 30), "member 0 is ready")
-        network.ledger.replace_disk(backup_directory)
+        network.ledger.replace_disk(None if "--no-backup" in sys.argv else backup_directory)
         for node in network.nodes:
             node.start()
         network.require_restore()
