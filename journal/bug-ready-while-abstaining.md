@@ -8,6 +8,6 @@
 
 **Fix.** The count has only connected payers. The `payments` check waits for them, except for up to f that are ten gossip intervals late, so that ignoring the request keeps no member unready.
 
-**Cost.** A restored member is ready about two blocks later, and not during a ledger outage. `scope=node`, which load balancers use, is unchanged. Held payments still do not affect readiness, because a confirmed one is paid.
+**Cost.** A restored member is ready about two blocks later, and not during a ledger outage. `scope=node`, which load balancers use, is unchanged.
 
 **Tests.** `status_waits_for_neither_offline_nor_overdue_payers`, and the scenarios `ready_while_abstaining` and `abstention_never_ends`.

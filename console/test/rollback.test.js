@@ -57,8 +57,10 @@ testSignedIn("an unanswered payment to an offline payee blocks no other payee", 
   await devnet.runCommand("devnet kill --node 2");
   await devnet.runCommand("devnet wipe --node 0");
   await devnet.runCommand("devnet restart --node 0");
-  await devnet.waitForStatus(`${devnet.getNode().url}/readyz`, 200);
+  // The member is not ready before the reconciliation, but its recovery has ended once it lists payments.
+  await devnet.waitForStatus(`${devnet.getNode().url}/v1/payments?status=queued`, 200);
   await devnet.runCommand("reconcile --member 0 --payee member-2 --yes");
+  await devnet.waitForStatus(`${devnet.getNode().url}/readyz`, 200);
   await clickOutcomeButton(page, "Dismiss");
   await page.locator("#pay-outcome").getByText("cannot answer right now").waitFor();
   assert.deepEqual(await page.locator("#pay-outcome .actions button").allTextContents(), [

@@ -7,6 +7,11 @@ use utoipa::ToSchema;
 
 use super::{MissingRange, Problem};
 
+impl Status {
+    /// The `waiting_on` of a member that serves every request, but pays only what is confirmed.
+    pub const HOLD_REASON: &str = "the recovery or reconciliation of the ids that a rollback lost; every payment needs a confirmation";
+}
+
 /// The body of a successful health check.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Health {

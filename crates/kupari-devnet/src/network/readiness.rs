@@ -9,6 +9,7 @@ use anyhow::{bail, ensure};
 use futures_util::StreamExt;
 use futures_util::future::{join_all, ready};
 use futures_util::stream::FuturesUnordered;
+use kupari_client::api::Status;
 use kupari_client::{MemberClient, NodeClient, NodeError};
 use kupari_types::MemberId;
 use kupari_types::ledger::AccountStatus;
@@ -39,6 +40,12 @@ impl NodeState {
     pub fn is_live(&self) -> bool {
         matches!(self, Self::Waiting(_) | Self::Ready)
     }
+
+    /// Returns whether the node is ready, apart from a hold that may need its operator.
+    fn has_started(&self) -> bool {
+        *self == Self::Ready
+            || matches!(self, Self::Waiting(reason) if reason.ends_with(Status::HOLD_REASON))
+    }
 }
 
 impl std::fmt::Display for NodeState {
@@ -68,17 +75,18 @@ impl Devnet {
         join_all(nodes.iter().map(|&node| probe_node(node))).await
     }
 
-    /// Waits until each of `nodes` has been ready. The error says which nodes wait for what.
+    /// Waits until each of `nodes` has been ready, or has only held its payments after a rollback.
+    /// The error says which nodes wait for what.
     pub async fn wait_until_ready(
         &self,
         nodes: &[NodeId],
         timeout: Duration,
     ) -> anyhow::Result<()> {
         let start = Instant::now();
-        self.wait_for_nodes(nodes, timeout, |state| *state == NodeState::Ready).await?;
+        self.wait_for_nodes(nodes, timeout, NodeState::has_started).await?;
         // A node that was ready early may have lost its leader or its quorum since.
         let remaining = timeout.saturating_sub(start.elapsed());
-        self.wait_for_nodes(nodes, remaining, |state| *state == NodeState::Ready).await
+        self.wait_for_nodes(nodes, remaining, NodeState::has_started).await
     }
 
     /// Waits until `nodes` are ready. A node whose account is closing or closed never is, so it

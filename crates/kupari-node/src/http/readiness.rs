@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::response::{IntoResponse, Response};
 use kupari_client::api::{
-    CheckName, ErrorCode, Health, MemberStatus, Problem, ReadinessCheck, UnreadyProblem,
+    CheckName, ErrorCode, Health, MemberStatus, Problem, ReadinessCheck, Status, UnreadyProblem,
 };
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -104,12 +104,13 @@ pub(super) fn run_checks(
         local.node.as_ref().map_or(storage, |node| node.replication.waiting_on.as_deref());
     let has_quorum =
         member.is_some_and(|member| usize::from(member.connected_member_count) >= quorum_size);
+    let hold = member.filter(|member| member.holding_payments).map(|_| Status::HOLD_REASON);
     let checks = [
         (CheckName::Storage, storage),
         (CheckName::Replication, replication),
         (CheckName::Leader, member_waiting_on.filter(|_| member.is_none())),
         (CheckName::Quorum, member_waiting_on.filter(|_| !has_quorum)),
-        (CheckName::Payments, member_waiting_on),
+        (CheckName::Payments, member_waiting_on.or(hold)),
     ];
     let create_check = |(name, waiting_on): (_, Option<&str>)| ReadinessCheck {
         name,

@@ -122,7 +122,9 @@ impl Operator {
         self.cluster.wipe(&nodes).unwrap();
         self.cluster.restart_and_wait(&nodes).await;
 
-        let output = self.complete_block("Reconcile lost payments").await;
+        let output = self.run_block("Reconcile lost payments").await;
+        assert!(expect_failure(output.clone()).contains("every payment needs a confirmation"));
+        let output = String::from_utf8(output.stdout).unwrap();
         assert!(output.contains("unrecovered  30.00 to ledger"), "{output}");
         self.complete_block("Reconcile lost payments").await;
         let has_no_range = |status: &MemberStatus| status.unrecovered.is_empty();
