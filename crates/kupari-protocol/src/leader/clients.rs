@@ -182,15 +182,16 @@ impl Clients {
             + self.lookups.calls.len()
             + self.cancellations.get_answer_count()
             + self.held_answers.get_answer_count();
+        let payment_count = self.payment_count + self.cancellations.row_count;
         match request {
             _ if self.held_answers.get_row_count() >= MAX_CALL_PAYMENTS => {
                 *request != Request::GetMemberStatus
             }
             Request::Submit { payments, .. } if payments.len() > MAX_SMALL_CALL_PAYMENTS => {
-                call_count >= MAX_CALLS || self.payment_count >= MAX_CALL_PAYMENTS
+                call_count >= MAX_CALLS || payment_count >= MAX_CALL_PAYMENTS
             }
             Request::Submit { .. } | Request::SubmitWithQuotedKey { .. } => {
-                call_count >= MAX_CALLS || self.payment_count >= 2 * MAX_CALL_PAYMENTS
+                call_count >= MAX_CALLS || payment_count >= 2 * MAX_CALL_PAYMENTS
             }
             _ => call_count >= MAX_CALLS + RESERVED_CALLS,
         }
@@ -453,7 +454,11 @@ impl Clients {
         };
         if let Some(response) = response {
             self.payment_count -= call.get_payment_count();
-            self.held_answers.send_answer(context, committed.state, call.origin, response);
+            if needs_backup(context, committed.state, &response) {
+                self.cancellations.hold_answer(context, committed.state, call.origin, response);
+            } else {
+                self.held_answers.send_answer(context, committed.state, call.origin, response);
+            }
         } else {
             self.next_deadline_ms = self.next_deadline_ms.min(call.wait_until_ms);
             self.waiting.push(call);

@@ -13,8 +13,8 @@
 //! A custodian lacks the key, so it cannot read, add, change or remove an entry. It can only return
 //! an older copy. If a copy has dropped entries that the member lacks, the member holds its payments.
 //!
-//! Other failures wait for nothing. They go to a few successors at once, and to the other custodians
-//! with the next cancellation.
+//! The answer to a submission that shows a failure waits in the same way. Other failures wait for
+//! nothing. They go to a few successors at once, and to the other custodians with the next such answer.
 
 mod custodian;
 mod key;

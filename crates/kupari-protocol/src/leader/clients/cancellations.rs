@@ -1,6 +1,6 @@
-//! Holds back the answer to a cancellation until no rollback can undo it.
+//! Holds back the answer to a cancellation, or to a submission that has failed, until no rollback can undo it.
 //!
-//! The cancellation itself has taken effect by then. `failure_backup` has the argument.
+//! The failure itself has taken effect by then. `failure_backup` has the argument.
 
 use std::collections::VecDeque;
 
@@ -22,23 +22,33 @@ struct Cancellation {
 
 /// Oldest first.
 #[derive(Default)]
-pub(super) struct Cancellations(VecDeque<Cancellation>);
+pub(super) struct Cancellations {
+    answers: VecDeque<Cancellation>,
+    /// The rows of the submissions among them.
+    pub row_count: usize,
+}
 
-/// Returns whether `answer` to a cancellation says that the id is never paid, and a rollback of the
-/// `committed` state could change that.
+/// Returns whether `answer` to a cancellation or a submission says that an id is never paid, and a
+/// rollback of the `committed` state could change that.
 pub(super) fn needs_backup(context: &Context, committed: &MemberState, answer: &Answer) -> bool {
-    let is_cancelled = match answer {
+    let has_failed = match answer {
         Ok(Response::Payment(payment)) => {
             payment.status == PaymentStatus::Failed(Failure::Cancelled)
         }
+        Ok(Response::Submitted(results)) => (results.iter().flatten())
+            .any(|submission| matches!(submission.payment.status, PaymentStatus::Failed(_))),
         answer => *answer == Err(RequestError::NotFound),
     };
-    is_cancelled && committed.ledger().get_account(context.member).status == AccountStatus::Active
+    has_failed && committed.ledger().get_account(context.member).status == AccountStatus::Active
+}
+
+fn count_rows(answer: &Answer) -> usize {
+    if let Ok(Response::Submitted(results)) = answer { results.len() } else { 0 }
 }
 
 impl Cancellations {
     pub fn get_answer_count(&self) -> usize {
-        self.0.len()
+        self.answers.len()
     }
 
     /// Takes an `answer` that was built from the `committed` state.
@@ -53,24 +63,26 @@ impl Cancellations {
         context.failure_backup.request_replication(failure_count);
         context.wake_at(0);
         let deadline_ms = context.now_ms() + COMMIT_TIMEOUT_MS;
-        self.0.push_back(Cancellation { origin, answer, failure_count, deadline_ms });
+        self.row_count += count_rows(&answer);
+        self.answers.push_back(Cancellation { origin, answer, failure_count, deadline_ms });
     }
 
     /// Removes the oldest answer if it is safe. If it cannot become safe in time, an error replaces it.
     pub fn pop_answer(&mut self, context: &mut Context) -> Option<(Origin, Answer)> {
-        let is_safe = context.failure_backup.is_replicated(self.0.front()?.failure_count);
-        let Cancellation { origin, answer, .. } = self.0.pop_front_if(|oldest| {
+        let is_safe = context.failure_backup.is_replicated(self.answers.front()?.failure_count);
+        let Cancellation { origin, answer, .. } = self.answers.pop_front_if(|oldest| {
             is_safe || !context.has_quorum_connected() || context.poll_deadline(oldest.deadline_ms)
         })?;
-        let reason = "a quorum of members to back up the cancellation, which has taken effect but \
-                      would be lost with this member's disks";
-        Some((
-            origin,
-            if is_safe { answer } else { Err(RequestError::NotReady(reason.to_owned())) },
-        ))
+        self.row_count -= count_rows(&answer);
+        let subject = if count_rows(&answer) > 0 { "failure of a payment" } else { "cancellation" };
+        let reason = format!(
+            "a quorum of members to back up the {subject}, which has taken effect but would be lost \
+             with this member's disks"
+        );
+        Some((origin, if is_safe { answer } else { Err(RequestError::NotReady(reason)) }))
     }
 
     pub fn into_origins(self) -> impl Iterator<Item = Origin> {
-        self.0.into_iter().map(|cancellation| cancellation.origin)
+        self.answers.into_iter().map(|cancellation| cancellation.origin)
     }
 }
