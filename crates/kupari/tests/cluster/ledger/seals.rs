@@ -3,17 +3,25 @@
 use kupari_client::api::MemberStatus;
 use kupari_devnet::Coalition;
 
+use kupari_types::Header;
+
 use super::*;
 use crate::harness::DEPOSIT;
 use crate::scenario::create_uniform_options;
 
-async fn wait_for_lock(cluster: &Cluster, holder: u16, payer: u16, is_skip: bool) {
+/// Returns the index of the locked header, which `is_expected`.
+async fn wait_for_lock(
+    cluster: &Cluster,
+    holder: u16,
+    payer: u16,
+    is_expected: impl Fn(&Header) -> bool,
+) -> u64 {
     let probe = async || {
         let state = read_state(cluster, NodeId::new(holder, 0));
         let header = state.get_lock(MemberId(payer))?.header();
-        (if is_skip { header.is_skip() } else { header.has_payments() }).then_some(())
+        is_expected(header).then_some(header.index)
     };
-    wait_until(&format!("member {holder} holds the lock"), probe).await;
+    wait_until(&format!("member {holder} holds the lock"), probe).await
 }
 
 async fn wait_for_connections(cluster: &Cluster, member: u16, expected_count: u16) {
@@ -30,12 +38,13 @@ async fn payer_whose_locks_split_pays_again_and_closes_with_all_its_funds() {
     let (client, payment) =
         (cluster.create_client(payer), cluster.create_payment("forgotten", payee, amount));
     client.call(|node| node.submit_payment(&payment, Duration::ZERO)).await.unwrap();
-    wait_for_lock(&cluster, payee, payer, false).await;
+    let index = wait_for_lock(&cluster, payee, payer, Header::has_payments).await;
     let nodes = cluster.list_member_nodes(payer);
     cluster.wipe(&nodes).unwrap();
     cluster.partition_members(&[&[payer, 2, 3], &[payee]]);
     cluster.restart(&nodes).await.unwrap();
-    wait_for_lock(&cluster, 2, payer, true).await;
+    // The disk may still show a lock on the skip of the first start.
+    wait_for_lock(&cluster, 2, payer, |header| header.is_skip() && header.index == index).await;
     cluster.heal().unwrap();
 
     // The seal executes the forgotten payment, and its payee returns the id.
