@@ -8,8 +8,8 @@ just upgraded from 0.1.0, neither stopped an old ledger nor restored it. A membe
 **Cause.** The replicated state had the view without its signature. A node voted with the block that it had fetched itself, and could present no other.
 
 **Fix.** The leader logs the signature with each view. A node presents its own view and its member's, including one in an entry that it cannot know to be
-committed. Only the member's is its vote: with the higher of the two, stale nodes on a long fork kept a second restore from ending. A view that an earlier release stored counts once f + 1 members attest
-the same state. One of 0.1.0 has only net flows, which serve as lower bounds, and no deposit ids, so that restore may need `--forget-ids`.
+committed. Only the member's is its vote: with the higher of the two, stale nodes on a long fork kept a second restore from ending. A view that an earlier release stored stops the ledger once f + 1
+members name lost blocks, and is restored once f + 1 attest the same state. One of 0.1.0 has only net flows, which serve as lower bounds, and no deposit ids, so that restore may need `--forget-ids`.
 
 A single member's unsigned view was rejected, even with `--members 1`: it could invent balances.
 

@@ -189,8 +189,7 @@ impl LedgerClient {
         self.connection.send_request(request).await.map(drop)
     }
 
-    /// States that the member has acted on `view`, whose signature it lacks. A ledger that no longer
-    /// has that block stops once f + 1 members agree.
+    /// Tells a restore of the ledger that the member has acted on `view`, whose signature it lacks.
     pub async fn attest_view(&self, view: &LedgerView) -> Result<(), LedgerError> {
         let request = self.connection.create_post_request("view/attest", encode(view));
         self.connection.send_request(request).await.map(drop)

@@ -4,14 +4,18 @@
 //! and presents it if the ledger lacks its block. A view is signed only after its block is
 //! committed, so that proves a rollback, whoever presents it. The ledger then stops, because it
 //! would revert deposits, slashings and writer records, and pay withdrawals a second time.
+//!
+//! Earlier releases stored no signature with a member's view, so it also stops if f + 1 members name a
+//! block that it lacks.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
-use kupari_types::Digest;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::{BlockId, LedgerView};
-use tokio::sync::SetOnce;
+use kupari_types::{Committee, Digest, MemberId};
+use tokio::sync::{Mutex, SetOnce};
 
 use crate::Config;
 use crate::storage::{
@@ -27,15 +31,18 @@ pub(crate) fn is_block_lost(view: &LedgerView, block: BlockId) -> bool {
 
 /// Compares published views with one data directory.
 pub(crate) struct RollbackDetector {
-    /// Holds the view of the lost block, so that a restart does not continue the fork.
+    /// Holds the lost view or the named blocks, so that a restart does not continue the fork.
     marker_path: PathBuf,
-    lost_view: SetOnce<LedgerView>,
+    /// The height of a lost block, and the contents of the marker.
+    loss: SetOnce<(u64, Vec<u8>)>,
+    /// By member, a block that it has named without a proof, and that this ledger lacks.
+    unknown_blocks: Mutex<BTreeMap<MemberId, BlockId>>,
 }
 
 impl RollbackDetector {
     pub(crate) fn new(config: &Config) -> Self {
         let marker_path = config.data_directory.join(MARKER_FILE_NAME);
-        Self { marker_path, lost_view: SetOnce::new() }
+        Self { marker_path, loss: SetOnce::new(), unknown_blocks: Mutex::default() }
     }
 
     /// Fails if an earlier run found a lost block that the directory's latest `view` still lacks.
@@ -43,11 +50,17 @@ impl RollbackDetector {
         let path = &self.marker_path;
         let Some(bytes) = read_file_if_present(path)? else { return Ok(()) };
         // Format version 1 stored the height, time and digest.
-        let block = match decode_checked::<(u64, u64, Digest)>(path, &bytes) {
-            Ok((height, ..)) => BlockId { run_id: 0, height },
-            Err(_) => decode_checked::<LedgerView>(path, &bytes)?.get_block_id(),
-        };
-        ensure!(!is_block_lost(view, block), describe_loss(block.height));
+        let blocks = (decode_checked::<(u64, u64, Digest)>(path, &bytes))
+            .map(|(height, ..)| vec![BlockId { run_id: 0, height }])
+            .or_else(|_| decode_checked::<Vec<BlockId>>(path, &bytes))
+            .or_else(|_| {
+                decode_checked::<LedgerView>(path, &bytes).map(|view| vec![view.get_block_id()])
+            })?;
+        // Up to f of the named blocks may be invented.
+        ensure!(
+            blocks.iter().any(|&block| !is_block_lost(view, block)),
+            describe_loss(find_min_height(&blocks))
+        );
         Ok(())
     }
 
@@ -63,15 +76,35 @@ impl RollbackDetector {
     /// Takes the verified `view` of a lost block. [`RollbackDetector::wait_for_rollback`] returns.
     pub(crate) fn report_lost_view(&self, view: LedgerView) {
         // The first proof is enough.
-        let _ = self.lost_view.set(view);
+        let _ = self.loss.set((view.height, encode(&view)));
+    }
+
+    /// Takes a `block` that `member` has acted on and this ledger lacks. With those of f other members,
+    /// [`RollbackDetector::wait_for_rollback`] returns.
+    pub(crate) async fn report_unknown_block(
+        &self,
+        committee: &Committee,
+        member: MemberId,
+        block: BlockId,
+    ) {
+        let mut blocks = self.unknown_blocks.lock().await;
+        blocks.insert(member, block);
+        if blocks.len() > committee.fault_tolerance() {
+            let blocks = Vec::from_iter(blocks.values().copied());
+            let _ = self.loss.set((find_min_height(&blocks), encode(&blocks)));
+        }
     }
 
     /// Waits until a block is found to be lost, makes that durable, and fails.
     pub(crate) async fn wait_for_rollback(&self) -> Result<()> {
-        let view = self.lost_view.wait().await;
-        replace_checked_file(&self.marker_path, &encode(view))?;
-        bail!(describe_loss(view.height))
+        let (height, marker) = self.loss.wait().await;
+        replace_checked_file(&self.marker_path, marker)?;
+        bail!(describe_loss(*height))
     }
+}
+
+fn find_min_height(blocks: &[BlockId]) -> u64 {
+    blocks.iter().map(|block| block.height).min().unwrap_or(0)
 }
 
 fn describe_loss(height: u64) -> String {

@@ -36,13 +36,19 @@ def reproduce_bug():
             server.start()
         has_stopped = bool(wait_until(lambda: has_exited(ledger), 15))
         ledger.kill()
+
+        def restore_ledger(*options):
+            command = [cluster.binary, "ledger", "restore", "--config", ledger.config_file, *options]
+            return subprocess.run(command, capture_output=True, text=True, timeout=30, check=False)
+
         try:
-            restore_code = subprocess.run(
-                [cluster.binary, "ledger", "restore", "--config", ledger.config_file, "--members", "1"],
-                capture_output=True,
-                timeout=30,
-                check=False,
-            ).returncode
+            result = restore_ledger("--members", "1")
+            # Neither the backup nor a view of 0.1.0 has the id of the deposit.
+            if not IS_CONTROL:
+                if "lacks the ids of 1 " not in result.stderr:
+                    return f"ledger restore did not report the lost deposit id: {result.stdout}{result.stderr[-300:]}"
+                result = restore_ledger("--forget-ids")
+            restore_code = result.returncode
         except subprocess.TimeoutExpired:
             restore_code = "none within 30 s"
         ledger.start()

@@ -42,6 +42,9 @@ pub(super) async fn get_update(
     let reading = Reading { instant: Instant::now(), unix_ms: query.time_ms };
     shared.lock_clock().record_reading(member, reading);
     if is_block_lost(&shared.get_publication().view, query.after) {
+        if !query.has_view {
+            shared.rollback.report_unknown_block(&shared.committee, member, query.after).await;
+        }
         return Err(ApiError::LostBlock(query.after.height));
     }
     let mut publications = shared.publication.subscribe();
@@ -77,7 +80,7 @@ struct RestoreServer {
     upload_memory: Pool,
 }
 
-/// Returns a router that takes the same calls as input to `election`, and publishes nothing.
+/// Returns a router that takes a node's calls as input to `election`, and publishes nothing.
 pub(crate) fn create_restore_router(
     access: Arc<AccessControl>,
     election: Arc<Mutex<ChainElection>>,
