@@ -109,6 +109,7 @@ fn certify_bundle(network: &TestNetwork, payers: &[(MemberId, Totals)]) -> Vec<C
             body: HeaderBody::Payments {
                 payments_root: Digest::default(),
                 remittance_root: Digest::default(),
+                layout: kupari_types::RemittanceLayout::Indexed,
             },
         };
         Batch::new(

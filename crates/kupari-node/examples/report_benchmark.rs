@@ -168,7 +168,11 @@ async fn main() -> Result<()> {
     let batch = network.create_batch(&Cut::new(&committee), MEMBER, &[]);
     let mut certified = network.certify(&batch, &[MEMBER]).certified.clone();
     let (payments_root, remittance_root) = Default::default();
-    certified.header.body = HeaderBody::Payments { payments_root, remittance_root };
+    certified.header.body = HeaderBody::Payments {
+        payments_root,
+        remittance_root,
+        layout: kupari_types::RemittanceLayout::Indexed,
+    };
     certified.proof = MerkleTree::new(vec![Digest::default(); 128]).create_proof(0);
     let pairs = vec![SettledPair::default(); usize::from(MEMBER_COUNT) + 1];
     let mut generator =

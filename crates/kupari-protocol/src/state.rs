@@ -110,6 +110,9 @@ pub struct MemberState {
     /// By payer, the totals that the member had received when its latest recovery, which reported a
     /// rollback, had ended. Empty until a leader records them.
     repeatable_totals: Vec<u64>,
+    /// By payer, the index of the first header that the member locked in a release with
+    /// `RemittanceLayout::Indexed`. Only that header can have been in flight at the upgrade.
+    sorted_layout_limits: BTreeMap<MemberId, u64>,
 }
 
 impl MemberState {
@@ -146,6 +149,7 @@ impl MemberState {
             reconciliation_indexes: BTreeMap::new(),
             view_signature: None,
             repeatable_totals: Vec::new(),
+            sorted_layout_limits: BTreeMap::new(),
         }
     }
 
@@ -211,6 +215,10 @@ impl MemberState {
     fn observe_view(&mut self, view: Arc<LedgerView>) {
         (self.ledger, self.view_signature) = (view, None);
         self.remove_resolved_evidence();
+    }
+
+    pub(crate) fn get_sorted_layout_limit(&self, payer: MemberId) -> Option<u64> {
+        self.sorted_layout_limits.get(&payer).copied()
     }
 
     pub(crate) fn import_count(&self) -> u64 {

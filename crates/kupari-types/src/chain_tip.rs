@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use crate::header::get_first_index;
 use crate::{
     Batch, BatchError, Digest, Generation, Header, HeaderBody, MAX_BATCH_PAYMENTS, MemberId,
-    PaymentList, Totals,
+    PaymentList, RemittanceLayout, Totals,
 };
 
 /// The most headers that an endorser locks above a payer's certified head.
@@ -51,7 +51,16 @@ impl<'a> ChainTip<'a> {
         remittance_root: Digest,
     ) -> Option<Header> {
         let totals = self.totals.with_payments(payments)?;
-        let body = HeaderBody::Payments { payments_root: payments.compute_root(), remittance_root };
+        // Only the sorted layout has an encoding without a session.
+        let layout = match self.header.is_some_and(Header::is_version_1) {
+            true => RemittanceLayout::Sorted,
+            false => RemittanceLayout::Indexed,
+        };
+        let body = HeaderBody::Payments {
+            payments_root: payments.compute_root(),
+            remittance_root,
+            layout,
+        };
         let count = payments.iter().len().try_into().ok()?;
         let header = self.create_header(count, totals.compute_digest(), body);
         Some(Header { outflow: totals.compute_outflow(), ..header })

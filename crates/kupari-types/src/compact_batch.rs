@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::RemittanceLayout::{Indexed, Sorted};
 use crate::crypto::Signature;
 use crate::payment::PackedPayments;
 use crate::{
@@ -41,6 +42,16 @@ enum CompactBody {
         sequence_count: u32,
         block_height: u64,
     },
+    /// The variants above have the sorted layout of remittances.
+    IndexedPayments {
+        remittance_root: Digest,
+        payments: PackedPayments,
+    },
+    IndexedPaymentsAtBlock {
+        remittance_root: Digest,
+        payments: PackedPayments,
+        block_height: u64,
+    },
 }
 
 impl CompactBatch {
@@ -48,11 +59,19 @@ impl CompactBatch {
     pub fn new(batch: &Batch) -> Self {
         let Header { payer, totals_digest, sequence_count, block_height, .. } = *batch.header();
         let body = match batch.header().body.clone() {
-            HeaderBody::Payments { remittance_root, .. } => {
+            HeaderBody::Payments { remittance_root, layout, .. } => {
                 let payments = PackedPayments::new(batch.payments());
-                match block_height {
-                    0 => CompactBody::Payments { remittance_root, payments },
-                    _ => CompactBody::PaymentsAtBlock { remittance_root, payments, block_height },
+                match (layout, block_height) {
+                    (Sorted, 0) => CompactBody::Payments { remittance_root, payments },
+                    (Sorted, _) => {
+                        CompactBody::PaymentsAtBlock { remittance_root, payments, block_height }
+                    }
+                    (Indexed, 0) => CompactBody::IndexedPayments { remittance_root, payments },
+                    (Indexed, _) => CompactBody::IndexedPaymentsAtBlock {
+                        remittance_root,
+                        payments,
+                        block_height,
+                    },
                 }
             }
             HeaderBody::Skip { nonce } if batch.header().is_version_1() => {
@@ -78,11 +97,18 @@ impl CompactBatch {
         let create_header = |count, body| parent.create_header(count, self.totals_digest, body);
         let (mut header, payments) = match &self.body {
             &(CompactBody::Payments { remittance_root, ref payments }
-            | CompactBody::PaymentsAtBlock { remittance_root, ref payments, .. }) => {
+            | CompactBody::PaymentsAtBlock { remittance_root, ref payments, .. }
+            | CompactBody::IndexedPayments { remittance_root, ref payments }
+            | CompactBody::IndexedPaymentsAtBlock { remittance_root, ref payments, .. }) => {
+                let layout = match self.body {
+                    CompactBody::Payments { .. } | CompactBody::PaymentsAtBlock { .. } => Sorted,
+                    _ => Indexed,
+                };
                 let payments = payments.unpack();
                 let body = HeaderBody::Payments {
                     payments_root: payments.compute_root(),
                     remittance_root,
+                    layout,
                 };
                 let mut header = create_header(0, body);
                 for payment in payments.iter() {
@@ -100,6 +126,7 @@ impl CompactBatch {
             }
         };
         if let CompactBody::PaymentsAtBlock { block_height, .. }
+        | CompactBody::IndexedPaymentsAtBlock { block_height, .. }
         | CompactBody::NoPayments { block_height, .. } = self.body
         {
             header.block_height = block_height;

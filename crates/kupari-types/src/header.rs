@@ -5,7 +5,7 @@ mod format;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::{Signature, Signer};
-use crate::{Committee, Digest, Domain, MemberId};
+use crate::{Committee, Digest, Domain, MemberId, RemittanceLayout};
 
 /// The bits of an index that count headers within a generation. The others are the generation, so
 /// comparing indexes orders headers by generation first.
@@ -54,7 +54,7 @@ pub struct Header {
 }
 
 /// The kind of a batch and the commitments to its contents.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HeaderBody {
     /// A batch of one or more payments.
     Payments {
@@ -62,6 +62,8 @@ pub enum HeaderBody {
         payments_root: Digest,
         /// The Merkle root of the remittance groups.
         remittance_root: Digest,
+        /// How that tree is arranged.
+        layout: RemittanceLayout,
     },
     /// Opens a session, and has no payments. A payer may sign one without knowing what it signed
     /// before, because a skip is never evidence and a seal never executes one.
@@ -128,6 +130,14 @@ impl Header {
     /// Returns whether the batch has payments.
     pub fn has_payments(&self) -> bool {
         matches!(self.body, HeaderBody::Payments { .. })
+    }
+
+    /// Returns the layout of the remittance tree, if the batch has payments.
+    pub fn get_remittance_layout(&self) -> Option<RemittanceLayout> {
+        match self.body {
+            HeaderBody::Payments { layout, .. } => Some(layout),
+            _ => None,
+        }
     }
 
     /// Returns whether both headers belong to one payer and generation, differ, and have the same

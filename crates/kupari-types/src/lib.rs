@@ -50,7 +50,7 @@ pub use receipt::{MAX_RECEIPT_BYTES, Receipt, ReceiptError, Transfer};
 pub use receipt_group::ReceiptGroup;
 pub use remittance::{
     MAX_BATCH_REMITTANCE_BYTES, MAX_ID_BYTES, REMITTANCE_TEXTS, Remittance, RemittanceGroup,
-    RemittanceProof, RemittanceSet,
+    RemittanceLayout, RemittanceProof, RemittanceSet,
 };
 pub use time::Time;
 pub use totals::Totals;

@@ -80,13 +80,18 @@ impl MerkleTree {
         self.root
     }
 
+    /// Returns the number of leaves.
+    pub fn leaf_count(&self) -> usize {
+        self.levels[0].len()
+    }
+
     /// Returns the proof for the leaf at `leaf_index`.
     pub fn create_proof(&self, leaf_index: usize) -> MerkleProof {
         let mut siblings = Vec::with_capacity(self.levels.len() - 1);
         for (height, level) in self.levels.iter().enumerate() {
             siblings.extend(level.get((leaf_index >> height) ^ 1));
         }
-        let leaf_count = self.levels[0].len() as u16;
+        let leaf_count = self.leaf_count() as u16;
         MerkleProof { leaf_index: leaf_index as u16, leaf_count, siblings }
     }
 }

@@ -52,6 +52,10 @@ pub enum ReceiptError {
     InvalidRemittances,
 }
 
+pub(crate) fn get_first_chunk_index(chunks: &[PaymentChunk]) -> u16 {
+    chunks.first().map_or(0, |chunk| chunk.proof.leaf_index)
+}
+
 impl Receipt {
     /// Returns the receipt, without remittances, for `payee`'s part of the batch that `head`
     /// certifies.
@@ -100,10 +104,13 @@ impl Receipt {
 
     /// Returns whether `remittances` are the ones that the header commits to for these payments.
     pub fn matches_remittances(&self, remittances: &RemittanceProof) -> bool {
-        let HeaderBody::Payments { remittance_root, .. } = &self.certified.header.body else {
+        let HeaderBody::Payments { remittance_root, layout, .. } = &self.certified.header.body
+        else {
             return false;
         };
-        remittances.verify(self.payee, self.iter_payments().count(), remittance_root)
+        let (chunk_index, count) =
+            (get_first_chunk_index(&self.chunks), self.iter_payments().count());
+        remittances.verify(*layout, self.payee, chunk_index, count, remittance_root)
     }
 
     /// Checks that every transfer is in a certified batch, with the remittance shown.
@@ -126,8 +133,8 @@ impl Receipt {
         let HeaderBody::Payments { payments_root, .. } = &self.certified.header.body else {
             return Err(ReceiptError::Empty);
         };
-        // Adjacent chunks can neither repeat a payment nor omit one from the middle. The count
-        // check on the remittances rejects a subset, which would pair them with other payments.
+        // Adjacent chunks can neither repeat a payment nor omit one from the middle. The
+        // remittances fix the first chunk and the count, so no subset pairs them with other payments.
         let is_adjacent = |left: &PaymentChunk, right: &PaymentChunk| {
             left.proof.leaf_index.checked_add(1) == Some(right.proof.leaf_index)
         };

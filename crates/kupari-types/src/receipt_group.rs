@@ -10,12 +10,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::Signature;
-use crate::encoding::{DeltaCodec, create_decode_error, decode};
+use crate::encoding::{DeltaCodec, create_decode_error};
 use crate::merkle::{read_multiproof, write_multiproof};
-use crate::remittance::hash_group;
+use crate::receipt::get_first_chunk_index;
 use crate::{
     Certificate, CertifiedHeader, Digest, Header, HeaderBody, MemberId, PaymentChunk, PaymentList,
-    Receipt, RemittanceGroup, RemittanceProof,
+    Receipt, RemittanceGroup, RemittanceLayout, RemittanceProof,
 };
 
 /// Bounds the hashing that reading one receipt of a group costs.
@@ -41,21 +41,38 @@ struct FixedFields {
     previous: Digest,
     totals_digest: Digest,
     signature: Signature,
-    /// The high bits of the count, the session and the block height. Absent for a header of
+    /// The high bits of the count, the session, the block height and the layout. Absent for a header of
     /// version 1, which the length of the encoding shows.
     #[borsh(serialize_with = "write_trailer", deserialize_with = "read_trailer")]
     trailer: Option<Trailer>,
 }
 
-type Trailer = (u16, Option<u64>, u64);
+type Trailer = ((u16, Option<u64>, u64), RemittanceLayout);
+
+/// Ends the trailer of a header with [`RemittanceLayout::Indexed`].
+const INDEXED_MARKER: u8 = 1;
 
 fn write_trailer(trailer: &Option<Trailer>, writer: &mut impl Write) -> io::Result<()> {
-    trailer.iter().try_for_each(|trailer| trailer.serialize(writer))
+    let Some((fields, layout)) = trailer else { return Ok(()) };
+    fields.serialize(writer)?;
+    match layout {
+        RemittanceLayout::Sorted => Ok(()),
+        RemittanceLayout::Indexed => INDEXED_MARKER.serialize(writer),
+    }
 }
 
 fn read_trailer(reader: &mut impl Read) -> io::Result<Option<Trailer>> {
     let mut bytes = Vec::new();
-    (reader.read_to_end(&mut bytes)? > 0).then(|| decode(&bytes)).transpose()
+    if reader.read_to_end(&mut bytes)? == 0 {
+        return Ok(None);
+    }
+    let mut rest = bytes.as_slice();
+    let fields = BorshDeserialize::deserialize(&mut rest)?;
+    match rest {
+        [] => Ok(Some((fields, RemittanceLayout::Sorted))),
+        [INDEXED_MARKER] => Ok(Some((fields, RemittanceLayout::Indexed))),
+        _ => Err(create_decode_error("trailer has an unknown remittance layout")),
+    }
 }
 
 /// The state that the receipts of one group are encoded with.
@@ -99,7 +116,7 @@ impl ReceiptGroup {
 impl Codec {
     fn write_receipt(&mut self, receipt: &Receipt, writer: &mut impl Write) -> io::Result<()> {
         let header = &receipt.certified.header;
-        let HeaderBody::Payments { remittance_root, .. } = &header.body else {
+        let HeaderBody::Payments { remittance_root, layout, .. } = &header.body else {
             unreachable!("a verified receipt has payments");
         };
         let fields = FixedFields {
@@ -114,9 +131,8 @@ impl Codec {
             totals_digest: header.totals_digest,
             signature: receipt.signature,
             trailer: Some((
-                (header.sequence_count >> 16) as u16,
-                header.session,
-                header.block_height,
+                ((header.sequence_count >> 16) as u16, header.session, header.block_height),
+                *layout,
             ))
             .filter(|_| !header.is_version_1()),
         };
@@ -145,16 +161,19 @@ impl Codec {
         let (payments_root, proofs) =
             read_multiproof(lists.iter().map(PaymentList::hash_as_chunk), reader)?;
         let chunks = lists.into_iter().zip(proofs);
-        let chunks = chunks.map(|(payments, proof)| PaymentChunk { payments, proof }).collect();
+        let chunks =
+            Vec::from_iter(chunks.map(|(payments, proof)| PaymentChunk { payments, proof }));
+        let ((high_count, session, block_height), layout) =
+            fields.trailer.unwrap_or((Default::default(), RemittanceLayout::Sorted));
         let (remittance_root, remittances) = if fields.has_remittances {
             let salt = BorshDeserialize::deserialize_reader(reader)?;
             let group = RemittanceGroup { salt, remittances: self.remittances.read_list(reader)? };
-            let (root, mut proofs) = read_multiproof([hash_group(payee, &group)], reader)?;
+            let leaf = layout.hash_group(payee, get_first_chunk_index(&chunks), &group);
+            let (root, mut proofs) = read_multiproof([leaf], reader)?;
             (root, proofs.pop().map(|proof| RemittanceProof { group, proof }))
         } else {
             (Digest::deserialize_reader(reader)?, None)
         };
-        let (high_count, session, block_height) = fields.trailer.unwrap_or_default();
         let header = Header {
             payer: fields.payer,
             index: fields.index,
@@ -163,7 +182,7 @@ impl Codec {
             previous: fields.previous,
             totals_digest: fields.totals_digest,
             outflow: fields.outflow,
-            body: HeaderBody::Payments { payments_root, remittance_root },
+            body: HeaderBody::Payments { payments_root, remittance_root, layout },
             session,
             block_height,
         };

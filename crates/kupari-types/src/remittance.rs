@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::payment::CHUNK_PAYMENTS;
 use crate::{Digest, Domain, MemberId, MerkleProof, MerkleTree};
 
 /// The longest payment id.
@@ -45,9 +46,21 @@ pub struct RemittanceProof {
     pub proof: MerkleProof,
 }
 
+/// The arrangement of a batch's remittance tree, which its header names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RemittanceLayout {
+    /// One leaf per payee, in payee order, as earlier releases built it. A path does not show that
+    /// the payee has no second leaf, so members endorse no new batch with this layout.
+    Sorted,
+    /// A payee's leaf is at its id modulo the leaf count, which the root commits to. The leaf names
+    /// the first chunk of its payments. So each payment has at most one provable remittance.
+    Indexed,
+}
+
 /// All remittances of one batch, grouped by payee.
 pub struct RemittanceSet {
     groups: Vec<(MemberId, RemittanceGroup)>,
+    layout: RemittanceLayout,
     tree: MerkleTree,
 }
 
@@ -90,13 +103,54 @@ impl Remittance {
     }
 }
 
-pub(crate) fn hash_group(payee: MemberId, group: &RemittanceGroup) -> Digest {
-    Digest::compute(Domain::RemittanceGroup, &(payee, group))
+impl RemittanceLayout {
+    /// Returns the leaf of `group`, whose payments to `payee` start in the chunk `first_chunk_index`.
+    pub fn hash_group(
+        self,
+        payee: MemberId,
+        first_chunk_index: u16,
+        group: &RemittanceGroup,
+    ) -> Digest {
+        match self {
+            Self::Sorted => Digest::compute(Domain::RemittanceGroup, &(payee, group)),
+            Self::Indexed => {
+                Digest::compute(Domain::RemittanceGroup, &(payee, first_chunk_index, group))
+            }
+        }
+    }
+
+    /// Returns the index of the leaf of `payee`, which has `rank` lower payees in its batch.
+    fn get_leaf_index(self, payee: MemberId, rank: usize, leaf_count: usize) -> usize {
+        match self {
+            Self::Sorted => rank,
+            Self::Indexed => payee.index() % leaf_count,
+        }
+    }
+
+    /// Returns the least leaf count at which the distinct `payees` have distinct leaves.
+    fn find_leaf_count(self, payees: &[MemberId]) -> usize {
+        let has_distinct_leaves = |&leaf_count: &usize| {
+            let mut is_used = vec![false; leaf_count];
+            payees.iter().enumerate().all(|(rank, &payee)| {
+                !std::mem::replace(&mut is_used[self.get_leaf_index(payee, rank, leaf_count)], true)
+            })
+        };
+        (payees.len()..).find(has_distinct_leaves).expect("a count above every id has no collision")
+    }
 }
 
 impl RemittanceSet {
     /// Groups `remittances`, given in sequence order. `salt_seed` must be secret and random.
     pub fn new<'a>(
+        salt_seed: &[u8; 16],
+        remittances: impl IntoIterator<Item = (MemberId, &'a Remittance)>,
+    ) -> Self {
+        Self::with_layout(RemittanceLayout::Indexed, salt_seed, remittances)
+    }
+
+    /// Like [`RemittanceSet::new`], for a batch whose header names `layout`.
+    pub fn with_layout<'a>(
+        layout: RemittanceLayout,
         salt_seed: &[u8; 16],
         remittances: impl IntoIterator<Item = (MemberId, &'a Remittance)>,
     ) -> Self {
@@ -109,8 +163,14 @@ impl RemittanceSet {
             });
             group.remittances.push(remittance.clone());
         }
-        let leaves = groups.iter().map(|(&payee, group)| hash_group(payee, group)).collect();
-        Self { groups: groups.into_iter().collect(), tree: MerkleTree::new(leaves) }
+        let leaf_count = layout.find_leaf_count(&Vec::from_iter(groups.keys().copied()));
+        let (mut leaves, mut payment_count) = (vec![Digest::default(); leaf_count], 0);
+        for (rank, (&payee, group)) in groups.iter().enumerate() {
+            leaves[layout.get_leaf_index(payee, rank, leaf_count)] =
+                layout.hash_group(payee, (payment_count / CHUNK_PAYMENTS) as u16, group);
+            payment_count += group.remittances.len();
+        }
+        Self { groups: groups.into_iter().collect(), layout, tree: MerkleTree::new(leaves) }
     }
 
     /// Returns the root that the header commits to.
@@ -120,20 +180,31 @@ impl RemittanceSet {
 
     /// Returns each payee's proof.
     pub fn into_proofs(self) -> impl Iterator<Item = (MemberId, RemittanceProof)> {
-        self.groups.into_iter().enumerate().map(move |(index, (payee, group))| {
+        self.groups.into_iter().enumerate().map(move |(rank, (payee, group))| {
+            let index = self.layout.get_leaf_index(payee, rank, self.tree.leaf_count());
             (payee, RemittanceProof { group, proof: self.tree.create_proof(index) })
         })
     }
 }
 
 impl RemittanceProof {
-    /// Returns whether this is `payee`'s group under `root`, with `payment_count` valid entries.
-    pub fn verify(&self, payee: MemberId, payment_count: usize, root: &Digest) -> bool {
+    /// Returns whether this is `payee`'s group under `root`, with `payment_count` valid entries for the
+    /// payments from the chunk `first_chunk_index` on.
+    pub(crate) fn verify(
+        &self,
+        layout: RemittanceLayout,
+        payee: MemberId,
+        first_chunk_index: u16,
+        payment_count: usize,
+        root: &Digest,
+    ) -> bool {
+        let (leaf_index, leaf_count) = (self.proof.leaf_index.into(), self.proof.leaf_count.into());
         let remittances = || self.group.remittances.iter();
         remittances().len() == payment_count
             && remittances().all(Remittance::is_valid)
             && remittances().map(Remittance::count_bytes).sum::<usize>()
                 <= MAX_BATCH_REMITTANCE_BYTES
-            && self.proof.verify(hash_group(payee, &self.group), root)
+            && self.proof.verify(layout.hash_group(payee, first_chunk_index, &self.group), root)
+            && layout.get_leaf_index(payee, leaf_index, leaf_count) == leaf_index
     }
 }

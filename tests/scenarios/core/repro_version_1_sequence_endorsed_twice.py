@@ -34,9 +34,10 @@ def reproduce_fault():
             return print_log("the members do not endorse a new chain in the old format")
         cluster.send_command("send_certificate", batch=head, recipients=cluster.honest_members)
         skip = require_value(request_endorsements(head, [], [1, 2]), "members 1 and 2 endorse the skip")
-        first_payment = require_value(
-            request_endorsements(head, [[1, 100]], [0]), "member 0 endorses the first payment"
-        )
+        first_payment = request_endorsements(head, [[1, 100]], [0])
+        if first_payment is None:
+            require_value(not IS_CONTROL, "member 0 endorses the first payment")
+            return print_log("member 0 endorses no new payment in the old format")
         cluster.send_command("send_certificate", batch=skip, recipients=cluster.honest_members)
         second_payment = request_endorsements(skip, [[2, 200]], [0])
         if second_payment is None:

@@ -3,6 +3,7 @@
 The dishonest member pays member-0 once. Its remittance tree has two leaves for that payee, for the invoices 88 and 99. The payee gets the
 first. Both receipts are then checked by `kupari receipt verify` and POST /v1/receipts.
 With --control, the tree has one leaf, and the second receipt is the first with the texts of invoice 99.
+With --sorted, the header names the remittance layout of earlier releases, which no member may endorse.
 """
 
 import json
@@ -38,7 +39,12 @@ def list_payments(node):
 def reproduce_fault():
     with DishonestCluster(4, ["--block-interval", "1s"]) as cluster:
         payee, groups = cluster.members[0][0], [[remittance] for remittance in REMITTANCES[: 1 if IS_CONTROL else 2]]
-        payment = cluster.append_batch(cluster.append_batch(0), payee=0, amounts=[125_050], remittance_groups=groups)
+        skip, fields = cluster.append_batch(0), {"payee": 0, "amounts": [125_050], "remittance_groups": groups}
+        if "--sorted" in sys.argv:
+            position = cluster.send_command("sign_batch", position=skip, has_sorted_layout=True, **fields)
+            if cluster.send_command("count_endorsements", position=position, recipients=cluster.honest_members) > 0:
+                return "an honest member has endorsed a new batch whose receipts are not unique"
+        payment = cluster.append_batch(skip, **fields)
         cluster.send_command("send_remittances", position=payment, group_index=0)
         wait_until(lambda: list_payments(payee), 10)
         receipts = [
@@ -49,7 +55,7 @@ def reproduce_fault():
         validities = [verify_receipt(cluster, receipt) for receipt in receipts]
         statuses = [payee.call_api("POST", "/v1/receipts", receipt, 10).status for receipt in receipts]
         print_log("POST /v1/receipts:", statuses, "feed:", list_payments(payee))
-        require_value(validities[0] or not IS_CONTROL, "the genuine receipt is valid")
+        require_value(validities[0] and statuses[0] == 202, "the genuine receipt is valid")
         if all(validities) or statuses == [202, 202]:
             return (
                 f"one payment of 1250.50 (sequence {receipts[0]['sequence']}) has receipts for the invoices 88 and 99; "

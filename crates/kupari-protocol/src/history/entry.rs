@@ -8,8 +8,8 @@ use kupari_types::crypto::Signature;
 use kupari_types::encoding::{DeltaCodec, get_encoded_size};
 use kupari_types::text::find_other_normal_form;
 use kupari_types::{
-    CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceSet,
-    SignedHeader,
+    CertifiedHeader, Head, Header, MemberId, PaymentList, Receipt, ReceiptGroup, RemittanceLayout,
+    RemittanceSet, SignedHeader,
 };
 
 use super::forgotten::{
@@ -142,15 +142,23 @@ impl AcceptedPayment {
 }
 
 /// Returns the two parts of a batch of `payments`: the one for endorsers and the one for payees.
+/// A `header` that was built earlier decides the layout.
 pub(crate) fn split_payments<'a>(
+    header: Option<&Header>,
     salt_seed: &[u8; 16],
     payments: impl Iterator<Item = &'a AcceptedPayment> + Clone,
 ) -> (PaymentList, RemittanceSet) {
+    let layout =
+        header.and_then(Header::get_remittance_layout).unwrap_or(RemittanceLayout::Indexed);
     let requests = payments.map(|payment| &payment.request);
     let list = PaymentList::new(requests.clone().map(|request| (request.payee, request.amount)));
     (
         list,
-        RemittanceSet::new(salt_seed, requests.map(|request| (request.payee, &request.remittance))),
+        RemittanceSet::with_layout(
+            layout,
+            salt_seed,
+            requests.map(|request| (request.payee, &request.remittance)),
+        ),
     )
 }
 
@@ -158,8 +166,11 @@ impl SentBatch {
     /// Returns the receipt for `payee`, if the batch pays it.
     pub(super) fn create_receipt(&self, payee: MemberId) -> Option<Receipt> {
         self.payments.iter().find(|payment| payment.request.payee == payee)?;
-        let (list, remittances) =
-            split_payments(&self.salt_seed, self.payments.iter().map(Arc::as_ref));
+        let (list, remittances) = split_payments(
+            Some(&self.certified.header),
+            &self.salt_seed,
+            self.payments.iter().map(Arc::as_ref),
+        );
         let remittances = remittances.into_proofs().find(|(id, _)| *id == payee).map(|(_, it)| it);
         let head = Head { certified: self.certified.clone(), signature: self.signature };
         Some(Receipt { remittances, ..Receipt::new(head, &list, payee) })

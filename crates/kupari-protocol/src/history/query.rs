@@ -294,13 +294,38 @@ pub(crate) fn find_released_lock(
 
 /// Returns whether the history has the remittances of the incoming batch with this `header`.
 pub(crate) fn has_remittances(history: &mut dyn HistoryStore, header: &Header) -> io::Result<bool> {
+    test_receipt(history, header, |receipt| receipt.remittances.is_some())
+}
+
+/// Returns whether the history gives a payment of the incoming `receipt` another remittance.
+pub(crate) fn contradicts_remittances(
+    history: &mut dyn HistoryStore,
+    receipt: &Receipt,
+) -> io::Result<bool> {
+    test_receipt(history, &receipt.certified.header, |stored| {
+        let remittances = HashMap::<_, _>::from_iter(
+            stored.iter_transfers().filter_map(|it| Some((it.sequence, it.remittance?))),
+        );
+        receipt.iter_transfers().any(|transfer| {
+            let pair = transfer.remittance.zip(remittances.get(&transfer.sequence));
+            pair.is_some_and(|(remittance, &stored)| remittance != stored)
+        })
+    })
+}
+
+/// Returns whether the history has a receipt with this `header` that satisfies `predicate`.
+fn test_receipt(
+    history: &mut dyn HistoryStore,
+    header: &Header,
+    predicate: impl FnOnce(&Receipt) -> bool,
+) -> io::Result<bool> {
     let Some(start) = find_batches(history, header.payer, header.first_sequence, 1)?.pop() else {
         return Ok(false);
     };
     let (entry, _) = history.read(start)?;
     let receipt =
         entry.find_receipt(header.payer).filter(|receipt| receipt.certified.header == *header);
-    Ok(receipt.is_some_and(|receipt| receipt.remittances.is_some()))
+    Ok(receipt.is_some_and(predicate))
 }
 
 /// Returns the receipt of a payment that the member sent or received.

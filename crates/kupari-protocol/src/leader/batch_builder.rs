@@ -114,7 +114,7 @@ impl BatchBuilder {
         let state = context.state();
         let payments =
             queue_indexes.iter().map(|queue_index| state.outbox().queue()[queue_index].as_ref());
-        let (list, remittances) = split_payments(&salt_seed, payments);
+        let (list, remittances) = split_payments(None, &salt_seed, payments);
         let header = state.cut().create_payment_header(context.member, &list, remittances.root());
         let header = header.expect("the scan checked every total");
         self.built =
@@ -128,7 +128,7 @@ impl BatchBuilder {
             Some((header, list, remittances)) if header == pending.header => (list, remittances),
             _ => {
                 let payments = pending.payments.iter().map(|(_, payment)| payment.as_ref());
-                split_payments(&pending.salt_seed, payments)
+                split_payments(Some(&pending.header), &pending.salt_seed, payments)
             }
         }
     }

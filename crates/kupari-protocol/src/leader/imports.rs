@@ -20,6 +20,7 @@ use super::context::Context;
 use super::feed::Feed;
 use crate::api::RequestError;
 use crate::history::catch_damage;
+use crate::history::query::contradicts_remittances;
 use crate::message::Direction::Incoming;
 use crate::message::PeerMessage;
 use crate::state::{MemberState, Record};
@@ -56,6 +57,11 @@ pub(super) fn import_receipt(
 ) -> io::Result<Result<(), RequestError>> {
     if let Err(reason) = verify_receipt(context, receipt) {
         return Ok(Err(RequestError::InvalidReceipt(reason)));
+    }
+    // A dishonest payer could give a batch of an earlier release two sets of remittances.
+    if contradicts_remittances(committed.history, receipt)? {
+        let reason = "the member has received this payment with another id or other texts";
+        return Ok(Err(RequestError::InvalidReceipt(reason.to_owned())));
     }
     let header = &receipt.certified.header;
     audit_receipt(context, committed, receipt)?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kupari_types::{Batch, Head, Header, MemberId};
+use kupari_types::{Batch, Head, Header, MemberId, RemittanceLayout};
 
 use super::audit::awaits_audit;
 use super::context::Context;
@@ -25,7 +25,18 @@ pub(super) fn validate_batch(context: &Context, batch: &Batch) -> Validation {
     if context.committee.contains(payer) && index > context.state().cut().get_index(payer) + 1 {
         return Validation::Behind;
     }
-    context.get_voter().validate_batch(batch, |header| find_applied(context, header))
+    match context.get_voter().validate_batch(batch, |header| find_applied(context, header)) {
+        Validation::Fresh if has_obsolete_layout(context, batch) => Validation::Stale,
+        validation => validation,
+    }
+}
+
+/// Returns whether `batch` could have two receipts for one payment, and was signed after the upgrade
+/// to the layout that prevents that.
+fn has_obsolete_layout(context: &Context, batch: &Batch) -> bool {
+    let header = batch.header();
+    header.get_remittance_layout() == Some(RemittanceLayout::Sorted)
+        && context.state().get_sorted_layout_limit(header.payer).is_some_and(|it| it < header.index)
 }
 
 /// Locks `batches`, and endorses their bundle once the locks are committed.
@@ -50,6 +61,18 @@ pub(super) fn endorse_bundle(
         |header| find_applied(context, header),
         verify_signatures,
     )?;
+    let obsolete = batches.iter().enumerate().filter(|(_, batch)| {
+        has_obsolete_layout(context, batch) && permit.new_locks().contains(batch)
+    });
+    let objections = Vec::from_iter(obsolete.map(|(index, _)| (index, None)));
+    if !objections.is_empty() {
+        return Err(Refusal::Objections(objections));
+    }
+    for header in permit.new_locks().iter().map(|batch| batch.header()) {
+        if context.state().get_sorted_layout_limit(header.payer).is_none() {
+            context.record(Record::LimitSortedLayout(header.payer, header.index));
+        }
+    }
     if !permit.new_locks().is_empty() {
         context.record(Record::create_lock(permit.new_locks().iter().cloned()));
     }

@@ -121,6 +121,9 @@ impl MemberState {
             Record::SetBalanceAlert(alert) => self.set_balance_alert(*alert),
             Record::ReportRollback => self.report_rollback(history),
             Record::LimitRepeatableEvents => self.limit_repeatable_events(),
+            &Record::LimitSortedLayout(payer, index) => {
+                _ = self.sorted_layout_limits.insert(payer, index)
+            }
             Record::ResumeRollback => self.resume_rollback(),
             Record::Confirm(queue_indexes) => {
                 queue_indexes.iter().for_each(|&queue_index| self.outbox.confirm(queue_index))

@@ -128,6 +128,8 @@ pub(crate) enum Record {
     SetViewSignature(Signature),
     /// Notes that no client saw a later incoming payment than those in the cut before the rollback.
     LimitRepeatableEvents,
+    /// Ends the endorsement of this payer's batches with `RemittanceLayout::Sorted` above this index.
+    LimitSortedLayout(MemberId, u64),
 }
 
 impl Record {

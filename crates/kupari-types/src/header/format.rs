@@ -9,8 +9,9 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Header, HeaderBody};
-use crate::MemberId;
+use crate::RemittanceLayout::{Indexed, Sorted};
 use crate::encoding::create_decode_error;
+use crate::{Digest, MemberId};
 
 /// Above the largest member id.
 const VERSION_2_MARKER: MemberId = MemberId(u16::MAX);
@@ -22,7 +23,51 @@ impl Header {
         (self.session, self.block_height) == (None, 0)
             && self.payer != VERSION_2_MARKER
             && self.sequence_count <= u16::MAX.into()
-            && matches!(self.body, HeaderBody::Payments { .. } | HeaderBody::Skip { .. })
+            && matches!(
+                self.body,
+                HeaderBody::Payments { layout: Sorted, .. } | HeaderBody::Skip { .. }
+            )
+    }
+}
+
+/// The encoding of a [`HeaderBody`], whose tag includes the layout of the remittances.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum EncodedBody {
+    SortedPayments(Digest, Digest),
+    Skip([u8; 16]),
+    Empty,
+    Seal(u64),
+    IndexedPayments(Digest, Digest),
+}
+
+impl BorshSerialize for HeaderBody {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let encoded = match *self {
+            Self::Payments { payments_root, remittance_root, layout } => match layout {
+                Sorted => EncodedBody::SortedPayments(payments_root, remittance_root),
+                Indexed => EncodedBody::IndexedPayments(payments_root, remittance_root),
+            },
+            Self::Skip { nonce } => EncodedBody::Skip(nonce),
+            Self::Empty => EncodedBody::Empty,
+            Self::Seal { previous_index } => EncodedBody::Seal(previous_index),
+        };
+        encoded.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for HeaderBody {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match EncodedBody::deserialize_reader(reader)? {
+            EncodedBody::SortedPayments(payments_root, remittance_root) => {
+                Self::Payments { payments_root, remittance_root, layout: Sorted }
+            }
+            EncodedBody::IndexedPayments(payments_root, remittance_root) => {
+                Self::Payments { payments_root, remittance_root, layout: Indexed }
+            }
+            EncodedBody::Skip(nonce) => Self::Skip { nonce },
+            EncodedBody::Empty => Self::Empty,
+            EncodedBody::Seal(previous_index) => Self::Seal { previous_index },
+        })
     }
 }
 

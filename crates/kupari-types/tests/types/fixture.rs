@@ -2,7 +2,8 @@
 
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, CertificateVerifier, Cut, MemberId, PaymentList, Receipt, Remittance, RemittanceSet,
+    Batch, CertificateVerifier, Cut, HeaderBody, MemberId, PaymentList, Receipt, Remittance,
+    RemittanceLayout, RemittanceSet,
 };
 
 pub const PAYER: MemberId = MemberId(0);
@@ -27,17 +28,24 @@ pub fn create_opened_cut(network: &TestNetwork) -> Cut {
 /// Returns a batch of 210 payments and the receipt of `PAYEE`, which spans three chunks. The
 /// payment at offset `i` has the amount `i + 1` and the id `id-i`.
 pub fn create_receipt(network: &TestNetwork) -> (Batch, Receipt) {
-    create_receipt_after(network, &create_opened_cut(network))
+    create_receipt_after(network, &create_opened_cut(network), RemittanceLayout::Indexed)
 }
 
 /// Like [`create_receipt`], for the batch that follows `cut`.
-pub fn create_receipt_after(network: &TestNetwork, cut: &Cut) -> (Batch, Receipt) {
+pub fn create_receipt_after(
+    network: &TestNetwork,
+    cut: &Cut,
+    layout: RemittanceLayout,
+) -> (Batch, Receipt) {
     let payees = || (0..210).map(|offset| MemberId(1 + offset % 3));
     let payments = PaymentList::new(payees().zip(1..));
     let remittances: Vec<_> =
         (0..210).map(|offset| Remittance::new(format!("id-{offset}"), "leg".to_owned())).collect();
-    let set = RemittanceSet::new(&[7; 16], payees().zip(&remittances));
-    let header = cut.create_payment_header(PAYER, &payments, set.root()).unwrap();
+    let set = RemittanceSet::with_layout(layout, &[7; 16], payees().zip(&remittances));
+    let mut header = cut.create_payment_header(PAYER, &payments, set.root()).unwrap();
+    if let HeaderBody::Payments { layout: named_layout, .. } = &mut header.body {
+        *named_layout = layout;
+    }
     let batch = Batch::new(header.sign(&network.committee, network.keys[0].as_ref()), payments);
     let receipt = Receipt {
         certified: network.certify(&batch, &QUORUM).certified.clone(),

@@ -1,5 +1,6 @@
 //! Golden values of the signed formats. Stored signatures cover them, so they never change.
 
+use kupari_types::RemittanceLayout::{self, Indexed, Sorted};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{Batch, Cut, Header, ReceiptGroup};
 use sha2::{Digest, Sha256};
@@ -7,13 +8,13 @@ use sha2::{Digest, Sha256};
 use crate::fixture::{PAYER, QUORUM, create_network, create_receipt_after, create_verifier};
 
 /// Describes a chain whose first skip has `session`.
-fn describe_formats(session: Option<u64>) -> String {
+fn describe_formats(session: Option<u64>, layout: RemittanceLayout) -> String {
     let network = create_network();
     let mut cut = Cut::new(&network.committee);
     let skip = network.sign_batch(Header { session, ..cut.create_skip_header(PAYER, 0, [0; 16]) });
     assert_eq!(cut.check_extension(&skip), Ok(()));
     cut.apply_batch(&skip, network.certify(&skip, &QUORUM));
-    let (batch, receipt) = create_receipt_after(&network, &cut);
+    let (batch, receipt) = create_receipt_after(&network, &cut, layout);
     assert_eq!(cut.check_extension(&batch), Ok(()));
     assert_eq!(receipt.verify(&mut create_verifier(&network)), Ok(()));
     assert_eq!(decode::<Batch>(&encode(&batch)).unwrap(), batch);
@@ -33,10 +34,15 @@ fn describe_formats(session: Option<u64>) -> String {
 
 #[test]
 fn formats_without_sessions_are_unchanged() {
-    assert_eq!(describe_formats(None), include_str!("format.golden"));
+    assert_eq!(describe_formats(None, Sorted), include_str!("format.golden"));
 }
 
 #[test]
 fn formats_with_sessions_are_unchanged() {
-    assert_eq!(describe_formats(Some(0)), include_str!("format_with_sessions.golden"));
+    assert_eq!(describe_formats(Some(0), Sorted), include_str!("format_with_sessions.golden"));
+}
+
+#[test]
+fn formats_with_indexed_remittances_are_unchanged() {
+    assert_eq!(describe_formats(Some(0), Indexed), include_str!("format_indexed.golden"));
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{
-    CertificateError, HeaderBody, MemberId, PaymentList, Receipt, ReceiptError, RemittanceGroup,
+    CertificateError, HeaderBody, MemberId, MerkleTree, PaymentList, Receipt, ReceiptError,
+    Remittance, RemittanceGroup, RemittanceLayout, RemittanceProof,
 };
 
 use crate::fixture::{create_network, create_receipt, create_verifier};
@@ -92,5 +93,32 @@ fn every_byte_of_a_receipt_is_authenticated() {
         let is_valid =
             decode(&modified).is_ok_and(|receipt: Receipt| receipt.verify(&mut verifier).is_ok());
         assert!(!is_valid, "byte {index} can be changed");
+    }
+}
+
+/// The tree has two leaves for the payee, each with 32 remittances for its 64 payments.
+#[test]
+fn indexed_layout_admits_one_leaf_and_one_range_of_chunks() {
+    let (_, mut receipt) = create_receipt(&create_network());
+    let chunks = PaymentList::new([(receipt.payee, 1); 64]).select_chunks(receipt.payee);
+    let groups = ["88", "99"].map(|id| RemittanceGroup {
+        salt: [0; 16],
+        remittances: vec![Remittance::new(id.to_owned(), String::new()); 32],
+    });
+    for (layout, expected_count) in [(RemittanceLayout::Sorted, 4), (RemittanceLayout::Indexed, 1)]
+    {
+        let leaves = groups.iter().map(|group| layout.hash_group(receipt.payee, 0, group));
+        let tree = MerkleTree::new(leaves.collect());
+        let (payments_root, remittance_root) = (Default::default(), tree.root());
+        receipt.certified.header.body =
+            HeaderBody::Payments { payments_root, remittance_root, layout };
+        let mut match_count = 0;
+        for (leaf_index, chunk_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            receipt.chunks = vec![chunks[chunk_index].clone()];
+            let (group, proof) = (groups[leaf_index].clone(), tree.create_proof(leaf_index));
+            match_count +=
+                usize::from(receipt.matches_remittances(&RemittanceProof { group, proof }));
+        }
+        assert_eq!(match_count, expected_count, "{layout:?}");
     }
 }

@@ -6,8 +6,8 @@ use kupari_types::crypto::Signer;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{
-    Batch, Certificate, Cut, Head, MAX_BATCH_PAYMENTS, MemberId, MerkleTree, PaymentList, Receipt,
-    ReceiptGroup, Remittance, RemittanceSet,
+    Batch, Certificate, Cut, Head, HeaderBody, MAX_BATCH_PAYMENTS, MemberId, MerkleTree,
+    PaymentList, Receipt, ReceiptGroup, Remittance, RemittanceLayout, RemittanceSet,
 };
 use sha2::{Digest, Sha256};
 
@@ -34,12 +34,18 @@ fn create_receipts_with(network: &TestNetwork, has_session: fn(u16) -> bool) -> 
         let remittances: Vec<_> = (0..payer * payer)
             .map(|offset| Remittance::new(format!("id-{offset}"), "leg".to_owned()))
             .collect();
-        let set = RemittanceSet::new(&[payer as u8; 16], payees().zip(&remittances));
+        let is_indexed = has_session(payer) && !payer.is_multiple_of(3);
+        let layout = if is_indexed { RemittanceLayout::Indexed } else { RemittanceLayout::Sorted };
+        let set =
+            RemittanceSet::with_layout(layout, &[payer as u8; 16], payees().zip(&remittances));
         let mut skip = cut.create_skip_header(MemberId(payer), 0, [0; 16]);
         skip.session = skip.session.filter(|_| has_session(payer));
         let skip = network.sign_batch(skip);
         cut.apply_batch(&skip, network.certify(&skip, &[PAYEE]));
-        let header = cut.create_payment_header(MemberId(payer), &payments, set.root()).unwrap();
+        let mut header = cut.create_payment_header(MemberId(payer), &payments, set.root()).unwrap();
+        if let HeaderBody::Payments { layout: named_layout, .. } = &mut header.body {
+            *named_layout = layout;
+        }
         let signed = header.sign(&network.committee, network.keys[usize::from(payer)].as_ref());
         let proof = set.into_proofs().next().filter(|_| payer != 5).map(|(_, proof)| proof);
         (Batch::new(signed, payments), proof)

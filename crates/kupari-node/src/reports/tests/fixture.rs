@@ -111,6 +111,7 @@ impl Fixture {
         header.body = HeaderBody::Payments {
             payments_root: Digest::default(),
             remittance_root: Digest::default(),
+            layout: kupari_types::RemittanceLayout::Indexed,
         };
         (header.payer, header.index) = (payer, first_sequence);
         (header.first_sequence, header.sequence_count) = (first_sequence, count);

@@ -1,0 +1,29 @@
+# One payment had valid receipts for two invoices
+
+A model that reviewed the code found it. A dishonest payer put two leaves for one payee into a batch's remittance tree. `kupari receipt verify` and the
+payee's node accepted both receipts.
+
+## Cause
+
+A path was accepted at any leaf. Likewise, a leaf with fewer remittances than payments matched several ranges of chunks, each with another pairing.
+
+## Fix
+
+New headers name the indexed layout. A payee's leaf is at its id modulo the leaf count, which the root commits to, and it names the first chunk of its payments.
+The payer takes the least leaf count without a collision, so a batch to one payee still has one leaf.
+
+Old headers keep their encoding, and their receipts verify. A batch in the old layout may be in flight at the upgrade, so a member endorses that layout up to the
+first header of each payer that it locks in this release. Two quorums share an honest member, so a payer gets at most one more such batch certified, and on a new
+network none. A payee also rejects the import of a receipt whose texts differ from those in its history.
+
+What remains: a receipt from before the upgrade cannot be made unique. And a seal executes a batch in the old layout that its payer submits to the ledger, because
+the ledger cannot tell it from one that was certified before the upgrade (`review/sealed_batch_has_two_receipts`).
+
+## Cost
+
+Earlier releases cannot verify new receipts. The tree of a batch with several payees may have unused leaves, which lengthens its paths. The state has 10 more bytes per payer.
+
+## Tests
+
+`indexed_layout_admits_one_leaf_and_one_range_of_chunks`, and the scenarios `review/two_receipts_for_one_payment`, also with `--sorted`, and
+`known/receipts_across_upgrade`.
