@@ -4,6 +4,7 @@
 //! sequence, so a cursor is valid on every node, and idempotency is a lookup in its index.
 
 mod entry;
+pub(crate) mod evicted;
 pub(crate) mod forgotten;
 mod memory;
 pub(crate) mod query;

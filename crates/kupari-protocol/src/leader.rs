@@ -317,7 +317,7 @@ impl Leader {
         view_age::query_bounds(context);
         self.finisher.advance(context, &self.ranking);
         self.catch_up.advance(context);
-        self.auditor.advance(context);
+        self.auditor.advance(context, committed)?;
         self.head_gossip.advance(context);
         context.effects.extend(context.clock.poll_broadcast(context.now).map(Effect::Broadcast));
         context.gate.flush(context.now.monotonic_ms, replica);

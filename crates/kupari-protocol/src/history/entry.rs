@@ -70,6 +70,9 @@ pub enum HistoryBody {
     ForgottenHead(Arc<Head>),
     /// A merge has passed a locked batch whose remittances were stored. This entry has no event.
     UncertifiedReceipt(Box<UncertifiedReceipt>),
+    /// A released header, with its serial number, that left the state before every member had been
+    /// shown it. This entry has no event.
+    EvictedHeader(u64, SignedHeader),
 }
 
 impl HistoryBody {
@@ -323,6 +326,9 @@ impl HistoryEntry {
                 header.payer,
                 header.next_sequence().saturating_sub(1),
             )];
+        }
+        if let HistoryBody::EvictedHeader(serial, signed) = &self.body {
+            return super::evicted::list_keys(*serial, &signed.header);
         }
         let batch_keys = self.iter_headers().map(|header| {
             let payee = self.get_receipts().first().map_or(header.payer, |receipt| receipt.payee);

@@ -3,8 +3,9 @@
 //! A lock that is applied as a batch stays in the recent batches and in its payees' receipts. Any other
 //! would lose its signature when a merge, a seal or a conflicting certificate releases it, and nobody
 //! can tell locally whether it is one half of a double spend. So the member keeps it, and shows it to
-//! every peer in turn, however long that peer is away. The list is bounded, so a payee also keeps such a
-//! header in its history for good.
+//! every peer in turn, however long that peer is away. The list in the state is bounded, and a payer can
+//! fill it. So a header that is evicted from it moves to the history, from where it is shown and compared
+//! all the same. A payee also keeps such a header in its history after every peer has seen it.
 
 mod certificates;
 mod comparison;
@@ -27,8 +28,9 @@ use super::Committed;
 use super::backfill::keep_stored_remittances;
 use super::context::Context;
 use super::invalid::InvalidData;
-use crate::history::HistoryBody;
+use crate::history::evicted::list_evicted_headers;
 use crate::history::query::find_certified_header;
+use crate::history::{HistoryBody, catch_damage};
 use crate::message::Direction::Incoming;
 use crate::message::PeerMessage;
 use crate::state::Record;
@@ -81,8 +83,13 @@ impl Auditor {
         self.audits.remove(&peer);
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        let next_serial = context.state().released_headers().next_serial();
+    /// Shows only committed headers, because the history has no others.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+    ) -> io::Result<()> {
+        let next_serial = committed.state.released_headers().next_serial();
         if self.idle_serial.take_if(|serial| *serial != next_serial).is_some() {
             self.next_send_ms = 0;
         }
@@ -90,7 +97,7 @@ impl Auditor {
             || !context.has_quorum_connected()
             || !context.poll_deadline(self.next_send_ms)
         {
-            return;
+            return Ok(());
         }
         let member_count = context.committee.member_count();
         for _ in 0..member_count {
@@ -98,7 +105,9 @@ impl Auditor {
             let peer =
                 MemberId(((context.member.index() + self.peer_offset) % member_count) as u16);
             if context.peers.is_reachable(peer, context.now_ms())
-                && let Some(headers) = self.audits.entry(peer).or_default().take_page(context, peer)
+                && let Ok(Some(headers)) = catch_damage(
+                    self.audits.entry(peer).or_default().take_page(context, committed, peer),
+                )?
             {
                 let is_overloaded = context.cadence.is_overloaded();
                 let bytes_per_ms =
@@ -106,38 +115,50 @@ impl Auditor {
                 let delay_ms =
                     PEER_SPACING_MS.max(get_encoded_size(&headers) as u64 / bytes_per_ms);
                 (self.next_send_ms, self.idle_serial) = (context.schedule(delay_ms), None);
-                return context.send(peer, PeerMessage::Audit(Arc::new(headers)));
+                context.send(peer, PeerMessage::Audit(Arc::new(headers)));
+                return Ok(());
             }
         }
         self.next_send_ms = context.schedule(context.tuning.gossip_ms);
         self.idle_serial = Some(next_serial);
+        Ok(())
     }
 }
 
 impl PeerAudit {
-    /// Returns the next headers for `peer`, if any are due.
-    fn take_page(&mut self, context: &mut Context, peer: MemberId) -> Option<Vec<SignedHeader>> {
+    /// Returns the next headers for `peer`, if any are due. The second copies go first, or a payer
+    /// could postpone them for good with new headers.
+    fn take_page(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        peer: MemberId,
+    ) -> io::Result<Option<Vec<SignedHeader>>> {
         let (released, limit) =
-            (context.state().released_headers(), get_page_limit(&context.committee));
-        let audited_serial = released.get_audited_serial(peer);
+            (committed.state.released_headers(), get_page_limit(&context.committee));
+        let audited_serial = context.state().released_headers().get_audited_serial(peer);
         self.sent_serial = self.sent_serial.max(audited_serial);
         if self.repeated_serials.is_empty() {
             self.repeated_serials = audited_serial..self.sent_serial;
             self.repeat_ms = context.now_ms() + 2 * context.tuning.details_timeout_ms;
         }
-        if self.sent_serial < released.next_serial() {
-            let (headers, next_serial) =
-                released.list_page(self.sent_serial..released.next_serial(), limit);
-            self.sent_serial = next_serial;
-            Some(headers)
-        } else if !self.repeated_serials.is_empty() && self.repeat_ms <= context.now_ms() {
-            let (headers, next_serial) = released.list_page(self.repeated_serials.clone(), limit);
+        let is_repeat = !self.repeated_serials.is_empty() && self.repeat_ms <= context.now_ms();
+        let serials = match is_repeat {
+            true => self.repeated_serials.clone(),
+            false => self.sent_serial..released.next_serial(),
+        };
+        if serials.is_empty() {
+            return Ok(None);
+        }
+        let evicted = list_evicted_headers(committed.history, serials.clone(), limit + 1)?;
+        let (headers, next_serial) = released.list_page(&evicted, serials, limit);
+        if is_repeat {
             self.repeated_serials.start = next_serial;
             context.record_lazily(Record::FinishPeerAudit { peer, next_serial });
-            Some(headers)
         } else {
-            None
+            self.sent_serial = next_serial;
         }
+        Ok(Some(headers))
     }
 }
 
@@ -214,13 +235,16 @@ pub(super) fn audit_receipt(
 }
 
 fn keep_headers(context: &mut Context, headers: Vec<SignedHeader>) {
+    for (serial, signed) in context.state().list_evictions(&headers) {
+        context.record(Record::AppendHistory(HistoryBody::EvictedHeader(serial, signed)));
+    }
     if !headers.is_empty() {
         context.record(Record::KeepReleasedHeaders(headers));
     }
 }
 
-/// Returns whether `batch` must not be locked yet. Its payer could otherwise push evidence out of the
-/// released headers while a partition keeps the member from showing them.
+/// Returns whether `batch` must not be locked yet. Its payer could otherwise fill the history with
+/// evicted headers while a partition keeps the member from showing them.
 pub(super) fn awaits_audit(context: &Context, batch: &Batch) -> bool {
     !context.has_quorum_connected()
         && context.state().has_audit_backlog(&context.committee, batch.header().payer)

@@ -138,6 +138,11 @@ impl Gate {
         self.unapplied.pop_front_if(|(first, _)| *first == index).map(|(_, records)| records)
     }
 
+    #[cfg(test)]
+    pub fn iter_queued_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.iter()
+    }
+
     /// Returns the number of entries that are in the log but not committed.
     pub fn get_backlog(&self) -> usize {
         self.unapplied.len()

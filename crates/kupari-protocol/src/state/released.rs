@@ -11,7 +11,7 @@ use super::MemberState;
 /// The headers of all payers, in equal shares. Each has about 250 bytes.
 const TOTAL_CAPACITY: usize = 8_192;
 
-/// Returns the number of one payer's headers beyond which its oldest is dropped.
+/// Returns the number of one payer's headers beyond which its oldest is evicted.
 fn get_payer_capacity(member_count: usize) -> usize {
     (TOTAL_CAPACITY / member_count).clamp(2 * MAX_LOCKED_HEADERS, 16 * MAX_LOCKED_HEADERS)
 }
@@ -46,9 +46,15 @@ impl ReleasedHeaders {
         self.iter_entries(payer).map(|(_, signed)| signed)
     }
 
-    /// Returns the first `limit` headers in `serials`, and the serial number to continue from.
-    pub fn list_page(&self, serials: Range<u64>, limit: usize) -> (Vec<SignedHeader>, u64) {
-        let entries = self.headers.values().flatten();
+    /// Returns the first `limit` headers in `serials`, and the serial number to continue from. `evicted`
+    /// has the first `limit + 1` evicted headers in `serials`.
+    pub fn list_page(
+        &self,
+        evicted: &[(u64, SignedHeader)],
+        serials: Range<u64>,
+        limit: usize,
+    ) -> (Vec<SignedHeader>, u64) {
+        let entries = self.headers.values().flatten().chain(evicted);
         let mut entries = Vec::from_iter(entries.filter(|(serial, _)| serials.contains(serial)));
         entries.sort_unstable_by_key(|(serial, _)| *serial);
         let next_serial = entries.get(limit).map_or(serials.end, |(serial, _)| *serial);
@@ -72,6 +78,20 @@ impl MemberState {
             let auditors = released.audited_serials.values().filter(|&audited| audited > serial);
             auditors.count() < committee.quorum_size()
         })
+    }
+
+    /// Returns the released headers that keeping the new `headers` evicts, with their serial numbers.
+    pub(crate) fn list_evictions(&self, headers: &[SignedHeader]) -> Vec<(u64, SignedHeader)> {
+        let (released, capacity) = (&self.released_headers, get_payer_capacity(self.locks.len()));
+        let mut new_counts = BTreeMap::<MemberId, usize>::new();
+        headers.iter().for_each(|signed| *new_counts.entry(signed.header.payer).or_default() += 1);
+        // A step releases at most one window of a payer, so no new header is evicted.
+        let evictions = new_counts.into_iter().flat_map(|(payer, new_count)| {
+            let excess_count =
+                (released.iter_entries(payer).count() + new_count).saturating_sub(capacity);
+            released.iter_entries(payer).take(excess_count)
+        });
+        evictions.cloned().collect()
     }
 
     pub(super) fn keep_released_headers(&mut self, headers: &[SignedHeader]) {

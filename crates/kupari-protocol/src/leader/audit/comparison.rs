@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kupari_types::{Head, Header, MemberId, SignedHeader};
 
+use crate::history::evicted::find_evicted_conflict;
 use crate::history::query::{find_certified_header, find_released_lock};
 use crate::leader::Committed;
 use crate::leader::context::Context;
@@ -58,8 +59,9 @@ pub(super) fn compare_header(
     let heads = list_conflicting_heads(context, committed, header)?;
     let certified = Vec::from_iter(heads.iter().map(|head| head.to_signed()));
     let stored = find_released_lock(committed.history, header.payer, header.first_sequence)?;
+    let evicted = find_evicted_conflict(committed.history, header)?;
     let chain = state.get_locked_chain(header.payer);
-    let other = (certified.iter().chain(&stored).chain(&chain.voided))
+    let other = (certified.iter().chain(&stored).chain(&evicted).chain(&chain.voided))
         .chain(chain.batches.iter().map(|lock| lock.signed()))
         .chain(state.released_headers().iter_headers(header.payer))
         .find(|other| other.header.is_double_spend_with(header));

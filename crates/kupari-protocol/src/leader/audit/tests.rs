@@ -62,9 +62,11 @@ impl Fixture {
 
     /// Runs the auditor for five minutes, and returns the headers that it shows to [`PEER`].
     fn run_audit(&mut self) -> Vec<SignedHeader> {
+        let (state, history) = (&self.context.state().clone(), &mut self.history);
+        let mut committed = Committed { state, applied_index: 0, history };
         for _ in 0..3_000 {
             self.context.now.monotonic_ms += PEER_SPACING_MS;
-            self.auditor.advance(&mut self.context);
+            self.auditor.advance(&mut self.context, &mut committed).unwrap();
         }
         let pages = self.context.effects.drain(..).filter_map(|effect| match effect {
             Effect::SendPeer { to: PEER, message: PeerMessage::Audit(page) } => Some(page.to_vec()),
@@ -137,6 +139,25 @@ fn payer_cannot_evict_a_released_lock_during_a_partition() {
     fixture.merge_skip();
     fixture.context.peers.set_connected(PEER, true);
     assert!(fixture.lock_payment(1).is_some() && fixture.run_audit().contains(&lock));
+}
+
+#[test]
+fn evicted_lock_is_shown_and_compared() {
+    let mut fixture = Fixture::new();
+    let mut locks = Vec::new();
+    for _ in 0..300 {
+        locks.push(fixture.lock_payment(1).unwrap());
+        fixture.merge_skip();
+    }
+    for record in fixture.context.gate.iter_queued_records() {
+        if let Record::AppendHistory(body) = record {
+            fixture.history.append(HistoryEntry { time_ms: 0, body: body.clone() }.into()).unwrap();
+        }
+    }
+    assert_eq!(fixture.context.state().released_headers().iter_headers(PAYER).count(), 256);
+    assert_eq!(fixture.run_audit(), [&locks[..], &locks[..]].concat());
+    assert!(!fixture.finds_double_spend(&locks));
+    assert!(fixture.finds_double_spend(&[Fixture::new().lock_payment(2).unwrap()]));
 }
 
 #[test]
