@@ -15,6 +15,7 @@ A single member's unsigned view was rejected, even with `--members 1`: it could 
 
 **Cost.** 65 bytes in the log for each block.
 
-**Not covered.** If all members come from backups of an earlier release, those are newer than the ledger's, and no f + 1 have the same state, the restore does not end.
+**Not covered.** If all members have only views that an earlier release stored, those are newer than the ledger's backup, and no f + 1 have the same state, the
+restore does not end (`old_ledger_at_upgrade --distinct-views`).
 
 **Tests.** `restore/tests.rs`, and the scenarios `restore_outvoted_by_stale_followers`, `restore_from_node_backups`, `unsigned_discarded_block` and `old_ledger_at_upgrade`.

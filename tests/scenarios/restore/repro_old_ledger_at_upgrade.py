@@ -3,6 +3,7 @@
 Under 0.1.0 (KUPARI_OLD_BINARY), the ledger is backed up, and member 0 then deposits and spends the deposit. Everything is stopped
 for the upgrade. The new ledger starts from the backup, and the nodes with their intact disks.
 With --control, the ledger starts from that backup only after the upgraded nodes have fetched a block.
+With --distinct-views, the members stop in turn with a deposit between them, so no two have the same view.
 """
 
 from restore_support import *
@@ -23,6 +24,11 @@ def reproduce_bug():
         require_value(cluster.submit_deposit(0, 70_000, "deposit-1"), "the deposit succeeds")
         submit_saved_payment(cluster.members[0][0], "spends-deposit", 1, OPENING_DEPOSIT + 70_000)
         time.sleep(2)
+        if "--distinct-views" in sys.argv:
+            for member in range(3):
+                kill_member(cluster, member)
+                require_value(cluster.submit_deposit(3, 1, f"later-{member}"), "the later deposit succeeds")
+                time.sleep(2)
         cluster.binary = os.path.abspath(os.environ["KUPARI_BINARY"])
         for server in servers:
             server.kill()
@@ -45,7 +51,7 @@ def reproduce_bug():
             result = restore_ledger("--members", "1")
             # Neither the backup nor a view of 0.1.0 has the id of the deposit.
             if not IS_CONTROL:
-                if "lacks the ids of 1 " not in result.stderr:
+                if "lacks the ids of " not in result.stderr:
                     return f"ledger restore did not report the lost deposit id: {result.stdout}{result.stderr[-300:]}"
                 result = restore_ledger("--forget-ids")
             restore_code = result.returncode
