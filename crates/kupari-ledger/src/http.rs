@@ -1,6 +1,7 @@
 //! The ledger's HTTP API. `docs/ledger.md` is the reference.
 
 mod access;
+mod download;
 mod problem;
 mod server;
 mod tls;
@@ -28,10 +29,10 @@ use kupari_types::ledger::{BlockId, HeightAnswer, LedgerSigned, LedgerStatement,
 use serde::Deserialize;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
-use tokio_util::io::ReaderStream;
 
 pub(crate) use self::access::AccessControl;
 use self::access::require_reader;
+use self::download::{MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block};
 use self::problem::ApiError;
 pub(crate) use self::server::accept_connections;
 pub(crate) use self::tls::create_tls_acceptor;
@@ -72,6 +73,8 @@ impl Server {
 type ServerState = State<Arc<Server>>;
 
 pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> Router {
+    let response_pools: Arc<[Pool]> =
+        (0..shared.committee.member_count()).map(|_| Pool::new(MAX_UNREAD_RESPONSES)).collect();
     let server = Server {
         access: access.clone(),
         shared,
@@ -86,6 +89,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/blocks/{height}", get(get_block))
         .route("/v1/settlements", get(list_settlements))
         .route("/v1/transactions/{id}", get(get_transaction))
+        .route_layer(from_fn_with_state(response_pools, limit_unread_responses))
         .route_layer(from_fn_with_state(access, require_reader))
         // These reveal only the height, or concern a signed body that the caller already has.
         .route("/livez", get(StatusCode::OK))
@@ -159,9 +163,7 @@ async fn get_block(
     if height > server.shared.publication.borrow().view.height {
         return Err(ApiError::UnknownBlock(height));
     }
-    let file = tokio::fs::File::open(server.shared.blocks.get_path(height)).await;
-    let file = file.map_err(|_| ApiError::UnknownBlock(height))?;
-    Ok(([(CONTENT_TYPE, BINARY)], Body::from_stream(ReaderStream::new(file))))
+    Ok(([(CONTENT_TYPE, BINARY)], stream_block(server, height).await?))
 }
 
 async fn list_settlements(

@@ -5,6 +5,7 @@
 //! that cannot be told apart are one owner: an honest one finishes quickly, and is evicted only if
 //! newer ones fill the pool meanwhile.
 
+mod http_socket;
 mod listener;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+pub use self::http_socket::{HttpSocket, configure_http_socket};
 pub use self::listener::bind_listener;
 
 /// The time constant of an owner's moving average.

@@ -27,7 +27,7 @@ pub(super) enum Channel {
 
 /// The member that sent an authorized request, if one did. It is an extension of the request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Reader(Option<MemberId>);
+pub(super) struct Reader(pub Option<MemberId>);
 
 pub(crate) struct AccessControl {
     pub(super) committee: Arc<Committee>,

@@ -24,6 +24,8 @@ pub(super) enum ApiError {
     UnknownPath,
     #[error("block {0} does not exist yet or is no longer retained")]
     UnknownBlock(u64),
+    #[error("the file of block {0} cannot be read")]
+    UnreadableBlock(u64),
     #[error("the transaction is neither queued nor recent")]
     UnknownTransaction,
     #[error("the record of a settlement cannot be read")]
@@ -78,6 +80,9 @@ impl IntoResponse for ApiError {
             Self::UnknownPath | Self::UnknownBlock(_) => {
                 (StatusCode::NOT_FOUND, "not_found", false)
             }
+            Self::UnreadableBlock(_) => {
+                (StatusCode::INTERNAL_SERVER_ERROR, "unreadable_block", true)
+            }
             Self::UnknownTransaction => (StatusCode::NOT_FOUND, "unknown_transaction", true),
             Self::UnreadableSettlement => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "unreadable_settlement", false)
@@ -85,7 +90,7 @@ impl IntoResponse for ApiError {
             Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, "unauthorized", false),
             Self::TlsRequired => (StatusCode::FORBIDDEN, "tls_required", false),
             Self::LostBlock(_) => (StatusCode::CONFLICT, Problem::UNKNOWN_BLOCK, true),
-            Self::Restoring => (StatusCode::SERVICE_UNAVAILABLE, "restoring", true),
+            Self::Restoring => (StatusCode::SERVICE_UNAVAILABLE, Problem::RESTORING, true),
             Self::RolledBack(_) => (StatusCode::SERVICE_UNAVAILABLE, "rolled_back", true),
             Self::ShuttingDown => (StatusCode::SERVICE_UNAVAILABLE, "shutting_down", true),
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use kupari_pool::Pool;
@@ -45,8 +46,8 @@ pub(crate) async fn accept_connections(
         while tasks.try_join_next().is_some() {}
         // An evicted connection keeps its descriptor until its task has ended.
         while tasks.len() > max_connections && tasks.join_next().await.is_some() {}
-        let connection = serve_connection(stream, tls.clone(), routers.clone());
         let eviction = CancellationToken::new();
+        let connection = serve_connection(stream, tls.clone(), routers.clone(), eviction.clone());
         let slot = slots.acquire_lease(1, &eviction);
         tasks.spawn(async move {
             let _slot = slot;
@@ -61,17 +62,22 @@ async fn serve_connection(
     stream: TcpStream,
     tls: TlsAcceptor,
     [confidential_router, plaintext_router]: [Router; 2],
+    eviction: CancellationToken,
 ) -> anyhow::Result<()> {
-    stream.set_nodelay(true)?;
     let is_local = stream.peer_addr()?.ip().to_canonical().is_loopback();
     let stream = tokio::time::timeout(IDLE_TIMEOUT, negotiate_tls(&tls, stream)).await??;
     let is_confidential = is_local || matches!(stream, Either::Right(_));
     let router = if is_confidential { confidential_router } else { plaintext_router };
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(eviction.clone());
+        router.call(request)
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(MAX_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(stream), service);
     Ok(connection.await?)
 }
 

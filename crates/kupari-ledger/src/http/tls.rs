@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
+use kupari_pool::{HttpSocket, configure_http_socket};
 use kupari_types::crypto::SecretKeys;
 use rcgen::{CertificateParams, KeyPair, PKCS_ED25519};
 use rustls::ServerConfig;
@@ -17,7 +18,7 @@ use tokio_util::either::Either;
 const HANDSHAKE_RECORD_TYPE: u8 = 22;
 
 /// A connection without or with TLS.
-pub(super) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+pub(super) type Stream = Either<HttpSocket, Box<TlsStream<HttpSocket>>>;
 
 /// Returns an acceptor whose certificate is self-signed, and never expires.
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
@@ -37,6 +38,7 @@ pub(crate) fn create_tls_acceptor(keys: &SecretKeys) -> Result<TlsAcceptor> {
 pub(super) async fn negotiate_tls(acceptor: &TlsAcceptor, stream: TcpStream) -> io::Result<Stream> {
     let mut first_byte = [0];
     stream.peek(&mut first_byte).await?;
+    let stream = configure_http_socket(stream)?;
     Ok(match first_byte {
         [HANDSHAKE_RECORD_TYPE] => Either::Right(Box::pin(acceptor.accept(stream)).await?.into()),
         _ => Either::Left(stream),

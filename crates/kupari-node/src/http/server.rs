@@ -13,7 +13,6 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
 use super::Api;
@@ -22,8 +21,6 @@ use super::slots::SlotPools;
 /// How long a connection may be idle or take to send a request's headers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a client may read nothing of a response.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long input is discarded after the last response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The size of a connection's read buffer, and so of a request's headers.
@@ -75,8 +72,8 @@ struct Connection {
 
 impl Connection {
     async fn serve_tcp(self, stream: TcpStream, tls_acceptor: Option<TlsAcceptor>) {
-        // This fails only on a connection that is already closed, which the first read reports.
-        let _ = stream.set_nodelay(true);
+        // This fails only on a connection that is already closed.
+        let Ok(stream) = kupari_pool::configure_http_socket(stream) else { return };
         let Some(acceptor) = tls_acceptor else { return self.serve_http(stream).await };
         // Boxed so that plain connections do not carry the TLS state in their futures.
         Box::pin(async {
@@ -90,8 +87,6 @@ impl Connection {
     }
 
     async fn serve_http(self, stream: impl AsyncRead + AsyncWrite) {
-        let mut stream = TimeoutWriter::new(stream);
-        stream.set_timeout(Some(WRITE_TIMEOUT));
         let mut stream = pin!(stream);
         let (router, api) = (TowerToHyperService::new(self.router), &self.api);
         let service = service_fn(|request: hyper::Request<_>| {
