@@ -64,6 +64,7 @@ pub(crate) fn create_client_builder() -> reqwest::ClientBuilder {
         .no_proxy()
         .no_zstd()
         .redirect(reqwest::redirect::Policy::none())
+        .dns_resolver(crate::resolver::BackgroundResolver)
         .connect_timeout(CONNECT_TIMEOUT)
         .pool_idle_timeout(IDLE_TIMEOUT)
 }

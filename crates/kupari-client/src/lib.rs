@@ -6,6 +6,7 @@ mod http;
 mod ledger;
 mod member;
 mod node;
+mod resolver;
 pub mod spreadsheet;
 pub mod time;
 
@@ -13,3 +14,4 @@ pub use http::{TrustRoots, create_http_client, is_remote_plaintext_url};
 pub use ledger::{LedgerClient, LedgerError, Sender};
 pub use member::{EarlierAttempts, MemberClient};
 pub use node::{NodeClient, NodeError, StatementDownload};
+pub use resolver::resolve_address;

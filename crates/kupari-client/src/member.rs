@@ -3,10 +3,13 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use crate::api::ErrorCode;
 use crate::{NodeClient, NodeError};
 
 /// The pause after every node has failed once.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The attempts that a call gets however long they take. A proxy may send each to another of three nodes.
+const MIN_ATTEMPT_COUNT: usize = 3;
 
 /// Calls a member through whichever of its nodes answers.
 #[derive(Debug)]
@@ -35,7 +38,8 @@ impl EarlierAttempts {
 }
 
 impl MemberClient {
-    /// Creates a client that tries every node at least once, and retries for `retry_timeout`.
+    /// Creates a client that tries every node at least once, and retries for `retry_timeout`. Unless
+    /// that is zero, a call has at least three attempts, and waiting for a rate limit does not count.
     ///
     /// # Panics
     ///
@@ -75,12 +79,14 @@ impl MemberClient {
         F: Future<Output = Result<T, NodeError>>,
     {
         let (start, mut earlier) = (Instant::now(), EarlierAttempts::NotExecuted);
+        let (mut timeout, mut attempt_count) = (self.retry_timeout, 0);
         let mut reported_error: Option<NodeError> = None;
         let rank_error = |error: &NodeError| (error.is_outcome_unknown(), error.code().is_some());
         loop {
             let first_index = self.preferred_index.load(Ordering::Relaxed);
-            let mut is_token_rejected = false;
+            let (mut is_token_rejected, mut rate_limit_delay) = (false, None);
             for index in (first_index..self.nodes.len()).chain(0..first_index) {
+                attempt_count += 1;
                 match operation(&self.nodes[index]).await {
                     Err(error)
                         if error.is_retryable() || matches!(error.status(), Some(401 | 403)) =>
@@ -88,6 +94,8 @@ impl MemberClient {
                         if error.is_outcome_unknown() {
                             earlier = EarlierAttempts::PossiblyExecuted;
                         }
+                        let delays = [rate_limit_delay, get_rate_limit_delay(&error)];
+                        rate_limit_delay = delays.into_iter().flatten().min();
                         is_token_rejected = !error.is_retryable();
                         reported_error =
                             reported_error.into_iter().chain([error]).max_by_key(rank_error);
@@ -101,18 +109,27 @@ impl MemberClient {
                     }
                 }
             }
-            if is_token_rejected || start.elapsed() >= self.retry_timeout {
+            let is_over = start.elapsed() >= timeout && attempt_count >= MIN_ATTEMPT_COUNT;
+            if is_token_rejected || is_over || timeout.is_zero() {
                 return (Err(reported_error.expect("nodes is not empty")), earlier);
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            let rate_limit_delay = rate_limit_delay.unwrap_or_default();
+            timeout = timeout.saturating_add(rate_limit_delay);
+            tokio::time::sleep(rate_limit_delay.max(RETRY_DELAY)).await;
         }
     }
+}
+
+fn get_rate_limit_delay(error: &NodeError) -> Option<Duration> {
+    let NodeError::Api(problem) = error else { return None };
+    let delay_ms = problem.retry_after_ms.filter(|_| problem.code == ErrorCode::RateLimited)?;
+    Some(Duration::from_millis(delay_ms.into()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{ErrorCode, Problem};
+    use crate::api::Problem;
 
     #[tokio::test]
     async fn later_error_does_not_hide_an_unknown_outcome() {

@@ -29,6 +29,9 @@ pub enum NodeError {
     /// No complete response arrived. The request may or may not have taken effect.
     #[error("no response from the node")]
     Transport(#[from] reqwest::Error),
+    /// The node has sent nothing of an export for this time.
+    #[error("no data from the node for {0:?}")]
+    Stalled(Duration),
     /// The response is not one that a node sends. It may come from a proxy.
     #[error("unexpected response with status {status}: {cause}")]
     InvalidResponse {
@@ -49,7 +52,7 @@ impl NodeError {
             Self::Api(Problem { status, .. }) | Self::InvalidResponse { status, .. } => {
                 Some(*status)
             }
-            Self::Transport(_) | Self::InvalidArgument(_) => None,
+            Self::Transport(_) | Self::Stalled(_) | Self::InvalidArgument(_) => None,
         }
     }
 
@@ -66,7 +69,7 @@ impl NodeError {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Api(problem) => problem.retryable,
-            Self::Transport(_) => true,
+            Self::Transport(_) | Self::Stalled(_) => true,
             Self::InvalidResponse { status, .. } => crate::http::is_transient_status(*status),
             Self::InvalidArgument(_) => false,
         }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use reqwest::{Method, RequestBuilder};
 
-use super::{NodeClient, NodeError, StatementDownload, fetch_json, send};
+use super::download::limit_silence;
+use super::{NodeClient, NodeError, StatementDownload, fetch_json, read_json, send};
 use crate::api::{
     BulkRequest, DailyStatementPage, DailyStatementQuery, Date, ExportQuery, NewPayment,
     PaymentCheck, PaymentCheckList, PaymentPage, PaymentQuery, Statement, StatementPage,
@@ -51,7 +52,7 @@ impl NodeClient {
 
     /// Returns statement `number` with all of its entries in memory.
     pub async fn get_statement(&self, number: u64) -> Result<Statement, NodeError> {
-        fetch_json(self.create_export_request(number)).await
+        read_json(limit_silence(send(self.create_export_request(number))).await??).await
     }
 
     /// Starts the download of statement `number`.
@@ -83,5 +84,6 @@ async fn start_download(
     request: RequestBuilder,
     query: &ExportQuery,
 ) -> Result<StatementDownload, NodeError> {
-    Ok(StatementDownload::new(send(request.query(query)).await?, query.format.unwrap_or_default()))
+    let response = limit_silence(send(request.query(query))).await??;
+    Ok(StatementDownload::new(response, query.format.unwrap_or_default()))
 }

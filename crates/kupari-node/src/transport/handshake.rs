@@ -148,8 +148,9 @@ impl Handshaker {
     /// Tries each IP address of `address` in turn.
     async fn connect_tcp(&self, address: &Address) -> Result<TcpStream, HandshakeError> {
         let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-        for socket_address in
-            tokio::net::lookup_host(address.as_str()).await.map_err(HandshakeError::Unresolved)?
+        for socket_address in kupari_client::resolve_address(address.as_str())
+            .await
+            .map_err(HandshakeError::Unresolved)?
         {
             match self
                 .limit_time(CONNECT_TIMEOUT, TcpStream::connect(socket_address))
