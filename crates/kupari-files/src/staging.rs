@@ -30,9 +30,12 @@ impl StagedFile {
     pub fn create(destination: &Path, mode: u32) -> io::Result<Self> {
         let destination = path::absolute(destination)?;
         let directory = destination.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        let file = create_builder(mode).tempfile_in(directory)?;
-        mark_in_use(file.as_file());
-        Ok(Self { file, destination })
+        loop {
+            let file = create_builder(mode).tempfile_in(directory)?;
+            if mark_in_use(file.as_file(), file.path())? {
+                return Ok(Self { file, destination });
+            }
+        }
     }
 
     /// Returns the file to write to.
@@ -65,10 +68,16 @@ pub struct StagingDirectory {
 impl StagingDirectory {
     /// Creates an empty directory in `parent`.
     pub fn create(parent: &Path) -> io::Result<Self> {
-        let directory = create_builder(0o700).tempdir_in(parent)?;
-        let lock = File::open(directory.path())?;
-        mark_in_use(&lock);
-        Ok(Self { directory, _lock: lock })
+        loop {
+            let directory = create_builder(0o700).tempdir_in(parent)?;
+            match File::open(directory.path()) {
+                Ok(lock) if mark_in_use(&lock, directory.path())? => {
+                    return Ok(Self { directory, _lock: lock });
+                }
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
     }
 
     /// Returns the directory.
@@ -82,7 +91,12 @@ impl StagingDirectory {
 pub fn remove_abandoned_files(directory: &Path) {
     let remove_entry = |entry: &fs::DirEntry| {
         let (path, file_type) = (entry.path(), entry.file_type()?);
-        if !(file_type.is_dir() || file_type.is_file()) || File::open(&path)?.try_lock().is_err() {
+        if !(file_type.is_dir() || file_type.is_file()) {
+            return Ok(());
+        }
+        // The lock lasts until the removal is complete, which `mark_in_use` relies on.
+        let lock = File::open(&path)?;
+        if lock.try_lock().is_err() {
             return Ok(());
         }
         if file_type.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
@@ -90,6 +104,7 @@ pub fn remove_abandoned_files(directory: &Path) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
         if entry.file_name().to_string_lossy().starts_with(STAGING_PREFIX)
             && let Err(error) = remove_entry(&entry)
+            && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(path = %entry.path().display(), %error, "cannot remove a partial copy");
         }
@@ -102,9 +117,11 @@ fn create_builder(mode: u32) -> Builder<'static, 'static> {
     builder
 }
 
-/// A failure is harmless: on a file system without locks, nothing counts as abandoned.
-fn mark_in_use(file: &File) {
+/// Locks the new `file` at `path`. Returns `false` if another process took it for abandoned first.
+fn mark_in_use(file: &File, path: &Path) -> io::Result<bool> {
+    // A failure is harmless: on a file system without locks, nothing counts as abandoned.
     let _ = file.lock();
+    path.try_exists()
 }
 
 #[cfg(test)]

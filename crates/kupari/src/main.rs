@@ -3,6 +3,7 @@
 // First, so that its macros apply to the other modules.
 #[macro_use]
 mod output;
+mod output_file;
 
 mod commands;
 mod connection;

@@ -25,7 +25,7 @@ use kupari_files::table::{decode_text, read_bytes};
 
 use self::preview::Preview;
 use self::results::{ResultFile, Summary, read_unpaid_ids};
-pub use self::submit::Accepted;
+pub use self::submit::{Accepted, interpret_replayed};
 use self::validate::Validator;
 
 /// The number of errors or warnings that are printed in full.
@@ -159,7 +159,7 @@ pub async fn execute_run(
 
     let result_file = ResultFile::create(&result_path, path)?;
     let (outcomes, submit_result) =
-        submit::submit_rows(client, &rows, wait, args.confirm_rolled_back).await;
+        submit::submit_rows(client, &rows, &checks, wait, args.confirm_rolled_back).await;
     let write_result = result_file.write_rows(&rows, &outcomes);
     let summary = Summary::new(&rows, &outcomes, &result_path);
     println!("{}", if is_json { serde_json::to_string(&summary)? } else { summary.to_string() });

@@ -3,19 +3,21 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use kupari_client::EarlierAttempts;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{
     Currency, FundsPolicy, NewPayment, Payment, Priority, RefusalReason, Submission, Timestamp,
     WaitingOn,
 };
 use kupari_client::time::parse_timestamp;
+use kupari_client::{EarlierAttempts, MemberClient};
 
 use crate::connection::ConnectionArgs;
-use crate::payment_run::{Accepted, RunArgs, execute_run};
+use crate::payment_run::{Accepted, RunArgs, execute_run, interpret_replayed};
 
 /// The longest `wait` of one request, so that a node that stops responding is noticed.
 const POLL_WAIT: Duration = Duration::from_secs(2);
+/// How long a node may take to say whether an id is in use, which only labels the result.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -132,6 +134,10 @@ pub async fn submit_single_payment(
     options: &SubmitOptions,
 ) -> Result<()> {
     let client = options.connection.create_client()?;
+    let was_in_use = match &details.id {
+        Some(id) => is_id_in_use(&client, id).await,
+        None => false,
+    };
     let id = details.id.unwrap_or_else(|| {
         let id = hex::encode(rand::random::<[u8; 12]>());
         // Printed before the request, so that it is known even if the command is interrupted.
@@ -171,7 +177,7 @@ pub async fn submit_single_payment(
             }
             result => result.with_context(|| format!("the outcome is unknown; {retry_advice}"))?,
         };
-        let replayed = *first_replayed.get_or_insert(earlier_attempts.interpret_replayed(replayed));
+        let replayed = *first_replayed.get_or_insert(interpret_replayed(replayed, was_in_use));
         if payment.status.is_final() || payment.is_scheduled() || start.elapsed() >= options.wait {
             break Accepted { payment, replayed };
         }
@@ -204,6 +210,17 @@ pub async fn submit_single_payment(
         );
     }
     Ok(())
+}
+
+/// Returns whether the first node that gives a definite answer in time has a payment `id`.
+async fn is_id_in_use(client: &MemberClient, id: &str) -> bool {
+    for node in client.nodes() {
+        match node.clone().with_timeout(LOOKUP_TIMEOUT).get_payment(id).await {
+            Err(error) if error.is_retryable() => {}
+            result => return result.is_ok(),
+        }
+    }
+    false
 }
 
 pub(super) fn print_submission(submission: &Accepted, is_json: bool) -> Result<()> {

@@ -10,10 +10,10 @@ use kupari_client::api::{
     DailyStatement, DailyStatementQuery, Date, ExportQuery, StatementFormat, StatementQuery,
     StatementSummary,
 };
-use kupari_client::{MemberClient, StatementDownload};
-use kupari_files::{PRIVATE_MODE, StagedFile, remove_abandoned_files};
+use kupari_client::{MemberClient, NodeClient, StatementDownload};
 
 use crate::connection::ConnectionArgs;
+use crate::output_file::OutputFile;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -70,6 +70,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let format = Some(if args.json { StatementFormat::Json } else { args.format });
     let query = ExportQuery { format };
+    // This moves on from a hung node sooner than an export, whose headers may take a minute.
+    client.call(NodeClient::get_status).await?;
     let download = if let Some(date) = args.day {
         client.call(|node| node.export_day(date, &query)).await?
     } else {
@@ -96,10 +98,9 @@ async fn find_latest_number(client: &MemberClient) -> Result<u64> {
 }
 
 async fn save_download(download: StatementDownload, path: &Path) -> Result<()> {
-    remove_abandoned_files(&path.with_file_name("."));
-    let staged = StagedFile::create(path, PRIVATE_MODE)?;
-    copy_download(download, &mut staged.as_file()).await?;
-    Ok(staged.commit()?)
+    let output = OutputFile::create(path)?;
+    copy_download(download, &mut output.as_file()).await?;
+    Ok(output.commit()?)
 }
 
 async fn copy_download(mut download: StatementDownload, output: &mut impl Write) -> Result<()> {

@@ -13,12 +13,12 @@ use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::{PaymentStatus, RefusalReason};
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 use kupari_files::table::{DELIMITERS, Records, decode_text, read_bytes};
-use kupari_files::{PRIVATE_MODE, StagedFile, remove_abandoned_files};
 use kupari_types::text::normalize_text;
 use serde::Serialize;
 
 use super::Row;
 use super::submit::{Accepted, Outcome};
+use crate::output_file::OutputFile;
 
 const HEADER: [&str; 9] =
     ["line", "id", "payee", "amount", "reference", "status", "sequence", "replayed", "detail"];
@@ -44,11 +44,7 @@ pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashS
 }
 
 /// A result file that is open for writing.
-pub enum ResultFile {
-    Regular(StagedFile),
-    /// A pipe or a device, which cannot be replaced.
-    Stream(File),
-}
+pub struct ResultFile(OutputFile);
 
 impl ResultFile {
     /// Opens the file, so that an unusable path is found before anything is paid. The earlier results
@@ -60,27 +56,14 @@ impl ResultFile {
             get_identity(path) != get_identity(input_path),
             "--result-file is the same as --file"
         );
-        remove_abandoned_files(&path.with_file_name("."));
-        let open_file = || match path.metadata() {
-            Ok(metadata) if !metadata.is_file() => {
-                File::options().write(true).open(path).map(Self::Stream)
-            }
-            Ok(metadata) => {
-                StagedFile::create(&path.canonicalize()?, metadata.mode()).map(Self::Regular)
-            }
-            Err(_) => StagedFile::create(path, PRIVATE_MODE).map(Self::Regular),
-        };
-        open_file().with_context(|| format!("cannot create {}", path.display()))
+        OutputFile::create(path)
+            .map(Self)
+            .with_context(|| format!("cannot create {}", path.display()))
     }
 
     pub fn write_rows(self, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
-        match self {
-            Self::Stream(file) => Self::write_csv(&file, rows, outcomes),
-            Self::Regular(staged) => {
-                Self::write_csv(staged.as_file(), rows, outcomes)?;
-                Ok(staged.commit()?)
-            }
-        }
+        Self::write_csv(self.0.as_file(), rows, outcomes)?;
+        Ok(self.0.commit()?)
     }
 
     fn write_csv(mut file: &File, rows: &[Row], outcomes: &[Outcome]) -> Result<()> {
@@ -127,6 +110,9 @@ pub struct Summary {
     possible_duplicate_count: usize,
     unfinished_count: usize,
     /// The rows whose ids the member had accepted before this run.
+    /// The unfinished rows that no node is known to have accepted.
+    #[serde(skip)]
+    unknown_count: usize,
     replayed_count: usize,
     #[serde(with = "minor_units")]
     replayed_minor: u128,
@@ -142,6 +128,7 @@ impl Summary {
         for (row, outcome) in rows.iter().zip(outcomes) {
             let amount = u128::from(row.payment.amount_minor);
             summary.total_minor += amount;
+            summary.unknown_count += usize::from(outcome.is_none());
             if let Some(Ok(Accepted { replayed, .. })) = outcome {
                 summary.replayed_count += usize::from(*replayed == Some(true));
                 summary.replayed_minor += if *replayed == Some(true) { amount } else { 0 };
@@ -178,6 +165,11 @@ impl Summary {
         ensure!(
             *failed_count == 0,
             "{failed_count} payments failed; {result_file} gives the causes"
+        );
+        ensure!(
+            self.unknown_count == 0,
+            "{} payments may not have been accepted; repeat the command, which cannot pay a row twice",
+            self.unknown_count
         );
         ensure!(
             *unfinished_count == 0 || is_unfinished_allowed,

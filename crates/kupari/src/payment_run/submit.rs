@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use kupari_client::api::{Payment, Problem, Submission};
+use kupari_client::api::{Payment, PaymentCheck, Problem, Submission};
 use kupari_client::{EarlierAttempts, MemberClient, NodeError};
 
 use super::Row;
@@ -26,6 +26,13 @@ pub struct Accepted {
     pub replayed: Option<bool>,
 }
 
+/// Returns whether an id was submitted before the command, given the `replayed` flag of an answer and
+/// whether the id was in use at the command's start. Otherwise a replay may be of the command's own
+/// request, which a proxy can repeat without a sign.
+pub fn interpret_replayed(replayed: bool, was_in_use: bool) -> Option<bool> {
+    (!replayed || was_in_use).then_some(replayed)
+}
+
 /// The latest result of a row, or `None` if no node has answered for it.
 pub type Outcome = Option<Result<Accepted, Problem>>;
 
@@ -47,10 +54,11 @@ pub fn compute_chunk_row_count(rows: &[Row]) -> usize {
 
 /// Submits `rows` in order, and repeats the unfinished ones until none has finished for `wait`.
 /// With `should_confirm`, it confirms the rows that the member holds after a rollback.
-/// Returns an outcome for each row, even if the run stops with an error.
+/// `checks` are those of `rows`. Returns an outcome for each row, even if the run stops with an error.
 pub async fn submit_rows(
     client: &MemberClient,
     rows: &[Row],
+    checks: &[PaymentCheck],
     wait: Duration,
     should_confirm: bool,
 ) -> (Vec<Outcome>, Result<(), NodeError>) {
@@ -83,7 +91,7 @@ pub async fn submit_rows(
                 let result = result.map(|Submission { payment, replayed }| {
                     let replayed = match &outcomes[index] {
                         Some(Ok(previous)) => previous.replayed,
-                        _ => earlier_attempts.interpret_replayed(replayed),
+                        _ => interpret_replayed(replayed, checks[index].existing.is_some()),
                     };
                     Accepted { payment, replayed }
                 });
