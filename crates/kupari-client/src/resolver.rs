@@ -20,11 +20,13 @@ const MAX_RESULT_AGE: Duration = Duration::from_secs(60);
 /// By `HOST:PORT`. Only configured addresses are resolved, which bounds its size.
 static LOOKUPS: Mutex<BTreeMap<String, watch::Sender<Lookup>>> = Mutex::new(BTreeMap::new());
 
+type LookupResult = Result<Vec<SocketAddr>, Arc<io::Error>>;
+
 #[derive(Default)]
 struct Lookup {
     is_running: bool,
     /// The latest result, and when it arrived.
-    result: Option<(Result<Vec<SocketAddr>, Arc<io::Error>>, Instant)>,
+    result: Option<(LookupResult, Instant)>,
 }
 
 impl Lookup {

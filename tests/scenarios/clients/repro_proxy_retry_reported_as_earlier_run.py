@@ -35,7 +35,7 @@ def reproduce_bug():
                 )
                 for node in other_nodes:
                     node.pause()
-                process = start_command(cluster, 0, urls, "pay", "--file", path, "--yes")
+                process = start_command(cluster, 0, urls, "pay", "--file", path, "--yes", "--allow-duplicates")
                 wait_until(lambda: leader.get_payment_status(f"{prefix}-0") in ("queued", "pending"), 10, 0.005)
                 follower.kill()
                 for node in other_nodes:

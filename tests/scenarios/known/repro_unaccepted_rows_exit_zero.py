@@ -35,7 +35,8 @@ def reproduce_bug():
 
         proxy = Proxy(get_url(node))
         proxy.request_filter = fail_first_submission
-        path = write_file(cluster, "run.csv", "id,payee,amount\nINV-1,member-1,10.00\nINV-2,member-1,20.00\n")
+        # A full queue still accepts funded rows.
+        path = write_file(cluster, "run.csv", "id,payee,amount\nINV-1,member-1,9000000000000.00\n")
         options = ["--yes", "--wait", "0s", "--url", proxy.url, "--retry-timeout", "30s"]
         result = run_client(cluster, [node], "pay", "--file", path, *options)
         print_log(f"exit code {result.returncode}: {result.stdout}{result.stderr}")
