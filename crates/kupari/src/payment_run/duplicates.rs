@@ -1,6 +1,6 @@
 //! New rows that are likely to pay an invoice a second time.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use kupari_client::api::PaymentCheck;
 
@@ -11,7 +11,7 @@ use super::Row;
 pub fn list_duplicate_lines(
     rows: &[Row],
     checks: &[PaymentCheck],
-    suspect_lines: &BTreeSet<u64>,
+    suspect_lines: &HashMap<String, u64>,
 ) -> Vec<u64> {
     // A run submits in order. A conflicting id, or a new one before a used one, shows a changed file.
     let is_unchanged = checks.iter().all(|check| check.error.is_none())
@@ -28,7 +28,7 @@ pub fn list_duplicate_lines(
         });
         check.existing.is_none()
             && check.error.is_none()
-            && (repeats_other_payment || suspect_lines.contains(&row.line))
+            && (repeats_other_payment || suspect_lines.contains_key(&row.payment.id))
     };
     rows.iter().zip(checks).filter(is_duplicate).map(|(row, _)| row.line).collect()
 }

@@ -197,7 +197,7 @@ impl Reader<'_> {
         if !has_own_id && reference.is_empty() && invoice.is_empty() {
             let cause =
                 "has no EndToEndId, reference or invoice, so another MsgId may have paid it";
-            self.validator.add_suspect_line(self.get_line(transaction), cause);
+            self.validator.add_suspect_line(self.get_line(transaction), &id, cause);
         }
         let cells = Cells {
             id: &id,

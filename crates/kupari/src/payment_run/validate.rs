@@ -1,6 +1,6 @@
 //! The rules for the rows of a payment file, whatever its format.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -37,8 +37,9 @@ pub struct Validator {
     pub rows: Vec<Row>,
     pub errors: Vec<String>,
     pub warnings: Vec<String>,
-    /// The rows that the file itself shows to be possible duplicates. Each has a warning.
-    pub suspect_lines: BTreeSet<u64>,
+    /// The line of each row that the file itself shows to be a possible duplicate. Each has a
+    /// warning. The key is the row's id, because one line of XML may have many rows.
+    pub suspect_lines: HashMap<String, u64>,
     pub payer: String,
     pub currency: Currency,
     /// The command's options, for the fields that a file does not have.
@@ -46,7 +47,8 @@ pub struct Validator {
     /// Names are unique in lower case, so a file may spell them in any case.
     names_by_lowercase: HashMap<String, String>,
     lines_by_id: HashMap<String, u64>,
-    lines_by_purpose: HashMap<Purpose, (u64, String)>,
+    /// An index into `rows`, and that row's text.
+    rows_by_purpose: HashMap<Purpose, (usize, String)>,
 }
 
 impl Validator {
@@ -62,13 +64,13 @@ impl Validator {
             rows: Vec::new(),
             errors: Vec::new(),
             warnings: Vec::new(),
-            suspect_lines: BTreeSet::new(),
+            suspect_lines: HashMap::new(),
             payer: payer.to_owned(),
             currency,
             names_by_lowercase: names.collect(),
             template,
             lines_by_id: HashMap::new(),
-            lines_by_purpose: HashMap::new(),
+            rows_by_purpose: HashMap::new(),
         }
     }
 
@@ -76,8 +78,8 @@ impl Validator {
         self.warnings.push(format!("line {line}: {warning}"));
     }
 
-    pub fn add_suspect_line(&mut self, line: u64, cause: impl fmt::Display) {
-        self.suspect_lines.insert(line);
+    pub fn add_suspect_line(&mut self, line: u64, id: &str, cause: impl fmt::Display) {
+        self.suspect_lines.insert(id.to_owned(), line);
         self.warnings.push(format!("line {line} {cause}"));
     }
 
@@ -111,7 +113,7 @@ impl Validator {
     /// Warns if an earlier row pays the same invoice or, without one, the same amount with the same
     /// reference, or with an id that differs only in leading zeros.
     fn warn_if_repeated(&mut self, line: u64, payment: &NewPayment) {
-        let amount = Some(payment.amount_minor);
+        let (row_index, amount) = (self.rows.len(), Some(payment.amount_minor));
         let (column, text, purpose_amount) = match payment.invoice.as_str() {
             "" => ("reference", payment.reference.as_str(), amount),
             invoice => ("invoice", invoice, None),
@@ -128,16 +130,19 @@ impl Validator {
             }
             let keys = [key, simplify_text(&payment.shipment), simplify_text(&payment.leg)];
             let purpose = (column, payment.payee.clone(), amount, keys);
-            if let Some((previous, previous_text)) =
-                self.lines_by_purpose.insert(purpose, (line, text.to_owned()))
-                && previous != line
-                && !self.suspect_lines.contains(&line)
+            if let Some((previous_index, previous_text)) =
+                self.rows_by_purpose.insert(purpose, (row_index, text.to_owned()))
+                && previous_index != row_index
+                && !self.suspect_lines.contains_key(&payment.id)
                 && is_same_identifier(&previous_text, text)
             {
-                self.add_suspect_line(
-                    line,
-                    format!("has the same payee and {column} as line {previous}"),
-                );
+                let previous = &self.rows[previous_index];
+                let mut cause =
+                    format!("has the same payee and {column} as line {}", previous.line);
+                if previous.line == line {
+                    cause += &format!(" (ids {:?} and {:?})", previous.payment.id, payment.id);
+                }
+                self.add_suspect_line(line, &payment.id, cause);
             }
         }
     }
