@@ -130,20 +130,29 @@ export async function listPayments(client, query, limit) {
 }
 
 /**
- * Returns another payment of the invoice of a held payment, which may have replaced it.
+ * Returns another payment of the invoice of a held payment, which may have replaced it. As in
+ * the node's check, an id counts as an invoice number only if the amounts are equal.
  * @param {ApiClient} client
  * @param {Payment | ListedPayment} payment
  */
-async function findReplacement(client, { id, payee, invoice, reference }) {
-  const text = invoice || reference;
-  if (!text) {
-    return undefined;
-  }
+async function findReplacement(client, { id, payee, amount_minor, invoice, reference }) {
   const query = { direction: "outgoing", counterparty: payee, text_match: "loose" };
+  /**
+   * @param {string} field
+   * @param {string | null} text
+   * @param {boolean} requiresEqualAmount
+   */
+  const listMatches = async (field, text, requiresEqualAmount) => {
+    const matches = text
+      ? await listPayments(client, { ...query, [field]: text }, REPLACEMENT_SEARCH_LIMIT)
+      : [];
+    return matches.filter((other) => !requiresEqualAmount || other.amount_minor === amount_minor);
+  };
   const results = await Promise.all(
-    ["invoice", "reference"].map((field) =>
-      listPayments(client, { ...query, [field]: text }, REPLACEMENT_SEARCH_LIMIT),
-    ),
+    ["invoice", "reference", "id"].flatMap((field) => [
+      listMatches(field, invoice || reference, field === "id"),
+      listMatches(field, id, true),
+    ]),
   );
   return results.flat().find((other) => other.id !== id && canBePaid(other));
 }
