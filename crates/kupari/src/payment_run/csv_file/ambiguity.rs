@@ -9,7 +9,7 @@ use crate::payment_run::amount::GROUP_SEPARATORS;
 pub fn check_id(id: &str) -> Result<()> {
     ensure!(!id.starts_with(FORMULA_PREFIXES), "id {id:?} starts like a spreadsheet formula");
     ensure!(
-        !(id.contains("E+") && id.replace(',', ".").parse::<f64>().is_ok()),
+        !(id.to_ascii_uppercase().contains("E+") && id.replace(',', ".").parse::<f64>().is_ok()),
         "id {id:?} is in scientific notation and has lost digits; format the column as text"
     );
     ensure!(

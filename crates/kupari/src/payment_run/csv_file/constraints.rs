@@ -8,7 +8,7 @@ use jiff::{Timestamp, ZonedDateTime};
 use kupari_client::time::parse_timestamp;
 use kupari_files::table::{Record, Records, normalize_column_name};
 
-use super::dates::{list_date_readings, parse_serial_date};
+use super::dates::{list_date_readings, parse_serial_date, parse_short_year_first_date};
 use crate::payment_run::time_zone::convert_local_time;
 use crate::payment_run::validate::Validator;
 
@@ -23,6 +23,10 @@ const UNRELATED_NAME_PARTS: [&str; 21] = [
     "period", "valid", "expir", "contract", "service", "discount", "maturity", "number", "account",
     "order", "booking",
 ];
+/// After one of these words, `order` means the payment itself.
+const PAYMENT_ORDER_WORDS: [&str; 4] = ["pay", "payment", "transfer", "standing"];
+/// A column whose name ends with one of these has dates.
+const DATE_NAME_SUFFIXES: [&str; 6] = ["date", "datum", "dato", "päivä", "pvm", "day"];
 
 /// A column that may have the date of payment.
 struct DateColumn {
@@ -63,12 +67,22 @@ impl<'a> Constraints<'a> {
                 validator.warnings.push(format!("column {:?} is ignored", header.get_field(index)));
             }
             let lowercase_name = separate_words(header.get_field(index)).to_lowercase();
-            let mut words = lowercase_name.split(|character: char| !character.is_alphabetic());
-            if !words.any(|word| UNRELATED_NAME_PARTS.iter().any(|part| word.starts_with(part))) {
+            let mut words: Vec<_> = lowercase_name
+                .split(|character: char| !character.is_alphabetic())
+                .filter(|word| !word.is_empty())
+                .collect();
+            words.dedup_by(|word, previous| {
+                *word == "order" && PAYMENT_ORDER_WORDS.contains(previous)
+            });
+            let is_unrelated =
+                |word: &&str| UNRELATED_NAME_PARTS.iter().any(|part| word.starts_with(part));
+            if !words.iter().any(is_unrelated) {
+                let has_date_name = DATE_NAME_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+                    || matches!(words[..], ["date", ..] | [.., "on"]);
                 date_columns.push(DateColumn {
                     index,
                     is_required,
-                    has_date_name: name.ends_with("date"),
+                    has_date_name,
                     format_mask: u32::MAX,
                 });
             }
@@ -127,6 +141,10 @@ impl<'a> Constraints<'a> {
         if let Ok(time) = parse_timestamp(text) {
             return Ok(Some(time));
         }
+        let (text, zone) = match [" UTC", " GMT"].iter().find_map(|name| text.strip_suffix(name)) {
+            Some(text) => (text, &TimeZone::UTC),
+            None => (text, zone),
+        };
         // A text such as `20-11-45` or `40671015` is an identifier, unless its day is near.
         let is_plausible = |reading: &DateTime| {
             let mut numbers = text.split(|character: char| !character.is_ascii_digit());
@@ -137,7 +155,14 @@ impl<'a> Constraints<'a> {
         let readings = list_date_readings(text)
             .into_iter()
             .filter(|(mask, _)| column.format_mask == 0 || column.format_mask & mask != 0);
-        let latest = readings.map(|(_, reading)| reading).filter(is_plausible).max();
+        let mut readings: Vec<_> = readings.map(|(_, reading)| reading).collect();
+        // `YY/MM/DD` counts only as the nearest reading, so that `31/12/26` is not in 2031.
+        let get_distance = |reading: &DateTime| reading.duration_since(self.now.datetime()).abs();
+        let year_first_reading = parse_short_year_first_date(text).filter(|candidate| {
+            readings.iter().all(|reading| get_distance(candidate) < get_distance(reading))
+        });
+        readings.extend(year_first_reading);
+        let latest = readings.into_iter().filter(is_plausible).max();
         let latest = latest.or_else(|| parse_serial_date(text).filter(|_| column.has_date_name));
         ensure!(
             latest.is_some() || !column.is_required,
@@ -223,6 +248,17 @@ mod tests {
             ("execution date", ",", true),
             ("delivery date", "2067-03-15,", true),
             ("customer", "40671015,", true),
+            ("pay date", "27/03/15,", false),
+            ("pay date", "31/12/26,", true),
+            ("Pay on", "15.03.31,", false),
+            ("Date of payment", "15.03.31,", false),
+            ("Payment order date", "2031-03-15,", false),
+            ("Purchase order date", "2031-03-15,", true),
+            ("pay date", "2027-03-05 13:00:00 UTC,", false),
+            ("pay date", "2027-03-05 11:00:00 UTC,", true),
+            ("pay date", "2027-03-05 11:00:00 EST,", false),
+            ("pay date", "2027-03-05 00:00:00 EET,", true),
+            ("pay date", "2027-03-04 11:00:00 EST,", true),
         ] {
             let text = format!("id,payee,amount,{column},process_after\na,Acme,1.00,{cells}\n");
             let errors = validate_text(&text).unwrap().errors;

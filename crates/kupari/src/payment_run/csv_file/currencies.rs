@@ -13,9 +13,22 @@ const MAGNITUDES: [&str; 8] = ["k", "m", "mn", "mio", "bn", "thousand", "million
 
 /// Codes that are more often a word, a name or a unit. They count only where a currency is expected.
 const WORD_CODES: [&str; 4] = ["ALL", "BOB", "KGS", "TOP"];
+/// Codes in common use that ISO 4217 lacks, each with the standard one.
+const INFORMAL_CODES: [(&str, IsoCurrency); 4] = [
+    ("RMB", IsoCurrency::CNY),
+    ("CNH", IsoCurrency::CNY),
+    ("NTD", IsoCurrency::TWD),
+    ("NIS", IsoCurrency::ILS),
+];
+/// Codes that are practically never anything else, such as an airport.
+const MAJOR_CODES: [&str; 6] = ["USD", "EUR", "GBP", "CHF", "JPY", "CNY"];
+/// In upper case: the texts that mean an empty field.
+const NULL_TEXTS: [&str; 5] = ["N/A", "#N/A", "NA", "NONE", "NULL"];
 /// A column with one of these in its name is expected to have a currency.
 const CURRENCY_NAME_PARTS: [&str; 8] =
     ["currency", "ccy", "valuta", "valuutta", "waluta", "währung", "devise", "moneda"];
+/// The length of a name such as `New Zealand dollars`.
+const MAX_NAME_WORD_COUNT: usize = 3;
 
 /// In lower case: the magnitudes, and each currency's code, symbol and name.
 static UNITS: LazyLock<HashSet<String>> = LazyLock::new(|| {
@@ -25,6 +38,13 @@ static UNITS: LazyLock<HashSet<String>> = LazyLock::new(|| {
         units.extend(list_names(currency));
     }
     units
+});
+
+/// In lower case: each currency's name, and its symbol if that is longer than one character.
+static NAMES: LazyLock<HashSet<String>> = LazyLock::new(|| {
+    let symbols = iter_currencies().map(|currency| currency.symbol().symbol.to_lowercase());
+    let names = iter_currencies().flat_map(list_names);
+    names.chain(symbols).filter(|name| name.chars().count() > 1).collect()
 });
 
 fn iter_currencies() -> impl Iterator<Item = IsoCurrency> {
@@ -56,64 +76,106 @@ fn is_symbol(character: char) -> bool {
     matches!(character, '$' | '¢'..='¥' | '฿' | '₠'..='\u{20cf}' | '＄' | '￠' | '￡' | '￥' | '￦')
 }
 
+fn parse_code(word: &str) -> Option<IsoCurrency> {
+    let informal = INFORMAL_CODES.iter().find(|(code, _)| *code == word);
+    informal.map(|&(_, currency)| currency).or_else(|| IsoCurrency::from_code(word))
+}
+
 fn is_unmistakable_code(word: &str) -> bool {
-    !WORD_CODES.contains(&word) && IsoCurrency::from_code(word).is_some()
+    !WORD_CODES.contains(&word) && parse_code(word).is_some()
+}
+
+/// Returns whether `text` has the symbol or the upper-case code of a currency other than `currency`.
+fn has_other_code_or_symbol(text: &str, currency: Currency) -> bool {
+    let is_other_code = |word| {
+        is_unmistakable_code(word)
+            && parse_code(word).is_some_and(|entry| entry.code() != currency.as_str())
+    };
+    iter_words(text).any(is_other_code)
+        || text.contains(is_symbol)
+            && text
+                .replace(&find_currency_symbol(currency).unwrap_or_default(), "")
+                .contains(is_symbol)
+}
+
+/// Returns whether `word`, where a currency is expected, names one other than `currency`.
+fn is_other_name(word: &str, currency: Currency) -> bool {
+    let lowercase_word = word.to_lowercase();
+    let names = [&*lowercase_word, lowercase_word.trim_end_matches('s')];
+    let is_own_name = |own: IsoCurrency| {
+        let own_words =
+            format!("{} {} {}", own.code(), own.name(), own.symbol().symbol).to_lowercase();
+        iter_words(&own_words).any(|own_word| names.contains(&own_word))
+    };
+    (WORD_CODES.contains(&word) || names.iter().any(|name| NAMES.contains(*name)))
+        && !IsoCurrency::from_code(currency.as_str()).is_some_and(is_own_name)
 }
 
 /// Fails if `text`, which is a title or the name of the amount column, names another currency.
 pub fn check_caption(text: &str, currency: Currency) -> Result<()> {
-    let remainder = text.replace(&find_currency_symbol(currency).unwrap_or_default(), "");
-    let is_other_code = |word| word != currency.as_str() && is_unmistakable_code(word);
-    let is_other_name = |word: &str| {
-        let name = word.to_lowercase().trim_end_matches('s').to_owned();
-        let matches = Vec::from_iter(
-            iter_currencies()
-                .filter(|&entry| entry.code() == word || list_names(entry).contains(&name)),
-        );
-        !matches.is_empty() && matches.iter().all(|entry| entry.code() != currency.as_str())
-    };
+    let words: Vec<_> = iter_words(text).collect();
     // As in `amounts in US dollars`.
-    let mut name_words = iter_words(text)
-        .skip_while(|word| !["in", "currency"].contains(&&*word.to_lowercase()))
-        .take(3);
+    let has_other_name = (0..words.len())
+        .filter(|&index| ["in", "currency"].contains(&&*words[index].to_lowercase()))
+        .flat_map(|index| words[index + 1..].iter().take(MAX_NAME_WORD_COUNT))
+        .any(|word| is_other_name(word, currency));
     ensure!(
-        !remainder.contains(is_symbol)
-            && !iter_words(text).any(is_other_code)
-            && !name_words.any(is_other_name),
+        !has_other_code_or_symbol(text, currency) && !has_other_name,
         "{text:?} names another currency, but the network's currency is {currency}"
     );
     Ok(())
 }
 
-/// Returns those of `indexes` that have a currency, by their name or by all of their fields.
-pub fn find_currency_columns(
-    header: &Record,
-    indexes: &[usize],
-    mut records: Records,
-) -> Vec<usize> {
-    let (named_indexes, mut indexes): (Vec<_>, Vec<_>) = indexes.iter().partition(|&&index| {
-        let name = header.get_field(index).to_lowercase();
-        CURRENCY_NAME_PARTS.iter().any(|part| name.contains(part))
-    });
-    let may_be_currency = |field: &str| {
-        !field.contains(char::is_alphanumeric) || is_unmistakable_code(&field.to_ascii_uppercase())
-    };
-    while !indexes.is_empty()
-        && let Some(record) = records.next()
-    {
-        indexes.retain(|&index| may_be_currency(record.get_field(index)));
+/// The kinds of a column's non-empty fields.
+#[derive(Clone, Default)]
+struct FieldCounts {
+    code_count: usize,
+    other_count: usize,
+    has_major_code: bool,
+}
+
+impl FieldCounts {
+    fn add_field(&mut self, field: &str) {
+        let text = field.to_ascii_uppercase();
+        if is_unmistakable_code(&text) {
+            self.code_count += 1;
+            self.has_major_code |= MAJOR_CODES.contains(&&*text);
+        } else if text.contains(char::is_alphanumeric) && !NULL_TEXTS.contains(&&*text) {
+            self.other_count += 1;
+        }
     }
-    [named_indexes, indexes].concat()
+
+    fn is_currency_column(&self) -> bool {
+        self.other_count == 0 || self.has_major_code && self.code_count >= self.other_count
+    }
+}
+
+/// Returns those of `indexes` that have a currency, by their name or by their fields.
+pub fn find_currency_columns(header: &Record, indexes: &[usize], records: Records) -> Vec<usize> {
+    let (mut named_indexes, indexes): (Vec<usize>, Vec<usize>) =
+        indexes.iter().partition(|&&index| {
+            let name = header.get_field(index).to_lowercase();
+            CURRENCY_NAME_PARTS.iter().any(|part| name.contains(part))
+        });
+    let mut columns = vec![FieldCounts::default(); indexes.len()];
+    for record in records.take_while(|_| !indexes.is_empty()) {
+        for (&index, counts) in indexes.iter().zip(&mut columns) {
+            counts.add_field(record.get_field(index));
+        }
+    }
+    let columns =
+        indexes.into_iter().zip(columns).filter(|(_, counts)| counts.is_currency_column());
+    named_indexes.extend(columns.map(|(index, _)| index));
+    named_indexes
 }
 
 /// Fails if `field`, which is in the currency column `name`, is another currency.
 pub fn check_currency_field(name: &str, field: &str, currency: Currency) -> Result<()> {
-    let code = field.to_ascii_uppercase();
-    let is_currency = field.contains(is_symbol) || IsoCurrency::from_code(&code).is_some();
+    let text = field.to_ascii_uppercase();
     ensure!(
-        !is_currency
-            || code == currency.as_str()
-            || find_currency_symbol(currency).as_deref() == Some(field),
+        find_currency_symbol(currency).as_deref() == Some(field)
+            || !has_other_code_or_symbol(&text, currency)
+                && !iter_words(&text).any(|word| is_other_name(word, currency)),
         "the column {name:?} has {field:?}, but the network's currency is {currency}; if that is not the \
          currency of the amount, add a currency column"
     );
@@ -132,6 +194,16 @@ mod tests {
             ("id,payee,Amount ₹\na,Acme,1\n", false),
             ("Amounts in USD\nid,payee,amount\na,Acme,1\n", false),
             ("id,payee,amount,Währung\na,Acme,1,EUR\nb,Acme,2,usd\n", false),
+            ("Foreign currency run for March, in US dollars\nid,payee,amount\na,Acme,1\n", false),
+            ("Due in March, in New Zealand dollars\nid,payee,amount\na,Acme,1\n", false),
+            ("id,payee,amount,WAERS\na,Acme,1,EUR\nb,Acme,2,RMB\n", false),
+            ("id,payee,amount,WAERS\na,Acme,1,SEK\nb,Acme,2,n/a\n", false),
+            ("id,payee,amount,WAERS\na,Acme,1,USD\nb,Acme,2,unknown\n", false),
+            ("id,payee,amount,Payment currency\na,Acme,1,US Dollar\n", false),
+            ("id,payee,amount,Waluta\na,Acme,1,zł\n", false),
+            ("id,payee,amount,Valuta\na,Acme,1,Euro\nb,Acme,2,EUR (€)\nc,Acme,3,1.3.2027\n", true),
+            ("Due in March for all suppliers, in euros\nid,payee,amount\na,Acme,1\n", true),
+            ("id,payee,amount,origin\na,Acme,1,MAD\nb,Acme,2,MAD\nc,Acme,3,HEL\n", true),
             ("id,payee,Amount (€)*\na,Acme,1\n", true),
             ("ALL PAYMENTS IN EUR\nid,payee,amount,origin\na,Acme,1,MAD\nb,Acme,2,HEL\n", true),
             ("USD invoices\nid,payee,amount,currency,original\na,Acme,1,EUR,USD\n", true),

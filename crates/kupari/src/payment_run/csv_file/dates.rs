@@ -57,10 +57,7 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
             return None;
         }
         let rest = rest.trim_start_matches(['.', ' ', 'T']);
-        let time = TIME_FORMATS
-            .iter()
-            .find_map(|format| Time::strptime(format, rest).ok())
-            .unwrap_or_default();
+        let time = parse_time_of_day(rest);
         Some(fields.to_date().ok().filter(|date| date.year() >= MIN_YEAR)?.to_datetime(time))
     };
     let parse_with_any_year = |format: &&str| {
@@ -71,6 +68,22 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
         .enumerate()
         .filter_map(|(index, format)| Some((1 << index, parse_with_any_year(format)?)))
         .collect()
+}
+
+/// Parses the text after a date. An unreadable time, as in an unknown zone, is the end of the day.
+fn parse_time_of_day(text: &str) -> Time {
+    let is_after_midnight = Time::strptime("%H", text.split(':').next().unwrap_or_default())
+        .is_ok()
+        && text.contains(':')
+        && !text.starts_with("00:00");
+    let fallback = if is_after_midnight { Time::MAX } else { Time::MIN };
+    TIME_FORMATS.iter().find_map(|format| Time::strptime(format, text).ok()).unwrap_or(fallback)
+}
+
+/// Parses `YY/MM/DD`. [`list_date_readings`] omits it, because most `DD/MM/YY` dates match it too.
+pub fn parse_short_year_first_date(text: &str) -> Option<DateTime> {
+    let (date, time) = text.split_once(' ').unwrap_or((text, ""));
+    Some(Date::strptime("%y/%m/%d", date).ok()?.to_datetime(parse_time_of_day(time)))
 }
 
 /// Reads a date that has lost its format, and is a spreadsheet's count of days.
