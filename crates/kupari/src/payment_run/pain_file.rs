@@ -26,6 +26,9 @@ const MESSAGE_NAMES: [&str; 3] = ["CstmrCdtTrfInitn", "pain.001.001.02", "CBIPay
 const NAMESPACE_PARTS: [&str; 2] = ["pain.001.", "CBIPaymentRequest"];
 /// The `EndToEndId` of a transaction that has none.
 const PLACEHOLDER_ID: &str = "NOTPROVIDED";
+/// The metadata key of a `ReqdExctnDt` that `--process-after` has replaced. Rows that differ only in
+/// that date thus conflict.
+pub const REQUESTED_TIME_KEY: &str = "requested_execution_time";
 /// Bounds memory. The largest file has about half as many nodes if it is indented.
 const MAX_NODE_COUNT: u32 = 30_000_000;
 const MAX_ATTRIBUTE_COUNT: u32 = 64;
@@ -185,6 +188,9 @@ impl Reader<'_> {
         // A past time is kept, so that a row is the same whenever its file is sent, and an id that
         // another date's file has used is a conflict instead of a repeat.
         let due_time = options.due_time.max(self.validator.template.process_after);
+        let requested_time = (options.due_time)
+            .filter(|&time| Some(time) <= self.validator.template.process_after)
+            .map(|time| time.to_string());
         let (texts, omitted_items) = read_remittance(transaction)?;
         if let Some(first) = omitted_items.first() {
             let count = omitted_items.len();
@@ -207,6 +213,9 @@ impl Reader<'_> {
             texts: texts.each_ref().map(String::as_str),
             priority: if options.is_high_priority { "high" } else { "" },
             process_after: &due_time.map(|time| time.to_string()).unwrap_or_default(),
+            metadata: Vec::from_iter(
+                requested_time.as_deref().map(|time| (REQUESTED_TIME_KEY, time)),
+            ),
             ..Cells::default()
         };
         self.validator.add_row(self.get_line(transaction), &cells);

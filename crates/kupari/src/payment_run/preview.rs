@@ -10,6 +10,7 @@ use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Time
 use serde::Serialize;
 
 use super::Row;
+use super::pain_file::REQUESTED_TIME_KEY;
 use super::submit::compute_chunk_row_count;
 
 const CONCURRENT_CHECK_COUNT: usize = 3;
@@ -27,6 +28,7 @@ pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<Payme
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
 /// the file said. Restores those in the rows that it submitted, so that they repeat without a
 /// conflict. A row whose date is later than the earlier payment is another payment, and keeps it.
+/// Also removes [`REQUESTED_TIME_KEY`] from the rows that an earlier version submitted without it.
 /// Returns whether any row has changed.
 pub fn restore_submitted_options(
     rows: &mut [Row],
@@ -41,6 +43,9 @@ pub fn restore_submitted_options(
         {
             has_changed |= (payment.priority, payment.process_after) != options;
             (payment.priority, payment.process_after) = options;
+            if !private.metadata.contains_key(REQUESTED_TIME_KEY) {
+                has_changed |= payment.metadata.remove(REQUESTED_TIME_KEY).is_some();
+            }
         }
     }
     has_changed
