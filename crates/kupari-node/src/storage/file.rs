@@ -246,6 +246,19 @@ pub(super) fn is_external_change(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|cause| cause.is::<ExternalChangeError>())
 }
 
+/// Returns whether `path` exists. Unlike [`Path::exists`], it does not take an error for absence.
+pub(super) fn is_existing_path(path: &Path) -> io::Result<bool> {
+    path.try_exists().map_err(describe_error("inspect", path))
+}
+
+/// Removes the file at `path`, if it exists.
+pub(super) fn remove_file(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.map_err(describe_error("remove", path)),
+    }
+}
+
 /// Removes `directory` with its contents, if it exists.
 pub(super) fn remove_directory(directory: &Path) -> io::Result<()> {
     match fs::remove_dir_all(directory) {

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use super::directory::{CATALOG_FILE, HISTORY_FILE};
 use super::file::{
-    DataFile, create_directory, is_corruption, is_media_error, remove_directory, rename_path,
+    DataFile, create_directory, is_corruption, is_existing_path, is_media_error, remove_directory,
+    rename_path,
 };
 
 const QUARANTINE_DIRECTORY: &str = "damaged";
@@ -28,8 +29,8 @@ impl Quarantine {
     }
 
     /// Returns whether a repair has started and not finished.
-    pub fn is_pending(&self) -> bool {
-        self.pending_directory.exists()
+    pub fn is_pending(&self) -> io::Result<bool> {
+        is_existing_path(&self.pending_directory)
     }
 
     /// Moves the file `name` out of the data directory. If an interrupted repair has moved it
@@ -38,7 +39,7 @@ impl Quarantine {
         create_directory(&self.pending_directory)?;
         let (source, destination) =
             (self.data_directory.join(name), self.pending_directory.join(name));
-        if source.exists() && !destination.exists() {
+        if is_existing_path(&source)? && !is_existing_path(&destination)? {
             rename_path(&source, &destination)?;
         }
         Ok(())
@@ -72,8 +73,11 @@ impl Quarantine {
     /// Ends the repair and returns the directory that holds its files.
     pub fn finish(self) -> io::Result<PathBuf> {
         let get_path = |number: u32| self.pending_directory.with_file_name(number.to_string());
-        let unused_path = (1..MAX_INCIDENT_COUNT).map(get_path).find(|path| !path.exists());
-        let path = unused_path.unwrap_or_else(|| get_path(MAX_INCIDENT_COUNT));
+        let mut number = 1;
+        while number < MAX_INCIDENT_COUNT && is_existing_path(&get_path(number))? {
+            number += 1;
+        }
+        let path = get_path(number);
         remove_directory(&path)?;
         rename_path(&self.pending_directory, &path)?;
         Ok(path)

@@ -81,7 +81,7 @@ pub(super) fn recover_storage(
     }
 
     let quarantine = Quarantine::new(path);
-    if quarantine.is_pending() {
+    if quarantine.is_pending()? {
         causes.push("an earlier repair was interrupted".to_owned());
     }
     let is_damaged = !causes.is_empty();

@@ -14,7 +14,8 @@ use lsm_tree::Slice;
 
 use super::tables::Tables;
 use crate::storage::file::{
-    create_private_leaf_directory, is_corruption, is_media_error, remove_directory, rename_path,
+    create_private_leaf_directory, is_corruption, is_existing_path, is_media_error,
+    remove_directory, rename_path,
 };
 
 /// The presence of this file in the index's directory makes `open` discard the index.
@@ -100,7 +101,7 @@ impl Index {
 
     fn load_tables(&mut self) -> io::Result<()> {
         let create_error = |reason| io::Error::new(io::ErrorKind::InvalidData, reason);
-        if self.directory.join(INVALID_MARKER_FILE).exists() {
+        if is_existing_path(&self.directory.join(INVALID_MARKER_FILE))? {
             return Err(create_error("the previous run found corruption in the history"));
         }
         self.tables.load()?;
@@ -147,7 +148,7 @@ impl Index {
         // Renaming first means that a crash leaves the whole index or none of it.
         let discarded = self.directory.with_extension("discarded");
         remove_directory(&discarded)?;
-        if self.directory.exists() {
+        if is_existing_path(&self.directory)? {
             rename_path(&self.directory, &discarded)?;
         }
         remove_directory(&discarded)

@@ -25,7 +25,7 @@ use rustix::io::Errno;
 use super::index::Memtable;
 use super::job::Job;
 use crate::storage::file::create_private_leaf_directory;
-use crate::storage::file::{create_corruption_error, describe_error};
+use crate::storage::file::{create_corruption_error, describe_error, is_existing_path};
 
 /// The tree's garbage collection watermark. Items are numbered above it, so compaction keeps every
 /// position of a key. Manifests are numbered from 0, so the obsolete ones are deleted.
@@ -79,7 +79,7 @@ impl Tables {
 
     /// Opens the tables in the directory, if it exists.
     pub fn load(&mut self) -> io::Result<()> {
-        if self.shared.directory.exists() {
+        if is_existing_path(&self.shared.directory)? {
             verify_manifest(&self.shared.directory)?;
             check_table_files(&self.shared.directory)?;
             self.shared.publish_runs(&self.shared.open_tree()?);
