@@ -9,6 +9,7 @@ mod directory;
 mod file;
 mod heartbeat;
 mod history;
+mod index_location;
 mod lag_flag;
 mod log;
 mod quarantine;

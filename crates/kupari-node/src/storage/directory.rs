@@ -9,7 +9,7 @@ pub(super) use kupari_files::FORMAT_FILE;
 use kupari_files::{declare_format_version, read_format_version};
 
 use super::StorageError;
-use super::file::{create_directory, describe_error, get_parent, remove_directory};
+use super::file::{create_directory, describe_error, get_parent};
 
 /// The version of every file format that this program writes.
 pub(super) const FORMAT_VERSION: u32 = 4;
@@ -24,6 +24,7 @@ pub(super) const CATALOG_FILE: &str = "archive.json";
 pub(super) const RESTORE_MARKER_FILE: &str = "restored";
 pub(super) const REPAIR_MARKER_FILE: &str = "history-damaged";
 pub(super) const INDEX_DIRECTORY: &str = "index";
+pub(super) const INDEX_LOCATION_FILE: &str = "index-location";
 /// The name of the search index, which is beside the history's index.
 pub const SEARCH_INDEX_FILE: &str = "search-index";
 
@@ -75,20 +76,6 @@ impl LockedDirectory {
     /// Returns the directory that has [`INDEX_DIRECTORY`] and [`SEARCH_INDEX_FILE`].
     pub fn get_index_parent(&self) -> &Path {
         self.index_parent.as_deref().unwrap_or(self).get_path()
-    }
-
-    /// Removes the indexes of an earlier run from the data directory, if they are elsewhere now.
-    pub fn remove_unused_indexes(&self) -> io::Result<()> {
-        if self.index_parent.is_none() {
-            return Ok(());
-        }
-        remove_directory(&self.path.join(INDEX_DIRECTORY))?;
-        let path = self.path.join(SEARCH_INDEX_FILE);
-        if path.exists() {
-            fs::remove_file(&path).map_err(describe_error("remove", &path))
-        } else {
-            Ok(())
-        }
     }
 
     pub fn get_path(&self) -> &Path {

@@ -15,6 +15,7 @@ use kupari_replication::StoredLog;
 use super::directory::{self, HISTORY_FILE, LOG_FILES, LockedDirectory};
 use super::file::{DataFile, create_staging_directory, is_corruption, rename_path};
 use super::history::{DiskHistory, IndexOptions};
+use super::index_location::relocate_index;
 use super::log::{EndRecordFile, Generation, LogEnd, LogFiles, LogScan, LogWriter};
 use super::quarantine::Quarantine;
 use super::restore_marker::{is_restored_log, write_restore_marker};
@@ -43,7 +44,7 @@ pub(super) fn recover_storage(
     // Nothing has been written up to here, so a refusal leaves the directory as it was.
     directory::write_format_version(path)?;
     remove_abandoned_files(path);
-    directory.remove_unused_indexes()?;
+    relocate_index(&directory)?;
 
     let mut number = generations.first().map_or(1, |newest| newest.end.generation_number + 1);
     let has_both_files = generations.len() == LOG_FILES.len();

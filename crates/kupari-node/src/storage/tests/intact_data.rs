@@ -7,9 +7,9 @@ use kupari_protocol::history::{DamagedEntryError, HistoryStore};
 use kupari_replication::{StoredLog, Term};
 
 use super::corruption::{NEWEST_LOG, create_files, damage_file};
-use super::disk::TestDisk;
+use super::disk::{TestDisk, overwrite_file};
 use super::model::{Model, TestNode, create_random, read_entries};
-use crate::storage::directory::END_RECORD_FILE;
+use crate::storage::directory::{END_RECORD_FILE, LockedDirectory};
 use crate::storage::{DiskHistory, get_history_position};
 
 fn assert_no_loss(disk: &TestDisk, model: &Model) {
@@ -79,6 +79,69 @@ fn corrupt_entry_of_a_small_history_keeps_the_log_and_every_key() {
             for key in entry.get_index_keys() {
                 assert_eq!(node.history.find(&key).unwrap(), model.history.find(&key).unwrap());
             }
+        }
+    }
+}
+
+#[test]
+fn new_index_location_keeps_the_log_despite_a_corrupt_entry() {
+    let (files, model) = create_files();
+    let disk = TestDisk::from_files(&files);
+    TestNode::open(disk.get_path()).unwrap().history.poll_damage().unwrap();
+    let files = damage_file(&disk.read_files(), "history", |bytes| bytes[10] ^= 1);
+    for failing_operation in 0..30 {
+        let disk = TestDisk::from_files(&files);
+        let open_node = |index_parent: Option<&str>| {
+            let directory = LockedDirectory::lock(disk.get_path())?;
+            TestNode::open_locked(match index_parent {
+                Some(name) => directory.with_index_parent(&disk.get_path().join(name))?,
+                None => directory,
+            })
+        };
+        for index_parent in [Some("first"), Some("second"), None] {
+            disk.fail_after(failing_operation);
+            drop(open_node(index_parent));
+            disk.clear_failure();
+            disk.lose_power(&mut create_random(failing_operation));
+            let node = open_node(index_parent).unwrap();
+            assert!(node.stored == *model.get_log() && !node.is_restored, "{index_parent:?}");
+            assert_eq!(disk.get_path().join("index").exists(), index_parent.is_none());
+        }
+    }
+}
+
+#[test]
+fn damage_that_the_log_covers_reopens_the_storage_once() {
+    // The log cannot be replayed across a snapshot with another term, as from a leader.
+    for snapshot_term in [Term::default(), Model::new().snapshot_term] {
+        let (disk, random) = (TestDisk::new(), &mut create_random(0));
+        let mut model = Model { snapshot_term, ..Model::new() };
+        let mut node = TestNode::open(disk.get_path()).unwrap();
+        let mut start = model.history.get_end();
+        for _ in 0..2 {
+            start = model.history.get_end();
+            model.append_history(&mut node, random, 1).unwrap();
+            model.commit_append(&mut node, random).unwrap();
+            model.commit_snapshot(&mut node, random, model.history.get_end()).unwrap();
+        }
+        let path = disk.get_path().join("history");
+        let mut contents = fs::read(&path).unwrap();
+        contents[start.offset as usize + 10] ^= 1;
+        overwrite_file(&path, &contents);
+        let read_entry = |node: &TestNode| {
+            node.history.create_reader().create_scanner(0).read_entry(start.offset).map(drop)
+        };
+        read_entry(&node).unwrap_err();
+        node.history.poll_damage().unwrap_err();
+        drop(node);
+
+        let mut node = TestNode::open(disk.get_path()).unwrap();
+        assert!(node.repair.is_none() && !node.is_restored);
+        if snapshot_term == Term::default() {
+            assert_eq!(node.history.get_end(), start);
+        } else {
+            read_entry(&node).unwrap_err();
+            assert!(node.history.poll_damage().unwrap().is_some());
         }
     }
 }

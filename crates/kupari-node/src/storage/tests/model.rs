@@ -54,8 +54,11 @@ pub struct TestNode {
 
 impl TestNode {
     pub fn open(path: &Path) -> Result<Self, StorageError> {
-        let storage =
-            recover_storage(Arc::new(LockedDirectory::lock(path)?), IDENTITY, INDEX_OPTIONS)?;
+        Self::open_locked(LockedDirectory::lock(path)?)
+    }
+
+    pub fn open_locked(directory: LockedDirectory) -> Result<Self, StorageError> {
+        let storage = recover_storage(Arc::new(directory), IDENTITY, INDEX_OPTIONS)?;
         let (sender, reports) = channel();
         let log = storage.log.start(move |report| sender.send(report).unwrap_or_default())?;
         let (stored, history, repair) = (storage.stored, storage.history, storage.repair);
