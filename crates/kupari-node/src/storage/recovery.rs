@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use kupari_files::remove_abandoned_files;
-use kupari_protocol::history::{HistoryPosition, HistoryStore};
+use kupari_protocol::history::{DamagedEntryError, HistoryPosition, HistoryStore};
 use kupari_replication::StoredLog;
 
 use super::directory::{self, HISTORY_FILE, LOG_FILES, LockedDirectory};
@@ -184,7 +184,7 @@ fn open_history(
     // Recovery overwrites the previous generation, so this is the last chance to use it.
     let start = get_history_position(&joined)?;
     match open_for(stored).and_then(|history| history.verify_from(start).map(|()| history)) {
-        Err(error) if is_corruption(&error) => {
+        Err(error) if is_corruption(&error) || DamagedEntryError::find_in(&error).is_some() => {
             let history = open_for(&joined)?;
             tracing::warn!(%error, "recreating the end of the history from the previous log");
             Ok((joined, history))

@@ -1,7 +1,7 @@
 //! Tracks damaged entries of an open history.
 //!
 //! The index still has such an entry's keys, so no id is forgotten, and only reads of it fail. The
-//! core asks the siblings for a copy.
+//! core asks the siblings for a copy, unless the node's own log can still recreate the entry.
 
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -33,7 +33,7 @@ impl DiskHistory {
     }
 
     /// Continues the scrub and notices a repair by the operator. Call it periodically. Returns what
-    /// is damaged.
+    /// is damaged. Fails if reopening the storage would repair that.
     pub fn poll_damage(&mut self) -> io::Result<Option<String>> {
         // A start cannot index a damaged entry, so the tables must cover what the log cannot recreate.
         self.record_corruption(|history| {
@@ -52,7 +52,20 @@ impl DiskHistory {
         }
         self.needs_verification &= !self.is_scrub_complete();
         self.update_repair_marker()?;
+        self.check_replayable_damage()?;
         Ok(self.damage.as_ref().map(ToString::to_string))
+    }
+
+    /// Fails if the log can recreate the damaged entry, because two more snapshots overwrite that log.
+    /// The next `open` moves the replayable offset past any entry that it does not recreate.
+    fn check_replayable_damage(&mut self) -> io::Result<()> {
+        let offset = self.file.get_replayable_offset();
+        let damage = self.damage.as_ref().filter(|damage| damage.start.offset >= offset);
+        let Some(damage) = damage else { return Ok(()) };
+        let message = format!("{damage}; replaying the log to recreate the entry");
+        // A leader's snapshot cannot be replayed. The next `open` then needs the entry's keys.
+        self.index.flush_before(self.end.offset)?;
+        Err(io::Error::other(message))
     }
 
     /// Makes [`Self::needs_repair`] outlast a restart, whose own checks cover only part of the history.
