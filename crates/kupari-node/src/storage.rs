@@ -33,8 +33,8 @@ use kupari_types::{Digest, MemberId};
 
 use crate::Setup;
 pub use backup::{
-    BackupOptions, ExistingData, RestoreSummary, SYNC_TIMEOUT, create_backup, read_complete_log,
-    restore_backup,
+    BackupOptions, CopyPolicy, ExistingData, RestoreSummary, SYNC_TIMEOUT, create_backup,
+    read_complete_log, restore_backup,
 };
 pub(crate) use directory::LockedDirectory;
 use directory::READABLE_VERSIONS;

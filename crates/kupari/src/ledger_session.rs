@@ -10,13 +10,18 @@ use kupari_devnet::{Devnet, Target};
 use kupari_node::Setup;
 use kupari_node::clock::read_unix_time_ms;
 use kupari_node::ledger_link::ViewStore;
-use kupari_node::storage::{Identity, read_complete_log, read_stored_log};
+use kupari_node::storage::{
+    CopyPolicy, Identity, SYNC_TIMEOUT, read_complete_log, read_stored_log, wait_for_heartbeats,
+};
 use kupari_protocol::MemberState;
 use kupari_protocol::watcher::LedgerHeads;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::{LedgerSigned, LedgerView, Transaction};
 use kupari_types::{Committee, MemberId};
 use tokio_util::sync::CancellationToken;
+
+/// How long a running node's heartbeats may delay the first submission.
+const FIRST_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The options of every command that sends a transaction. Add with `#[command(flatten)]`.
 #[derive(clap::Args)]
@@ -146,18 +151,20 @@ pub async fn run_on_complete_state<T>(
     setup: &Setup,
     action: impl AsyncFn(&MemberState) -> Result<T>,
 ) -> Result<T> {
-    let read_complete_state = |cancellation: &CancellationToken| -> Result<MemberState> {
-        let stored = read_complete_log(&setup.config.data_directory, setup.into(), cancellation)?;
+    let read_complete_state = |timeout, cancellation: &CancellationToken| -> Result<MemberState> {
+        let directory = &setup.config.data_directory;
+        wait_for_heartbeats(directory, timeout, &CancellationToken::new())?;
+        let stored = read_complete_log(directory, setup.into(), CopyPolicy::Accept, cancellation)?;
         Ok(MemberState::from_stored_log(&setup.committee, setup.member, &stored)?)
     };
     // A window may be ending, so the first read does not wait for the node to get in sync.
     let cancelled = CancellationToken::new();
     cancelled.cancel();
-    let state = match read_complete_state(&cancelled) {
+    let state = match read_complete_state(FIRST_HEARTBEAT_TIMEOUT, &cancelled) {
         Ok(state) => state,
         Err(_) => {
             action(&read_member_state(setup)?).await?;
-            read_complete_state(&CancellationToken::new()).context(
+            read_complete_state(SYNC_TIMEOUT, &CancellationToken::new()).context(
                 "the command has used what it could read, but the member may hold more; repeat it \
                  with another of the member's nodes",
             )?

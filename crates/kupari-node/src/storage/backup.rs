@@ -55,6 +55,15 @@ pub enum ExistingData {
     MoveAside,
 }
 
+/// What [`read_complete_log`] does if the directory is a plain copy of a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CopyPolicy {
+    /// Return an error.
+    Refuse,
+    /// Treat it as the directory of a node that stopped when the copy began, and log a warning.
+    Accept,
+}
+
 /// Copies `data_directory`, whose node may be running, to the new directory `output_directory`.
 /// The copy includes every write that was durable before the call, and appears atomically.
 /// It fails if the node may lack writes that its member has acknowledged.
@@ -71,7 +80,7 @@ pub fn create_backup(
     let stored = if *allow_incomplete {
         read_own_log(data_directory, scan_log(data_directory)?, identity)?
     } else {
-        read_complete_log(data_directory, identity, cancellation)?
+        read_complete_log(data_directory, identity, CopyPolicy::Refuse, cancellation)?
     };
     let staging = create_staging_directory(get_parent(output_directory))?;
     let summary = copy_verified(data_directory, &stored, identity, staging.path(), cancellation)?;
@@ -138,6 +147,7 @@ fn read_own_log(
 pub fn read_complete_log(
     directory: &Path,
     identity: Identity,
+    copy_policy: CopyPolicy,
     cancellation: &CancellationToken,
 ) -> Result<StoredLog, StorageError> {
     let (start, not_in_sync) = (Instant::now(), StorageError::NotInSync { path: directory.into() });
@@ -149,9 +159,17 @@ pub fn read_complete_log(
         thread::sleep(SYNC_POLL_INTERVAL);
     }
     let scan = scan_intact_log(directory)?;
-    let is_copy = scan.is_copy();
+    let (is_copy, has_current_generation) = (scan.is_copy(), scan.has_current_generation());
     let stored = read_own_log(directory, scan, identity)?;
-    if is_copy || is_restored_log(directory, &stored)? { Err(not_in_sync) } else { Ok(stored) }
+    let is_refused_copy = is_copy && (copy_policy == CopyPolicy::Refuse || !has_current_generation);
+    if is_refused_copy || is_restored_log(directory, &stored)? {
+        return Err(not_in_sync);
+    }
+    if is_copy {
+        let name = directory.display();
+        tracing::warn!("{name} is a copy, so it lacks what its member has saved since the copy");
+    }
+    Ok(stored)
 }
 
 /// Writes `stored` and its history in `source` to the empty directory `destination`, checking every
