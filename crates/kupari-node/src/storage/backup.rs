@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use kupari_protocol::history::HistoryPosition;
 use kupari_replication::StoredLog;
@@ -16,9 +16,13 @@ use super::directory::{
     self, CATALOG_FILE, END_RECORD_FILE, FORMAT_FILE, HISTORY_FILE, INDEX_DIRECTORY, LOG_FILES,
     LockedDirectory, RESTORE_MARKER_FILE,
 };
-use super::file::{create_directory, create_staging_directory, get_parent, rename_path};
+use super::file::{
+    create_directory, create_staging_directory, get_parent, is_corruption, is_existing_path,
+    rename_path,
+};
 use super::history::HistoryFile;
 use super::log::{EndRecordFile, LogFiles, LogScan};
+use super::recovery::join_logs;
 use super::restore_marker::{is_restored_log, write_restore_marker};
 use super::verification::{read_history, read_newest_log, scan_intact_log, scan_log};
 use super::{BackupSummary, Identity, LagFlag, StorageError};
@@ -99,7 +103,8 @@ pub fn restore_backup(
 ) -> Result<RestoreSummary, StorageError> {
     directory::check_node_directory(data_directory)?;
     let _lock = LockedDirectory::lock(data_directory)?;
-    // The log files come last, so an interrupted restore never has a log without its history.
+    // The log files are moved out first and moved in last, so an interrupted restore never has a
+    // log without its history or its restore marker.
     let names = [
         FORMAT_FILE,
         RESTORE_MARKER_FILE,
@@ -110,28 +115,72 @@ pub fn restore_backup(
         LOG_FILES[0],
         LOG_FILES[1],
     ];
-    let has_data = names.iter().any(|name| data_directory.join(name).exists());
+    let list_names = |directory: &Path| -> io::Result<Vec<&str>> {
+        let find_name = |name| Ok(is_existing_path(&directory.join(name))?.then_some(name));
+        names.into_iter().map(find_name).filter_map(io::Result::transpose).collect()
+    };
+    let old_names = list_names(data_directory)?;
+    let has_data = !old_names.is_empty();
     if has_data && existing_data == ExistingData::Refuse {
         return Err(StorageError::NotEmpty { path: data_directory.to_owned() });
     }
     let scan = scan_log(backup_directory)?;
     scan.check_newest_state(backup_directory)?;
+    let mut logs = scan.generations.iter().filter_map(|generation| generation.stored.as_ref());
+    let joined = logs.next().zip(logs.next()).and_then(|(newest, older)| join_logs(older, newest));
     let stored = read_own_log(backup_directory, scan, identity)?;
-    let staging = create_staging_directory(data_directory)?;
-    let backup = copy_verified(backup_directory, &stored, identity, staging.path(), cancellation)?;
-
-    let move_files = |source: &Path, destination: &Path| {
-        let mut present_names = names.iter().filter(|name| source.join(name).exists());
-        present_names.try_for_each(|name| rename_path(&source.join(name), &destination.join(name)))
+    let stage_log = |stored: &StoredLog| -> io::Result<_> {
+        let staging = create_staging_directory(data_directory)?;
+        let backup =
+            copy_verified(backup_directory, stored, identity, staging.path(), cancellation)?;
+        Ok((staging, backup))
     };
+    let (staging, backup) = match (stage_log(&stored), joined) {
+        // A copy of a running node may have read the history before the newest snapshot.
+        (Err(error), Some(joined)) if is_corruption(&error) => {
+            tracing::warn!(%error, "recreating the end of the history from the previous log");
+            stage_log(&joined)?
+        }
+        (result, _) => result?,
+    };
+
+    let new_names = list_names(staging.path())?;
     let mut paths = (1u64..).map(|number| data_directory.join(format!("replaced-{number}")));
     let replaced_directory = paths.find(|path| !path.exists()).filter(|_| has_data);
+    let mut renames = Vec::new();
     if let Some(replaced_directory) = &replaced_directory {
         create_directory(replaced_directory)?;
-        move_files(data_directory, replaced_directory)?;
+        let get_paths = |name| (data_directory.join(name), replaced_directory.join(name));
+        renames.extend(old_names.iter().rev().map(get_paths));
     }
-    move_files(staging.path(), data_directory)?;
+    let get_paths = |name| (staging.path().join(name), data_directory.join(name));
+    renames.extend(new_names.iter().map(get_paths));
+    rename_all_or_none(&renames).inspect_err(|_| {
+        // This fails, as it must, if a file could not be moved back.
+        let _ = replaced_directory.as_ref().map(fs::remove_dir);
+    })?;
     Ok(RestoreSummary { backup, replaced_directory })
+}
+
+/// Renames each source to its destination, in order. After an error, reverts them in reverse order.
+fn rename_all_or_none(renames: &[(PathBuf, PathBuf)]) -> io::Result<()> {
+    for (index, (source, destination)) in renames.iter().enumerate() {
+        let Err(error) = rename_path(source, destination) else { continue };
+        let revert_renames = || {
+            // The error may be that of a sync after the rename.
+            let count = index + usize::from(!is_existing_path(source)?);
+            let mut completed = renames[..count].iter().rev();
+            completed.try_for_each(|(source, destination)| rename_path(destination, source))
+        };
+        return Err(match revert_renames() {
+            Ok(()) => error,
+            Err(revert_error) => io::Error::other(format!(
+                "{error}; the previous files are not all back in place, so repeat the restore \
+                 before starting the node: {revert_error}"
+            )),
+        });
+    }
+    Ok(())
 }
 
 fn read_own_log(

@@ -194,7 +194,7 @@ fn open_history(
 }
 
 /// Replaces the snapshot of `newest` by the snapshot and entries of `previous`, if they lead to it.
-fn join_logs(previous: &StoredLog, newest: &StoredLog) -> Option<StoredLog> {
+pub(super) fn join_logs(previous: &StoredLog, newest: &StoredLog) -> Option<StoredLog> {
     let position = newest.snapshot.as_ref()?.position;
     let entry_count = position.index.checked_sub(previous.get_snapshot_index())?;
     let entries = previous.entries.get(..usize::try_from(entry_count).ok()?)?;

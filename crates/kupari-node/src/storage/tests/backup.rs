@@ -119,6 +119,22 @@ fn restore_never_overwrites_and_rejects_a_wrong_or_damaged_backup() {
 }
 
 #[test]
+fn failed_restore_changes_no_file() {
+    let ((files, _), backups) = (create_files(), TestDisk::new());
+    let (disk, backup) = (TestDisk::from_files(&files), &backups.get_path().join("backup"));
+    create_backup(disk.get_path(), IDENTITY, backup).unwrap();
+    let original_files = disk.read_files();
+    for failing_operation in 0.. {
+        disk.fail_after(failing_operation);
+        if restore_backup(backup, IDENTITY, disk.get_path(), ExistingData::MoveAside).is_ok() {
+            assert!(disk.clear_failure().is_none() && failing_operation > 0);
+            break;
+        }
+        assert!(disk.read_files() == original_files, "operation {failing_operation}");
+    }
+}
+
+#[test]
 fn failed_backup_leaves_nothing_behind() {
     let (disk, backups) = (TestDisk::new(), TestDisk::new());
     let mut node = TestNode::open(disk.get_path()).unwrap();
