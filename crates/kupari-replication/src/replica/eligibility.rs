@@ -101,7 +101,7 @@ impl Replica {
                 let has_failed = sibling.is_link_closed || is_overdue(leadership.voter_heard_ms);
                 !matches!(leadership.sharing, Sharing::Unshared)
                     && (sibling.boot_id != leadership.partner_boot_id
-                        || sibling.comparison.is_sibling_slow()
+                        || sibling.comparison.is_sibling_slow() && !self.needs_uplink_of(sibling)
                         || has_failed && (has_work || is_urgent(leadership.voter_heard_ms)))
             }
             // A recovery takes the register from the sibling, whose writes must be on this disk first.

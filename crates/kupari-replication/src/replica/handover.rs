@@ -6,7 +6,7 @@
 use kupari_types::ledger::ReplicaId;
 
 use super::fitness::{Fitness, Impairment};
-use super::{Output, Replica, Role};
+use super::{Output, Replica, Role, Sibling};
 use crate::message::Body;
 
 /// The inputs of this node's [`Fitness`], and the timers of its probes.
@@ -77,6 +77,14 @@ impl Replica {
             || self.get_leading_term().is_some()
                 && self.health.has_uplink
                 && comparisons.any(|comparison| comparison.iter_own_impairments().next().is_some())
+    }
+
+    /// Returns whether this leader is to hand over to `sibling` for lack of an uplink. The sibling
+    /// must then be a voter, even if its disk is slow.
+    pub(super) fn needs_uplink_of(&self, sibling: &Sibling) -> bool {
+        let impairment =
+            sibling.comparison.find_disadvantage(&self.config.timeouts, self.clock.get_ms());
+        impairment == Some(Impairment::NoUplink) && !self.health.is_connecting
     }
 
     pub(super) fn advance_handover(&mut self) {

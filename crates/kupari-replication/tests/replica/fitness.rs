@@ -172,3 +172,23 @@ fn repeated_stalls_lengthen_the_timeouts_until_they_cease() {
         });
     }
 }
+
+#[test]
+fn leader_without_an_uplink_hands_over_to_a_slow_sibling() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[1].extra_write_ms = SLOW_WRITE_MS;
+    run_load(&mut cluster, 5_000);
+    assert!(cluster.get_replica(0).is_sole_writer());
+
+    cluster.nodes[0].is_uplink_cut = true;
+    run_load(&mut cluster, 10_000);
+    assert_eq!(cluster.iter_leaders().collect::<Vec<_>>(), [1]);
+    let (term_count, position) = (cluster.checker.term_count, cluster.append(1, 1));
+    run_load(&mut cluster, 20_000);
+    assert!(cluster.checker.is_committed(position));
+    assert_eq!((cluster.checker.term_count, cluster.checker.recovery_count), (term_count, 1));
+
+    cluster.nodes[0].is_uplink_cut = false;
+    run_load(&mut cluster, 10_000);
+    assert_commits_quickly(&mut cluster, 0);
+}
