@@ -69,11 +69,19 @@ impl Replica {
             || sibling.is_learner && sibling.is_link_closed
             || self.is_excluded(follower) && !self.is_reachable(sibling)
             || self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.exclusion_ms);
-        let Role::Leader(leadership) = &mut self.role else { return };
-        let mut others = leadership.followers.iter().filter(|(replica, _)| **replica != follower);
-        let Some((_, partner)) = others.find(|(_, partner)| partner.is_in_sync()) else { return };
+        let Role::Leader(leadership) = &self.role else { return };
+        let mut others = leadership.followers.iter();
+        let Some((_, partner)) = others.find(|(replica, _)| **replica != follower) else { return };
         let change = leadership.exclusion_change;
+        // A release needs only a voter's confirmation of a round, which takes no disk write.
+        let can_release = (!is_gone || change.is_release)
+            && self.is_answering(partner)
+            && partner.last_ack.is_some_and(|(state, _)| state.is_voter);
+        if !(partner.is_in_sync() || self.is_excluded(follower) && can_release) {
+            return;
+        }
         let is_confirmed = partner.voter_round >= change.round;
+        let Role::Leader(leadership) = &mut self.role else { return };
         match &mut self.exclusion {
             None if is_gone => {
                 let index = self.log.get_last_index();

@@ -192,3 +192,20 @@ fn leader_without_an_uplink_hands_over_to_a_slow_sibling() {
     run_load(&mut cluster, 10_000);
     assert_commits_quickly(&mut cluster, 0);
 }
+
+#[test]
+fn excluded_node_rejoins_while_a_voter_has_a_stalled_disk() {
+    for (stopped_node, stalled_node, healthy_node) in [(0, 1, 2), (0, 2, 1), (2, 0, 1)] {
+        let mut cluster = Cluster::start(3);
+        cluster.nodes[stalled_node].is_disk_stalled = true;
+        cluster.crash(stopped_node);
+        cluster.close_links(stopped_node);
+        cluster.report_stopped(stopped_node);
+        run_load(&mut cluster, 6_000);
+
+        cluster.restart(stopped_node);
+        run_load(&mut cluster, 3_000);
+        assert_commits_quickly(&mut cluster, healthy_node);
+        assert_eq!(cluster.checker.recovery_count, 1);
+    }
+}
