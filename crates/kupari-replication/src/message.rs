@@ -40,7 +40,7 @@ pub(crate) struct NodeState {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
-    /// Carries only the sender's state, in reply to an obsolete term or boot id.
+    /// Carries only the sender's state, in reply to an obsolete term or boot id, or instead of a pre-vote.
     Refusal,
     /// The sender has no leader. `hears_recipient` is false until messages flow both ways.
     PreVote {

@@ -99,8 +99,18 @@ impl Replica {
             sibling.pre_vote = Some(PreVote { state, is_mutual, received_ms: self.clock.get_ms() });
         }
         if self.get_leader().is_none() && (is_first || !is_mutual) {
-            self.send(from, Body::PreVote { hears_recipient: true });
+            self.send_pre_vote(from, true);
         }
+    }
+
+    /// A node that blocks a recovery sends only its state. Its pre-vote then expires, and a sibling
+    /// that is the registered writer resumes alone.
+    fn send_pre_vote(&mut self, to: ReplicaId, hears_recipient: bool) {
+        let body = match self.is_blocking_recovery() {
+            true => Body::Refusal,
+            false => Body::PreVote { hears_recipient },
+        };
+        self.send(to, body);
     }
 
     /// Returns the state of `replica` if it has no leader and messages flow both ways.
@@ -225,7 +235,7 @@ impl Replica {
     fn broadcast_election_messages(&mut self) {
         for replica in self.siblings.keys().copied().collect::<Vec<_>>() {
             let hears_recipient = self.is_reachable(&self.siblings[&replica]);
-            self.send(replica, Body::PreVote { hears_recipient });
+            self.send_pre_vote(replica, hears_recipient);
             if let Role::Candidate(candidacy) = &self.role
                 && candidacy.awaited.contains_key(&replica)
             {

@@ -79,6 +79,17 @@ impl Replica {
         (!own_state.is_voter && is_higher).then_some(sibling)
     }
 
+    /// Returns whether this node may not begin a recovery yet. A recovery takes the register from
+    /// the sibling, whose writes must be on this disk first.
+    fn awaits_durable_log(&self) -> bool {
+        !self.is_current_voter() && self.log.get_durable_index() < self.log.get_last_index()
+    }
+
+    /// Returns whether a pair's sibling would leave the claim to this node, which cannot make it yet.
+    pub(super) fn is_blocking_recovery(&self) -> bool {
+        self.is_pair() && self.awaits_durable_log() && self.find_recovery_voter().is_some()
+    }
+
     /// Returns whether this node should claim the right to write alone. It affects progress only.
     ///
     /// If a sole writer dies, its sibling cannot replace it. So while no work waits, a node gives
@@ -104,12 +115,7 @@ impl Replica {
                         || sibling.comparison.is_sibling_slow() && !self.needs_uplink_of(sibling)
                         || has_failed && (has_work || is_urgent(leadership.voter_heard_ms)))
             }
-            // A recovery takes the register from the sibling, whose writes must be on this disk first.
-            _ if !self.is_current_voter()
-                && self.log.get_durable_index() < self.log.get_last_index() =>
-            {
-                false
-            }
+            _ if self.awaits_durable_log() => false,
             &Role::Leaderless { since_ms } => match self.get_pre_vote(replica) {
                 Some(state) => {
                     let own_state = self.get_node_state();

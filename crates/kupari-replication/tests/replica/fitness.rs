@@ -209,3 +209,20 @@ fn excluded_node_rejoins_while_a_voter_has_a_stalled_disk() {
         assert_eq!(cluster.checker.recovery_count, 1);
     }
 }
+
+#[test]
+fn sole_writer_resumes_after_a_restart_while_its_sibling_has_a_stalled_disk() {
+    for (stalled_node, writer) in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::start(2);
+        cluster.nodes[stalled_node].is_disk_stalled = true;
+        run_load(&mut cluster, 8_000);
+        assert!(cluster.get_replica(writer).is_sole_writer());
+
+        cluster.restart(writer);
+        run_load(&mut cluster, 3_000);
+        assert_commits_quickly(&mut cluster, writer);
+
+        cluster.nodes[stalled_node].is_disk_stalled = false;
+        assert_eq!(cluster.wait_for_sync(10_000), writer);
+    }
+}
