@@ -1,0 +1,51 @@
+#!/usr/bin/env python3
+"""A pair that is reduced to one node reports a rollback and holds its queue, although the remaining log is complete.
+
+It follows docs/operations.md: stop all nodes, change the address book, and delete network.json.
+--control keeps both addresses and declares node 1 lost instead.
+"""
+
+import json
+import os
+import sys
+import time
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "history"))
+from fault_cluster import Cluster, format_time, kill_member, require_value, run_reproduction, set_option
+
+
+def remove_second_address(cluster, node):
+    with open(os.path.join(cluster.root_directory, "net", "addresses.json")) as address_file:
+        addresses = json.load(address_file)
+    addresses["member-0"] = addresses["member-0"][:1]
+    path = os.path.join(cluster.root_directory, "reduced-addresses.json")
+    with open(path, "w") as address_file:
+        json.dump(addresses, address_file)
+    set_option(node, "address_book_file", path)
+    os.remove(os.path.join(node.data_directory, "network.json"))
+
+
+def reproduce_fault():
+    with Cluster(options=["--replicas", "2", "--block-interval", "500ms"]) as cluster:
+        node = cluster.members[0][0]
+        response = node.submit_payment("scheduled", "member-1", 5, process_after=format_time(time.time() + 3600))
+        require_value(response.status == 202, f"the payment is queued, got {response.body}")
+        require_value(cluster.wait_until_ready(cluster.members[0], 30), "both nodes are ready")
+        kill_member(cluster, 0)
+        if "--control" in sys.argv:
+            set_option(node, "lost_replicas", [1])
+        else:
+            remove_second_address(cluster, node)
+        node.start()
+        require_value(cluster.wait_until_ready([node], 40), "node 0 is ready within 40 s")
+        event_types = [event["type"] for event in node.read_feed()]
+        waiting_on = node.call_api("GET", "/v1/payments/scheduled").body["waiting_on"]
+        if "member.rolled_back" in event_types or waiting_on != "process_after":
+            description = f"the feed has {event_types}, and the scheduled payment waits on {waiting_on}"
+            print(f"BUG: {description}")
+            return description
+        return None
+
+
+run_reproduction(reproduce_fault)
