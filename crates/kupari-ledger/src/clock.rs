@@ -1,8 +1,9 @@
 //! The time of a block, which no single wrong clock decides.
 //!
 //! It is the median of three: the machine's clock, the previous block's time plus the monotonic
-//! time since, and the median of the members' clocks. So members alone can only hold it back by
-//! the length of an outage, and the machine's clock alone moves it only before the first block.
+//! time since, and the median of the members' clocks. The first two are not independent: they
+//! drift together, and the second omits an outage. So a majority of all members overrides the median
+//! if each of their clocks is later than it, or each is earlier.
 
 use std::time::{Duration, Instant, SystemTime};
 
@@ -35,6 +36,8 @@ pub(crate) struct BlockClock {
     previous_block: Option<Reading>,
     /// By member.
     member_readings: Vec<Option<Reading>>,
+    /// The upper bound that a majority of the members gave for an earlier block.
+    previous_upper_bound: Option<Reading>,
 }
 
 impl BlockClock {
@@ -44,6 +47,7 @@ impl BlockClock {
             previous_block: (block_time_ms > 0)
                 .then_some(Reading { instant, unix_ms: block_time_ms }),
             member_readings: vec![None; member_count],
+            previous_upper_bound: None,
         }
     }
 
@@ -62,6 +66,7 @@ impl BlockClock {
         member_times.sort_unstable();
         let members_ms = member_times.get(member_times.len() / 2).copied().unwrap_or(continued_ms);
         let median_ms = members_ms.clamp(system_ms.min(continued_ms), system_ms.max(continued_ms));
+        let median_ms = self.clamp_to_majority(median_ms, &member_times, instant);
         let mut unix_ms = system_ms;
         if system_ms.abs_diff(median_ms) > TOLERANCE_MS {
             tracing::warn!(
@@ -74,6 +79,21 @@ impl BlockClock {
         }
         self.previous_block = Some(Reading { instant, unix_ms });
         unix_ms
+    }
+
+    /// Returns the time nearest to `time_ms` that no majority of all members is entirely before or
+    /// after. `member_times` is sorted.
+    fn clamp_to_majority(&mut self, time_ms: u64, member_times: &[u64], instant: Instant) -> u64 {
+        let majority_size = self.member_readings.len() / 2 + 1;
+        let Some(lower_index) = member_times.len().checked_sub(majority_size) else {
+            return time_ms;
+        };
+        let upper_ms = member_times[majority_size - 1];
+        // Readings that were queued while this process was paused are too early. The next block has
+        // new ones, so the upper bound must hold for two blocks.
+        let previous = self.previous_upper_bound.replace(Reading { instant, unix_ms: upper_ms });
+        let previous_upper_ms = previous.map_or(0, |bound| bound.extrapolate_ms(instant));
+        time_ms.clamp(member_times[lower_index], upper_ms.max(previous_upper_ms))
     }
 }
 
@@ -89,13 +109,15 @@ mod tests {
     #[test]
     fn one_wrong_clock_does_not_decide_the_block_time() {
         let (past_ms, future_ms) = (NOW_MS - DAY_MS, NOW_MS + DAY_MS);
-        let cases: [(&str, u64, u64, &[u64]); 7] = [
+        let cases: [(&str, u64, u64, &[u64]); 9] = [
             ("system clock ahead", NOW_MS, future_ms, &[NOW_MS]),
             ("system clock behind", NOW_MS, past_ms, &[NOW_MS]),
             ("system clock ahead without members", NOW_MS, future_ms, &[]),
             ("system clock ahead after an outage", past_ms, future_ms, &[NOW_MS]),
             ("one wrong member after an outage", past_ms, NOW_MS, &[0, NOW_MS, NOW_MS]),
-            ("all members wrong", NOW_MS, NOW_MS, &[u64::MAX; 3]),
+            ("half of the members wrong", NOW_MS, NOW_MS, &[NOW_MS, u64::MAX, u64::MAX]),
+            ("system clock ahead since the first block", future_ms, future_ms, &[NOW_MS; 3]),
+            ("system clock behind after an outage", NOW_MS - 20_000, past_ms, &[NOW_MS; 3]),
             ("previous block ahead", future_ms, NOW_MS, &[NOW_MS]),
         ];
         for (name, continued_ms, system_ms, member_times) in cases {
@@ -108,5 +130,35 @@ mod tests {
             let time_ms = clock.choose_block_time(Reading { instant, unix_ms: system_ms });
             assert_eq!(time_ms, NOW_MS, "{name}");
         }
+    }
+
+    /// Returns the error of each block's time, given the errors of the system's and the members' clocks.
+    fn compute_block_errors(clock_errors: impl Iterator<Item = [i64; 2]>) -> Vec<u64> {
+        let start = Instant::now();
+        let mut clock = BlockClock::new(4, 0, start);
+        let compute_error = |(height, errors_ms): (u64, [i64; 2])| {
+            let instant = start + Duration::from_millis(height * INTERVAL_MS);
+            let true_ms = NOW_MS + height * INTERVAL_MS;
+            let [system, reading] = errors_ms.map(|error_ms| Reading {
+                instant,
+                unix_ms: true_ms.saturating_add_signed(error_ms),
+            });
+            (0..4).for_each(|member| clock.record_reading(MemberId(member), reading));
+            clock.choose_block_time(system).abs_diff(true_ms)
+        };
+        (1..).zip(clock_errors).map(compute_error).collect()
+    }
+
+    #[test]
+    fn drift_of_the_system_clock_does_not_accumulate() {
+        for step_ms in [-1_000, 1_000] {
+            let errors_ms = compute_block_errors((0..30).map(|index| [index * step_ms, 0]));
+            assert!(errors_ms.iter().all(|&error_ms| error_ms <= TOLERANCE_MS), "{errors_ms:?}");
+        }
+    }
+
+    #[test]
+    fn readings_delayed_by_a_pause_do_not_move_the_block_time() {
+        assert_eq!(compute_block_errors([[0, 0], [0, -20_000], [0, 0]].into_iter()), [0; 3]);
     }
 }

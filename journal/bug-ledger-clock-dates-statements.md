@@ -1,0 +1,18 @@
+# The ledger's clock alone dated statements
+
+**Found by** a model that tested the ledger.
+
+**Symptom.** With only the ledger's clock wrong, `settled_at` was off by a day if that clock was ahead from the first block, by the whole of a slow drift, or by the length of an outage.
+
+**Cause.** A block's time was the median of the machine's clock, the previous block's time plus the monotonic time, and the members' median. The second
+follows the first, so the machine had two votes.
+
+**Fix.** A majority of all members overrides that median if each of their clocks is later than it, or each is earlier. The second case must hold for two blocks,
+because requests that were queued while the ledger was paused have old readings.
+
+**Cost.** A majority of members with wrong clocks now decides the time against a correct ledger. That takes more than f members.
+
+**Limits.** While no majority has reached the ledger for 120 s, the median applies alone. A date that a settlement already has remains the lower bound of later ones,
+because statements never change and each day's are consecutive.
+
+**Tests.** Those of `clock.rs`, and the scenario `ledger_clock_dates_statements`.
