@@ -214,7 +214,7 @@ pub struct AccountChange {
     /// The ISO 4217 code of the network's currency.
     #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
     pub currency: Currency,
-    /// The ledger block in which the member saw the change.
+    /// The ledger block of a deposit, or the one in which the member saw the change.
     pub ledger_height: u64,
 }
 

@@ -40,7 +40,7 @@ pub(super) async fn list_daily_statements(
 ) -> Result<Json<DailyStatementPage>, ApiError> {
     let limit = check_limit(query.limit, MAX_LIMIT)?;
     let committee = api.node.committee().clone();
-    let page = read_catalog(&api, u64::MAX, move |catalog, listing| {
+    let page = read_catalog(&api, u64::MAX, query.cursor, move |catalog, listing| {
         let ids = catalog.ids.clone();
         let mut days = iter_days(&ids, query.cursor, listing.settled_time_ms);
         let roll_up = |Day { date, is_complete, indexes }| {
@@ -77,7 +77,7 @@ pub(super) async fn get_daily_statement(
     Path(date): Path<Date>,
     version: Version,
 ) -> Result<Response, ApiError> {
-    let found = read_catalog(&api, u64::MAX, move |catalog, listing| {
+    let found = read_catalog(&api, u64::MAX, Some(date), move |catalog, listing| {
         let day = iter_days(&catalog.ids, Some(date), 0).next().filter(|day| day.date == date);
         day.map(|day| Ok((catalog.merge_statements(day.indexes)?, listing))).transpose()
     });
@@ -103,7 +103,7 @@ struct Day {
     indexes: Range<usize>,
 }
 
-fn get_date(unix_ms: u64) -> Date {
+pub(super) fn get_date(unix_ms: u64) -> Date {
     Offset::UTC.to_datetime(to_timestamp(unix_ms)).date()
 }
 

@@ -12,7 +12,8 @@ use axum::http::header::{
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use kupari_client::api::{
-    ErrorCode, ExportQuery, Problem, Statement, StatementFormat, StatementPage, StatementQuery,
+    Date, ErrorCode, ExportQuery, Problem, Statement, StatementFormat, StatementPage,
+    StatementQuery,
 };
 use kupari_protocol::api::{ListQuery, Listing, RequestError};
 use kupari_types::ledger::api::SettlementQuery;
@@ -21,6 +22,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::authorization::Caller;
+use super::daily_statements::get_date;
 use super::error::ApiError;
 use super::extract::{Path, Query, check_limit};
 use super::reports::{fetch_listing, get_reports};
@@ -59,7 +61,7 @@ pub(super) async fn list_statements(
         ApiError::new(ErrorCode::InvalidParameter, "cursor", "cursor must be a page's next_cursor")
     })?;
     let committee = api.node.committee().clone();
-    let page = read_catalog(&api, last, move |catalog, _| {
+    let page = read_catalog(&api, last, None, move |catalog, _| {
         let end = catalog.ids.partition_point(|id| id.number <= last);
         let start = end.saturating_sub(limit as usize);
         let summarize = |index| Ok(summarize_statement(&committee, catalog.read_statement(index)?));
@@ -93,7 +95,7 @@ pub(super) async fn get_statement(
     version: Version,
 ) -> Result<Response, ApiError> {
     let format = query.format.unwrap_or_default();
-    let found = read_catalog(&api, number, move |catalog, listing| {
+    let found = read_catalog(&api, number, None, move |catalog, listing| {
         let Ok(index) = catalog.ids.binary_search_by_key(&number, |id| id.number) else {
             return Ok(None);
         };
@@ -165,14 +167,18 @@ pub(super) async fn stream_statement(
     Ok((headers, length, Body::from_stream(stream)).into_response())
 }
 
-/// Runs `read` on another thread, once this node has every statement up to `last_number` that exists.
+/// Runs `read` on another thread, once this node has every statement that exists up to
+/// `last_number` and `last_date`.
 pub(super) async fn read_catalog<T: Send + 'static>(
     api: &Api,
     last_number: u64,
+    last_date: Option<Date>,
     read: impl FnOnce(&mut StatementCatalog, Listing) -> io::Result<T> + Send + 'static,
 ) -> Result<T, ApiError> {
     let (mut reports, mut listing) = fetch_listing(api, ListQuery::default()).await?;
     let mut settlement_count = listing.settlement_count;
+    let is_date_copied =
+        |listing: &Listing| last_date.is_some_and(|date| date < get_date(listing.settled_time_ms));
     // The client may have seen a settlement on the ledger a moment before the member has.
     let query = SettlementQuery {
         member: api.node.member().0,
@@ -181,6 +187,7 @@ pub(super) async fn read_catalog<T: Send + 'static>(
         ..Default::default()
     };
     if settlement_count < last_number
+        && !is_date_copied(&listing)
         && let Ok(Ok(settlements)) =
             timeout(LEDGER_TIMEOUT, reports.ledger.list_settlements(&query)).await
         && let Some(latest) = settlements.first()
@@ -188,11 +195,11 @@ pub(super) async fn read_catalog<T: Send + 'static>(
         settlement_count = settlement_count.max(latest.block.number);
     }
     let (start, expected_count) = (Instant::now(), settlement_count.min(last_number));
-    while listing.statement_count < expected_count {
+    while listing.statement_count < expected_count && !is_date_copied(&listing) {
         if start.elapsed() >= FETCH_TIMEOUT {
             let count = listing.statement_count;
             let detail = format!(
-                "the member has fetched {count} of {expected_count} settlements from the ledger"
+                "the member has fetched {count} of at least {expected_count} settlements from the ledger"
             );
             return Err(ApiError(Problem::new(ErrorCode::NotReady, detail)));
         }

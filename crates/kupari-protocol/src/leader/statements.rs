@@ -7,7 +7,7 @@ mod tests;
 use std::sync::Arc;
 
 use kupari_types::ledger::api::SettlementQuery;
-use kupari_types::ledger::{AccountView, LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, SettlementList};
+use kupari_types::ledger::{LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, SettlementList, TransferKind};
 
 use super::context::Context;
 use crate::Effect;
@@ -111,19 +111,34 @@ impl StatementKeeper {
     }
 }
 
+/// Returns the sums of `CHANGE_KINDS` that the history has once the member has observed `view`.
+/// Release 0.1.0 had no account events, so its changes are reported with the first later block.
+fn list_reported_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
+    if view.is_migrated() { [0; 4] } else { list_totals(context, view) }
+}
+
+fn list_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
+    let genesis = &context.committee.genesis().members[context.member.index()];
+    let account = view.get_account(context.member);
+    let deposited = account.deposited.saturating_sub(genesis.deposit_minor.into());
+    let slashed = genesis.bond_minor.saturating_sub(account.bond);
+    [deposited, account.released, slashed.into(), account.rewarded]
+}
+
+/// Returns the deposits less the releases that the observed `view` has and the history lacks.
+pub(super) fn sum_unreported_changes(context: &Context, view: &LedgerView) -> i128 {
+    let sum_changes =
+        |[deposited, released, ..]: [u128; 4]| deposited.cast_signed() - released.cast_signed();
+    sum_changes(list_totals(context, view)) - sum_changes(list_reported_totals(context, view))
+}
+
 fn list_account_changes(
     context: &Context,
     earlier_view: &LedgerView,
     view: &LedgerView,
 ) -> Vec<AccountChange> {
-    let genesis = &context.committee.genesis().members[context.member.index()];
-    let list_totals = |account: &AccountView| {
-        let deposited = account.deposited.saturating_sub(genesis.deposit_minor.into());
-        let slashed = genesis.bond_minor.saturating_sub(account.bond);
-        [deposited, account.released, slashed.into(), account.rewarded]
-    };
     let [earlier_totals, totals] =
-        [earlier_view, view].map(|view| list_totals(view.get_account(context.member)));
+        [earlier_view, view].map(|view| list_reported_totals(context, view));
     let changes = CHANGE_KINDS.into_iter().enumerate().map(|(index, (kind, reversal_kind))| {
         let (earlier_total, total) = (earlier_totals[index], totals[index]);
         AccountChange {
@@ -133,7 +148,39 @@ fn list_account_changes(
             ledger_height: view.height,
         }
     });
-    changes.filter(|change| change.amount > 0).collect()
+    let split_change = |change: AccountChange| match change.kind {
+        AccountChangeKind::Deposit => split_deposits(context, view, change),
+        _ => vec![change],
+    };
+    changes.flat_map(split_change).filter(|change| change.amount > 0).collect()
+}
+
+/// Splits `sum` into one change per deposit, oldest first, so that the events do not depend on which
+/// blocks the member has observed. The first is the sum of those that `view` no longer lists.
+fn split_deposits(
+    context: &Context,
+    view: &LedgerView,
+    mut sum: AccountChange,
+) -> Vec<AccountChange> {
+    let mut changes = Vec::new();
+    let deposits = view.recent_transfers.iter().rev().filter(|transfer| {
+        transfer.member == context.member && transfer.kind == TransferKind::Deposit
+    });
+    for deposit in deposits {
+        if sum.amount == 0 {
+            break;
+        }
+        // A transfer of format version 1 has no height.
+        if deposit.height > 0 {
+            sum.ledger_height = deposit.height;
+        }
+        let amount = sum.amount.min(deposit.amount.into());
+        changes.push(AccountChange { amount, ..sum });
+        (sum.amount, sum.total) = (sum.amount - amount, sum.total - amount);
+    }
+    changes.push(sum);
+    changes.reverse();
+    changes
 }
 
 fn get_latest_number(context: &Context) -> u64 {

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::Committee;
 use kupari_types::ledger::{LedgerView, Settlement};
+use kupari_types::{Committee, MemberId};
 
 use super::{HistorySink, MemberState};
 use crate::api::{DiscardedStatements, Revision, Statement};
@@ -29,8 +29,8 @@ pub(crate) struct Statements {
     pub count: u64,
     /// The opening of the next statement.
     pub latest: Option<Arc<Settlement>>,
-    /// The latest observed block with no settlement above `count`. Clients are told what it has
-    /// settled, so a payment that they see as settled has its statement.
+    /// The latest observed block with no settlement above `count`. Clients are told what it or
+    /// `latest` has settled, so a payment is settled exactly if it has its statement.
     pub settled_view: Arc<LedgerView>,
 }
 
@@ -38,6 +38,29 @@ impl Statements {
     /// Returns the number of the latest statement, or 0.
     pub fn get_latest_number(&self) -> u64 {
         self.latest.as_ref().map_or(0, |settlement| settlement.block.number)
+    }
+
+    /// Returns the latest statement's settlement if it follows `settled_view`, as it does while the
+    /// member fetches several pages of settlements.
+    pub fn get_settlement_after_view(&self) -> Option<&Settlement> {
+        self.latest.as_deref().filter(|latest| latest.block.height > self.settled_view.height)
+    }
+
+    /// Returns the sequence number below which the payments of `payer` are settled.
+    pub fn get_settled_next_sequence(&self, payer: MemberId) -> u64 {
+        match self.get_settlement_after_view() {
+            Some(latest) => latest.pairs[payer.index()].next_sequence,
+            None => self.settled_view.get_account(payer).settled_next_sequence,
+        }
+    }
+
+    /// Returns a Unix time before which every settlement is in the history.
+    pub fn get_settled_time_ms(&self) -> u64 {
+        let view = &self.settled_view;
+        // A migrated view does not count its settlements, and a revision lowers `count`.
+        let is_copied = !view.is_migrated() && view.settlement_count <= self.count;
+        let latest_ms = self.latest.as_ref().map_or(0, |latest| latest.block.time_ms);
+        if is_copied { latest_ms.max(view.time_ms) } else { latest_ms }
     }
 
     pub(super) fn new(committee: &Committee) -> Self {

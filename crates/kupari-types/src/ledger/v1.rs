@@ -84,6 +84,15 @@ impl LedgerView {
 }
 
 impl super::LedgerView {
+    /// Returns whether the fields that [`LedgerView::migrate`] leaves empty are still empty. No block
+    /// of a later release has such a view, because each is in a run.
+    pub fn is_migrated(&self) -> bool {
+        self.height > 0
+            && self.lineage == Lineage::default()
+            && (self.settlement_count, self.transfer_count) == (0, 0)
+            && self.accounts.iter().all(|account| account.wallet == 0)
+    }
+
     /// Sets the fields that [`LedgerView::migrate`] leaves empty, so that a ledger can continue from
     /// this view. `backup` is that ledger's own view, and has `known_transfer_count` of this chain's ids.
     pub fn complete_version_1(

@@ -15,6 +15,7 @@ use crate::history::{AcceptedPayment, IdState};
 use crate::leader::Committed;
 use crate::leader::backfill::Backfill;
 use crate::leader::context::Context;
+use crate::leader::statements::sum_unreported_changes;
 use crate::message::Direction;
 use crate::state::{Holds, MemberState, QueueIndex, Stage};
 
@@ -26,6 +27,13 @@ pub(super) fn get_balance(
     let (state, ledger) = (committed.state, committed.state.ledger());
     let (account, settled_view) =
         (ledger.get_account(context.member), &state.statements().settled_view);
+    let settled_account = settled_view.get_account(context.member);
+    let (settled, bond, ledger_height) = match state.statements().get_settlement_after_view() {
+        Some(latest) => {
+            (latest.account.compute_balance(), latest.account.bond, latest.block.height)
+        }
+        None => (settled_account.settled, settled_account.bond, settled_view.height),
+    };
     let (available, queued) = (state.get_available_balance(), state.outbox().queued_amount());
     let can_withdraw = account.status == AccountStatus::Active && !ledger.is_halted;
     Balance {
@@ -33,12 +41,13 @@ pub(super) fn get_balance(
         pending_out: state.get_pending_amount(),
         queued,
         saved: state.get_saved_balance(),
-        settled: settled_view.get_account(context.member).settled,
-        bond: settled_view.get_account(context.member).bond,
+        settled,
+        bond,
         withdrawable: if can_withdraw { available.saturating_sub(queued) } else { 0 },
         unreported: state.sum_uncovered(Direction::Incoming)
-            - state.sum_uncovered(Direction::Outgoing),
-        ledger_height: settled_view.height,
+            - state.sum_uncovered(Direction::Outgoing)
+            + sum_unreported_changes(context, ledger),
+        ledger_height,
         cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
         time_ms: context.get_timestamp_ms(),
         alert: state.balance_alert(),
@@ -106,7 +115,9 @@ pub(super) fn create_listing(
     query: ListQuery,
 ) -> Listing {
     let (state, statements) = (committed.state, committed.state.statements());
-    let accounts = &statements.settled_view.accounts;
+    let (ledger, member_count) = (state.ledger(), context.committee.member_count());
+    // A migrated view does not count its settlements, and any checkpoint may have caused one.
+    let has_uncounted_settlement = ledger.is_migrated() && ledger.checkpoint_height > 0;
     let lookup = PaymentLookup::from_parts(context, state, HashMap::new());
     let limit = query.limit.min(MAX_LIST_LIMIT) as usize;
     let payments =
@@ -126,15 +137,14 @@ pub(super) fn create_listing(
     Listing {
         unfinished: unfinished.collect(),
         history_end: committed.history.get_end(),
-        settled_next_sequences: accounts
-            .iter()
-            .map(|account| account.settled_next_sequence)
+        settled_next_sequences: (context.committee.members())
+            .map(|payer| statements.get_settled_next_sequence(payer))
             .collect(),
-        settled_time_ms: statements.settled_view.time_ms,
+        settled_time_ms: statements.get_settled_time_ms(),
         statement_count: statements.count,
-        settlement_count: state.ledger().settlement_count,
-        received_totals: list_totals(Direction::Incoming, accounts.len()),
-        sent_totals: list_totals(Direction::Outgoing, accounts.len() + 1),
+        settlement_count: ledger.settlement_count.max(has_uncounted_settlement.into()),
+        received_totals: list_totals(Direction::Incoming, member_count),
+        sent_totals: list_totals(Direction::Outgoing, member_count + 1),
         unrecovered_payees: state.list_unrecovered_payees(),
     }
 }
@@ -145,8 +155,7 @@ fn mark_settled<'a>(
     committed: &mut Committed<'_>,
     payments: impl Iterator<Item = &'a mut OwnPayment>,
 ) -> io::Result<()> {
-    let settled_end =
-        committed.state.statements().settled_view.get_account(context.member).settled_next_sequence;
+    let settled_end = committed.state.statements().get_settled_next_sequence(context.member);
     let mut settled = Vec::from_iter(payments.filter_map(|payment| match payment.view.status {
         PaymentStatus::Saved { sequence } if sequence < settled_end => Some((sequence, payment)),
         _ => None,

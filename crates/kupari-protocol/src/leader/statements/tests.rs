@@ -1,6 +1,8 @@
 //! A member that has acted on blocks which a restore of the ledger discards.
 
-use kupari_types::ledger::{BlockId, SettledAccount, SettledPair, Settlement, SettlementBlock};
+use kupari_types::ledger::{
+    BlockId, SettledAccount, SettledPair, Settlement, SettlementBlock, WalletTransfer,
+};
 use kupari_types::testing::TestNetwork;
 
 use super::*;
@@ -59,6 +61,38 @@ fn discarded_blocks_revert_their_statements_and_deposits() {
         assert_eq!(get_latest_number(&context), expected_count);
         assert_eq!(context.state().get_revision(), expected_revision);
     }
+}
+
+#[test]
+fn deposit_events_do_not_depend_on_the_observed_blocks() {
+    let context = create_context();
+    let mut views = vec![LedgerView::clone(context.state().ledger())];
+    for (member, kind, amount) in [
+        (0, TransferKind::Deposit, 1_000),
+        (1, TransferKind::Deposit, 5),
+        (0, TransferKind::Credit, 7),
+        (0, TransferKind::Deposit, 20),
+    ] {
+        let mut view = views[views.len() - 1].clone();
+        view.height += 1;
+        if kind == TransferKind::Deposit {
+            view.accounts[usize::from(member)].deposited += u128::from(amount);
+        }
+        let (height, member, id) =
+            (view.height, kupari_types::MemberId(member), Default::default());
+        view.recent_transfers.push(WalletTransfer { height, member, kind, id, amount });
+        views.push(view);
+    }
+    let expected = Vec::from_iter(
+        views.windows(2).flat_map(|pair| list_account_changes(&context, &pair[0], &pair[1])),
+    );
+    assert_eq!(expected.len(), 2);
+    assert_eq!(list_account_changes(&context, &views[0], &views[4]), expected);
+
+    // The deposit of 70 is not in `recent_transfers`.
+    let genesis_view = LedgerView::from_genesis(&context.committee);
+    let changes = list_account_changes(&context, &genesis_view, &views[4]);
+    assert_eq!((changes[0].amount, changes[0].total, &changes[1..]), (70, 70, &expected[..]));
 }
 
 #[test]
