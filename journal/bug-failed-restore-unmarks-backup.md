@@ -6,7 +6,7 @@
 
 **Cause.** The old files were moved out in the order that is safe for moving files in, and an error reverted nothing.
 
-**Fix.** The log files are moved out first, and an error reverts every rename. A failure to inspect a file no longer counts as its absence, here or in a repair or the index.
+**Fix.** The log files are moved out first, and an error reverts every rename. A failure to inspect a file no longer counts as its absence, here or in a repair, the index, `verify` or `genesis`.
 
 **Cost.** None.
 

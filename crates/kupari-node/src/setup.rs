@@ -43,8 +43,10 @@ impl NetworkStamp {
     /// Fails if `data_directory` has a stamp that is unreadable or does not name `network_id`.
     pub fn verify_file(data_directory: &Path, network_id: Digest) -> Result<()> {
         let path = data_directory.join(Self::FILE_NAME);
+        let is_present =
+            path.try_exists().with_context(|| format!("cannot inspect {}", path.display()))?;
         ensure!(
-            !path.exists() || read_json::<Self>(&path)?.network_id == network_id,
+            !is_present || read_json::<Self>(&path)?.network_id == network_id,
             "{} is corrupt: the log has network id {network_id}; starting the node repairs it",
             path.display()
         );
@@ -155,5 +157,20 @@ impl Setup {
             || format!("invalid genesis file {}", self.config.genesis_file.display());
         self.committee.genesis().verify_keys().with_context(create_context)?;
         Ok(Some(NetworkStamp { network_id, replica_count }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stamp_that_cannot_be_inspected_fails_verification() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        NetworkStamp::verify_file(directory.path(), Digest::default())?;
+        let path = directory.path().join(NetworkStamp::FILE_NAME);
+        std::os::unix::fs::symlink(&path, &path)?;
+        assert!(NetworkStamp::verify_file(directory.path(), Digest::default()).is_err());
+        Ok(())
     }
 }

@@ -145,8 +145,12 @@ pub fn restore_backup(
     };
 
     let new_names = list_names(staging.path())?;
-    let mut paths = (1u64..).map(|number| data_directory.join(format!("replaced-{number}")));
-    let replaced_directory = paths.find(|path| !path.exists()).filter(|_| has_data);
+    let get_path = |number: u64| data_directory.join(format!("replaced-{number}"));
+    let mut number = 1;
+    while is_existing_path(&get_path(number))? {
+        number += 1;
+    }
+    let replaced_directory = has_data.then(|| get_path(number));
     let mut renames = Vec::new();
     if let Some(replaced_directory) = &replaced_directory {
         create_directory(replaced_directory)?;

@@ -1,7 +1,7 @@
 //! `kupari genesis`.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -103,13 +103,17 @@ fn register_member(args: RegisterArgs) -> Result<()> {
     );
     // Replacing a record is routine, but a mistyped path must not destroy the key file.
     ensure!(
-        !args.output.exists() || read_json::<Registration>(&args.output).is_ok(),
+        !is_existing_path(&args.output)? || read_json::<Registration>(&args.output).is_ok(),
         "--output {} exists and is not a member record",
         args.output.display()
     );
     let keys = read_key_file(&args.key_file)?;
     let member = keys.create_member_record(args.member, args.deposit, args.bond);
     write_json(&args.output, &Registration::sign(&keys, args.network, member, args.addresses))
+}
+
+fn is_existing_path(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot inspect {}", path.display()))
 }
 
 fn assemble_genesis(args: AssembleArgs) -> Result<()> {
@@ -133,7 +137,7 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
     fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let genesis_file = directory.join("genesis.json");
-    if genesis_file.exists() {
+    if is_existing_path(&genesis_file)? {
         check_unchanged(&read_json(&genesis_file)?, committee.genesis())
             .with_context(|| format!("{} defines a different network", genesis_file.display()))?;
     } else if committee.genesis().is_devnet() {
