@@ -27,8 +27,8 @@ const HEADER: [&str; 9] =
 /// and not saved. A spreadsheet may have saved that file again, in `encoding`. Any other file has
 /// no ids.
 pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashSet<String>> {
-    let text =
-        if path.is_file() { decode_text(&read_bytes(path)?, encoding)? } else { String::new() };
+    let is_file = path.try_exists()? && path.metadata()?.is_file();
+    let text = if is_file { decode_text(&read_bytes(path)?, encoding)? } else { String::new() };
     let mut ids = HashSet::new();
     for delimiter in DELIMITERS {
         let mut records = Records::new(&text, delimiter);
