@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use kupari_types::ledger::AccountStatus;
 
 use super::anchoring::Answer;
-use crate::api::{COMMIT_TIMEOUT_MS, Failure, PaymentStatus, RequestError, Response};
+use crate::api::{COMMIT_TIMEOUT_MS, PaymentStatus, RequestError, Response};
 use crate::leader::context::Context;
 use crate::node_io::Origin;
 use crate::state::MemberState;
@@ -33,7 +33,7 @@ pub(super) struct Cancellations {
 pub(super) fn needs_backup(context: &Context, committed: &MemberState, answer: &Answer) -> bool {
     let has_failed = match answer {
         Ok(Response::Payment(payment)) => {
-            payment.status == PaymentStatus::Failed(Failure::Cancelled)
+            matches!(payment.status, PaymentStatus::Failed(_))
         }
         Ok(Response::Submitted(results)) => (results.iter().flatten())
             .any(|submission| matches!(submission.payment.status, PaymentStatus::Failed(_))),
