@@ -1,13 +1,13 @@
-# `kupari payments | head` failed
+# `kupari payments | head` exits with 1 (not a bug)
 
 **Found by** a model that tested the clients.
 
-**How it showed.** The command exited with 1 and "Broken pipe".
+**How it showed.** The command reported a broken pipe.
 
-**Cause.** It wrote to the standard output directly, not through the macros that ignore a closed pipe.
+**Cause.** The list is the command's only job, and is incomplete. Commands that change something finish without a reader.
 
-**Fix.** It uses them, and fetches no further page after a failed write.
+**Fix.** None. A change to exit with 0 was undone, because the released behaviour is deliberate and tested.
 
 **Cost.** None.
 
-**Tests.** The scenario `known/search_fails_on_closed_output`.
+**Tests.** `command_finishes_without_a_reader_and_reports_lost_output`.
