@@ -117,7 +117,11 @@ impl TestDisk {
                     directories.push(path);
                 } else {
                     let name = path.strip_prefix(self.get_path()).unwrap().to_owned();
-                    files.insert(name, fs::read(path).unwrap());
+                    match fs::read(path) {
+                        // A running node renames and removes files in the background.
+                        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                        contents => drop(files.insert(name, contents.unwrap())),
+                    }
                 }
             }
         }
