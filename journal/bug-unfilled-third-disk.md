@@ -14,3 +14,4 @@
 entry before each promotion, which a snapshot preserves, and was not attempted.
 
 **Tests.** `loss_of_one_disk_is_no_rollback_if_the_third_node_failed_before_its_first_write` and the scenario `known/unfilled_third_disk_reports_rollback`.
+The simulator requires the member to stay intact through such a disk loss if the remaining node has an agreed exclusion. It permits a rollback only without one, or once that node crashes before a sibling is refilled.

@@ -11,7 +11,7 @@ mod transfer;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_replication::{Config, Output, Replica, StoredLog, Term};
+use kupari_replication::{Config, Exclusion, Output, Replica, StoredLog, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{LedgerUpdate, ReplicaId, Transaction};
 use kupari_types::{Committee, Digest, MemberId, MemberSet, Time};
@@ -199,6 +199,11 @@ impl<H: HistoryStore> Node<H> {
     /// Returns whether the next run may count the log on disk as intact.
     pub fn is_disk_intact(&self) -> bool {
         self.replica.is_disk_intact()
+    }
+
+    /// Returns this node's promise to exclude a sibling.
+    pub fn get_exclusion(&self) -> Option<Exclusion> {
+        self.replica.get_exclusion()
     }
 
     /// Notes, before the first input, how many of the member's nodes are declared lost.

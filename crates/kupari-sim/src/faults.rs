@@ -179,11 +179,7 @@ impl Simulation {
                 self.hosts[host].disk_stalled_until_ms = end_ms.min(self.config.fault_phase_ms);
                 "fault: disk stall"
             }
-            FaultKind::LoseDisk
-                if self.is_disk_redundant(host)
-                    && (!self.has_unfilled_sibling(host)
-                        || self.checker.permit_rollback(member)) =>
-            {
+            FaultKind::LoseDisk if self.permit_disk_loss(host) => {
                 self.lose_random_disks(&[host], "fault: disk loss")
             }
             FaultKind::LoseAllDisks if self.checker.permit_rollback(member) => {
@@ -287,14 +283,36 @@ impl Simulation {
             && self.is_register_shared(host_id)
     }
 
-    /// Until the first start has promoted a trio's third node, its empty disk looks like a lost one.
-    /// Losing the disk of `host_id` is then a rollback.
-    fn has_unfilled_sibling(&self, host_id: HostId) -> bool {
+    /// Returns whether the disk of `host` may be lost. The member must then stay intact, unless its
+    /// third node is unfilled and not excluded: that empty disk looks like a lost one.
+    pub fn permit_disk_loss(&mut self, host: HostId) -> bool {
+        let has_exclusion = |(survivor, unfilled): (HostId, HostId)| {
+            let process = self.hosts[survivor].process.as_ref();
+            process.and_then(|process| process.node.get_exclusion()).is_some_and(|exclusion| {
+                exclusion.is_agreed && exclusion.replica == self.hosts[unfilled].replica
+            })
+        };
+        self.is_disk_redundant(host)
+            && (self.find_unfilled_sibling(host).is_none_or(has_exclusion)
+                || self.checker.permit_rollback(self.hosts[host].member))
+    }
+
+    /// Returns whether `host` may crash. That is a rollback if one sibling is unfilled and the other
+    /// has lost its disk, because only the exclusion in its memory shows that its log is complete.
+    pub fn permit_crash(&mut self, host: HostId) -> bool {
+        let member = self.hosts[host].member;
+        let is_only_copy = (self.find_unfilled_sibling(host))
+            .is_some_and(|(partner, _)| self.hosts[partner].has_lost_writes);
+        !is_only_copy || !self.checker.is_intact(member) || self.checker.permit_rollback(member)
+    }
+
+    /// If `host_id` and one sibling of a trio have been voters, returns that sibling and the third node.
+    fn find_unfilled_sibling(&self, host_id: HostId) -> Option<(HostId, HostId)> {
         let hosts = &self.groups[self.hosts[host_id].group].hosts;
-        let was_voter = |host: HostId| self.hosts[host].voter_ballot > 0;
-        was_voter(host_id)
-            && hosts.len() == 3
-            && hosts.iter().filter(|&&host| was_voter(host)).count() == 2
+        let was_voter = |&host: &HostId| self.hosts[host].voter_ballot > 0;
+        let mut siblings = hosts.iter().copied().filter(|&host| host != host_id);
+        let partner = siblings.clone().find(was_voter).filter(|_| was_voter(&host_id))?;
+        Some((partner, siblings.find(|host| !was_voter(host))?))
     }
 
     fn lose_random_disks(&mut self, hosts: &[HostId], name: &'static str) -> &'static str {

@@ -178,8 +178,11 @@ impl Simulation {
     }
 
     /// Cuts the power of `host_id`. A random prefix of the unsynced writes survives, and either all
-    /// or none of the unsynced history.
+    /// or none of the unsynced history. Does nothing if the crash would exceed the fault model.
     pub fn crash_process(&mut self, host_id: HostId) {
+        if self.hosts[host_id].process.is_some() && !self.permit_crash(host_id) {
+            return;
+        }
         let host = &mut self.hosts[host_id];
         let Some(mut process) = host.process.take() else { return };
         tracing::info!(node = host.get_name(), "crashing");

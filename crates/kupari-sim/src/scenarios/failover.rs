@@ -2,7 +2,7 @@
 
 use kupari_types::MemberId;
 
-use super::{create_config, start_network};
+use super::{TIMEOUT_MS, create_config, start_network};
 use crate::disk::DiskImage;
 use crate::network::Partition;
 use crate::report::Outcome;
@@ -52,6 +52,38 @@ fn rolling_restart_with_empty_disks_needs_no_block() -> Outcome {
     }
     assert_eq!(simulation.report.counts.get("record submitted to the ledger"), None);
     simulation.finish()
+}
+
+#[test]
+fn disk_loss_beside_an_unfilled_node_is_a_rollback_only_after_the_survivor_restarts() -> Outcome {
+    let payer = MemberId(0);
+    for (lost_replica, has_restart) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut config = create_config(4, 0);
+        config.members[payer.index()].node_count = 3;
+        let mut simulation = Simulation::new(config)?;
+        let hosts = simulation.get_hosts(payer);
+        simulation.hosts[hosts[2]].disk_stalled_until_ms = TIMEOUT_MS;
+        simulation
+            .wait_for("the opening skip", |simulation| simulation.get_certified_index(payer) > 0)?;
+        simulation.crash_process(hosts[2]);
+        // The crash may have kept some unsynced writes.
+        simulation.hosts[hosts[2]].disk.durable = DiskImage::default();
+        simulation.hosts[hosts[2]].disk_stalled_until_ms = 0;
+        simulation.run_for(1_000)?;
+        simulation.pay_and_wait(payer, MemberId(1))?;
+        assert_eq!(simulation.hosts[hosts[2]].voter_ballot, 0);
+
+        assert!(simulation.permit_disk_loss(hosts[lost_replica]));
+        simulation.replace_disk(hosts[lost_replica], DiskImage::default());
+        if has_restart {
+            simulation.crash_process(hosts[1 - lost_replica]);
+        }
+        simulation.start_member(payer)?;
+        simulation.finish()?;
+        assert_eq!(simulation.checker.is_intact(payer), !has_restart);
+        assert_eq!(simulation.report.counts.contains_key("rollback reported"), has_restart);
+    }
+    Ok(())
 }
 
 #[test]
