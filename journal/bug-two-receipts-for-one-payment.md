@@ -13,7 +13,7 @@ New headers name the indexed layout. A payee's leaf is at its id modulo the leaf
 The payer takes the least leaf count without a collision, so a batch to one payee still has one leaf.
 
 Old headers keep their encoding, and their receipts verify. A batch in the old layout may be in flight at the upgrade, so a member endorses that layout up to the
-first header of each payer that it locks in this release. Two quorums share an honest member, so a payer gets at most one more such batch certified, and on a new
+first header of each payer that it locks in this release, and one further if that has the old layout. Two quorums share an honest member, so a payer gets at most two more such batches certified, and on a new
 network none. A payee also rejects the import of a receipt whose texts differ from those in its history.
 
 What remains: a receipt from before the upgrade cannot be made unique. And a seal executes a batch in the old layout that its payer submits to the ledger, because

@@ -110,8 +110,8 @@ pub struct MemberState {
     /// By payer, the totals that the member had received when its latest recovery, which reported a
     /// rollback, had ended. Empty until a leader records them.
     repeatable_totals: Vec<u64>,
-    /// By payer, the index of the first header that the member locked in a release with
-    /// `RemittanceLayout::Indexed`. Only that header can have been in flight at the upgrade.
+    /// By payer, the highest index that can have been in flight at the upgrade to
+    /// `RemittanceLayout::Indexed`, by the first header that the member locked after it.
     sorted_layout_limits: BTreeMap<MemberId, u64>,
 }
 

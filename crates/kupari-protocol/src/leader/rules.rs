@@ -70,7 +70,10 @@ pub(super) fn endorse_bundle(
     }
     for header in permit.new_locks().iter().map(|batch| batch.header()) {
         if context.state().get_sorted_layout_limit(header.payer).is_none() {
-            context.record(Record::LimitSortedLayout(header.payer, header.index));
+            // Such a batch may have been certified before the upgrade, and its successor signed.
+            let is_sorted = header.get_remittance_layout() == Some(RemittanceLayout::Sorted);
+            let limit = header.index.saturating_add(is_sorted.into());
+            context.record(Record::LimitSortedLayout(header.payer, limit));
         }
     }
     if !permit.new_locks().is_empty() {
