@@ -15,3 +15,5 @@ command first selects a node that answers.
 timeout.
 
 **Tests.** The scenarios `clients/nginx_hung_node_blocks_runs`, `clients/statement_hangs_on_paused_node` and `known/rate_limited_run_never_finishes`.
+
+A model that tested this fix showed that a delay below the 200 ms pause still counted (`known/short_rate_limit_delay_counts`). The whole pause is now exempt.

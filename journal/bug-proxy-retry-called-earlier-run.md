@@ -9,6 +9,8 @@
 **Fix.** `replayed` is true only if the id was in use when the command began: by the run's check, or by a lookup for a single payment with `--id`.
 Otherwise it is empty.
 
-**Cost.** A single payment with `--id` takes one more request, of at most 2 s for each node.
+**Cost.** A single payment with `--id` takes one more request, with three attempts of up to 2 s.
 
 **Tests.** The scenario `clients/proxy_retry_reported_as_earlier_run`.
+
+A model that tested this fix showed that the lookup gave up at a rate limit (`known/rate_limited_repeat_looks_new`). It now waits.

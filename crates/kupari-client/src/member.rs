@@ -113,9 +113,9 @@ impl MemberClient {
             if is_token_rejected || is_over || timeout.is_zero() {
                 return (Err(reported_error.expect("nodes is not empty")), earlier);
             }
-            let rate_limit_delay = rate_limit_delay.unwrap_or_default();
-            timeout = timeout.saturating_add(rate_limit_delay);
-            tokio::time::sleep(rate_limit_delay.max(RETRY_DELAY)).await;
+            let delay = rate_limit_delay.unwrap_or_default().max(RETRY_DELAY);
+            timeout = timeout.saturating_add(rate_limit_delay.map_or(Duration::ZERO, |_| delay));
+            tokio::time::sleep(delay).await;
         }
     }
 }

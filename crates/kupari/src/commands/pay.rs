@@ -18,6 +18,8 @@ use crate::payment_run::{Accepted, RunArgs, execute_run, interpret_replayed};
 const POLL_WAIT: Duration = Duration::from_secs(2);
 /// How long a node may take to say whether an id is in use, which only labels the result.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Enough for three attempts. Waiting for a rate limit does not count.
+const LOOKUP_RETRY_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -212,15 +214,11 @@ pub async fn submit_single_payment(
     Ok(())
 }
 
-/// Returns whether the first node that gives a definite answer in time has a payment `id`.
+/// Returns whether a node says in time that the member has a payment `id`.
 async fn is_id_in_use(client: &MemberClient, id: &str) -> bool {
-    for node in client.nodes() {
-        match node.clone().with_timeout(LOOKUP_TIMEOUT).get_payment(id).await {
-            Err(error) if error.is_retryable() => {}
-            result => return result.is_ok(),
-        }
-    }
-    false
+    let nodes = client.nodes().iter().map(|node| node.clone().with_timeout(LOOKUP_TIMEOUT));
+    let client = MemberClient::new(nodes.collect(), LOOKUP_RETRY_TIMEOUT);
+    client.call(|node| node.get_payment(id)).await.is_ok()
 }
 
 pub(super) fn print_submission(submission: &Accepted, is_json: bool) -> Result<()> {
