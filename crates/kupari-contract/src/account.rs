@@ -151,6 +151,20 @@ impl Account {
         }
     }
 
+    /// Restarts a seal that is under way, with its candidates, in a new generation for the reasons
+    /// in [`Account::from_view`]. Returns whether there is one.
+    pub(crate) fn restart_seal(&mut self, height: u64, closing_height: u64) -> bool {
+        let Some(seal) = &mut self.seal else { return false };
+        let candidates = std::mem::take(&mut seal.candidates);
+        *seal = Seal::new(height);
+        seal.candidates = candidates;
+        self.generation += 1;
+        if self.status == AccountStatus::Closing {
+            self.closing_height = Some(closing_height);
+        }
+        true
+    }
+
     /// Moves the window of a seal that is under way by `block_count` blocks.
     pub(crate) fn postpone_seal(&mut self, block_count: u64) {
         let Some(seal) = &mut self.seal else { return };
@@ -205,8 +219,11 @@ impl Account {
     /// Returns the largest solvent outflow with this `inflow`. The reserve is not part of it, so
     /// an unfunded reservation cannot keep a checkpoint out. Members must compute the same, in
     /// [`AccountView::compute_outflow_limit`], or they could apply a cut that cannot be settled.
+    ///
+    /// The matured outflow is the larger only while a restored cut lacks matured inflow, and no
+    /// challenge window starts until it has that inflow.
     pub(crate) fn compute_outflow_limit(&self, inflow: u128) -> u128 {
-        (self.deposited + inflow).saturating_sub(self.released)
+        (self.deposited + inflow).saturating_sub(self.released).max(self.matured.outflow)
     }
 
     /// Pays out what a closed account can spare.

@@ -1,11 +1,13 @@
 //! What a contract keeps from a backup and from discarded forks, and when its cut is whole again.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{AccountStatus, LedgerView, WalletTransfer};
-use kupari_types::{Cut, CutEntry, MemberId};
+use kupari_types::{Batch, Cut, CutEntry, MemberId};
 
 use crate::account::Flows;
 use crate::contract::compute_closing_height;
@@ -16,9 +18,13 @@ use crate::{Contract, ExecutionError};
 pub(crate) struct RestoreState {
     /// The heads of the backup, which are merged with the first checkpoint. No member may hold them.
     backup_entries: Vec<CutEntry>,
+    /// The candidates of the backup's seals, until the repeated seals end. No member may hold them.
+    backup_candidates: BTreeMap<MemberId, Vec<Arc<Batch>>>,
     /// The payers whose seals were under way in the restored block. A lost block may have ended one,
     /// and any single member may have saved its payments, so a quorum of reports does not end it.
-    pub(crate) interrupted_payers: Vec<MemberId>,
+    interrupted_payers: Vec<MemberId>,
+    /// The `accepted_outflow` in the restored block of each payer whose seal is repeated.
+    sealed_outflows: BTreeMap<MemberId, u128>,
     /// The deposits and credits of discarded blocks. A deposit stays here until its wallet funds it.
     pending_transfers: Vec<WalletTransfer>,
 }
@@ -26,8 +32,26 @@ pub(crate) struct RestoreState {
 impl RestoreState {
     pub(crate) fn from_view(view: &LedgerView) -> Self {
         let accounts = (0..).map(MemberId).zip(&view.accounts);
-        let payers = accounts.filter(|(_, account)| account.seal.is_some()).map(|(payer, _)| payer);
-        Self { interrupted_payers: payers.collect(), ..Self::default() }
+        let mut state = Self::default();
+        for (payer, account) in accounts.filter(|(_, account)| account.generation > 0) {
+            state.sealed_outflows.insert(payer, account.accepted_outflow);
+            state.interrupted_payers.extend(account.seal.as_ref().map(|_| payer));
+        }
+        state
+    }
+
+    /// Returns whether a seal of `payer` that ends with `outflow` may omit a payment that a lost
+    /// seal has saved. A quorum of reports need not include a holder of that payment.
+    pub(crate) fn may_omit_saved_payment(&self, payer: MemberId, outflow: u128) -> bool {
+        self.interrupted_payers.contains(&payer)
+            || self.sealed_outflows.get(&payer).is_some_and(|&sealed| outflow < sealed)
+    }
+
+    /// Removes what was kept for the seal of `payer`, which has ended.
+    pub(crate) fn remove_seal(&mut self, payer: MemberId) {
+        self.interrupted_payers.retain(|&other| other != payer);
+        self.sealed_outflows.remove(&payer);
+        self.backup_candidates.remove(&payer);
     }
 
     /// Decodes the rest of `reader`, which is empty in a state up to format version 4.
@@ -39,21 +63,59 @@ impl RestoreState {
 }
 
 impl Contract {
-    /// Keeps the heads of `backup` that the accepted cut of `view` contains. This contract is the
-    /// result of [`Contract::from_view`], and shares the blocks below `fork_height` with `backup`.
+    /// Keeps the heads and candidates of `backup` that the chain of `view` has accepted. This contract
+    /// is the result of [`Contract::from_view`], and shares the blocks below `fork_height` with `backup`.
     pub fn keep_backup_heads(&mut self, backup: &Self, view: &LedgerView, fork_height: u64) {
         let get_entry = |payer| {
             let mut earlier_entries = backup.state.restore.backup_entries.iter();
-            (backup.state.accepted.get_entry(payer))
-                .or_else(|| earlier_entries.find(|entry| entry.payer() == payer).cloned())
+            (earlier_entries.find(|entry| entry.payer() == payer).cloned())
+                .or_else(|| backup.state.accepted.get_entry(payer))
         };
+        // After an earlier restore, `accepted_index` can be below a head that this chain has accepted.
+        let is_ancestor = backup.state.height < fork_height;
         let is_accepted = |entry: &CutEntry| {
             let header = entry.head.header();
-            header.index <= view.get_account(header.payer).accepted_index
+            (is_ancestor || header.index <= view.get_account(header.payer).accepted_index)
                 && header.block_height < fork_height
         };
         let entries = self.committee.members().filter_map(get_entry);
         self.state.restore.backup_entries = entries.filter(is_accepted).collect();
+        if is_ancestor {
+            let candidates = &mut self.state.restore.backup_candidates;
+            candidates.clone_from(&backup.state.restore.backup_candidates);
+            for (payer, account) in self.committee.members().zip(&backup.state.accounts) {
+                if let Some(seal) = account.seal.as_ref().filter(|seal| !seal.candidates.is_empty())
+                {
+                    candidates.insert(payer, seal.candidates.clone());
+                }
+            }
+        }
+    }
+
+    /// Restarts the seals that are under way in a stored contract that a restore continues. The
+    /// contract may be a backup, so a lost block may have ended them.
+    pub fn restart_seals(&mut self) {
+        let closing_height = compute_closing_height(&self.committee, self.state.height);
+        let state = &mut self.state;
+        state.restore.interrupted_payers.clear();
+        for (payer, account) in self.committee.members().zip(&mut state.accounts) {
+            if account.restart_seal(state.height, closing_height) {
+                state.restore.interrupted_payers.push(payer);
+            }
+        }
+    }
+
+    /// Extends the candidates of each repeated seal with the backup's, as far as those are valid.
+    pub(crate) fn add_backup_candidates(&mut self) {
+        for (payer, batches) in self.state.restore.backup_candidates.clone() {
+            let batches = self.select_valid_batches(payer, &batches);
+            let account = &mut self.state.accounts[payer.index()];
+            if let (Some(seal), None) = (&mut account.seal, account.reservation)
+                && batches.starts_with(&seal.candidates)
+            {
+                seal.candidates = batches.to_vec();
+            }
+        }
     }
 
     /// Discards the blocks of `fork` from `fork_height` on, but keeps what they confirmed and no

@@ -27,7 +27,7 @@ pub(crate) struct Seal {
     pub(crate) start_height: u64,
     reporters: MemberSet,
     /// The valid, funded batches above the accepted head, without a skip. Empty after a fork.
-    candidates: Vec<Arc<Batch>>,
+    pub(crate) candidates: Vec<Arc<Batch>>,
 }
 
 impl Seal {
@@ -114,7 +114,7 @@ impl Contract {
 
     /// Returns the part of the chain `batches` that honest members could have endorsed above the
     /// accepted head, up to its first skip.
-    fn select_valid_batches<'a>(
+    pub(crate) fn select_valid_batches<'a>(
         &self,
         payer: MemberId,
         batches: &'a [Arc<Batch>],
@@ -161,7 +161,9 @@ impl Contract {
                 account.postpone_seal((seal.start_height < height).into());
                 continue;
             }
-            let required_count = match self.state.restore.interrupted_payers.contains(&payer) {
+            let outflow = (seal.candidates.last())
+                .map_or(self.state.accepted.get_outflow(payer), |batch| batch.header().outflow);
+            let required_count = match self.state.restore.may_omit_saved_payment(payer, outflow) {
                 true => committee.member_count(),
                 false => committee.quorum_size(),
             };
@@ -193,7 +195,7 @@ impl Contract {
         let account = &mut state.accounts[payer.index()];
         account.seal = None;
         account.finish_closing(state.height);
-        state.restore.interrupted_payers.retain(|&other| other != payer);
+        state.restore.remove_seal(payer);
         let Some(entry) = entry else { return };
         if entry.head.header().outflow > state.accepted.get_outflow(payer) {
             state.checkpoint_height = state.height;

@@ -98,7 +98,10 @@ impl Restore {
         let discards_unsigned_blocks =
             stored.is_some() || unsigned_blocks().any(|block| block == view.get_block_id());
         let mut contract = match stored {
-            Some(contract) => contract,
+            Some(mut contract) => {
+                contract.restart_seals();
+                contract
+            }
             None => self.rebuild_contract(&view, may_forget_ids)?,
         };
         contract.lineage_mut().mark_restore(view.height + 1);

@@ -178,6 +178,7 @@ impl Fixture {
                 account.settled + u128::from(account.bond) + account.withdrawn + account.rewarded;
             assert!(
                 view.has_lost_cut()
+                    || cut.get_outflow(member) <= account.settled_outflow
                     || cut.get_outflow(member) + account.released
                         <= account.deposited + cut.get_inflow(member)
             );

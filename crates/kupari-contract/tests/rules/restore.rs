@@ -274,3 +274,100 @@ fn transfers_closings_and_slashings_of_a_discarded_fork_are_kept() {
     assert_eq!(fixture.get_account(ENDORSER).status, AccountStatus::Closing);
     fixture.assert_redundant(PAYER, create_deposit(1, 375));
 }
+
+/// Closes `PAYER` after a settled payment of 100. Returns the members' cut, and a lock that pays 50.
+fn start_seal_with_lock(fixture: &mut Fixture) -> (Cut, Transaction) {
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 100)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    let locks = create_locks(&[fixture.network.create_batch(&cut, PAYER, &[(PAYEE, 50)])]);
+    (cut, locks)
+}
+
+fn copy_contract(fixture: &Fixture) -> Contract {
+    let (network, contract) = (&fixture.network, fixture.ledger.contract());
+    let (state, transfers) = (contract.state().clone(), contract.transfers().to_vec());
+    Contract::from_state(network.committee.clone(), network.ledger_keys.clone(), state, transfers)
+}
+
+#[test]
+fn seal_of_a_continued_backup_gets_a_new_window_and_needs_every_report() {
+    let mut fixture = Fixture::new(4);
+    let (_, locks) = start_seal_with_lock(&mut fixture);
+    fixture.produce_blocks(CLOSING_WINDOW - 2);
+    let mut contract = copy_contract(&fixture);
+    contract.restart_seals();
+    fixture.ledger = MemoryLedger::from_contract(fixture.network.committee.clone(), contract);
+    report_seal(&mut fixture, 2);
+    fixture.produce_blocks(CLOSING_WINDOW / 2);
+    fixture.assert_applied(PAYER, locks);
+    submit_reports(&mut fixture, 2, &[PAYER]);
+    assert_eq!(fixture.get_account(PAYER).released, 850);
+}
+
+#[test]
+fn quorum_ends_a_repeated_seal_only_with_the_accepted_outflow() {
+    let mut fixture = Fixture::new(4);
+    let (cut, locks) = start_seal_with_lock(&mut fixture);
+    fixture.assert_applied(PAYER, locks.clone());
+    report_seal(&mut fixture, 1);
+    rebuild_from_latest_view(&mut fixture);
+    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
+    report_seal(&mut fixture, 2);
+    fixture.assert_applied(PAYER, locks);
+    assert!(fixture.get_account(PAYER).seal.is_none());
+    assert_eq!(fixture.get_account(PAYER).accepted_outflow, 150);
+}
+
+#[test]
+fn backup_supplies_a_candidate_that_no_member_holds() {
+    let mut fixture = Fixture::new(4);
+    let (cut, locks) = start_seal_with_lock(&mut fixture);
+    fixture.assert_applied(PAYER, locks);
+    let backup = copy_contract(&fixture);
+    report_seal(&mut fixture, 1);
+    let view = fixture.ledger.view().clone();
+    rebuild_and_update(&mut fixture, &view, |contract, _| {
+        contract.keep_backup_heads(&backup, &view, view.height)
+    });
+    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
+    report_seal(&mut fixture, 2);
+    fixture.produce_blocks(CHALLENGE_WINDOW);
+    assert_eq!(fixture.get_account(PAYEE).settled, 1_150);
+}
+
+#[test]
+fn second_restore_keeps_the_heads_of_the_same_backup() {
+    let mut fixture = Fixture::new(4);
+    let (cut, _) = settle_unseen_seal(&mut fixture);
+    let (backup, fork_height) = (copy_contract(&fixture), fixture.get_height() + 1);
+    for _ in 0..2 {
+        let view = fixture.ledger.view().clone();
+        rebuild_and_update(&mut fixture, &view, |contract, _| {
+            contract.keep_backup_heads(&backup, &view, fork_height)
+        });
+    }
+    fixture.settle_cut(&cut);
+    assert_eq!(fixture.get_account(PAYEE).settled, 1_155);
+}
+
+#[test]
+fn settled_head_of_a_closed_payee_is_accepted_before_the_seal_that_funds_it() {
+    let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 100), (PAYEE, ENDORSER, 70)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYEE, Transaction::CloseAccount);
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    let locks = create_locks(&[fixture.network.create_batch(&cut, PAYER, &[(PAYEE, 50)])]);
+    fixture.assert_applied(PAYER, locks.clone());
+    fixture.produce_blocks(CLOSING_WINDOW + CHALLENGE_WINDOW);
+    assert_eq!(fixture.get_account(PAYEE).released, 1_080);
+
+    rebuild_from_latest_view(&mut fixture);
+    let cut = fixture.extend_cut(&cut, &[(ENDORSER, ACCOMPLICE, 5)]);
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
+    fixture.assert_applied(PAYER, locks);
+    fixture.produce_blocks(CLOSING_WINDOW + CHALLENGE_WINDOW);
+    assert_eq!(fixture.get_account(ACCOMPLICE).settled, 1_005);
+    assert_eq!(fixture.get_account(PAYEE).released, 1_080);
+}

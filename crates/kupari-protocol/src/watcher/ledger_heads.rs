@@ -118,7 +118,10 @@ impl LedgerHeads {
             }
         }
         while let Some(payer) = committee.members().find(|&payer| {
-            let limit = view.get_account(payer).compute_outflow_limit(inflows[payer.index()]);
+            let account = view.get_account(payer);
+            // A restored ledger accepts a settled outflow before the inflow that funded it.
+            let limit =
+                account.compute_outflow_limit(inflows[payer.index()]).max(account.settled_outflow);
             is_ahead(payer) && !payers.contains(payer) && cut.get_outflow(payer) > limit
         }) {
             // Any payee may become insolvent in turn, so one query fetches every head.
