@@ -1,0 +1,71 @@
+"""The ledger executes a withdrawn takeover after its proposer has failed, and so deposes the only complete log.
+
+The pair member 3 runs on one node, and the ledger is paused. The follower of the pair member 1 pauses for 2.5 s, so the leader
+submits a takeover, and withdraws it. Both nodes are ready again, and pay together. Then the former leader fails, and the ledger resumes.
+
+--lose-disk starts the failed node again with an empty disk, and expects no rollback. --control omits the follower's pause.
+"""
+
+import itertools
+import os
+import sys
+import time
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "harness"))
+from cluster import Cluster, format_time, require_value, run_reproduction, wait_until
+
+TIMEOUT_SECONDS = 25
+ID_COUNTER = itertools.count()
+
+
+def can_pay(node):
+    return node.submit_payment(f"payment-{next(ID_COUNTER)}", "member-0", 1, wait=1).status == 201
+
+
+def report_bug(description):
+    print(f"BUG: {description}")
+    return description
+
+
+def reproduce_fault():
+    with Cluster(options=["--block-interval", "500ms"]) as cluster:
+        cluster.members[3][1].kill()
+        require_value(wait_until(lambda: can_pay(cluster.members[3][0]), 30), "member 3 pays on one node")
+        nodes, proposer = cluster.members[1], require_value(cluster.find_leader(1), "member 1 has a leader")
+        survivor = nodes[1 - proposer.replica]
+        cluster.ledger.pause()
+        if "--control" not in sys.argv:
+            survivor.pause()
+            can_pay(proposer)
+            require_value(wait_until(lambda: not proposer.get_node_status().get("leading"), 10), "a takeover begins")
+            time.sleep(1)
+            survivor.resume()
+        require_value(wait_until(lambda: can_pay(proposer), 20), "the pair pays during the ledger outage")
+        response = survivor.submit_payment("scheduled", "member-0", 1, process_after=format_time(time.time() + 9999))
+        require_value(response.status == 202, "a payment is scheduled")
+        require_value(wait_until(lambda: all(node.is_ready() for node in nodes), 10), "both nodes are ready")
+        require_value(not any(node.get_node_status()["single_node"] for node in nodes), "writes need both nodes")
+        proposer.kill()
+        cluster.ledger.resume()
+        has_paid = wait_until(lambda: can_pay(survivor), 5 if "--lose-disk" in sys.argv else TIMEOUT_SECONDS, 0.2)
+        if "--lose-disk" not in sys.argv:
+            cluster.members[3][1].start()
+            if not has_paid and not wait_until(lambda: can_pay(survivor), 10, 0.2):
+                reason = survivor.get_status().get("waiting_on")
+                return report_bug(
+                    f"a ready node does not replace its sibling, although every other process runs: {reason!r}"
+                )
+            return None
+        proposer.replace_disk()
+        proposer.start()
+        require_value(cluster.wait_until_ready(nodes, 40), "both nodes start")
+        events = require_value(wait_until(survivor.read_feed, 10), "the feed is readable")
+        if any(event["type"] == "member.rolled_back" for event in events):
+            reason = survivor.call_api("GET", "/v1/payments/scheduled").body.get("waiting_on")
+            return report_bug(
+                f"one of two ready nodes lost its disk, and the member reports a rollback; its payment waits on {reason!r}"
+            )
+
+
+run_reproduction(reproduce_fault)
