@@ -94,6 +94,8 @@ struct Sibling {
     /// back an earlier one. That costs time only.
     boot_id: Option<u64>,
     heard_ms: u64,
+    /// When its latest complete message arrived. `heard_ms` also counts parts of a message.
+    last_message_ms: u64,
     is_link_closed: bool,
     is_stopped: bool,
     is_learner: bool,

@@ -8,6 +8,10 @@ use super::{Output, Replica, Role, Sibling};
 use crate::Message;
 use crate::message::{Body, NodeState};
 
+/// Parts of one message replace a voter's heartbeats or acknowledgements for at most this many election
+/// timeouts. Writes wait for that message, and a quorum without the slow link may exist.
+const PARTIAL_MESSAGE_TIMEOUT_FACTOR: u64 = 3;
+
 impl Replica {
     /// Handles a message from any run of the node `from`.
     pub fn handle_message(&mut self, now: Time, from: ReplicaId, message: Message) {
@@ -25,7 +29,7 @@ impl Replica {
         if is_periodic && sibling.boot_id == Some(sender.boot_id) && !sibling.is_link_closed {
             self.overload.record_gap(now_ms - sibling.heard_ms, now_ms, &mut self.config.timeouts);
         }
-        sibling.heard_ms = now_ms;
+        (sibling.heard_ms, sibling.last_message_ms) = (now_ms, now_ms);
         (sibling.is_link_closed, sibling.is_stopped) = (false, false);
         sibling.is_learner = !sender.is_voter;
         let is_new_boot = sibling.boot_id.replace(sender.boot_id) != Some(sender.boot_id);
@@ -75,13 +79,18 @@ impl Replica {
     pub fn handle_partial_message(&mut self, now: Time, replica: ReplicaId) -> bool {
         self.update_clocks(now);
         let (now_ms, is_excluded) = (self.clock.get_ms(), self.is_excluded(replica));
+        let is_catching_up = !self.is_voter || self.needs_snapshot();
         let Some(sibling) = self.siblings.get_mut(&replica) else { return false };
         if !self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.heartbeat_ms) {
             return false;
         }
         sibling.heard_ms = now_ms;
+        let timeout_ms = PARTIAL_MESSAGE_TIMEOUT_FACTOR * self.config.timeouts.election_ms;
+        let is_overdue = self.clock.has_elapsed(sibling.last_message_ms, timeout_ms);
         match &mut self.role {
-            Role::Follower { leader, heard_ms } if *leader == replica => {
+            Role::Follower { leader, heard_ms }
+                if *leader == replica && (is_catching_up || !is_overdue) =>
+            {
                 *heard_ms = now_ms;
                 self.follower.is_ack_due = true;
             }
@@ -89,10 +98,12 @@ impl Replica {
                 if let Some(progress) = leadership.followers.get_mut(&replica)
                     && let Some((state, received_ms)) = &mut progress.last_ack
                 {
-                    *received_ms = now_ms;
-                    if state.is_voter && !is_excluded
-                        || leadership.partner_boot_id == Some(state.boot_id)
-                    {
+                    let is_counted = state.is_voter && !is_excluded
+                        || leadership.partner_boot_id == Some(state.boot_id);
+                    if !is_counted || !is_overdue {
+                        *received_ms = now_ms;
+                    }
+                    if is_counted && !is_overdue {
                         leadership.voter_heard_ms = now_ms;
                     }
                 }

@@ -117,22 +117,47 @@ fn leader_retains_the_entries_added_while_a_transfer_is_stalled() {
     assert_eq!(cluster.install_count, 1);
 }
 
-#[test]
-fn large_message_on_a_slow_link_causes_no_timeout_in_either_direction() {
-    for (from, to) in [(0, 1), (1, 0)] {
-        let mut cluster = Cluster::start(2);
-        cluster.held_links.insert((from, to));
-        let position = cluster.append(0, LARGE_ENTRY_BYTES);
-        for _ in 0..100 {
-            cluster.run_for(100);
+/// Holds `links` for `duration_ms`, while each recipient gets parts of a large message.
+fn run_partial_transfer(cluster: &mut Cluster, links: &[(usize, usize)], duration_ms: u64) {
+    cluster.held_links.extend(links);
+    for _ in 0..duration_ms / 100 {
+        cluster.run_for(100);
+        for &(from, to) in links {
             let now = cluster.get_time(to);
             let process = cluster.get_process(to);
             process.has_input |= process.replica.handle_partial_message(now, from as u8);
         }
+    }
+}
+
+#[test]
+fn large_message_on_a_slow_link_causes_no_timeout_in_either_direction() {
+    for link in [(0, 1), (1, 0)] {
+        let mut cluster = Cluster::start(2);
+        let position = cluster.append(0, LARGE_ENTRY_BYTES);
+        run_partial_transfer(&mut cluster, &[link], 3_000);
         cluster.held_links.clear();
         cluster.wait_until(100, |cluster| cluster.checker.is_committed(position));
         assert_eq!(cluster.checker.term_count, 1);
     }
+}
+
+#[test]
+fn large_message_delays_writes_for_a_bounded_time() {
+    for (node_count, links) in [(2, &[(0, 1)][..]), (2, &[(1, 0)]), (3, &[(0, 1), (0, 2)])] {
+        let mut cluster = Cluster::start(node_count);
+        cluster.append(0, LARGE_ENTRY_BYTES);
+        run_partial_transfer(&mut cluster, links, 4_500);
+        assert_eq!(cluster.checker.term_count, 2);
+        cluster.commit(cluster.iter_leaders().last().unwrap(), 1);
+    }
+}
+
+#[test]
+fn follower_keeps_its_leader_throughout_a_slow_snapshot_transfer() {
+    let mut cluster = start_with_lagging_follower();
+    run_partial_transfer(&mut cluster, &[(0, 2)], 10_000);
+    assert!(cluster.get_replica(2).needs_snapshot());
 }
 
 #[test]
