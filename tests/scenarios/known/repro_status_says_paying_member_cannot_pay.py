@@ -1,5 +1,7 @@
 """`kupari status` prints `can pay   yes` and then fails with `cannot pay`, for a sole writer with a damaged history entry.
 
+The exit code must stay 1, because the runbook deletes a sibling's files on exit code 0.
+
 `--control` damages nothing.
 """
 
@@ -27,7 +29,9 @@ def reproduce_bug():
         result = cluster.run_command("status", "--url", f"http://127.0.0.1:{leader.port}")
         wait_for_payment("after-status")
         require_value("can pay   yes" in result.stdout, f"the status is printed, got {result.stderr}")
-        if result.returncode != 0:
+        if not IS_CONTROL and result.returncode == 0:
+            return "`kupari status` exits 0, although the only running node has damaged history"
+        if "cannot pay" in result.stderr or IS_CONTROL and result.returncode != 0:
             return f"the member pays, and `kupari status` prints `can pay   yes`, but exits {result.returncode}: {result.stderr.strip()}"
 
 

@@ -63,9 +63,18 @@ pub async fn run(args: Args) -> Result<()> {
         print_status(status, &nodes);
     }
     if let Some(reason) = &status.waiting_on {
-        bail!("{} cannot pay; waiting on: {reason}", status.member);
+        // Scripts rely on the exit code before they restart a sibling or delete its files.
+        let problem =
+            if can_pay(status) { "has no ready node among those queried" } else { "cannot pay" };
+        bail!("{} {problem}; waiting on: {reason}", status.member);
     }
     Ok(())
+}
+
+/// A leader with damaged history pays, but is not ready.
+fn can_pay(status: &Status) -> bool {
+    status.ready
+        || status.checks.iter().any(|check| check.name == CheckName::Payments && check.passed)
 }
 
 async fn query_node(node: &NodeClient) -> NodeReport {
@@ -78,10 +87,7 @@ async fn query_node(node: &NodeClient) -> NodeReport {
 
 fn print_status(status: &Status, nodes: &[NodeReport]) {
     println!("member    {}", status.member);
-    // A leader with damaged history pays, but is not ready.
-    let can_pay = status.ready
-        || status.checks.iter().any(|check| check.name == CheckName::Payments && check.passed);
-    println!("can pay   {}", if can_pay { "yes" } else { "no" });
+    println!("can pay   {}", if can_pay(status) { "yes" } else { "no" });
     if let Some(member) = &status.member_status {
         println!(
             "quorum    {} of {} members connected, {} required",
