@@ -90,6 +90,15 @@ impl Replica {
         self.is_pair() && self.awaits_durable_log() && self.find_recovery_voter().is_some()
     }
 
+    /// Returns whether this node leads a pair whose other process answers, however slow its disk is.
+    pub(super) fn has_live_partner(&self) -> bool {
+        let Role::Leader(leadership) = &self.role else { return false };
+        !self.clock.has_elapsed(leadership.voter_heard_ms, self.config.timeouts.election_ms)
+            && self.siblings.values().any(|sibling| {
+                !sibling.is_link_closed && sibling.boot_id == leadership.partner_boot_id
+            })
+    }
+
     /// Returns whether this node should claim the right to write alone. It affects progress only.
     ///
     /// If a sole writer dies, its sibling cannot replace it. So while no work waits, a node gives
@@ -109,7 +118,7 @@ impl Replica {
             Role::Leader(leadership) => {
                 let has_work = self.log.get_committed_index() < self.log.get_last_index()
                     || self.confirmed_round < self.requested_round;
-                let has_failed = sibling.is_link_closed || is_overdue(leadership.voter_heard_ms);
+                let has_failed = !self.has_live_partner();
                 !matches!(leadership.sharing, Sharing::Unshared)
                     && (sibling.boot_id != leadership.partner_boot_id
                         || sibling.comparison.is_sibling_slow() && !self.needs_uplink_of(sibling)

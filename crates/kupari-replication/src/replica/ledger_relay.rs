@@ -25,6 +25,12 @@ impl Replica {
         self.register.relay.is_stalled = is_stalled && self.is_pair();
     }
 
+    /// Returns whether neither node of a pair gets new blocks.
+    pub(super) fn is_ledger_stalled_for_pair(&self) -> bool {
+        self.register.relay.is_stalled
+            && self.siblings.values().all(|sibling| sibling.ledger_relay.is_stalled)
+    }
+
     pub(super) fn handle_ledger_relay(&mut self, from: ReplicaId, relay: LedgerRelay) {
         let is_pair = self.is_pair();
         let Some(sibling) = self.siblings.get_mut(&from).filter(|_| is_pair) else { return };
@@ -37,7 +43,9 @@ impl Replica {
         {
             self.handle_ledger_record(record);
         }
+        // An unshared record deposes this node, so its owner must be able to receive the block with it.
         if let Some((expected, record)) = relay.swap
+            && (record.is_shared || self.get_pre_vote(from).is_some())
             && own_block.is_some_and(|(_, own_record)| own_record == expected)
             && self.register.relayed_record.replace(record) != Some(record)
         {

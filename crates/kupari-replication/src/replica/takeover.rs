@@ -130,11 +130,10 @@ impl Replica {
     /// same ballot. While the ledger works, its next block would depose the leader of that ballot.
     fn withdraw_takeover(&mut self) {
         let Some(term) = self.takeover.withdrawal_term else { return };
-        let Some((&replica, sibling)) = self.siblings.first_key_value() else { return };
+        let Some(&replica) = self.siblings.keys().next() else { return };
         let is_in_ballot =
             |state: NodeState| state.is_voter && state.last.term.ballot == term.ballot;
-        if self.register.relay.is_stalled
-            && sibling.ledger_relay.is_stalled
+        if self.is_ledger_stalled_for_pair()
             && self.register.highest.ballot <= term.ballot
             && is_in_ballot(self.get_node_state())
             && self.get_pre_vote(replica).is_some_and(is_in_ballot)
@@ -152,6 +151,8 @@ impl Replica {
                 None => self.takeover.claim = None,
             },
             Phase::Preparing if call.is_complete => self.finish_prepare(call, None),
+            // A proposal would end a term that still commits, and then wait for the ledger.
+            Phase::Preparing if self.is_ledger_stalled_for_pair() && self.has_live_partner() => {}
             Phase::Preparing => {
                 if self.register.ledger_record.is_some() && self.is_fallback_due(call) {
                     self.finish_prepare(call, self.register.ledger_record);

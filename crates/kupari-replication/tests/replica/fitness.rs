@@ -95,6 +95,21 @@ fn slow_follower_of_a_pair_leaves_the_write_quorum_until_its_disk_recovers() {
 }
 
 #[test]
+fn slow_follower_stays_in_the_write_quorum_while_a_claim_cannot_finish() {
+    let mut cluster = Cluster::start(2);
+    (cluster.witnesses.availability, cluster.ledger.is_down) = (Availability::Partial(0), true);
+    cluster.nodes[1].extra_write_ms = SLOW_WRITE_MS;
+    run_load(&mut cluster, 20_000);
+    assert_eq!(cluster.checker.term_count, 1);
+    let position = cluster.append(0, 1);
+    cluster.wait_until(3 * SLOW_WRITE_MS, |cluster| cluster.checker.is_committed(position));
+
+    cluster.ledger.is_down = false;
+    run_load(&mut cluster, 3 * BLOCK_MS);
+    assert_commits_quickly(&mut cluster, 0);
+}
+
+#[test]
 fn slow_follower_does_not_rejoin_after_each_silence() {
     let mut cluster = Cluster::start(2);
     cluster.nodes[1].extra_write_ms = SLOW_WRITE_MS;

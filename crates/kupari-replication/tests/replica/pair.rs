@@ -136,6 +136,19 @@ fn voter_without_the_ledger_claims_through_its_restarted_sibling() {
     assert_eq!(cluster.checker.recovery_count, 1);
 }
 
+#[test]
+fn takeover_is_not_relayed_for_a_sibling_that_cannot_receive_the_result() {
+    let mut cluster = Cluster::start(2);
+    cluster.witnesses.availability = Availability::Partial(0);
+    cluster.nodes[1].is_ledger_cut = true;
+    cluster.cut_links.insert((0, 1));
+    cluster.run_for(1_300);
+    cluster.get_process(1).replica.note_demand();
+    cluster.wait_for_leader(0, 10 * BLOCK_MS);
+    cluster.run_for(10 * BLOCK_MS);
+    cluster.commit(0, 1);
+}
+
 /// Returns a pair that was partitioned during a ledger outage, and whose swaps the ledger has yet to execute.
 fn start_after_withdrawal() -> (Cluster, [StoredLog; 2]) {
     let mut cluster = Cluster::start(2);
