@@ -4,6 +4,7 @@ The pair member 3 runs on one node, and the ledger is paused. The follower of th
 submits a takeover, and withdraws it. Both nodes are ready again, and pay together. Then the former leader fails, and the ledger resumes.
 
 --lose-disk starts the failed node again with an empty disk, and expects no rollback. --control omits the follower's pause.
+--hang pauses the former leader until the ledger has resumed, so that the connection with its swap stays open.
 """
 
 import itertools
@@ -21,6 +22,10 @@ ID_COUNTER = itertools.count()
 
 def can_pay(node):
     return node.submit_payment(f"payment-{next(ID_COUNTER)}", "member-0", 1, wait=1).status == 201
+
+
+def get_height(cluster):
+    return cluster.ledger.call_api("GET", "/v1/accounts").body["height"]
 
 
 def report_bug(description):
@@ -46,8 +51,15 @@ def reproduce_fault():
         require_value(response.status == 202, "a payment is scheduled")
         require_value(wait_until(lambda: all(node.is_ready() for node in nodes), 10), "both nodes are ready")
         require_value(not any(node.get_node_status()["single_node"] for node in nodes), "writes need both nodes")
-        proposer.kill()
-        cluster.ledger.resume()
+        if "--hang" in sys.argv:
+            proposer.pause()
+            cluster.ledger.resume()
+            height = get_height(cluster)
+            require_value(wait_until(lambda: get_height(cluster) > height + 1, 15), "the ledger makes blocks")
+            proposer.kill()
+        else:
+            proposer.kill()
+            cluster.ledger.resume()
         has_paid = wait_until(lambda: can_pay(survivor), 5 if "--lose-disk" in sys.argv else TIMEOUT_SECONDS, 0.2)
         if "--lose-disk" not in sys.argv:
             cluster.members[3][1].start()
