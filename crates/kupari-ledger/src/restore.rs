@@ -41,6 +41,8 @@ pub struct RestoreSummary {
     pub discarded_block_count: u64,
     /// The number of deposits and credits that a repeat would execute again.
     pub forgotten_id_count: u64,
+    /// An upper bound on the number of deposits and credits of other chains that were not kept.
+    pub lost_transfer_count: u64,
 }
 
 /// Completes the `data_directory` of `config`, which may be old, damaged or empty. It listens in
@@ -91,6 +93,15 @@ impl Restore {
         may_forget_ids: bool,
     ) -> Result<RestoreSummary> {
         let (view, member_count) = election.find_winner().context("no node presented a view")?;
+        let forks = election.candidates().iter().filter(|&fork| *fork != view);
+        let forks = Vec::from_iter(forks.map(|fork| self.complete_fork(&view, fork)));
+        let lost_transfer_count: u64 = forks.iter().map(|(_, lost_count)| lost_count).sum();
+        ensure!(
+            lost_transfer_count == 0 || may_forget_ids,
+            "a discarded fork has up to {lost_transfer_count} deposits and credits that are neither \
+             in its view nor in data_directory. Start from a backup of that fork, or pass \
+             --forget-ids to kupari ledger restore and repeat them with their ids"
+        );
         let stored = self.stored.take_if(|stored| stored.create_view() == *view);
         let unsigned_blocks = || election.attestations.iter_blocks();
         // One member could name any run, and so hide a later block that a stopped node holds. So a
@@ -106,7 +117,7 @@ impl Restore {
         };
         contract.lineage_mut().mark_restore(view.height + 1);
         let (mut discarded_block_count, mut max_height) = (0, view.height);
-        for fork in election.candidates().iter().filter(|&fork| *fork != view) {
+        for (fork, _) in &forks {
             let fork_height = find_fork_height(&view, fork);
             contract.discard_fork(fork, fork_height);
             discarded_block_count += fork.height + 1 - fork_height;
@@ -129,7 +140,32 @@ impl Restore {
             Producer::new(self.committee, self.keys, contract, self.storage, self.rollback)?;
         let producer = producer.produce_block(view.time_ms).context("cannot commit the restore")?;
         producer.get_shared().rollback.remove_marker()?;
-        Ok(RestoreSummary { height, member_count, discarded_block_count, forgotten_id_count })
+        Ok(RestoreSummary {
+            height,
+            member_count,
+            discarded_block_count,
+            forgotten_id_count,
+            lost_transfer_count,
+        })
+    }
+
+    /// Returns `fork` with the earlier transfers that the directory has of it in `recent_transfers`,
+    /// and an upper bound on the number of those that neither it nor the chain of `view` has then.
+    fn complete_fork(&self, view: &LedgerView, fork: &LedgerView) -> (LedgerView, u64) {
+        let (mut fork, fork_height) = (fork.clone(), find_fork_height(view, fork));
+        let earlier_count = fork.transfer_count.saturating_sub(fork.recent_transfers.len() as u64);
+        let mut known_count =
+            count_transfers_below(view, fork_height).max(count_transfers_below(&fork, fork_height));
+        if let Some(stored) = &self.stored {
+            let end_height = find_fork_height(&stored.create_view(), &fork);
+            let transfers = stored.transfers().iter().take(earlier_count as usize);
+            let transfers = Vec::from_iter(transfers.take_while(|it| it.height < end_height));
+            known_count = known_count.max(transfers.len() as u64);
+            fork.recent_transfers.splice(..0, transfers.into_iter().copied());
+        }
+        // The restore that discarded a block has reported its lost transfers.
+        let is_discarded = view.has_discarded_block(fork.get_block_id());
+        (fork, if is_discarded { 0 } else { earlier_count.saturating_sub(known_count) })
     }
 
     /// Returns the contract after `view`. Changes the directory only if that succeeds.
@@ -191,6 +227,12 @@ async fn run_election(
         never = endpoint.serve(router) => match never {},
         () = wait_for_votes => Ok(()),
     }
+}
+
+/// Returns the number of transfers of `view` below `height`, or 0 if `recent_transfers` has none of them.
+fn count_transfers_below(view: &LedgerView, height: u64) -> u64 {
+    let later_count = view.recent_transfers.iter().rev().position(|it| it.height < height);
+    later_count.map_or(0, |count| view.transfer_count.saturating_sub(count as u64))
 }
 
 /// Returns the height after the last block that the chains of both views have.

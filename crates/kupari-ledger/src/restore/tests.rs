@@ -199,3 +199,21 @@ fn longer_fork_that_one_node_fetched_does_not_outvote_its_member() {
     }
     assert_eq!(election.find_winner(), Some((view, 4)));
 }
+
+#[test]
+fn earlier_transfers_of_a_discarded_fork_come_from_the_directory_or_are_lost_explicitly() {
+    let [original, restored] = [(); 2].map(|()| Directory::new());
+    let common_view = original.execute_credits(0..5);
+    original.execute_credits(5..1_000);
+    let fork = original.execute_credits(1_000..1_100);
+    restored.restore([&common_view; 4], false).unwrap();
+    let view = restored.execute_credits(0..0);
+    let views = [&*view, &view, &view, &fork];
+    let error = restored.restore(views, false).unwrap_err().to_string();
+    assert!(error.contains("up to 71 deposits and credits"), "{error}");
+    assert_eq!(restored.restore(views, true).unwrap().lost_transfer_count, 71);
+    assert_eq!(restored.execute_credits(0..100).accounts[0].wallet, 1_100);
+
+    assert_eq!(original.restore(views, false).unwrap().lost_transfer_count, 0);
+    assert_eq!(original.execute_credits(0..0).accounts[0].wallet, 1_100);
+}

@@ -95,10 +95,20 @@ async fn restore_ledger(config_file: &Path, options: RestoreOptions, is_json: bo
         println!("{}", serde_json::to_string(&summary)?);
         return Ok(());
     }
-    let RestoreSummary { height, member_count, discarded_block_count, forgotten_id_count } =
-        summary;
+    let RestoreSummary {
+        height,
+        member_count,
+        discarded_block_count,
+        forgotten_id_count,
+        lost_transfer_count,
+    } = summary;
     println!("restored block {height}, which {member_count} members follow; start the ledger");
-    if discarded_block_count > 0 {
+    if lost_transfer_count > 0 {
+        println!(
+            "discarded {discarded_block_count} blocks of forks, and lost up to {lost_transfer_count} \
+             of their deposits and credits; repeat them with their ids"
+        );
+    } else if discarded_block_count > 0 {
         println!("discarded {discarded_block_count} blocks of forks, and kept their transfers");
     }
     if forgotten_id_count > 0 {
