@@ -11,6 +11,8 @@ use kupari_types::MemberId;
 
 /// The machine's clock counts if it is this close to the median.
 const TOLERANCE_MS: u64 = 2_000;
+/// Above the timeout of the request that carries a reading.
+const MAX_TRANSIT_MS: u64 = 60_000;
 /// Several long polls.
 const READING_LIFETIME: Duration = Duration::from_secs(120);
 
@@ -75,7 +77,10 @@ impl BlockClock {
                 member_count = member_times.len(),
                 "ignoring the system clock, which the members' clocks do not confirm"
             );
-            unix_ms = median_ms;
+            // A reading is early by its transit time. That must not reopen a day that has ended.
+            let block_ms = self.previous_block.map_or(0, |block| block.unix_ms);
+            let is_explained = block_ms.saturating_sub(median_ms) <= MAX_TRANSIT_MS;
+            unix_ms = if is_explained { median_ms.max(block_ms) } else { median_ms };
         }
         self.previous_block = Some(Reading { instant, unix_ms });
         unix_ms
