@@ -103,11 +103,12 @@ fn block_that_turns_up_after_a_restore_is_discarded_by_the_next_one() {
 
     let summary = directory.restore([&view, &view, &view, &late_view], false).unwrap();
     assert_eq!((summary.member_count, summary.discarded_block_count), (3, 3));
-    let next_view = directory.execute_credits(0..4);
+    let next_view = directory.execute_credits(0..1);
     assert_eq!(next_view.height, late_view.height + 2);
     assert!(next_view.has_discarded_block(late_view.get_block_id()));
     assert!(next_view.may_follow(&view) && next_view.may_follow(&late_view));
     assert_eq!(next_view.accounts[0].wallet, 14);
+    assert_eq!(directory.execute_credits(0..4).accounts[0].wallet, 14);
 }
 
 #[test]
