@@ -2,8 +2,8 @@
 //!
 //! Such a proxy merges slashes and resolves dot segments. An id with a slash inside then matches no
 //! route, but `/a`, `a/` and `b/../a` all arrive as `a`. A cancellation of an unused `a` therefore
-//! reports a payment whose id has slashes around `a`. Ids with dot segments cannot be enumerated, and
-//! are invalid.
+//! reports a payment whose id has slashes around `a`, and cancels one that arrives later. Ids with dot
+//! segments cannot be enumerated, and are invalid.
 
 /// The most slashes at either end of a new id.
 pub(super) const MAX_OUTER_SLASH_COUNT: usize = 3;
@@ -16,7 +16,7 @@ pub fn is_path_safe(id: &str) -> bool {
 }
 
 /// Returns the other id as which `id` arrives, if there is one.
-fn find_path_segment(id: &str) -> Option<&str> {
+pub(crate) fn find_path_segment(id: &str) -> Option<&str> {
     Some(id.trim_matches('/')).filter(|segment| segment.len() < id.len() && !segment.contains('/'))
 }
 

@@ -230,15 +230,19 @@ pub(crate) fn contains_cursor(history: &mut dyn HistoryStore, cursor: Cursor) ->
                 && history.read(cursor.position)?.1.checksum == cursor.entry_checksum))
 }
 
+/// Bounds the time of one [`read_events`], during which the leader does nothing else.
+const MAX_ENTRIES_WITHOUT_EVENTS: usize = 2_048;
+
 /// Returns up to `limit` events after the valid `cursor`, and the cursor to continue from.
 /// Their size is within [`EVENT_BYTES`] times `limit`, unless the first alone exceeds that.
+/// The page also ends, and may then be empty, after [`MAX_ENTRIES_WITHOUT_EVENTS`].
 pub(crate) fn read_events(
     history: &mut dyn HistoryStore,
     mut cursor: Cursor,
     limit: usize,
 ) -> io::Result<(Vec<Event>, Cursor)> {
-    let (mut events, mut byte_count) = (Vec::new(), 0);
-    while cursor.position != history.get_end() {
+    let (mut events, mut byte_count, mut skipped_count) = (Vec::new(), 0, 0);
+    while cursor.position != history.get_end() && skipped_count < MAX_ENTRIES_WITHOUT_EVENTS {
         let (entry, next_position) = history.read(cursor.position)?;
         for body in iter_events(&entry, cursor.event_count.into()) {
             let (event_count, entry_checksum) = (cursor.event_count + 1, next_position.checksum);
@@ -251,6 +255,7 @@ pub(crate) fn read_events(
             cursor = next_cursor;
             events.push(event);
         }
+        skipped_count += usize::from(cursor.event_count == 0);
         cursor = Cursor { position: next_position, ..Cursor::default() };
     }
     Ok((events, cursor))

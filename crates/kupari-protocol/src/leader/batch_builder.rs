@@ -1,6 +1,8 @@
 //! Chooses the queued payments for the next batch, and fails those that will never be paid.
 
 mod funds_check;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -36,6 +38,11 @@ pub(super) struct BatchBuilder {
     /// Due, and passed over for lack of funds.
     unfunded: Vec<Candidate>,
     smallest_unfunded: Option<u64>,
+    /// The `ready_ms` of each payment in `funds_check`, which may yet find funds for it. It blocks the
+    /// payments that sort after it and were ready no earlier, so a stream of new ones starves nothing.
+    blockers: BTreeMap<(Priority, QueueIndex), u64>,
+    /// Funded, but only with what one of `blockers` may need.
+    blocked: Vec<Candidate>,
     /// The payments from this queue index on are not in `expiries` yet. Most never get there.
     first_without_expiry: QueueIndex,
     expiries: Timers,
@@ -57,6 +64,8 @@ struct Candidate {
     /// The amount if the payment has been passed over under [`FundsPolicy::Queue`], and otherwise 0.
     /// With less available, a scan passes it over again without reading it.
     required_amount: u64,
+    /// The monotonic time of the first scan in which the payment was due.
+    ready_ms: u64,
 }
 
 /// Queue indexes by Unix time.
@@ -134,7 +143,7 @@ impl BatchBuilder {
     }
 
     /// Moves every payment that may have become payable to `ready`, and sorts that.
-    fn collect_ready(&mut self, outbox: &Outbox, due_by_ms: u64, available: u128) {
+    fn collect_ready(&mut self, outbox: &Outbox, due_by_ms: u64, ready_ms: u64, available: u128) {
         for (&queue_index, payment) in outbox.queue().range(self.first_unscanned..) {
             self.first_unscanned = queue_index + 1;
             let options = &payment.request.options;
@@ -144,6 +153,7 @@ impl BatchBuilder {
                     priority: options.priority,
                     queue_index,
                     required_amount: 0,
+                    ready_ms,
                 }),
             }
         }
@@ -154,10 +164,14 @@ impl BatchBuilder {
                 priority,
                 queue_index,
                 required_amount: 0,
+                ready_ms,
             }));
         }
         if self.smallest_unfunded.take_if(|amount| u128::from(*amount) <= available).is_some() {
             self.ready.append(&mut self.unfunded);
+            self.ready.append(&mut self.blocked);
+            // The scan adds those that are still unfunded again.
+            self.blockers.clear();
         }
         // The list consists of a few sorted runs, which the stable sort merges in linear time.
         self.ready.sort();
@@ -167,7 +181,7 @@ impl BatchBuilder {
         let (state, time) = (context.state(), context.clock.get_bounds(context.now));
         let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
         self.had_forgotten_ids |= holds.has_forgotten_ids;
-        self.collect_ready(state.outbox(), time.earliest_ms, available);
+        self.collect_ready(state.outbox(), time.earliest_ms, context.now_ms(), available);
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
         let mut totals = BTreeMap::<MemberId, u64>::new();
         let (mut remittance_bytes, mut examined_count) = (0, self.ready.len());
@@ -175,7 +189,13 @@ impl BatchBuilder {
             self.smallest_unfunded = Some(self.smallest_unfunded.unwrap_or(amount).min(amount));
             self.unfunded.push(candidate);
         };
+        let (mut blockers, mut new_blockers) = (self.blockers.iter().peekable(), Vec::new());
+        let mut blocked_since_ms = u64::MAX;
         for (index, &candidate) in self.ready.iter().enumerate() {
+            let sort_key = (candidate.priority, candidate.queue_index);
+            while let Some((_, &ready_ms)) = blockers.next_if(|&(&key, _)| key < sort_key) {
+                blocked_since_ms = blocked_since_ms.min(ready_ms);
+            }
             if u128::from(candidate.required_amount) > available {
                 pass_over(candidate, candidate.required_amount);
                 continue;
@@ -209,12 +229,16 @@ impl BatchBuilder {
                 match request.options.on_insufficient_funds {
                     FundsPolicy::Refuse => {
                         self.funds_check.request_round(queue_index);
+                        new_blockers.push((sort_key, candidate.ready_ms));
+                        blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
                         pass_over(candidate, amount);
                     }
                     FundsPolicy::Queue => {
                         pass_over(Candidate { required_amount: amount, ..candidate }, amount)
                     }
                 }
+            } else if candidate.ready_ms >= blocked_since_ms {
+                self.blocked.push(candidate);
             } else if let Some(new_total) = total.checked_add(amount) {
                 (*total, available) = (new_total, available - u128::from(amount));
                 remittance_bytes = new_remittance_bytes;
@@ -224,19 +248,20 @@ impl BatchBuilder {
             }
         }
         self.ready.drain(..examined_count);
+        self.blockers.extend(new_blockers);
         (queue_indexes, failures)
     }
 
     /// Fails the queued payments that can never be paid, even while no batch can be built.
     pub fn fail_payments(&mut self, context: &mut Context) {
         self.collect_failures(context);
-        for queue_index in self.funds_check.advance(context) {
-            let state = context.state();
-            if let Some(payment) = state.outbox().queue().get(&queue_index)
-                && u128::from(payment.request.amount) > state.get_available_balance()
-            {
+        if let Some(unfunded_indexes) = self.funds_check.advance(context) {
+            for queue_index in unfunded_indexes {
                 self.undecided_failures.entry(queue_index).or_insert(Failure::InsufficientFunds);
             }
+            self.blockers.retain(|&(_, queue_index), _| self.funds_check.contains(queue_index));
+            self.ready.append(&mut self.blocked);
+            context.wake_at(0);
         }
         if self.undecided_failures.is_empty() {
             return;

@@ -39,7 +39,7 @@ use super::gate::Action;
 use super::imports::import_receipt;
 use crate::api::{
     AlertVersion, COMMIT_TIMEOUT_MS, Cursor, EventStart, MAX_EVENT_LIMIT, MemberStatus, Request,
-    RequestError, Response,
+    RequestError, Response, find_path_segment,
 };
 use crate::history::query::{PaymentSearch, contains_cursor, read_events};
 use crate::history::{HistoryPosition, catch_damage};
@@ -147,7 +147,9 @@ fn check_spellings(
 ) -> io::Result<()> {
     let mut check_id = |id: &String| {
         if may_have_equivalent(id) {
-            context.ids.resolve_id(committed.history, &mut id.clone())?;
+            for id in find_path_segment(id).into_iter().chain([id.as_str()]) {
+                context.ids.resolve_id(committed.history, &mut id.to_owned())?;
+            }
         }
         Ok(())
     };
@@ -443,6 +445,13 @@ impl Clients {
                     }
                 };
                 *after = EventStart::Cursor(next_cursor);
+                if events.is_empty() && next_cursor.position != committed.history.get_end() {
+                    // An empty page would assert the end of the feed, so the next step reads on.
+                    self.next_deadline_ms = 0;
+                    context.wake_at(0);
+                    self.waiting.push(call);
+                    return Ok(());
+                }
                 if is_due && events.is_empty() && !call.is_confirmed {
                     self.wait_at_gate(context, call);
                     return Ok(());

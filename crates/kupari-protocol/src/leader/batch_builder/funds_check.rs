@@ -7,7 +7,8 @@
 //! report is never covered, and the honest members suffice.
 //!
 //! The ledger may be down, and a lock may never be certified. After a timeout, only the deposits and
-//! certificates in the reports count.
+//! certificates in the reports count. A member that lags may never cover those, so the round then ends
+//! with an upper bound of the funds that the state lacks. A payment within that bound gets another round.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,6 +52,12 @@ impl FundsCheck {
         self.requested_indexes.insert(queue_index);
     }
 
+    /// Returns whether the payment at `queue_index` is in this round or the next.
+    pub(super) fn contains(&self, queue_index: QueueIndex) -> bool {
+        self.requested_indexes.contains(&queue_index)
+            || self.round.as_ref().is_some_and(|round| round.queue_indexes.contains(&queue_index))
+    }
+
     pub fn handle_height(&mut self, answer: &HeightAnswer) {
         if let Some(round) = self.find_round(answer.nonce) {
             round.ledger_height.get_or_insert(answer.height);
@@ -58,7 +65,9 @@ impl FundsCheck {
     }
 
     pub fn handle_report(&mut self, from: MemberId, nonce: u64, report: FundsReport) {
-        if let Some(round) = self.find_round(nonce) {
+        if let Some(round) = self.find_round(nonce)
+            && !round.covered_members.contains(from)
+        {
             round.open_reports.insert(from, report);
         }
     }
@@ -67,9 +76,26 @@ impl FundsCheck {
         self.round.as_mut().filter(|round| round.nonce == nonce)
     }
 
-    /// Returns the payments of a round that ends now. The state has all funds from before they were due.
-    pub(super) fn advance(&mut self, context: &mut Context) -> BTreeSet<QueueIndex> {
-        let finished = self.round.take_if(|round| round.poll_completion(context));
+    fn finish_round(&mut self, context: &mut Context) -> Option<BTreeSet<QueueIndex>> {
+        let missing_funds = self.round.as_mut()?.poll_completion(context)?;
+        let (state, mut unfunded_indexes) = (context.state(), BTreeSet::new());
+        let available = state.get_available_balance();
+        for queue_index in self.round.take()?.queue_indexes {
+            let Some(payment) = state.outbox().queue().get(&queue_index) else { continue };
+            let shortfall = u128::from(payment.request.amount).saturating_sub(available);
+            if shortfall > missing_funds {
+                self.requested_indexes.remove(&queue_index);
+                unfunded_indexes.insert(queue_index);
+            } else if shortfall > 0 {
+                self.request_round(queue_index);
+            }
+        }
+        Some(unfunded_indexes)
+    }
+
+    /// If a round ends now, returns its payments that all funds from before they were due do not cover.
+    pub(super) fn advance(&mut self, context: &mut Context) -> Option<BTreeSet<QueueIndex>> {
+        let unfunded_indexes = self.finish_round(context);
         if self.round.is_none()
             && !self.requested_indexes.is_empty()
             && context.poll_deadline(self.next_round_ms)
@@ -95,7 +121,7 @@ impl FundsCheck {
                 queue_indexes.retain(|queue_index| queue.contains_key(queue_index));
             }
         }
-        finished.map(|round| round.queue_indexes).unwrap_or_default()
+        unfunded_indexes
     }
 }
 
@@ -114,7 +140,8 @@ impl Round {
         }
     }
 
-    fn poll_completion(&mut self, context: &mut Context) -> bool {
+    /// If the round is complete, returns an upper bound of the funds that the state lacks.
+    fn poll_completion(&mut self, context: &mut Context) -> Option<u128> {
         let is_overdue = context.poll_deadline(self.timeout_ms);
         let (state, member) = (context.state(), context.member);
         let is_covered = |&mut (payer, total): &mut (MemberId, u64)| {
@@ -130,10 +157,26 @@ impl Round {
         });
         covered_reports.for_each(|(peer, _)| _ = self.covered_members.insert(peer));
         let has_block = self.ledger_height.is_some_and(|height| height <= state.ledger().height);
-        self.queue_indexes.is_empty()
-            || (has_block || is_overdue)
-                && self.covered_members.len() >= context.committee.quorum_size()
+        let open_count = context.committee.quorum_size().saturating_sub(self.covered_members.len());
+        if self.queue_indexes.is_empty() || (has_block || is_overdue) && open_count == 0 {
+            return Some(0);
+        } else if !is_overdue || self.open_reports.len() < open_count {
+            return None;
+        }
+        let reports = self.open_reports.values();
+        let mut amounts = Vec::from_iter(reports.map(|report| sum_missing_funds(context, report)));
+        Some(*amounts.select_nth_unstable(open_count - 1).1)
     }
+}
+
+/// Returns the sum of the deposits and certified payments in `report` that the state lacks.
+fn sum_missing_funds(context: &Context, report: &FundsReport) -> u128 {
+    let (state, member) = (context.state(), context.member);
+    let deposits = report.deposited.saturating_sub(state.ledger().get_account(member).deposited);
+    (report.certified_totals.iter())
+        .filter(|&&(payer, _)| context.committee.contains(payer))
+        .map(|&(payer, total)| total.saturating_sub(state.cut().get_totals(payer).get(member)))
+        .fold(deposits, |sum, amount| sum.saturating_add(amount.into()))
 }
 
 pub(in crate::leader) fn answer_funds_query(context: &mut Context, peer: MemberId, nonce: u64) {
@@ -180,7 +223,7 @@ mod tests {
             accept_payment(&mut context, "id");
             let mut check = FundsCheck::default();
             check.request_round(0);
-            assert!(check.advance(&mut context).is_empty());
+            assert!(check.advance(&mut context).is_none());
             let nonce = check.round.as_ref().unwrap().nonce;
             if let Some(height) = ledger_height {
                 check.handle_height(&HeightAnswer { nonce, height });
@@ -192,7 +235,7 @@ mod tests {
             }
             let results = [0, ROUND_TIMEOUT_MS].map(|now_ms| {
                 context.now.monotonic_ms = now_ms;
-                check.advance(&mut context).contains(&0)
+                check.advance(&mut context).is_some_and(|indexes| indexes.contains(&0))
             });
             assert_eq!(results, expected, "{report_count} of {report:?}, {ledger_height:?}");
         }

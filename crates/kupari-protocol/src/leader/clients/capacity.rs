@@ -52,7 +52,7 @@ impl QueueSize {
 }
 
 impl ReservedFunds {
-    /// Returns whether `request` is due and funded, and if so counts its amount. A rollback may
+    /// Returns whether `request` has expired, or else is due and funded, and counts its amount. A rollback may
     /// still hold it for a confirmation, which a client can give only once it is queued.
     fn reserve_amount(&mut self, context: &Context, request: &PaymentRequest) -> bool {
         let state = context.state();
@@ -62,6 +62,10 @@ impl ReservedFunds {
             *self = Self { header_index, amount: 0 };
         }
         let now_ms = context.clock.get_bounds(context.now).earliest_ms;
+        // It needs no funds and leaves the queue at once. The console dismisses an id in this way.
+        if request.options.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
+            return true;
+        }
         let amount = self.amount + u128::from(request.amount);
         let is_payable = amount <= state.get_available_balance()
             && request.options.process_after_ms.is_none_or(|due_ms| due_ms <= now_ms)
@@ -80,6 +84,18 @@ mod tests {
 
     use super::*;
     use crate::api::PaymentOptions;
+
+    #[test]
+    fn full_queue_admits_expired_payments_up_to_the_reserve() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
+        context.tuning.max_queued_payments = 1;
+        let (mut size, mut funds) = (QueueSize::new(&context), ReservedFunds::default());
+        let remittance = Remittance::new("id".to_owned(), String::new());
+        let options = PaymentOptions { expires_at_ms: Some(0), ..PaymentOptions::default() }.into();
+        let request = PaymentRequest { remittance, payee: MemberId(1), amount: 1, options };
+        let results = [(); 3].map(|()| size.admit_payment(&context, &mut funds, &request));
+        assert_eq!(results, [true, true, false]);
+    }
 
     #[test]
     fn full_queue_admits_only_due_payments_up_to_the_balance_and_the_reserve() {

@@ -6,6 +6,7 @@ use std::io;
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{MemberId, Receipt};
 
+use super::aliases::has_cancelled_alias;
 use crate::api::{
     AlertVersion, Balance, Cursor, Failure, ListQuery, Listing, MAX_LIST_LIMIT, PaymentError,
     PaymentRequest, PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
@@ -65,7 +66,8 @@ pub(super) fn find_id_failures(
         Ok(match context.ids.resolve_id(committed.history, &mut id)? {
             IdState::Used => None,
             IdState::Cancelled => Some(Failure::Cancelled),
-            IdState::Unused => context.failure_key.find_failure(context.state(), &id),
+            IdState::Unused => (context.failure_key.find_failure(context.state(), &id))
+                .or(has_cancelled_alias(context, committed, &id)?.then_some(Failure::Cancelled)),
         })
     };
     ids.into_iter().map(find_failure).collect()

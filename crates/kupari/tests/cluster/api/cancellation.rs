@@ -32,7 +32,13 @@ async fn cancellation_with_a_normalized_path_is_rejected_and_changes_no_other_id
     }
     assert_eq!(submit_unfunded_payment(&cluster, "b", "").await.status, PaymentStatus::Cancelled);
     assert_eq!(cancel_at_path(&cluster, "c").await, 404);
-    assert_eq!(submit_unfunded_payment(&cluster, "/c", "").await.status, PaymentStatus::Queued);
+    for id in ["/c", "b/"] {
+        let status = submit_unfunded_payment(&cluster, id, "").await.status;
+        assert_eq!(status, PaymentStatus::Cancelled, "{id}");
+    }
+    for id in ["e", "e/"] {
+        assert_eq!(submit_unfunded_payment(&cluster, id, "").await.status, PaymentStatus::Queued);
+    }
     let result = client.submit_payment(&cluster.create_payment("a/../d", 1, 1), LONG_WAIT).await;
     assert_eq!(expect_problem(result).0, ErrorCode::InvalidField);
 }

@@ -1,0 +1,63 @@
+use std::sync::Arc;
+
+use kupari_types::Remittance;
+use kupari_types::testing::TestNetwork;
+
+use super::*;
+use crate::Effect;
+use crate::api::{PaymentOptions, PaymentRequest};
+use crate::message::FundsReport;
+
+const BALANCE: u64 = 100;
+
+fn create_builder() -> (BatchBuilder, Context) {
+    (BatchBuilder::default(), Context::from_test_network(&TestNetwork::new(4, BALANCE)))
+}
+
+fn accept_payment(context: &mut Context, id: &str, amount: u64, priority: Priority) {
+    let remittance = Remittance::new(id.to_owned(), String::new());
+    let on_insufficient_funds = FundsPolicy::Refuse;
+    let options = PaymentOptions { on_insufficient_funds, priority, ..<_>::default() }.into();
+    let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
+    context.record(Record::Accept(vec![Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })]));
+}
+
+/// Runs a round to its timeout. Every member reports a payment of `missing_amount` that the state lacks.
+fn run_round(builder: &mut BatchBuilder, context: &mut Context, missing_amount: u64) {
+    builder.fail_payments(context);
+    let nonce = context.effects.iter().rev().find_map(|effect| match effect {
+        Effect::QueryLedgerHeight { nonce } => Some(*nonce),
+        _ => None,
+    });
+    for member in (0..4).map(MemberId) {
+        let certified_totals = vec![(MemberId(1), missing_amount)];
+        let report = FundsReport { certified_totals, ..FundsReport::default() };
+        builder.funds_check.handle_report(member, nonce.unwrap(), report);
+    }
+    context.now.monotonic_ms += 5_000;
+    builder.fail_payments(context);
+}
+
+#[test]
+fn payment_waits_only_for_the_refusals_that_were_due_before_it() {
+    let (mut builder, mut context) = create_builder();
+    accept_payment(&mut context, "fee", 1, Priority::Low);
+    accept_payment(&mut context, "rent", BALANCE + 1, Priority::High);
+    assert!(builder.scan_queue(&context).0.is_empty());
+    accept_payment(&mut context, "second fee", 1, Priority::Low);
+    assert!(builder.scan_queue(&context).0.is_empty());
+    run_round(&mut builder, &mut context, 0);
+    accept_payment(&mut context, "second rent", BALANCE + 1, Priority::High);
+    assert_eq!(builder.scan_queue(&context).0, [0, 2]);
+}
+
+#[test]
+fn lagging_member_refuses_only_what_the_missing_funds_cannot_cover() {
+    let (mut builder, mut context) = create_builder();
+    accept_payment(&mut context, "covered", BALANCE + 10, Priority::Normal);
+    accept_payment(&mut context, "uncovered", BALANCE + 11, Priority::Normal);
+    builder.scan_queue(&context);
+    run_round(&mut builder, &mut context, 10);
+    assert_eq!(Vec::from_iter(context.state().decided_failures().keys()), [&1]);
+    assert!(builder.funds_check.contains(0));
+}
