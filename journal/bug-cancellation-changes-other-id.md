@@ -12,7 +12,8 @@ paid. A submission carries its quoted key to the leader, which takes that key as
 lookup before the submission would race with the cancellation.
 
 Behind a decoding proxy, the cancellations of `a/` and of `a` are the same bytes. No node can stop a late `a/` for one without using up `a/`
-for the other, so the manual calls that case unsafe.
+for the other, so it does use it up: a
+wrong `cancelled` is visible and pays nothing (`outside/late_slash_id_paid_behind_nginx`). If `a` also has a payment, that lasts as long as the log of failed ids has it.
 
 Cost: a client that sends a quoted key cancels an accepted payment by the `id` of the response, without the quotes.
 

@@ -1,4 +1,4 @@
-# Stricter checks of dates and currencies refuse some clean files (open)
+# Stricter checks of dates and currencies refuse some clean files
 
 **Found by** a model that tested the fixes to payment files.
 
@@ -7,8 +7,9 @@ refused. Nothing was paid.
 
 **Cause.** The checks for more spellings of a future date or another currency match too much.
 
-**Fix.** None yet. The checks stay, because without them such spellings were paid wrongly.
+**Fix.** A trailing offset, IANA name or common abbreviation sets the zone. `YY-MM-DD` counts only as the nearest reading, except in a column of
+payment dates. A rate per day is no date. `km`, `MT` and `ft` are units after a word such as `distances`.
 
-**Cost.** None.
+**Cost.** `28-03-26` in an unknown column is read as 2026 during early 2027.
 
-**Tests.** The expected failure `known/clean_csv_refused`.
+**Tests.** `known/clean_csv_refused`, `row_is_never_paid_before_a_reading_of_its_date`.

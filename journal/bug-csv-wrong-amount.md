@@ -14,7 +14,8 @@ The first version looked only at the field before the amount. A model that teste
 Now every delimiter before the amount counts, and a currency in its column excludes a shift.
 
 What remains is a row that is byte for byte a clean one: its text has a delimiter without a space, it omits exactly as many fields, and its real
-amount lands where such a number is ordinary. `--control-total` catches that.
+amount lands where such a number is ordinary. `--control-total` catches that. No reader can: `Invoices 88,89,1250` is also what a spreadsheet saves for the
+reference `Invoices 88`, the amount 89 and the shipment 1250. Whatever refuses the one refuses the other, which is valid CSV.
 
 **Cost.** A file with one row, or with omitted fields, needs decimals in an amount that stands between a text and a number. A file is read up to four times.
 

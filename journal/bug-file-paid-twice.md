@@ -14,4 +14,7 @@ Other legs of an invoice in the same file do not count, so an interrupted run re
 **Tests.** `likely_duplicate_stops_an_unattended_run`, `known/payment_file_misreadings`.
 
 A model that tested this fix had a renumbered leg paid twice. A file with a conflicting id, or a new one before a used one, now resumes no run
-(`known/renumbered_leg_paid_twice`). A leg that is both renumbered and moved to the end still gets only the warning.
+(`known/renumbered_leg_paid_twice`).
+
+A check named only the newest payment of an invoice. That could be another leg (`known/renumbered_last_leg_paid_twice`), and a row that a rollback held got none
+(`known/held_row_pays_invoice_twice`). For such rows, a second search prefers the same shipment and leg and skips the held rows themselves.

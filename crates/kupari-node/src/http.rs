@@ -227,7 +227,9 @@ fn create_router(api: Arc<Api>) -> Router<Arc<Api>> {
         .route("/v1/payments", post(payments::submit_payment).get(search::list_payments))
         .route(
             "/v1/payments/bulk",
-            post(payments::submit_bulk).get(payments::get_payment_named_bulk),
+            post(payments::submit_bulk)
+                .route_layer(axum::middleware::from_fn(compression::compress_response))
+                .get(payments::get_payment_named_bulk),
         )
         .route("/v1/payments/{id}", get(payments::get_payment))
         .route("/v1/payments/{id}/confirm", post(payments::confirm_payment))
@@ -253,7 +255,6 @@ fn create_router(api: Arc<Api>) -> Router<Arc<Api>> {
         .route("/v1/status", get(health::get_status))
         .route("/v1/token", get(token_info::get_token_info))
         .layer(axum::middleware::from_fn_with_state(api, revocation::enforce_revocation))
-        .layer(axum::middleware::from_fn(compression::compress_response))
         .route("/openapi.json", get(openapi::get_openapi))
         .merge(console::create_router())
         .merge(create_monitoring_router())

@@ -30,6 +30,8 @@ use self::validate::Validator;
 
 /// The number of errors or warnings that are printed in full.
 const MAX_PRINTED_MESSAGES: usize = 100;
+const RESULT_EXTENSION: &str = "result.csv";
+const INPUT_EXTENSIONS: [&str; 4] = ["csv", "tsv", "txt", "xml"];
 
 /// The options of `kupari pay --file`.
 #[derive(clap::Args)]
@@ -56,7 +58,8 @@ pub struct RunArgs {
     #[arg(long, value_name = "AMOUNT", value_parser = parse_decimal)]
     #[arg(requires = "file", conflicts_with = "payee")]
     control_total: Option<u64>,
-    /// Where to write each row's status. The default is FILE with the extension result.csv.
+    /// Where to write each row's status. The default is FILE.result.csv, without FILE's own .csv,
+    /// .tsv, .txt or .xml.
     #[arg(long, value_name = "FILE", requires = "file", conflicts_with = "payee")]
     result_file: Option<PathBuf>,
     /// Also pay the rows that the member holds or has forgotten since a rollback. Delete the
@@ -126,9 +129,14 @@ pub async fn execute_run(
             format_decimal(expected)
         );
     }
-    let result_path = args.result_file.clone().unwrap_or_else(|| path.with_extension("result.csv"));
+    let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));
     if !args.confirm_rolled_back {
-        reject_rolled_back_rows(&rows, &checks, &result_path, args.encoding.unwrap_or(UTF_8))?;
+        // Earlier versions replaced any extension.
+        let earlier_path = match args.result_file.is_some() || result_path.exists() {
+            true => result_path.clone(),
+            false => path.with_extension(RESULT_EXTENSION),
+        };
+        reject_rolled_back_rows(&rows, &checks, &earlier_path, args.encoding.unwrap_or(UTF_8))?;
     }
     let available = client.call(NodeClient::get_balance).await?.available_minor;
     if preview.new_minor > available {
@@ -166,6 +174,15 @@ pub async fn execute_run(
     submit_result.context("the run stopped; repeat the command, which cannot pay a row twice")?;
     write_result.with_context(|| format!("cannot write {}", result_path.display()))?;
     summary.check_success(wait.is_zero())
+}
+
+/// Keeps an extension that may distinguish two files, as in `pay.2027-01-07`.
+fn get_default_result_path(path: &Path) -> PathBuf {
+    let extension = path.extension().unwrap_or_default();
+    match INPUT_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known)) {
+        true => path.with_extension(RESULT_EXTENSION),
+        false => path.with_added_extension(RESULT_EXTENSION),
+    }
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding> {

@@ -1,6 +1,7 @@
 """A row has an unquoted delimiter in its reference and omits its last field, so it pays a number of its reference as the amount.
 
 With --control, the reference is quoted.
+Without it, a CSV writer gives the same bytes for the reference `Invoices 88`, the amount 89 and the shipment 1250.
 """
 
 from file_support import check_cases, select_input

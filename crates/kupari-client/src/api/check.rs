@@ -24,8 +24,8 @@ pub struct PaymentCheck {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub existing: Option<Box<ListedPayment>>,
-    /// If the id is new, the latest payment to this payee that has not failed and seems to pay the
-    /// same invoice. A submission would pay it again.
+    /// If the id is new or a rollback holds it, the latest other payment to this payee that has not failed and
+    /// seems to pay the same invoice. One with the same shipment and leg takes precedence.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub duplicate_of: Option<Box<ListedPayment>>,

@@ -1,6 +1,6 @@
 //! The comparison of payments with the member's earlier ones, before they are submitted.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -8,7 +8,7 @@ use axum::response::Response as HttpResponse;
 use kupari_client::api::{BulkRequest, Direction, Order, PaymentCheck, PaymentCheckList, Problem};
 use kupari_protocol::api::{
     Failure, ListQuery, Listing, PaymentError, PaymentRequest, PaymentStatus, PaymentView, Request,
-    Response, is_path_safe,
+    Response, WaitingOn, is_path_safe,
 };
 use kupari_types::text::normalize_text;
 
@@ -57,10 +57,15 @@ pub(super) async fn check_payments(
     // It precedes the search, so the search finds every payment that it shows as recovered.
     let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
     let id_failures = fetch_id_failures(&api, &requests).await?;
-    let matches = find_matches(&api, Arc::new(fingerprints)).await?;
+    let matches = find_matches(&api, fingerprints.into(), Arc::default()).await?;
+    let prepare_search = move || (list_leg_fingerprints(&requests, &matches), requests, matches);
+    let ((fingerprints, held_ids), requests, matches) =
+        api.search_threads.acquire_permit().await?.run_blocking(prepare_search).await?;
+    let leg_matches = find_matches(&api, fingerprints.into(), held_ids.into()).await?;
     let (permit, shared_api) = (api.search_threads.acquire_permit().await?, api.0.clone());
-    let data = permit
-        .run_blocking(move || check_rows(&shared_api, requests, id_failures, &listing, &matches));
+    let data = permit.run_blocking(move || {
+        check_rows(&shared_api, requests, id_failures, &listing, &matches, &leg_matches)
+    });
     api.read_budget.create_json_response(&PaymentCheckList { data: data.await?? })
 }
 
@@ -94,12 +99,13 @@ fn check_rows(
     id_failures: Vec<Option<Failure>>,
     listing: &Listing,
     matches: &Matches,
+    leg_matches: &Matches,
 ) -> Result<Vec<PaymentCheck>, ApiError> {
     let (mut id_failures, mut earlier_rows) = (id_failures.into_iter(), HashMap::new());
     let checks = requests.into_iter().map(|request| match request {
         Ok(request) => {
             let (mut check, id_failure) =
-                (check_request(api, &request, matches), id_failures.next());
+                (check_request(api, &request, matches, leg_matches), id_failures.next());
             if check.existing.is_some() {
                 return Ok(check);
             }
@@ -146,19 +152,54 @@ fn list_fingerprints(request: &PaymentRequest) -> Vec<Fingerprint> {
     Fingerprint::list_all(request.payee, request.amount, &request.remittance)
 }
 
+fn is_held(row: &Row<'_>) -> bool {
+    matches!(row.status, PaymentStatus::Queued { waiting_on: WaitingOn::Hold(_), .. })
+}
+
+/// Iterates over the fingerprints of a duplicate of `request`, the most conclusive first.
+fn iter_duplicate_fingerprints(request: &PaymentRequest) -> impl Iterator<Item = Fingerprint> {
+    (Fingerprint::list_for_leg(request.payee, request.amount, &request.remittance).into_iter())
+        .chain(list_fingerprints(request))
+        .filter(|fingerprint| !matches!(fingerprint, Fingerprint::Id(_)))
+}
+
+/// Returns the fingerprints for a second search, and the ids that it excludes. The newest match may
+/// hide a duplicate, if it is another leg or the row's own payment that a rollback holds.
+fn list_leg_fingerprints(
+    requests: &ParsedRows,
+    matches: &Matches,
+) -> (FingerprintSet, HashSet<String>) {
+    let (mut fingerprints, mut held_ids) = (Vec::new(), HashSet::new());
+    for request in requests.iter().flatten() {
+        match list_fingerprints(request).iter().find_map(|key| matches.get_key_value(key)) {
+            Some((Fingerprint::Id(_), row)) if is_held(row) => {
+                held_ids.extend(row.remittance.as_ref().map(|remittance| remittance.id.clone()));
+            }
+            None | Some((Fingerprint::Id(_), _)) => continue,
+            Some(_) => {}
+        }
+        fingerprints.extend(iter_duplicate_fingerprints(request));
+    }
+    (fingerprints.into_iter().collect(), held_ids)
+}
+
 async fn find_matches(
     api: &Api,
     mut fingerprints: Arc<FingerprintSet>,
+    excluded_ids: Arc<HashSet<String>>,
 ) -> Result<Matches, ApiError> {
     let (mut matches, mut next_cursor) = (Matches::new(), Some(SearchCursor::new(Order::Newest)));
-    while let Some(cursor) = next_cursor {
+    while let Some(cursor) = next_cursor.filter(|_| fingerprints.iter().next().is_some()) {
         let filter = Filter {
             direction: Some(Direction::Outgoing),
             fingerprints: Some(fingerprints.clone()),
             ..Filter::default()
         };
-        let rows;
+        let mut rows;
         (rows, next_cursor) = fetch_page(api, Search::new(filter, cursor, PAGE_LIMIT)).await?;
+        rows.retain(|row| {
+            row.remittance.as_ref().is_none_or(|remittance| !excluded_ids.contains(&remittance.id))
+        });
         let process_page = move || {
             let earlier_count = matches.len();
             let matches = add_matches(matches, rows, &fingerprints);
@@ -194,7 +235,12 @@ fn add_matches(
     matches
 }
 
-fn check_request(api: &Api, request: &PaymentRequest, matches: &Matches) -> PaymentCheck {
+fn check_request(
+    api: &Api,
+    request: &PaymentRequest,
+    matches: &Matches,
+    leg_matches: &Matches,
+) -> PaymentCheck {
     let mut check = PaymentCheck::default();
     if !is_path_safe(&request.remittance.id) {
         check.error = Some(ApiError::from(PaymentError::InvalidId).0.into());
@@ -204,12 +250,15 @@ fn check_request(api: &Api, request: &PaymentRequest, matches: &Matches) -> Paym
     else {
         return check;
     };
-    let payment = Some(Box::new(convert_row(&api.node, Row::clone(row))));
+    let convert_match = |row: &Arc<Row<'_>>| Box::new(convert_row(&api.node, Row::clone(row)));
+    let find_duplicate =
+        || iter_duplicate_fingerprints(request).find_map(|key| leg_matches.get(&key));
     if let Fingerprint::Id(_) = fingerprint {
-        check.existing = payment;
+        check.existing = Some(convert_match(row));
+        check.duplicate_of = is_held(row).then(find_duplicate).flatten().map(convert_match);
         check.error = find_conflict(request, &Row::clone(row).into(), row.options.is_some());
     } else {
-        check.duplicate_of = payment;
+        check.duplicate_of = Some(convert_match(find_duplicate().unwrap_or(row)));
     }
     check
 }

@@ -2,6 +2,9 @@
 //!
 //! A payer's API sends 650 bytes of JSON per payment, several times what all its other links carry
 //! for that payment. A burst of payments would fill the uplink with it.
+//!
+//! Only the response to a bulk submission is compressed, because its texts are those of its request.
+//! In a page of events or search results, the size would show whether a payer's text equals another's.
 
 use std::cell::RefCell;
 

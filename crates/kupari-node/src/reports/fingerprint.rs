@@ -11,6 +11,7 @@ use super::index::Key;
 
 /// The index of the invoice in [`kupari_types::REMITTANCE_TEXTS`].
 const INVOICE_INDEX: usize = 2;
+const SHIPMENT_INDEX: usize = 3;
 
 /// A property that two outgoing payments share if one repeats the other.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,6 +24,8 @@ pub enum Fingerprint {
     /// invoice or, without one, the reference. With an equal amount, moved punctuation is more
     /// likely a typing error than another invoice, so there is no mask.
     Label(MemberId, u64, String),
+    /// An `Invoice` or a `Label`, with the simplified shipment and leg.
+    Leg(Box<Self>, [String; 2]),
 }
 
 impl Fingerprint {
@@ -39,10 +42,21 @@ impl Fingerprint {
         fingerprints
     }
 
+    /// Returns the fingerprints that also need an equal shipment and leg, the most conclusive first.
+    pub fn list_for_leg(payee: MemberId, amount: u64, remittance: &Remittance) -> Vec<Self> {
+        let [.., shipment, leg] = remittance.list_texts();
+        let texts = [shipment, leg].map(simplify_text);
+        (Self::list_all(payee, amount, remittance).into_iter())
+            .filter(|fingerprint| !matches!(fingerprint, Self::Id(_)))
+            .map(|fingerprint| Self::Leg(fingerprint.into(), texts.clone()))
+            .collect()
+    }
+
     /// Sets the mask, if this variant has one, and returns the previous mask.
     fn replace_mask(&mut self, mask: PunctuationMask) -> PunctuationMask {
         match self {
             Self::Invoice(_, _, current) => std::mem::replace(current, mask),
+            Self::Leg(inner, _) => inner.replace_mask(mask),
             _ => PunctuationMask::default(),
         }
     }
@@ -57,6 +71,10 @@ impl Fingerprint {
                 Key::from_text(INVOICE_INDEX, text),
                 Some(Key::from_sole_reference(*payee, *amount, text)),
             ],
+            Self::Leg(inner, [shipment, _]) => match Key::from_text(SHIPMENT_INDEX, shipment) {
+                None => inner.list_keys(),
+                key => [key, None, None],
+            },
         }
     }
 }
@@ -79,7 +97,8 @@ impl Row<'_> {
     /// Returns the fingerprints of an outgoing payment.
     pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
         let Some(remittance) = &self.remittance else { return Vec::new() };
-        Fingerprint::list_all(self.counterparty, self.amount, remittance)
+        let functions = [Fingerprint::list_all, Fingerprint::list_for_leg];
+        functions.iter().flat_map(|list| list(self.counterparty, self.amount, remittance)).collect()
     }
 }
 

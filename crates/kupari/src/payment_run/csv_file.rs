@@ -5,6 +5,7 @@ mod constraints;
 mod currencies;
 mod dates;
 mod readings;
+mod titles;
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,7 @@ use self::ambiguity::check_id;
 use self::constraints::Constraints;
 use self::currencies::{check_caption, check_currency_field, find_currency_columns};
 use self::readings::Layout;
+use self::titles::{check_title_payer, find_title_date};
 use super::validate::{Cells, Validator};
 
 const MAX_ROW_COUNT: usize = 1_000_000;
@@ -89,7 +91,12 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
     let title_error = titles
         .iter()
         .find_map(|title| check_caption(title.source.trim_end(), validator.currency).err());
-    let constraints = Constraints::new(&header, &records, &other_indexes, now, validator);
+    for title in &titles {
+        check_title_payer(title, validator).with_context(|| format!("line {}", title.line))?;
+    }
+    let title_date = titles.iter().filter_map(find_title_date).max();
+    let constraints =
+        Constraints::new(&header, &records, &other_indexes, title_date, now, validator);
     let currency_indexes = find_currency_columns(&header, &other_indexes, records.iter_remaining());
     let layout = Layout::new(&header, records.iter_remaining(), indexes, validator.currency);
     let mut row_count = 0;

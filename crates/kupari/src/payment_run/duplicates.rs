@@ -2,11 +2,14 @@
 
 use std::collections::HashMap;
 
-use kupari_client::api::PaymentCheck;
+use kupari_client::api::{NewPayment, PaymentCheck};
+use kupari_types::text::simplify_text;
 
 use super::Row;
+use super::rollback::is_hold;
 
-/// Returns the lines of the new rows that are in `suspect_lines`, or that repeat an earlier payment.
+/// Returns the lines of the new rows in `suspect_lines`, and of the new or held rows that repeat
+/// another payment.
 /// A row of the file with another shipment or leg is no such payment, so an interrupted run resumes.
 pub fn list_duplicate_lines(
     rows: &[Row],
@@ -20,15 +23,17 @@ pub fn list_duplicate_lines(
     let payments_by_id: HashMap<_, _> = submitted_rows
         .filter_map(|(row, check)| Some((&check.existing.as_ref()?.id, &row.payment)))
         .collect();
+    let simplify_leg = |payment: &NewPayment| [&*payment.shipment, &payment.leg].map(simplify_text);
     let is_duplicate = |(row, check): &(&Row, &PaymentCheck)| {
         let repeats_other_payment = check.duplicate_of.as_ref().is_some_and(|earlier| {
-            payments_by_id.get(&earlier.id).is_none_or(|earlier| {
-                (&earlier.shipment, &earlier.leg) == (&row.payment.shipment, &row.payment.leg)
-            })
+            (payments_by_id.get(&earlier.id))
+                .is_none_or(|earlier| simplify_leg(earlier) == simplify_leg(&row.payment))
         });
-        check.existing.is_none()
-            && check.error.is_none()
-            && (repeats_other_payment || suspect_lines.contains_key(&row.payment.id))
+        check.error.is_none()
+            && match &check.existing {
+                Some(existing) => repeats_other_payment && is_hold(existing.waiting_on),
+                None => repeats_other_payment || suspect_lines.contains_key(&row.payment.id),
+            }
     };
     rows.iter().zip(checks).filter(is_duplicate).map(|(row, _)| row.line).collect()
 }

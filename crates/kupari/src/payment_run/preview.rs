@@ -37,15 +37,17 @@ pub fn restore_submitted_options(
 ) -> bool {
     let (options, mut has_changed) = ((template.priority, template.process_after), false);
     for (Row { payment, .. }, check) in rows.iter_mut().zip(checks) {
-        if let Some(ListedPayment { private, timestamp, .. }) = check.existing.as_deref()
-            && (private.priority, private.process_after) == options
+        let Some(ListedPayment { private, timestamp, .. }) = check.existing.as_deref() else {
+            continue;
+        };
+        if (private.priority, private.process_after) == options
             && payment.process_after <= private.process_after.max(Some(*timestamp))
         {
             has_changed |= (payment.priority, payment.process_after) != options;
             (payment.priority, payment.process_after) = options;
-            if !private.metadata.contains_key(REQUESTED_TIME_KEY) {
-                has_changed |= payment.metadata.remove(REQUESTED_TIME_KEY).is_some();
-            }
+        }
+        if !private.metadata.contains_key(REQUESTED_TIME_KEY) {
+            has_changed |= payment.metadata.remove(REQUESTED_TIME_KEY).is_some();
         }
     }
     has_changed

@@ -53,6 +53,6 @@ pub async fn confirm_payments(client: &MemberClient, ids: &[String]) -> Result<(
 }
 
 /// `recovery` hides `confirmation`, so it counts too.
-fn is_hold(waiting_on: Option<WaitingOn>) -> bool {
+pub fn is_hold(waiting_on: Option<WaitingOn>) -> bool {
     matches!(waiting_on, Some(WaitingOn::Confirmation | WaitingOn::Recovery))
 }

@@ -8,7 +8,8 @@ use std::io;
 
 use super::views::get_payment;
 use crate::api::{
-    Failure, PaymentStatus, PaymentView, RequestError, find_path_segment, iter_path_aliases, parse_quoted_key,
+    Failure, PaymentStatus, PaymentView, RequestError, find_path_segment, iter_path_aliases,
+    parse_quoted_key,
 };
 use crate::history::IdState;
 use crate::leader::Committed;

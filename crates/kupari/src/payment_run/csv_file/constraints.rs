@@ -8,13 +8,16 @@ use jiff::{Timestamp, ZonedDateTime};
 use kupari_client::time::parse_timestamp;
 use kupari_files::table::{Record, Records, normalize_column_name};
 
-use super::dates::{list_date_readings, parse_serial_date, parse_short_year_first_date};
+use super::dates::{
+    SHORT_YEAR_FIRST_MASK, list_date_readings, parse_serial_date, parse_short_year_first_date,
+    split_zone,
+};
 use crate::payment_run::time_zone::convert_local_time;
 use crate::payment_run::validate::Validator;
 
 const PAYER_COLUMNS: [&str; 3] = ["payer", "debtor", "from"];
 /// Each value of these columns must be a date.
-const DATE_COLUMNS: [&str; 5] =
+pub const DATE_COLUMNS: [&str; 5] =
     ["executiondate", "requestedexecutiondate", "paymentdate", "paydate", "valuedate"];
 /// A column whose name has a word that starts with one of these is about something else than the time of payment. A
 /// future date in any other column may forbid paying now.
@@ -44,6 +47,8 @@ pub struct Constraints<'a> {
     header: &'a Record<'a>,
     payer_indexes: Vec<usize>,
     date_columns: Vec<DateColumn>,
+    /// The date of payment that a title row states.
+    title_date: Option<DateTime>,
     now: &'a ZonedDateTime,
 }
 
@@ -53,6 +58,7 @@ impl<'a> Constraints<'a> {
         header: &'a Record<'a>,
         records: &Records,
         indexes: &[usize],
+        title_date: Option<DateTime>,
         now: &'a ZonedDateTime,
         validator: &mut Validator,
     ) -> Self {
@@ -74,10 +80,11 @@ impl<'a> Constraints<'a> {
             words.dedup_by(|word, previous| {
                 *word == "order" && PAYMENT_ORDER_WORDS.contains(previous)
             });
-            let is_unrelated =
-                |word: &&str| UNRELATED_NAME_PARTS.iter().any(|part| word.starts_with(part));
-            if !words.iter().any(is_unrelated) {
-                let has_date_name = DATE_NAME_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+            if !words.iter().copied().any(is_unrelated_word) {
+                let is_rate = matches!(words[..], [.., "per" | "a", "day"])
+                    || lowercase_name.replace(' ', "").contains("/day");
+                let has_date_name = !is_rate
+                    && DATE_NAME_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
                     || matches!(words[..], ["date", ..] | [.., "on"]);
                 date_columns.push(DateColumn {
                     index,
@@ -97,7 +104,7 @@ impl<'a> Constraints<'a> {
                 column.format_mask &= masks.reduce(|left, right| left | right).unwrap_or(u32::MAX);
             }
         }
-        Self { header, payer_indexes, date_columns, now }
+        Self { header, payer_indexes, date_columns, title_date, now }
     }
 
     /// Fails if `record` names another member as its payer, or would be paid before one of its
@@ -119,6 +126,14 @@ impl<'a> Constraints<'a> {
         let offset =
             Pieces::parse(process_after).ok().and_then(|pieces| pieces.to_numeric_offset());
         let zone = offset.map_or_else(|| self.now.time_zone().clone(), TimeZone::fixed);
+        if let Some(date) = self.title_date {
+            ensure!(
+                convert_local_time(date, &zone)? <= payment_time,
+                "the date {} in the title is later than the row would be paid; schedule the row with a \
+                 process_after column or --process-after, or delete the title",
+                date.date()
+            );
+        }
         for column in &self.date_columns {
             let (name, text) =
                 (self.header.get_field(column.index), record.get_field(column.index));
@@ -141,10 +156,7 @@ impl<'a> Constraints<'a> {
         if let Ok(time) = parse_timestamp(text) {
             return Ok(Some(time));
         }
-        let (text, zone) = match [" UTC", " GMT"].iter().find_map(|name| text.strip_suffix(name)) {
-            Some(text) => (text, &TimeZone::UTC),
-            None => (text, zone),
-        };
+        let (text, zone) = split_zone(text).unwrap_or_else(|| (text, zone.clone()));
         // A text such as `20-11-45` or `40671015` is an identifier, unless its day is near.
         let is_plausible = |reading: &DateTime| {
             let mut numbers = text.split(|character: char| !character.is_ascii_digit());
@@ -155,12 +167,17 @@ impl<'a> Constraints<'a> {
         let readings = list_date_readings(text)
             .into_iter()
             .filter(|(mask, _)| column.format_mask == 0 || column.format_mask & mask != 0);
-        let mut readings: Vec<_> = readings.map(|(_, reading)| reading).collect();
-        // `YY/MM/DD` counts only as the nearest reading, so that `31/12/26` is not in 2031.
+        // `YY/MM/DD` counts only as the nearest reading, so that `31/12/26` is not in 2031. So does
+        // `YY-MM-DD`, unless the column is known to have the date of payment.
+        let (dashed_readings, readings): (Vec<_>, Vec<_>) =
+            readings.partition(|&(mask, _)| mask == SHORT_YEAR_FIRST_MASK && !column.is_required);
+        let mut readings: Vec<_> = readings.into_iter().map(|(_, reading)| reading).collect();
+        let dashed_reading = dashed_readings.first().map(|&(_, reading)| reading);
         let get_distance = |reading: &DateTime| reading.duration_since(self.now.datetime()).abs();
-        let year_first_reading = parse_short_year_first_date(text).filter(|candidate| {
-            readings.iter().all(|reading| get_distance(candidate) < get_distance(reading))
-        });
+        let year_first_reading =
+            parse_short_year_first_date(text).or(dashed_reading).filter(|candidate| {
+                readings.iter().all(|reading| get_distance(candidate) < get_distance(reading))
+            });
         readings.extend(year_first_reading);
         let latest = readings.into_iter().filter(is_plausible).max();
         let latest = latest.or_else(|| parse_serial_date(text).filter(|_| column.has_date_name));
@@ -168,8 +185,13 @@ impl<'a> Constraints<'a> {
             latest.is_some() || !column.is_required,
             "the date {text:?} is unreadable; write it like 2027-01-08, or delete it"
         );
-        latest.map(|reading| convert_local_time(reading, zone)).transpose()
+        latest.map(|reading| convert_local_time(reading, &zone)).transpose()
     }
+}
+
+/// Returns whether the lower-case `word` shows that a date is not that of the payment.
+pub fn is_unrelated_word(word: &str) -> bool {
+    UNRELATED_NAME_PARTS.iter().any(|part| word.starts_with(part))
 }
 
 /// Inserts a space before each later word of a name such as `NetDueDate`.
@@ -258,6 +280,16 @@ mod tests {
             ("pay date", "2027-03-05 11:00:00 UTC,", true),
             ("pay date", "2027-03-05 11:00:00 EST,", false),
             ("pay date", "2027-03-05 00:00:00 EET,", true),
+            ("created", "2027-03-05 12:59:00 CET,", true),
+            ("created", "2027-03-05 13:01:00 CET,", false),
+            ("created", "2027-03-05 13:59:00 +0200,", true),
+            ("created", "2027-03-05 11:00:00 -05:00,", false),
+            ("created", "2027-03-05 11:00:00 XYZ,", false),
+            ("Factuurdatum", "31-01-26,", true),
+            ("Datum", "27-03-15,", false),
+            ("pay date", "31-01-26,", false),
+            ("Rate / day", "50000,", true),
+            ("Pay day", "50000,", false),
             ("pay date", "2027-03-04 11:00:00 EST,", true),
         ] {
             let text = format!("id,payee,amount,{column},process_after\na,Acme,1.00,{cells}\n");

@@ -27,6 +27,21 @@ const NULL_TEXTS: [&str; 5] = ["N/A", "#N/A", "NA", "NONE", "NULL"];
 /// A column with one of these in its name is expected to have a currency.
 const CURRENCY_NAME_PARTS: [&str; 8] =
     ["currency", "ccy", "valuta", "valuutta", "waluta", "währung", "devise", "moneda"];
+/// Currency symbols that are units of measurement after one of [`MEASURE_NAMES`].
+const MEASURE_UNITS: [&str; 5] = ["km", "KM", "mt", "MT", "ft"];
+const MEASURE_NAMES: [&str; 11] = [
+    "distance",
+    "mileage",
+    "length",
+    "width",
+    "height",
+    "dimension",
+    "size",
+    "weight",
+    "mass",
+    "tonnage",
+    "quantit",
+];
 /// The length of a name such as `New Zealand dollars`.
 const MAX_NAME_WORD_COUNT: usize = 3;
 
@@ -111,14 +126,21 @@ fn is_other_name(word: &str, currency: Currency) -> bool {
         && !IsoCurrency::from_code(currency.as_str()).is_some_and(is_own_name)
 }
 
+/// Returns whether `words` end like `distances in km`.
+fn ends_with_measure(words: &[&str]) -> bool {
+    let ([.., name, "is" | "are", _, unit] | [.., name, _, unit]) = words else { return false };
+    let name = name.to_lowercase();
+    MEASURE_UNITS.contains(unit) && MEASURE_NAMES.iter().any(|prefix| name.starts_with(prefix))
+}
+
 /// Fails if `text`, which is a title or the name of the amount column, names another currency.
 pub fn check_caption(text: &str, currency: Currency) -> Result<()> {
     let words: Vec<_> = iter_words(text).collect();
     // As in `amounts in US dollars`.
     let has_other_name = (0..words.len())
         .filter(|&index| ["in", "currency"].contains(&&*words[index].to_lowercase()))
-        .flat_map(|index| words[index + 1..].iter().take(MAX_NAME_WORD_COUNT))
-        .any(|word| is_other_name(word, currency));
+        .flat_map(|index| (index + 1..words.len()).take(MAX_NAME_WORD_COUNT))
+        .any(|index| is_other_name(words[index], currency) && !ends_with_measure(&words[..=index]));
     ensure!(
         !has_other_code_or_symbol(text, currency) && !has_other_name,
         "{text:?} names another currency, but the network's currency is {currency}"
@@ -204,6 +226,9 @@ mod tests {
             ("id,payee,amount,Valuta\na,Acme,1,Euro\nb,Acme,2,EUR (€)\nc,Acme,3,1.3.2027\n", true),
             ("Due in March for all suppliers, in euros\nid,payee,amount\na,Acme,1\n", true),
             ("id,payee,amount,origin\na,Acme,1,MAD\nb,Acme,2,MAD\nc,Acme,3,HEL\n", true),
+            ("Amounts in KM\nid,payee,amount\na,Acme,1\n", false),
+            ("Distances in km, amounts in Ft\nid,payee,amount\na,Acme,1\n", false),
+            ("Distances in km, weights are in MT\nid,payee,amount\na,Acme,1\n", true),
             ("id,payee,Amount (€)*\na,Acme,1\n", true),
             ("ALL PAYMENTS IN EUR\nid,payee,amount,origin\na,Acme,1,MAD\nb,Acme,2,HEL\n", true),
             ("USD invoices\nid,payee,amount,currency,original\na,Acme,1,EUR,USD\n", true),

@@ -2,6 +2,7 @@
 
 use jiff::civil::{Date, DateTime, Time, date};
 use jiff::fmt::strtime::BrokenDownTime;
+use jiff::tz::{TimeZone, offset};
 use jiff::{Span, ToSpan};
 
 const DATE_FORMATS: [&str; 18] = [
@@ -23,6 +24,21 @@ const DATE_FORMATS: [&str; 18] = [
     "%d. %B %Y",
     "%b %d %Y",
     "%B %d %Y",
+];
+/// The bit of `%y-%m-%d` in [`DATE_FORMATS`].
+pub const SHORT_YEAR_FIRST_MASK: u32 = 1 << 3;
+/// Zone names by their offset in hours. A name with several meanings has that of the latest instant.
+const ZONE_NAMES: [(i8, &[&str]); 10] = [
+    (-8, &["PST"]),
+    (-7, &["PDT", "MST"]),
+    (-6, &["MDT", "CST"]),
+    (-5, &["CDT", "EST"]),
+    (-4, &["EDT"]),
+    (0, &["UTC", "GMT", "WET", "Z"]),
+    (1, &["CET", "MEZ", "WEST", "BST", "IST"]),
+    (2, &["CEST", "MESZ", "EET"]),
+    (3, &["EEST", "MSK"]),
+    (9, &["JST", "KST"]),
 ];
 const TIME_FORMATS: [&str; 6] =
     ["%H.%M.%S", "%H:%M", "%H.%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
@@ -68,6 +84,23 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
         .enumerate()
         .filter_map(|(index, format)| Some((1 << index, parse_with_any_year(format)?)))
         .collect()
+}
+
+/// Splits a time such as `2027-01-08 09:00 CET` before its last word, if that is a zone or an offset.
+pub fn split_zone(text: &str) -> Option<(&str, TimeZone)> {
+    let (time, name) = text.rsplit_once(' ')?;
+    let name = name.trim_matches(['(', ')']);
+    let parse_offset = || {
+        let fields =
+            BrokenDownTime::parse("%:z", name).or_else(|_| BrokenDownTime::parse("%z", name));
+        fields.ok()?.offset().map(TimeZone::fixed)
+    };
+    let zone = match ZONE_NAMES.iter().find(|(_, names)| names.contains(&name)) {
+        Some(&(hours, _)) => TimeZone::fixed(offset(hours)),
+        None if name.contains('/') && time.contains(':') => TimeZone::get(name).ok()?,
+        None => parse_offset()?,
+    };
+    Some((time, zone))
 }
 
 /// Parses the text after a date. An unreadable time, as in an unknown zone, is the end of the day.

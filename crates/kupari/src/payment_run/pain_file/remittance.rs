@@ -11,6 +11,8 @@ const INVOICE_CODES: [&str; 4] = ["CINV", "MSIN", "HIRI", "SBIN"];
 const BILL_OF_LADING_CODE: &str = "BOLD";
 /// The limit of the reference and of the memo.
 const MAX_TEXT_CHARS: usize = REMITTANCE_TEXTS[1].1;
+/// The limit of the shipment and of the leg.
+const MAX_ID_CHARS: usize = REMITTANCE_TEXTS[3].1;
 
 /// Returns the reference, memo, invoice, shipment and leg, and the items that fit into none of them.
 /// This inverts the camt.053 export.
@@ -35,7 +37,7 @@ pub fn read_remittance(transaction: Node) -> Result<([String; 5], Vec<String>)> 
             numbers.extend(list_texts(document, &["Nb", "RfrdDocNb"])?);
         }
         for text in iter_children(structured, "AddtlRmtInf").filter_map(read_text) {
-            match text.split_once(' ') {
+            match text.split_once(' ').filter(|(_, id)| id.chars().count() <= MAX_ID_CHARS) {
                 Some(("shipment", id)) => shipments.push(id.to_owned()),
                 Some(("leg", id)) => legs.push(id.to_owned()),
                 _ => notes.push(text),

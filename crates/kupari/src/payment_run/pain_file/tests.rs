@@ -60,7 +60,9 @@ fn remittance_fills_each_field_and_drops_no_text() {
     let additional = "<AddtlRmtInf>shipment S-7</AddtlRmtInf><AddtlRmtInf>leg 2</AddtlRmtInf>";
     let creditor = "<CdtrRefInf><Ref>RF18</Ref></CdtrRefInf><AddtlRmtInf>late</AddtlRmtInf>";
     let others = create_document("BOLD", "B-1") + &create_document("CREN", "C-2");
+    let note = "shipment arrived two days late, so the fee is reduced";
     for (remittance, expected) in [
+        (format!("<Strd><AddtlRmtInf>{note}</AddtlRmtInf></Strd>"), ["", note, "", "", ""]),
         (
             format!("<Ustrd>a</Ustrd><Ustrd>b</Ustrd><Strd>{invoice}{additional}</Strd>"),
             ["a", "b", "88", "S-7", "2"],

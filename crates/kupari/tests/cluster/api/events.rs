@@ -141,20 +141,25 @@ async fn page_of_the_longest_texts_stays_within_its_memory_reservation() {
 }
 
 #[tokio::test]
-async fn large_page_is_compressed_only_for_a_client_that_accepts_zstd() {
+async fn only_bulk_response_is_compressed_for_a_client_that_accepts_zstd() {
     let cluster = Cluster::start(4).await;
     let payments: Vec<_> =
         (1..=200).map(|id| cluster.create_payment(&id.to_string(), 1, id)).collect();
     cluster.create_client(0).call(|node| node.submit_payments(&payments, LONG_WAIT)).await.unwrap();
-    let mut pages = Vec::new();
+    for call in ["GET /v1/events?limit=200", "GET /v1/payments?limit=200"] {
+        let request = create_request(&cluster, FIRST_NODE, call).header("accept-encoding", "zstd");
+        assert!(request.send().await.unwrap().content_length() > Some(8 << 10), "{call}");
+    }
     for (encoding, is_compressed) in [("zstd", true), ("gzip", false)] {
-        let request = create_request(&cluster, FIRST_NODE, "GET /v1/events?limit=200");
+        let request =
+            create_request(&cluster, FIRST_NODE, "POST /v1/payments/bulk").json(&payments);
         let response = request.header("accept-encoding", encoding).send().await.unwrap();
         // The client removes the length of a body that it decompresses.
         assert_eq!(response.headers().contains_key("content-length"), !is_compressed);
-        pages.push(response.json::<serde_json::Value>().await.unwrap());
+        let page = response.json::<serde_json::Value>().await.unwrap();
+        let ids = page["data"].as_array().unwrap().iter().map(|row| &row["id"]);
+        assert!(ids.eq(payments.iter().map(|payment| &payment.id)));
     }
-    assert!(pages[0] == pages[1] && pages[0]["data"].as_array().unwrap().len() == 200);
 }
 
 /// A follower forwards at most 20,000 calls at once, so the leader must end the abandoned ones.
