@@ -9,9 +9,10 @@ disk, and paid a delayed request with that id.
 
 **Fix.** The answer to a submission waits in the same way if any of its payments has failed.
 
-**Still open.** Lookups, checks, searches and the feed show a failure at once. Making them wait would end reads without a quorum, because a new leader cannot tell which
-of its old failures a quorum has. That needs the backed-up length in the replicated state, and each failure's position in it.
+Reads that show a refusal or an expiry wait too. The replicated state has the backed-up length of the log, and a read waits only for a hash after it. So a new
+leader without a quorum still shows the older failures.
 
-**Cost.** Such an answer takes a round trip and a sync at a quorum, and is 503 without one. The failure has taken effect by then.
+**Cost.** Such an answer takes a round trip and a sync at a quorum, and is 503 without one. The failure has taken effect by then. Without a quorum,
+the feed stops before such an event; right after an upgrade, that is the first refusal or expiry in the log.
 
-**Tests.** The scenario `known/reported_failure_forgotten`. With `--lookup` it is an expected failure.
+**Tests.** The scenario `known/reported_failure_forgotten`. `--lookup` covers the reads.

@@ -3,6 +3,7 @@
  *
  * The node's check cannot see a payment that another clerk submits at the same moment. So the id is
  * derived from the invoice: both clerks then submit the same id, which the node pays only once.
+ * With a typed id, the node rejects the later submission for its `check_version`.
  */
 
 /** @import { ApiClient } from "./api.js" */
@@ -10,7 +11,7 @@
 import { ApiError } from "./api.js";
 import { canBePaid } from "./details.js";
 
-/** @typedef {{payment: NewPayment, earlier: ListedPayment | undefined}} CheckedPayment */
+/** @typedef {{payment: NewPayment, earlier: ListedPayment | undefined, checkVersion: string}} CheckedPayment */
 
 export const MAX_IDENTIFIER_CHARS = 35;
 const RANDOM_ID_PREFIX = "console-";
@@ -84,13 +85,16 @@ function createCandidate(payment, attemptNumber) {
 export async function checkPayment(client, payment) {
   /** @type {ListedPayment | undefined} */
   let earlier;
+  /** @type {string | undefined} That of the first request, which precedes all the results. */
+  let checkVersion;
   for (let start = 1; ;) {
     const length = Math.min(start - 1 + MIN_CANDIDATE_COUNT, MAX_CANDIDATE_COUNT);
     const candidates = Array.from({ length }, (_, index) =>
       createCandidate(payment, start + index),
     );
-    /** @type {{result: {data: PaymentCheck[]}}} */
+    /** @type {{result: {data: PaymentCheck[], check_version: string}}} */
     const { result } = await client.postJson("payment-checks", {}, candidates);
+    checkVersion ??= result.check_version;
     for (const [index, { existing, duplicate_of, error }] of result.data.entries()) {
       if (!existing) {
         if (error) {
@@ -99,6 +103,7 @@ export async function checkPayment(client, payment) {
         return {
           payment: createCandidate(payment, start + index),
           earlier: duplicate_of ?? earlier,
+          checkVersion,
         };
       }
       // If both ids are derived, `duplicate_of` tells whether the invoices are the same.

@@ -200,11 +200,23 @@ export class PaymentForm {
       return;
     }
     this.#form.reset();
+    await this.#submitIfUnchanged(stored, reviewed);
+  }
+
+  /**
+   * @param {StoredPayment} stored
+   * @param {CheckedPayment} reviewed
+   */
+  async #submitIfUnchanged(stored, reviewed) {
     this.#showOutcome("Sending…", [createPaymentSummary(stored.payment)], []);
     try {
-      const { payment, earlier } = await checkPayment(this.#client, draft.payment);
+      const { payment, earlier, checkVersion } = await checkPayment(
+        this.#client,
+        stored.draft.payment,
+      );
       if (payment.id === reviewed.payment.id && earlier?.id === reviewed.earlier?.id) {
-        await this.#submitPayment(stored, { isRetry: false });
+        const onOutdated = () => this.#submitIfUnchanged(stored, reviewed);
+        await this.#submitPayment(stored, { isRetry: false, checkVersion, onOutdated });
       } else {
         this.#repeatReview(stored, "Not sent. A similar payment was submitted during your review.");
       }
@@ -217,9 +229,9 @@ export class PaymentForm {
    * A rejection, say for a revoked token, leaves the payment stored: it says nothing about another
    * attempt by this or another tab.
    * @param {StoredPayment} stored
-   * @param {{isRetry: boolean}} options
+   * @param {{isRetry: boolean, checkVersion: string, onOutdated: () => Promise<void>}} options
    */
-  async #submitPayment(stored, { isRetry }) {
+  async #submitPayment(stored, { isRetry, checkVersion, onOutdated }) {
     const { payment } = stored;
     if (!this.#unanswered.hasPayment(stored)) {
       this.#showOutcome(
@@ -232,7 +244,11 @@ export class PaymentForm {
     this.#showOutcome("Sending…", [createPaymentSummary(payment)], []);
     try {
       /** @type {{result: Payment, isReplay: boolean}} */
-      const { result, isReplay } = await this.#client.postJson("payments", { wait: "3s" }, payment);
+      const { result, isReplay } = await this.#client.postJson(
+        "payments",
+        { wait: "3s", check_version: checkVersion },
+        payment,
+      );
       if (!isRetry && result.status === "cancelled") {
         this.#repeatReview(stored, DISMISSED_TEXT);
       } else {
@@ -241,6 +257,8 @@ export class PaymentForm {
     } catch (error) {
       if (hasErrorCode(error, "id_conflict")) {
         this.#repeatReview(stored, ID_TAKEN_TEXT);
+      } else if (hasErrorCode(error, "check_outdated")) {
+        await onOutdated();
       } else {
         this.#showUnknownOutcome(stored, describeError(error));
       }
@@ -251,7 +269,7 @@ export class PaymentForm {
    * Asks the node what became of `stored` and shows that. Calls `onAbsent` if it has not arrived.
    * No button is shown meanwhile, so that a retry and a dismissal cannot overlap.
    * @param {StoredPayment} stored
-   * @param {(earlier: ListedPayment | undefined) => Promise<void>} onAbsent
+   * @param {(earlier: ListedPayment | undefined, checkVersion: string) => Promise<void>} onAbsent
    * @param {(error: unknown) => void} onError Called if the check or `onAbsent` fails.
    */
   async #resolvePayment(
@@ -261,7 +279,7 @@ export class PaymentForm {
   ) {
     this.#showOutcome("Checking…", [createPaymentSummary(stored.payment)], []);
     try {
-      /** @type {{result: {data: [PaymentCheck]}}} */
+      /** @type {{result: {data: [PaymentCheck], check_version: string}}} */
       const { result } = await this.#client.postJson("payment-checks", {}, [stored.payment]);
       const [{ existing, duplicate_of, error }] = result.data;
       if (existing?.memo === DISMISSAL_FIELDS.memo && !canBePaid(existing)) {
@@ -273,7 +291,7 @@ export class PaymentForm {
       } else if (error) {
         this.#restoreForm(stored, `Not paid. ${describeError(new ApiError(error))}`);
       } else {
-        await onAbsent(duplicate_of);
+        await onAbsent(duplicate_of, result.check_version);
       }
     } catch (error) {
       onError(error);
@@ -283,10 +301,13 @@ export class PaymentForm {
   /**
    * Sends `stored` again. If it never arrived, its invoice may have been paid another way since.
    * @param {StoredPayment} stored
+   * @returns {Promise<void>}
    */
   #retryPayment(stored) {
-    const submitPayment = () => this.#submitPayment(stored, { isRetry: true });
-    return this.#resolvePayment(stored, async (earlier) => {
+    const onOutdated = () => this.#retryPayment(stored);
+    return this.#resolvePayment(stored, async (earlier, checkVersion) => {
+      const submitPayment = () =>
+        this.#submitPayment(stored, { isRetry: true, checkVersion, onOutdated });
       if (!earlier) {
         await submitPayment();
         return;

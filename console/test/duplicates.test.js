@@ -62,6 +62,11 @@ for (const [first, second] of [
   [{ invoice: "F-0042" }, { invoice: "F-42" }],
   [{ invoice: "G 2027 001" }, { invoice: "G2027001" }],
   [{ invoice: "H-2027-001" }, { invoice: "H-2027-1" }],
+  [{ invoice: "I-1", id: "typed-a" }, { invoice: "I-1" }],
+  [
+    { invoice: "J-1", id: "typed-b" },
+    { invoice: "J-1", id: "typed-c" },
+  ],
 ]) {
   testSpending(
     `concurrent payments ${JSON.stringify([first, second])} pay once`,

@@ -126,8 +126,17 @@ pub enum Request {
         wait_ms: u32,
     },
     /// Answered with [`Response::IdFailures`]: for each id that has no payment, how a payment with
-    /// it would fail at once.
+    /// it would fail at once. The answer waits until a quorum has any refusal or expiry of these ids.
     FindIdFailures(Vec<String>),
+    /// A [`Request::Submit`] of one payment that the client has compared with the earlier ones.
+    SubmitChecked {
+        /// The payment.
+        payment: Box<PaymentRequest>,
+        /// With a new id, any other [`Listing::check_version`] causes [`RequestError::CheckOutdated`].
+        check_version: CheckVersion,
+        /// How long to wait for a final status.
+        wait_ms: u32,
+    },
 }
 
 impl Request {
@@ -136,6 +145,7 @@ impl Request {
         match *self {
             Self::Submit { wait_ms, .. }
             | Self::SubmitWithQuotedKey { wait_ms, .. }
+            | Self::SubmitChecked { wait_ms, .. }
             | Self::GetEvents { wait_ms, .. } => wait_ms.min(MAX_WAIT_MS).into(),
             _ => 0,
         }
@@ -179,6 +189,9 @@ pub enum RequestError {
     /// Retryable. Nothing took effect.
     #[error("another request has changed the alert meanwhile")]
     AlertChanged,
+    /// Nothing took effect.
+    #[error("the check with this check_version may have missed another payment; repeat the check")]
+    CheckOutdated,
 }
 
 impl RequestError {

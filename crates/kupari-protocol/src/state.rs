@@ -113,6 +113,8 @@ pub struct MemberState {
     /// By payer, the highest index that can have been in flight at the upgrade to
     /// `RemittanceLayout::Indexed`, by the first header that the member locked after it.
     sorted_layout_limits: BTreeMap<MemberId, u64>,
+    /// The length of the prefix of the member's log of failed ids that a quorum is known to have.
+    backed_up_failure_count: u64,
 }
 
 impl MemberState {
@@ -150,6 +152,7 @@ impl MemberState {
             view_signature: None,
             repeatable_totals: Vec::new(),
             sorted_layout_limits: BTreeMap::new(),
+            backed_up_failure_count: 0,
         }
     }
 

@@ -20,7 +20,10 @@ def reproduce_bug():
         expires_at = format_time(time.time() + (3600 if IS_CONTROL else 4))
         require_value(node.submit_payment("invoice", "member-1", 7, expires_at=expires_at).status == 202, "accepted")
         if not IS_CONTROL:
-            require_value(wait_until(lambda: node.get_payment_status("invoice") == "expired", 30), "it expires")
+            # Without a quorum, a lookup withholds the expiry.
+            has_failed = lambda body: body.get("status") == "expired" or "back up the failure" in body.get("detail", "")
+            has_expired = lambda: has_failed(node.call_api("GET", "/v1/payments/invoice").body)
+            require_value(wait_until(has_expired, 30), "it expires")
         answer = cancel_payment(node, "invoice")
         print_log("cancellation:", answer.status, answer.body.get("detail"))
         if answer.status == 503:

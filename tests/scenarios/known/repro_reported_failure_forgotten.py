@@ -1,6 +1,7 @@
 """A member without a quorum reports an id as expired, loses every disk, and then pays a delayed request with that id.
 
-The answer is that to the submission, as when the console dismisses a payment. With `--lookup`, it is that to a later lookup.
+The answer is that to the submission, as when the console dismisses a payment. With `--lookup`, it is that to a later lookup,
+check, search or request for events.
 `--control` keeps the member connected.
 """
 
@@ -21,6 +22,11 @@ def reproduce_bug():
             """Returns the status that the member reports for the id, or `withheld` if it waits for a backup."""
             body = node.submit_payment("dismissed", "member-1", 7, wait=3, expires_at=format_time(0)).body
             if "--lookup" in sys.argv:
+                row = {"id": "dismissed", "payee": "member-1", "amount_minor": "7"}
+                reads = [node.call_api("GET", path) for path in ("/v1/events", "/v1/payments")]
+                reads.append(node.call_api("POST", "/v1/payment-checks", [row]))
+                if any("'expired'" in str(read.body) for read in reads):
+                    return "expired"
                 body = node.call_api("GET", "/v1/payments/dismissed").body
             if "to back up" in body.get("detail", ""):
                 return "withheld"

@@ -10,6 +10,9 @@ use super::{ListedPayment, Problem};
 pub struct PaymentCheckList {
     /// One result for each row of the request, in the same order.
     pub data: Vec<PaymentCheck>,
+    /// An opaque value for the parameter of `POST /v1/payments` with this name.
+    #[serde(default)]
+    pub check_version: String,
 }
 
 /// What a submission of one payment would meet. It has no field if the payment is valid and new.

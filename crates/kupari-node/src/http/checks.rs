@@ -7,9 +7,10 @@ use axum::body::Body;
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{BulkRequest, Direction, Order, PaymentCheck, PaymentCheckList, Problem};
 use kupari_protocol::api::{
-    Failure, ListQuery, Listing, PaymentError, PaymentRequest, PaymentStatus, PaymentView, Request,
-    Response, WaitingOn, is_path_safe,
+    CheckVersion, Failure, ListQuery, Listing, PaymentError, PaymentRequest, PaymentStatus,
+    PaymentView, Request, RequestError, Response, WaitingOn, is_path_safe,
 };
+use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
 
 use super::authorization::Caller;
@@ -56,6 +57,7 @@ pub(super) async fn check_payments(
         permit.run_blocking(move || parse_rows(&shared_api, &caller, &body)).await??;
     // It precedes the search, so the search finds every payment that it shows as recovered.
     let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
+    let check_version = hex::encode(encode(&listing.check_version));
     let id_failures = fetch_id_failures(&api, &requests).await?;
     let matches = find_matches(&api, fingerprints.into(), Arc::default()).await?;
     let prepare_search = move || (list_leg_fingerprints(&requests, &matches), requests, matches);
@@ -66,7 +68,13 @@ pub(super) async fn check_payments(
     let data = permit.run_blocking(move || {
         check_rows(&shared_api, requests, id_failures, &listing, &matches, &leg_matches)
     });
-    api.read_budget.create_json_response(&PaymentCheckList { data: data.await?? })
+    api.read_budget.create_json_response(&PaymentCheckList { data: data.await??, check_version })
+}
+
+/// A malformed `text` is the version of no check, and so is outdated.
+pub(super) fn parse_check_version(text: &str) -> Result<CheckVersion, RequestError> {
+    let version = hex::decode(text).ok().and_then(|bytes| decode(&bytes).ok());
+    version.ok_or(RequestError::CheckOutdated)
 }
 
 fn parse_rows(

@@ -62,6 +62,9 @@ impl From<RequestError> for ApiError {
             RequestError::NotReady(_) | RequestError::AlertChanged => {
                 Self(Problem::new(ErrorCode::NotReady, error))
             }
+            RequestError::CheckOutdated => {
+                Self::new(ErrorCode::CheckOutdated, "check_version", error)
+            }
             RequestError::Overloaded => Self(Problem::new(ErrorCode::Overloaded, error)),
             RequestError::NotFound => Self(Problem::new(ErrorCode::NotFound, error)),
             RequestError::UnknownCursor => Self::new(ErrorCode::UnknownCursor, "after", error),

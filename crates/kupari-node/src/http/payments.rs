@@ -21,6 +21,7 @@ use utoipa::IntoParams;
 
 use super::account::call_for_acknowledgement;
 use super::authorization::Caller;
+use super::checks::parse_check_version;
 use super::error::ApiError;
 use super::extract::{
     MAX_LARGE_BODY_BYTES, MAX_SMALL_BODY_BYTES, NoParameters, Path, Query, WaitMs, read_body,
@@ -44,6 +45,20 @@ pub(super) struct SubmitParameters {
     wait: WaitMs,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct SingleSubmitParameters {
+    /// How long to wait for a final status, from `0s` (the default) to `60s`.
+    #[serde(default)]
+    #[param(inline)]
+    wait: WaitMs,
+    /// From a check of the payment. A new `id` gets `check_outdated` if another submission with this
+    /// parameter, or a change of leader, has followed that check.
+    #[param(nullable = false)]
+    check_version: Option<String>,
+}
+
 /// Submit a payment
 ///
 /// Responds once the payment is durable on the member's nodes. A repeat with the same `id` returns
@@ -52,7 +67,7 @@ pub(super) struct SubmitParameters {
 #[utoipa::path(
     post, path = "/v1/payments", tag = "payments",
     params(
-        SubmitParameters,
+        SingleSubmitParameters,
         ("Idempotency-Key" = Option<String>, Header, nullable = false,
             description = "The payment's `id`, if the body has none."),
     ),
@@ -67,7 +82,7 @@ pub(super) struct SubmitParameters {
 pub(super) async fn submit_payment(
     api: ApiState,
     caller: Caller,
-    Query(parameters): Query<SubmitParameters>,
+    Query(parameters): Query<SingleSubmitParameters>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<HttpResponse, ApiError> {
@@ -76,11 +91,19 @@ pub(super) async fn submit_payment(
     let mut payment = parse_object(&body)?;
     let quoted_key = apply_idempotency_key(&api, &mut payment, &headers).await?;
     let (payment, WaitMs(wait_ms)) = (convert_request(&api, &caller, payment)?, parameters.wait);
-    let request = match quoted_key {
-        Some(quoted_key) => {
+    let request = match (quoted_key, parameters.check_version) {
+        (Some(_), Some(_)) => {
+            let detail = "check_version needs the id in the body or in a bare Idempotency-Key";
+            return Err(ApiError::new(ErrorCode::InvalidParameter, "check_version", detail));
+        }
+        (None, Some(text)) => {
+            let check_version = parse_check_version(&text)?;
+            Request::SubmitChecked { payment: payment.into(), check_version, wait_ms }
+        }
+        (Some(quoted_key), None) => {
             Request::SubmitWithQuotedKey { payment: payment.into(), quoted_key, wait_ms }
         }
-        None => Request::Submit { payments: vec![payment], wait_ms },
+        (None, None) => Request::Submit { payments: vec![payment], wait_ms },
     };
     let result = call_for_submissions(&api, request).await?.next();
     let Submission { payment, replayed } = result.ok_or_else(ApiError::unexpected_response)??;

@@ -4,7 +4,7 @@ use axum::response::Response as HttpResponse;
 use kupari_client::api::{
     Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, TextMatch, Timestamp,
 };
-use kupari_protocol::api::ListQuery;
+use kupari_protocol::api::{ListQuery, Request};
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::fold_text;
@@ -82,9 +82,21 @@ pub(super) async fn fetch_page(
         (progress, search) =
             permit.run_blocking(move || (search.advance(&reports, listing), search)).await?;
         if let Progress::Complete(next_cursor) = progress? {
+            wait_for_failure_backup(api, &search.rows).await?;
             return Ok((search.rows, next_cursor));
         }
     }
+}
+
+/// Returns once no rollback can undo a refusal or an expiry among `rows`.
+async fn wait_for_failure_backup(api: &Api, rows: &[Row<'_>]) -> Result<(), ApiError> {
+    let ids: Vec<_> = (rows.iter().filter(|row| row.get_public_status().is_failed()))
+        .filter_map(|row| Some(row.remittance.as_ref()?.id.clone()))
+        .collect();
+    if !ids.is_empty() {
+        api.call(Request::FindIdFailures(ids)).await?;
+    }
+    Ok(())
 }
 
 fn parse_cursor(query: &PaymentQuery) -> Result<SearchCursor, ApiError> {

@@ -1,6 +1,7 @@
 //! The part of the state that searches and statements need.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_replication::Term;
 use kupari_types::MemberId;
 
 use super::{PaymentView, RequestError};
@@ -40,7 +41,12 @@ pub struct Listing {
     /// The payees of the saved payments that the history may lack since a rollback, each with whether
     /// an operator has reconciled them.
     pub unrecovered_payees: Vec<(MemberId, bool)>,
+    /// For a [`Request::SubmitChecked`](super::Request::SubmitChecked) that relies on a later search.
+    pub check_version: CheckVersion,
 }
+
+/// The leader's term, and the number of checked submissions that it has accepted.
+pub type CheckVersion = (Term, u64);
 
 impl Listing {
     /// Fails if the history may lack a saved payment to `payee`. With `None`, it considers every payee

@@ -14,6 +14,7 @@ mod capacity;
 mod lookups;
 mod queue_changes;
 mod submit;
+mod unbacked_failures;
 mod views;
 
 use std::collections::{BTreeMap, HashSet};
@@ -29,6 +30,7 @@ use capacity::ReservedFunds;
 use lookups::Lookups;
 use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
 use submit::Submit;
+use unbacked_failures::UnbackedFailures;
 use views::{create_listing, find_id_failures, get_balance, get_payment, get_receipt};
 
 use super::Committed;
@@ -38,11 +40,11 @@ use super::failures::has_uncommitted_failure;
 use super::gate::Action;
 use super::imports::import_receipt;
 use crate::api::{
-    AlertVersion, COMMIT_TIMEOUT_MS, Cursor, EventStart, MAX_EVENT_LIMIT, MemberStatus, Request,
-    RequestError, Response, find_path_segment,
+    AlertVersion, COMMIT_TIMEOUT_MS, CheckVersion, Cursor, EventStart, MAX_EVENT_LIMIT,
+    MemberStatus, Request, RequestError, Response, find_path_segment,
 };
 use crate::history::query::{PaymentSearch, contains_cursor, read_events};
-use crate::history::{HistoryPosition, catch_damage};
+use crate::history::{HistoryPosition, IdState, catch_damage};
 use crate::node_io::Origin;
 use crate::state::{Record, Recovery};
 
@@ -60,7 +62,7 @@ pub(super) type CallId = u64;
 enum Work {
     Submit(Submit),
     Events { after: EventStart, limit: u32 },
-    Answer(Answer),
+    Answer { answer: Answer, needs_backup: bool },
     Other(Request),
 }
 
@@ -111,6 +113,7 @@ pub(super) struct Clients {
     payment_count: usize,
     reserved_funds: ReservedFunds,
     alert_version: AlertVersion,
+    check_version: CheckVersion,
     cancellations: Cancellations,
     pub held_answers: HeldAnswers,
     pub is_settlement_requested: bool,
@@ -129,6 +132,7 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
         Request::List(query) => query.limit == 0 && stage == Recovery::Skip,
         Request::Submit { .. }
         | Request::SubmitWithQuotedKey { .. }
+        | Request::SubmitChecked { .. }
         | Request::GetPayment { .. }
         | Request::Cancel { .. }
         | Request::Confirm { .. }
@@ -157,6 +161,7 @@ fn check_spellings(
         Request::Submit { payments, .. } => {
             payments.iter().try_for_each(|payment| check_id(&payment.remittance.id))
         }
+        Request::SubmitChecked { payment, .. } => check_id(&payment.remittance.id),
         Request::SubmitWithQuotedKey { payment, quoted_key, .. } => {
             [&payment.remittance.id, quoted_key].into_iter().try_for_each(check_id)
         }
@@ -175,7 +180,7 @@ fn create_recovery_error() -> RequestError {
 
 impl Clients {
     pub fn new(term: Term) -> Self {
-        Self { alert_version: (term, 0), ..Self::default() }
+        Self { alert_version: (term, 0), check_version: (term, 0), ..Self::default() }
     }
 
     fn is_overloaded(&self, request: &Request) -> bool {
@@ -192,7 +197,9 @@ impl Clients {
             Request::Submit { payments, .. } if payments.len() > MAX_SMALL_CALL_PAYMENTS => {
                 call_count >= MAX_CALLS || payment_count >= MAX_CALL_PAYMENTS
             }
-            Request::Submit { .. } | Request::SubmitWithQuotedKey { .. } => {
+            Request::Submit { .. }
+            | Request::SubmitWithQuotedKey { .. }
+            | Request::SubmitChecked { .. } => {
                 call_count >= MAX_CALLS || payment_count >= 2 * MAX_CALL_PAYMENTS
             }
             _ => call_count >= MAX_CALLS + RESERVED_CALLS,
@@ -229,6 +236,19 @@ impl Clients {
             )?),
             Request::SubmitWithQuotedKey { mut payment, quoted_key, .. } => {
                 resolve_quoted_key(context, committed, &mut payment.remittance.id, quoted_key)?;
+                let funds = &mut self.reserved_funds;
+                Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
+            }
+            Request::SubmitChecked { mut payment, check_version, .. } => {
+                if context.ids.resolve_id(committed.history, &mut payment.remittance.id)?
+                    == IdState::Unused
+                {
+                    if check_version != self.check_version {
+                        context.respond(origin, Err(RequestError::CheckOutdated));
+                        return Ok(());
+                    }
+                    self.check_version.1 += 1;
+                }
                 let funds = &mut self.reserved_funds;
                 Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
             }
@@ -284,9 +304,12 @@ impl Clients {
                 Work::Other(request)
             }
             // The registry includes uncommitted records, so it is read before the call enters the gate.
-            Request::FindIdFailures(ids) => Work::Answer(
-                catch_damage(find_id_failures(context, committed, ids))?.map(Response::IdFailures),
-            ),
+            Request::FindIdFailures(ids) => {
+                let unbacked_failures = UnbackedFailures::new(context);
+                let needs_backup = ids.iter().any(|id| unbacked_failures.contains_id(id));
+                let failures = catch_damage(find_id_failures(context, committed, ids))?;
+                Work::Answer { answer: failures.map(Response::IdFailures), needs_backup }
+            }
             request => Work::Other(request),
         };
         let search = PaymentSearch::default();
@@ -357,15 +380,28 @@ impl Clients {
             | Work::Other(
                 Request::GetPayment { .. } | Request::Cancel { .. } | Request::Confirm { .. },
             ) => return self.answer_payment_call(context, committed, call),
-            Work::Answer(answer) => answer.clone(),
+            Work::Answer { answer, needs_backup: true } => {
+                self.cancellations.hold_answer(
+                    context,
+                    committed.state,
+                    call.origin,
+                    answer.clone(),
+                );
+                return Ok(());
+            }
+            Work::Answer { answer, .. } => answer.clone(),
             Work::Other(Request::GetReceipt { payer, sequence }) => {
                 catch_damage(get_receipt(context, committed, *payer, *sequence))?
                     .flatten()
                     .map(Response::Receipt)
             }
-            Work::Other(Request::List(query)) => {
-                Ok(Response::Listing(create_listing(context, committed, backfill, *query)))
-            }
+            Work::Other(Request::List(query)) => Ok(Response::Listing(create_listing(
+                context,
+                committed,
+                backfill,
+                *query,
+                self.check_version,
+            ))),
             Work::Other(Request::GetBalance | Request::SetBalanceAlert { .. }) => {
                 Ok(Response::Balance(get_balance(context, committed, self.alert_version)))
             }
@@ -407,7 +443,10 @@ impl Clients {
             result => Ok(result),
         });
         let result = catch_damage(result)?.flatten().map(Response::Payment);
-        if is_cancellation && needs_backup(context, committed.state, &result) {
+        if is_cancellation && needs_backup(context, committed.state, &result)
+            || matches!(&result, Ok(Response::Payment(payment))
+                if UnbackedFailures::new(context).contains_payment(payment))
+        {
             self.cancellations.hold_answer(context, committed.state, call.origin, result);
         } else {
             self.held_answers.send_answer(context, committed.state, call.origin, result);
@@ -459,7 +498,7 @@ impl Clients {
                 (is_due || !events.is_empty())
                     .then_some(Ok(Response::Events { events, next_cursor }))
             }
-            Work::Answer(_) | Work::Other(_) => None,
+            Work::Answer { .. } | Work::Other(_) => None,
         };
         if let Some(response) = response {
             self.payment_count -= call.get_payment_count();

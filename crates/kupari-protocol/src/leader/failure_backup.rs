@@ -13,8 +13,8 @@
 //! A custodian lacks the key, so it cannot read, add, change or remove an entry. It can only return
 //! an older copy. If a copy has dropped entries that the member lacks, the member holds its payments.
 //!
-//! The answer to a submission that shows a failure waits in the same way. Other failures wait for
-//! nothing. They go to a few successors at once, and to the other custodians with the next such answer.
+//! The answer to a submission that shows a failure waits in the same way, and so does a read that shows
+//! a refusal or an expiry. A failure goes to a few successors at once, and to the other custodians with the next such answer.
 
 mod custodian;
 mod key;
@@ -190,6 +190,13 @@ pub(super) fn handle_ack(
         (progress.attempt_count, progress.next_send_ms, backup.next_scan_ms) = (0, 0, 0);
     }
     backup.update_replicated_count(&context.committee);
+    let count =
+        backup.replicated_count.min(context.state().get_failure_log(context.member).end.count);
+    if context.failure_backup.is_replicated(count)
+        && count > context.state().backed_up_failure_count()
+    {
+        context.record_lazily(Record::SetBackedUpFailureCount(count));
+    }
     Ok(())
 }
 

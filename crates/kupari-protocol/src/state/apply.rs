@@ -25,6 +25,7 @@ impl MemberState {
                 self.outbox.note_change();
                 history.push(self.time_ms, || HistoryBody::CancelledId(id.clone()));
             }
+            Record::SetBackedUpFailureCount(count) => self.backed_up_failure_count = *count,
             Record::LogFailedId(id) => self.log_failed_id(*id),
             Record::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
             Record::RecoverFailedIds(copy) => self.recover_failed_ids(copy),

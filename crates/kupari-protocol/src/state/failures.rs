@@ -30,6 +30,10 @@ impl MemberState {
         compute_failure_capacity(self.locks.len())
     }
 
+    pub(crate) fn backed_up_failure_count(&self) -> u64 {
+        self.backed_up_failure_count
+    }
+
     pub(crate) fn recovered_failed_ids(&self) -> &BTreeSet<FailedId> {
         &self.failures.recovered_ids
     }
@@ -57,6 +61,9 @@ impl MemberState {
         recovered_ids.extend(copy.ids.iter().filter(|id| !known_ids.contains(id)));
         *has_gap |= log.has_gap_before(copy);
         if let Some(union) = log.compute_union(copy, capacity) {
+            if !union.contains(log.end) {
+                self.backed_up_failure_count = 0;
+            }
             *log = union;
         }
     }

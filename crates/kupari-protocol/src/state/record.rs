@@ -130,6 +130,8 @@ pub(crate) enum Record {
     LimitRepeatableEvents,
     /// Ends the endorsement of this payer's batches with `RemittanceLayout::Sorted` above this index.
     LimitSortedLayout(MemberId, u64),
+    /// Notes that a quorum has this many entries of the member's log of failed ids.
+    SetBackedUpFailureCount(u64),
 }
 
 impl Record {

@@ -1,4 +1,4 @@
-//! Holds back the answer to a cancellation, or to a submission that has failed, until no rollback can undo it.
+//! Holds back the answer to a cancellation, or another that shows a failure, until no rollback can undo it.
 //!
 //! The failure itself has taken effect by then. `failure_backup` has the argument.
 
@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use kupari_types::ledger::AccountStatus;
 
 use super::anchoring::Answer;
-use crate::api::{COMMIT_TIMEOUT_MS, PaymentStatus, RequestError, Response};
+use super::unbacked_failures::UnbackedFailures;
+use crate::api::{COMMIT_TIMEOUT_MS, Failure, PaymentStatus, PaymentView, RequestError, Response};
 use crate::leader::context::Context;
 use crate::node_io::Origin;
 use crate::state::MemberState;
@@ -28,7 +29,7 @@ pub(super) struct Cancellations {
     pub row_count: usize,
 }
 
-/// Returns whether `answer` to a cancellation or a submission says that an id is never paid, and a
+/// Returns whether `answer` to a cancellation, a submission or a request for events says that an id is never paid, and a
 /// rollback of the `committed` state could change that.
 pub(super) fn needs_backup(context: &Context, committed: &MemberState, answer: &Answer) -> bool {
     let has_failed = match answer {
@@ -37,6 +38,9 @@ pub(super) fn needs_backup(context: &Context, committed: &MemberState, answer: &
         }
         Ok(Response::Submitted(results)) => (results.iter().flatten())
             .any(|submission| matches!(submission.payment.status, PaymentStatus::Failed(_))),
+        Ok(Response::Events { events, .. }) => {
+            UnbackedFailures::new(context).find_event(events).is_some()
+        }
         answer => *answer == Err(RequestError::NotFound),
     };
     has_failed && committed.ledger().get_account(context.member).status == AccountStatus::Active
@@ -70,11 +74,26 @@ impl Cancellations {
     /// Removes the oldest answer if it is safe. If it cannot become safe in time, an error replaces it.
     pub fn pop_answer(&mut self, context: &mut Context) -> Option<(Origin, Answer)> {
         let is_safe = context.failure_backup.is_replicated(self.answers.front()?.failure_count);
-        let Cancellation { origin, answer, .. } = self.answers.pop_front_if(|oldest| {
+        let Cancellation { origin, mut answer, .. } = self.answers.pop_front_if(|oldest| {
             is_safe || !context.has_quorum_connected() || context.poll_deadline(oldest.deadline_ms)
         })?;
         self.row_count -= count_rows(&answer);
-        let subject = if count_rows(&answer) > 0 { "failure of a payment" } else { "cancellation" };
+        if !is_safe
+            && let Ok(Response::Events { events, next_cursor }) = &mut answer
+            && let Some(index @ 1..) = UnbackedFailures::new(context).find_event(events)
+        {
+            events.truncate(index);
+            *next_cursor = events[index - 1].cursor;
+            return Some((origin, answer));
+        }
+        let subject = match &answer {
+            Ok(Response::Payment(PaymentView {
+                status: PaymentStatus::Failed(Failure::Cancelled),
+                ..
+            }))
+            | Err(_) => "cancellation",
+            Ok(_) => "failure of a payment",
+        };
         let reason = format!(
             "a quorum of members to back up the {subject}, which has taken effect but would be lost \
              with this member's disks"

@@ -8,8 +8,8 @@ use kupari_types::{MemberId, Receipt};
 
 use super::aliases::has_cancelled_alias;
 use crate::api::{
-    AlertVersion, Balance, Cursor, Failure, ListQuery, Listing, MAX_LIST_LIMIT, PaymentError,
-    PaymentRequest, PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
+    AlertVersion, Balance, CheckVersion, Cursor, Failure, ListQuery, Listing, MAX_LIST_LIMIT,
+    PaymentError, PaymentRequest, PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
 };
 use crate::history::query::{OwnPayment, find_payments, find_receipt, find_statement};
 use crate::history::{AcceptedPayment, IdState};
@@ -115,6 +115,7 @@ pub(super) fn create_listing(
     committed: &Committed<'_>,
     backfill: &Backfill,
     query: ListQuery,
+    check_version: CheckVersion,
 ) -> Listing {
     let (state, statements) = (committed.state, committed.state.statements());
     let (ledger, member_count) = (state.ledger(), context.committee.member_count());
@@ -148,6 +149,7 @@ pub(super) fn create_listing(
         received_totals: list_totals(Direction::Incoming, member_count),
         sent_totals: list_totals(Direction::Outgoing, member_count + 1),
         unrecovered_payees: state.list_unrecovered_payees(),
+        check_version,
     }
 }
 
