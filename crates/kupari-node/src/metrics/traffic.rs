@@ -47,11 +47,12 @@ impl TrafficMetrics {
         self.uplink_delay.set(Duration::from_millis(report.uplink_delay_ms).as_secs_f64());
     }
 
-    /// Replaces all round trips, so that a member that has disconnected has none.
-    pub fn set_round_trips(&self, committee: &Committee, round_trips_ms: &[(MemberId, u32)]) {
+    /// Replaces all round trips, so that a member that has disconnected has none. The label is no
+    /// name, because `/metrics` needs no token.
+    pub fn set_round_trips(&self, _: &Committee, round_trips_ms: &[(MemberId, u32)]) {
         self.round_trips.clear();
         for &(peer, round_trip_ms) in round_trips_ms {
-            let labels = [("peer", committee.get_name(peer).to_owned())];
+            let labels = [("peer", peer.index().to_string())];
             self.round_trips.get_or_create(&labels).set(f64::from(round_trip_ms) / 1e3);
         }
     }

@@ -109,7 +109,7 @@ async fn member_whose_link_cannot_carry_the_load_says_so_and_still_pays_and_rece
     let http = create_http_client(&TrustRoots::None).unwrap();
     wait_until("the metrics have a round trip", async || {
         let metrics = http.get(format!("{}/metrics", cluster.get_url(node))).send().await.ok()?;
-        metrics.text().await.ok()?.find(r#"kupari_peer_round_trip_seconds{peer="member-3"}"#)
+        metrics.text().await.ok()?.find(r#"kupari_peer_round_trip_seconds{peer="3"}"#)
     })
     .await;
 
