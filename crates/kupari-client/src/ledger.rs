@@ -48,6 +48,8 @@ pub enum LedgerError {
     UnexpectedStatus(StatusCode),
     #[error("there is no result after {0:?}")]
     Timeout(Duration),
+    #[error("cannot reach the ledger: its response timed out after {0:?}")]
+    ResponseTimeout(Duration),
 }
 
 impl LedgerError {
@@ -57,6 +59,7 @@ impl LedgerError {
             Self::Transport(error) => !error.is_builder(),
             Self::Refused(problem) => problem.retryable,
             Self::UnexpectedStatus(status) => crate::http::is_transient_status(status.as_u16()),
+            Self::ResponseTimeout(_) => true,
             _ => false,
         }
     }

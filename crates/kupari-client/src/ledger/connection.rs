@@ -6,13 +6,16 @@ use std::time::Duration;
 use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::Credential;
+use kupari_types::ledger::api::compute_transfer_time;
 use reqwest::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
+use tokio::time::{Instant, timeout_at};
 
 use super::LedgerError;
 use super::tls::create_tls_config;
 use crate::http::{create_client_builder, is_remote_plaintext_url};
 
+/// How long a response may take to begin or stall, in addition to [`compute_transfer_time`].
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
 /// Above the size of any block.
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
@@ -56,10 +59,10 @@ impl Connection {
         &self,
         request: RequestBuilder,
     ) -> Result<(StatusCode, Vec<u8>), LedgerError> {
-        self.send_request_within(request, Duration::MAX).await
+        self.send_request_within(request, REQUEST_TIMEOUT).await
     }
 
-    /// Like [`Connection::send_request`], but the response must begin within `timeout`.
+    /// Like [`Connection::send_request`], but the response must begin within `timeout` of the upload.
     pub async fn send_request_within(
         &self,
         request: RequestBuilder,
@@ -100,24 +103,31 @@ async fn send_with_credential(
     credential: Option<Credential>,
     timeout: Duration,
 ) -> Result<Response, LedgerError> {
-    let mut request = request.try_clone().expect("no body is a stream").timeout(REQUEST_TIMEOUT);
+    let mut request = request.try_clone().expect("no body is a stream");
     if let Some(credential) = credential {
         request = request.header(AUTHORIZATION, credential.to_string());
     }
-    Ok(tokio::time::timeout(timeout, request.send())
+    let (client, request) = request.build_split();
+    let request = request?;
+    let body_bytes = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
+    let timeout = timeout + compute_transfer_time(body_bytes);
+    Ok(tokio::time::timeout(timeout, client.execute(request))
         .await
-        .or(Err(LedgerError::Timeout(timeout)))??)
+        .or(Err(LedgerError::ResponseTimeout(timeout)))??)
 }
 
 async fn read_body(mut response: Response) -> Result<Vec<u8>, LedgerError> {
-    let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
+    let (mut body, start) = (Vec::new(), Instant::now());
+    loop {
+        let due_time = Instant::now().min(start + compute_transfer_time(body.len()));
+        let chunk = timeout_at(due_time + REQUEST_TIMEOUT, response.chunk()).await;
+        let chunk = chunk.or(Err(LedgerError::ResponseTimeout(REQUEST_TIMEOUT)))??;
+        let Some(chunk) = chunk else { return Ok(body) };
         if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
             return Err(LedgerError::Malformed(response.status()));
         }
         body.extend_from_slice(&chunk);
     }
-    Ok(body)
 }
 
 #[cfg(test)]

@@ -6,10 +6,13 @@ use axum::body::{Body, HttpBody};
 use http_body_util::BodyExt;
 use kupari_contract::AdmissionError;
 use kupari_pool::{Lease, Pool};
+use kupari_types::ledger::api::compute_transfer_time;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::problem::ApiError;
 
+/// How long a body may stall, or lag behind [`compute_transfer_time`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A body's share of the memory for uploads. Only bytes that have arrived count, so a stalled
@@ -28,9 +31,11 @@ impl Upload {
     /// Reads `body`, which may have `max_bytes`.
     pub async fn read_body(&self, mut body: Body, max_bytes: usize) -> Result<Vec<u8>, ApiError> {
         let read_frames = async {
-            let mut bytes = Vec::new();
+            let (mut bytes, start) = (Vec::new(), Instant::now());
             while bytes.len() as u64 + body.size_hint().lower() <= max_bytes as u64 {
-                let Some(frame) = body.frame().await else { return Ok(bytes) };
+                let due_time = Instant::now().min(start + compute_transfer_time(bytes.len()));
+                let frame = timeout_at(due_time + BODY_TIMEOUT, body.frame()).await;
+                let Some(frame) = frame.or(Err(ApiError::BodyTimeout))? else { return Ok(bytes) };
                 let frame =
                     frame.map_err(|error| ApiError::InvalidRequest(format!("body: {error}")))?;
                 let data = frame.into_data().unwrap_or_default();
@@ -39,8 +44,7 @@ impl Upload {
             }
             Err(AdmissionError::TooLarge { max_bytes }.into())
         };
-        let result = self.run_until_evicted(tokio::time::timeout(BODY_TIMEOUT, read_frames));
-        result.await?.map_err(|_| ApiError::BodyTimeout)?
+        self.run_until_evicted(read_frames).await?
     }
 
     /// Awaits `future`, unless the body's memory is needed first.

@@ -1,5 +1,7 @@
 //! The JSON bodies of the ledger's HTTP API. Amounts are minor units in decimal strings.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +10,14 @@ use crate::{Committee, Digest};
 
 /// The longest time for which the ledger holds a long poll.
 pub const MAX_WAIT_MS: u64 = 60_000;
+/// The lowest rate at which a body is transferred without a timeout. A full window of locks then
+/// takes 7 minutes, and its reference block is valid for 16 at the default block interval.
+const MIN_BYTES_PER_MS: usize = 2;
+
+/// Returns the time that `byte_count` bytes of a body add to the timeout of a request.
+pub fn compute_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_millis((byte_count / MIN_BYTES_PER_MS) as u64)
+}
 
 /// The body of `GET /v1/accounts`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
