@@ -23,9 +23,16 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
 /// Decodes a list that has at most one item per member. An item such as `None` is far larger in
 /// memory than encoded, so the size of the message alone does not bound such a list well.
 pub fn decode_member_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    decode_bounded_list::<T, { crate::MAX_MEMBER_COUNT }>(reader)
+}
+
+/// Decodes a list that has at most `MAX_LENGTH` items.
+pub fn decode_bounded_list<T: BorshDeserialize, const MAX_LENGTH: usize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<T>> {
     let length = u32::deserialize_reader(reader)? as usize;
-    if length > crate::MAX_MEMBER_COUNT {
-        return Err(create_decode_error("a list is longer than the largest committee"));
+    if length > MAX_LENGTH {
+        return Err(create_decode_error("a list has more items than its type allows"));
     }
     (0..length).map(|_| T::deserialize_reader(reader)).collect()
 }

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::crypto::Signature;
+use crate::encoding::decode_bounded_list;
 use crate::{
     CertificateError, CertificateVerifier, CertifiedHeader, Head, HeaderBody, MemberId, Payment,
     PaymentChunk, PaymentList, Remittance, RemittanceProof,
@@ -11,6 +12,7 @@ use crate::{
 /// Above the encoded size of any valid receipt. Lengths, rows and paths add less than 64 bytes per payment.
 pub const MAX_RECEIPT_BYTES: usize =
     crate::MAX_BATCH_REMITTANCE_BYTES + 64 * crate::MAX_BATCH_PAYMENTS;
+const MAX_CHUNK_COUNT: usize = crate::MAX_BATCH_PAYMENTS / crate::payment::CHUNK_PAYMENTS;
 
 /// Proves the payments from one batch to one payee, to anyone who has the genesis file.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,6 +24,7 @@ pub struct Receipt {
     /// The payee.
     pub payee: MemberId,
     /// The chunks of the batch that contain payments to `payee`, in order.
+    #[borsh(deserialize_with = "decode_bounded_list::<_, MAX_CHUNK_COUNT>")]
     pub chunks: Vec<PaymentChunk>,
     /// The remittances of those payments, unless the payer withheld them.
     pub remittances: Option<RemittanceProof>,

@@ -13,7 +13,6 @@ use kupari_types::{CertificateVerifier, MemberId, Receipt};
 use super::context::Context;
 use super::invalid::InvalidData;
 use crate::Effect;
-use crate::history::query::PAGE_RECEIPT_LIMIT;
 use crate::message::ReceiptPage;
 
 /// The new certificates that one page may bring. Payers share certificates, so most pages bring none.
@@ -61,9 +60,7 @@ impl PageChecker {
         page: ReceiptPage,
     ) -> Option<CheckedPage> {
         let get_index = |receipt: &Receipt| receipt.certified.header.index;
-        if page.receipts.len() > PAGE_RECEIPT_LIMIT
-            || !page.receipts.is_sorted_by(|left, right| get_index(left) < get_index(right))
-        {
+        if !page.receipts.is_sorted_by(|left, right| get_index(left) < get_index(right)) {
             return Some(CheckedPage { peer, result: Err(InvalidData("malformed receipt page")) });
         }
         if page

@@ -2,6 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::Receipt;
+use kupari_types::encoding::decode_bounded_list;
+
+use crate::history::query::PAGE_RECEIPT_LIMIT;
 
 /// Which payments of a pair of members a [`ReceiptQuery`] is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -27,6 +30,7 @@ pub struct ReceiptPage {
     /// The query that this answers.
     pub query: ReceiptQuery,
     /// The receipts.
+    #[borsh(deserialize_with = "decode_bounded_list::<_, PAGE_RECEIPT_LIMIT>")]
     pub receipts: Vec<Receipt>,
     /// The sender has no other receipt between the query's sequence number and this one.
     pub next_sequence: u64,
@@ -43,4 +47,31 @@ pub struct ReceiptGap {
     pub next_sequence: u64,
     /// The sum of all of the pair's payments below `next_sequence`.
     pub total: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::encoding::{decode, encode};
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{Cut, Head, MAX_BATCH_PAYMENTS, MemberId, PaymentList};
+
+    use super::*;
+
+    #[test]
+    fn decoder_refuses_more_receipts_or_chunks_than_a_page_can_have() {
+        let (network, payer, payee) = (TestNetwork::new(4, 1), MemberId(0), MemberId(1));
+        let mut cut = Cut::new(&network.committee);
+        network.pay(&mut cut, payer, &[(payee, 1)]);
+        let payments = PaymentList::new(vec![(payee, 1); MAX_BATCH_PAYMENTS]);
+        let mut receipt = Receipt::new(Head::clone(cut.get_head(payer).unwrap()), &payments, payee);
+        let is_decoded = |receipts| {
+            let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
+            let page = ReceiptPage { query, receipts, next_sequence: 0, gap: None };
+            decode::<ReceiptPage>(&encode(&page)).is_ok()
+        };
+        assert!(is_decoded(vec![receipt.clone(); PAGE_RECEIPT_LIMIT]));
+        assert!(!is_decoded(vec![receipt.clone(); PAGE_RECEIPT_LIMIT + 1]));
+        receipt.chunks.push(receipt.chunks[0].clone());
+        assert!(!is_decoded(vec![receipt]));
+    }
 }
