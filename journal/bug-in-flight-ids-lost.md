@@ -26,3 +26,4 @@ The payee's log has each remittance twice instead of once. The record waits for 
 ## Tests
 
 `small_proof_is_stored_on_arrival_and_large_one_with_its_lock`, and the scenario `known/in_flight_ids_lost` with both triggers.
+`known/absent_payee_loses_ids` shows what remains. With `--retries-only` it checks that a confirmed retry is held while the payee is down, and refused afterwards.

@@ -19,6 +19,10 @@ network none. A payee also rejects the import of a receipt whose texts differ fr
 What remains: a receipt from before the upgrade cannot be made unique. And a seal executes a batch in the old layout that its payer submits to the ledger, because
 the ledger cannot tell it from one that was certified before the upgrade (`review/sealed_batch_has_two_receipts`).
 
+On an upgraded network the ledger must execute such a batch: its certificate may be hidden, and a quorum of reports may include only one honest endorser, who looks like the
+payer's accomplice. A verifier that refused its remittances would take the ids from an honest payer's batch in flight. A new network could forbid the layout
+with a new `format_version` in its genesis file. That was not built: `kupari genesis assemble` must keep reproducing the file of an existing network.
+
 ## Cost
 
 Earlier releases cannot verify new receipts. The tree of a batch with several payees may have unused leaves, which lengthens its paths. The state has 10 more bytes per payer.

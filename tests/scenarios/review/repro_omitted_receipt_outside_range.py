@@ -1,0 +1,45 @@
+"""A `payment.missing_range` must contain the payments whose sum it reports.
+
+The dishonest member pays member-0 three times while that is down. The others restart, so member-0 gets only the total. The payer
+answers its queries with the second receipt alone. With --control, it answers with the first.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+from support import IS_CONTROL, DishonestCluster, print_log, require_value, run_reproduction, wait_until
+
+AMOUNTS = [1, 20, 300]
+
+
+def reproduce_fault():
+    with DishonestCluster(7, ["--replicas", "1", "--block-interval", "1s"]) as cluster:
+        payee, *endorsers = cluster.nodes
+        positions = [cluster.append_batch(0)]
+        payee.kill()
+        cluster.honest_members.remove(0)
+        for amount in AMOUNTS:
+            fields = {"payee": 0, "amounts": [amount], "remittance_groups": [[{"id": str(amount)}]]}
+            positions.append(cluster.append_batch(positions[-1], **fields))
+        # A lock on this skip is durable only together with the certificates before it.
+        cluster.append_batch(positions[-1])
+        for node in endorsers:
+            node.kill()
+        cluster.send_command("start_answering_queries", position=positions[1 if IS_CONTROL else 2], chunk_count=1)
+        for node in cluster.nodes:
+            node.start()
+
+        def list_ranges():
+            return [event["data"] for event in payee.read_feed() or [] if event["type"] == "payment.missing_range"]
+
+        for reported in require_value(wait_until(list_ranges, 150, 1), "the feed reports a range"):
+            print_log([(event["type"], event["data"]) for event in payee.read_feed() or []])
+            first, last = int(reported["first_sequence"]), int(reported["last_sequence"])
+            expected = sum(AMOUNTS[first - 1 : last])
+            if int(reported["amount_minor"]) != expected:
+                return (
+                    f"the range from {first} to {last} has the amount {reported['amount_minor']}, expected {expected}"
+                )
+
+
+run_reproduction(reproduce_fault)
