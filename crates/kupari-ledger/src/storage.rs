@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
 use kupari_contract::{Contract, ContractState, v1};
 use kupari_files::{
-    PUBLIC_MODE, declare_format_version, read_format_version, remove_abandoned_files, sync_parent,
+    PRIVATE_MODE, declare_format_version, read_format_version, remove_abandoned_files, sync_parent,
 };
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::{decode, encode};
@@ -86,7 +86,9 @@ impl Storage {
         };
         let lock = create_directory().with_context(|| format!("cannot create {name}"))?;
         lock.try_lock().with_context(|| format!("another ledger process is using {name}"))?;
+        // A killed process may have renamed the state without syncing that, and this one publishes it.
         declare_format_version(directory, FORMAT_VERSION)
+            .and_then(|()| sync_parent(&directory.join(STATE_FILE_NAME)))
             .with_context(|| format!("cannot write to {name}"))?;
         for path in [directory, &blocks.0, settlements.get_path(), &transfer_directory] {
             remove_abandoned_files(path);
@@ -327,7 +329,7 @@ fn verify_checksum<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a [u8]> {
 }
 
 fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
-    kupari_files::replace_file(path, &parts.concat(), PUBLIC_MODE)
+    kupari_files::replace_file(path, &parts.concat(), PRIVATE_MODE)
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -379,6 +381,15 @@ mod tests {
         assert!(get_read_error(&mut storage).contains("corrupt"));
         fs::remove_file(&storage.state_path).unwrap();
         assert!(get_read_error(&mut storage).contains("missing"));
+    }
+
+    #[test]
+    fn state_and_blocks_are_readable_only_by_their_owner() {
+        let directory = tempfile::tempdir().unwrap();
+        let (storage, _) = commit_blocks(directory.path(), 1);
+        for path in [storage.blocks.get_path(1), storage.state_path] {
+            assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{}", path.display());
+        }
     }
 
     #[test]
