@@ -6,7 +6,9 @@
 
 **Cause.** The suffix comes from a counter of revisions, which the rollback forgets.
 
-**Fix.** None yet. The suffix should derive from the deposit's block, as a statement's does.
+**Fix.** None yet. A suffix from the deposit's block, like a statement's, was considered but not built. It would change two ids that are stable now: a restore
+executes a discarded fork's deposit in another block, and a view lacks the block of a deposit before its latest 1,024 transfers. The suffix should derive from the
+deposit's own id, and the member should fetch older deposits from the ledger.
 
 **Cost.** None.
 

@@ -113,6 +113,21 @@ impl Account {
         Ok(())
     }
 
+    /// Like [`Account::add_deposit`], but first matures what the wallet lacks, if the member's total of
+    /// `withdrawals` covers that. Returns whether it did. The settled balance cannot decrease.
+    pub(crate) fn redeposit_withdrawals(&mut self, amount: u64, withdrawals: u64) -> bool {
+        let deficit = u128::from(amount).saturating_sub(self.wallet);
+        if deficit > withdrawals.saturating_sub(self.matured.withdrawals).into() {
+            return false;
+        }
+        self.mature_flows(Flows {
+            outflow: self.matured.outflow + deficit,
+            withdrawals: self.matured.withdrawals + deficit as u64,
+            ..self.matured
+        });
+        self.add_deposit(amount).is_ok()
+    }
+
     /// Takes the `flows` of a cut that has matured, and moves its new withdrawals to the wallet.
     pub(crate) fn mature_flows(&mut self, flows: Flows) {
         self.wallet += u128::from(flows.withdrawals - self.matured.withdrawals);

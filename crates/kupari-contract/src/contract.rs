@@ -97,9 +97,9 @@ pub struct Contract {
     pub(crate) committee: Arc<Committee>,
     /// The ledger's key, which certifies the outcome of a seal. Its signatures are deterministic.
     pub(crate) signer: Arc<dyn Signer>,
-    verifier: CertificateVerifier,
+    pub(crate) verifier: CertificateVerifier,
     pub(crate) state: ContractState,
-    transfers: TransferLog,
+    pub(crate) transfers: TransferLog,
 }
 
 impl Contract {
@@ -290,12 +290,19 @@ impl Contract {
 
     /// Like [`Contract::merge_checkpoint`], without the heads of a backup.
     pub(crate) fn merge_entries(&mut self, entries: &[CutEntry]) -> Result<bool, ExecutionError> {
-        let ContractState { accepted, accounts, height, checkpoint_height, .. } = &mut self.state;
+        let ContractState { accepted, accounts, .. } = &mut self.state;
         let (committee, verifier) = (&self.committee, &mut self.verifier);
         let has_advanced =
-            checkpoint::merge_entries(committee, verifier, accepted, accounts, entries)?;
+            match checkpoint::merge_entries(committee, verifier, accepted, accounts, entries) {
+                Err(ExecutionError::Insolvent { .. })
+                    if self.merge_with_pending_deposits(entries) =>
+                {
+                    true
+                }
+                result => result?,
+            };
         if has_advanced {
-            *checkpoint_height = *height;
+            self.state.checkpoint_height = self.state.height;
         }
         Ok(has_advanced)
     }

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode;
-use kupari_types::ledger::{AccountStatus, LedgerView, WalletTransfer};
+use kupari_types::ledger::{AccountStatus, LedgerView, TransferKind, WalletTransfer};
 use kupari_types::{Batch, Cut, CutEntry, MemberId};
 
 use crate::account::Flows;
 use crate::contract::compute_closing_height;
-use crate::{Contract, ExecutionError};
+use crate::{Contract, ExecutionError, checkpoint};
 
 /// The work that a restore leaves to later blocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,8 +20,9 @@ pub(crate) struct RestoreState {
     backup_entries: Vec<CutEntry>,
     /// The candidates of the backup's seals, until the repeated seals end. No member may hold them.
     backup_candidates: BTreeMap<MemberId, Vec<Arc<Batch>>>,
-    /// The payers whose seals were under way in the restored block. A lost block may have ended one,
-    /// and any single member may have saved its payments, so a quorum of reports does not end it.
+    /// The payers whose seals were under way in the restored block, or that closed in a discarded fork.
+    /// A lost block may have ended such a seal, and any single member may have saved its payments,
+    /// so a quorum of reports does not end it.
     interrupted_payers: Vec<MemberId>,
     /// The `accepted_outflow` in the restored block of each payer whose seal is repeated.
     sealed_outflows: BTreeMap<MemberId, u128>,
@@ -80,6 +81,13 @@ impl Contract {
         };
         let entries = self.committee.members().filter_map(get_entry);
         self.state.restore.backup_entries = entries.filter(is_accepted).collect();
+        // A view does not list pending transfers. One whose id is forgotten would be executed twice.
+        if self.count_forgotten_ids() == 0 {
+            self.state
+                .restore
+                .pending_transfers
+                .clone_from(&backup.state.restore.pending_transfers);
+        }
         if is_ancestor {
             let candidates = &mut self.state.restore.backup_candidates;
             candidates.clone_from(&backup.state.restore.backup_candidates);
@@ -138,7 +146,11 @@ impl Contract {
             }
         }
         let mut slashed_amount = 0;
-        for (account, discarded) in state.accounts.iter_mut().zip(&fork.accounts) {
+        for (payer, account) in self.committee.members().zip(&mut state.accounts) {
+            let discarded = fork.get_account(payer);
+            if account.is_active() && discarded.status != AccountStatus::Active {
+                state.restore.interrupted_payers.push(payer);
+            }
             if discarded.is_slashed {
                 let bond = account.slash_bond(state.height, closing_height);
                 slashed_amount += bond.map_or(0, u128::from);
@@ -169,6 +181,44 @@ impl Contract {
             matches!(result, Err(ExecutionError::InsufficientWallet { .. }))
         });
         self.state.restore.pending_transfers = transfers;
+    }
+
+    /// Merges `entries` together with the pending deposits that their withdrawals fund, or changes
+    /// nothing. Returns whether it merged them.
+    ///
+    /// One head can have both a withdrawal and a payment that spends its redeposit, so neither the head
+    /// nor the deposit is valid alone. The discarded fork had matured that withdrawal.
+    pub(crate) fn merge_with_pending_deposits(&mut self, entries: &[CutEntry]) -> bool {
+        let Self { committee, verifier, state, transfers, .. } = self;
+        let (mut accounts, mut deposits) = (state.accounts.clone(), Vec::<WalletTransfer>::new());
+        for &pending in &state.restore.pending_transfers {
+            let deposit = WalletTransfer { height: state.height, ..pending };
+            let WalletTransfer { member, id, amount, .. } = deposit;
+            if deposit.kind == TransferKind::Deposit
+                && transfers.validate_transfer(&deposit) == Ok(true)
+                && !deposits.iter().any(|other| (other.member, other.id) == (member, id))
+                && let Some(entry) = entries.iter().find(|entry| entry.payer() == member)
+                && entry.head.header().index > state.accepted.get_index(member)
+                && entry.verify(committee, verifier).is_ok()
+                && accounts[member.index()]
+                    .redeposit_withdrawals(amount, entry.totals.get(committee.ledger_payee()))
+            {
+                deposits.push(deposit);
+            }
+        }
+        let accepted = &mut state.accepted;
+        if state.is_halted
+            || deposits.is_empty()
+            || checkpoint::merge_entries(committee, verifier, accepted, &mut accounts, entries)
+                .is_err()
+        {
+            return false;
+        }
+        state.accounts = accounts;
+        deposits.into_iter().for_each(|deposit| transfers.insert(deposit));
+        // These cuts may lack withdrawals that have now matured. The merged cut's window replaces theirs.
+        state.settlements.pending.clear();
+        true
     }
 
     /// Merges the later of `entries` and the backup's heads, if there are any of both. Returns whether

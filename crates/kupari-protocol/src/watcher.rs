@@ -240,6 +240,7 @@ impl Watcher {
             self.update_deadline(now);
             transactions.extend(self.submit_proofs(state, view));
             transactions.extend(self.submit_locks(state, view));
+            transactions.extend(self.submit_redeposit_checkpoint(state, view));
         }
         if now.monotonic_ms >= self.deadline_ms {
             transactions.extend(self.submit_checkpoint(state, view));
@@ -458,6 +459,31 @@ impl Watcher {
         let retry_height = view.height + RETRY_BLOCKS + self.compute_tier();
         self.tasks.iter_mut().flatten().for_each(|task| task.due_height = retry_height);
         checkpoint.inspect(|_| self.status.last_submission_height = Some(view.height))
+    }
+
+    /// Returns a checkpoint that is solvent only if deposits of a discarded fork wait for its withdrawals.
+    /// A view does not show those, so the ledger may reject it, and only one member tries per block.
+    fn submit_redeposit_checkpoint(
+        &self,
+        state: &impl SettlementState,
+        view: &LedgerView,
+    ) -> Option<Transaction> {
+        let (committee, cut) = (&self.committee, state.cut());
+        if self.unsettleable_payers.is_empty()
+            || view.height % committee.member_count() as u64 != u64::from(self.member.0)
+            || !view.lineage.follows_restore(view.height)
+        {
+            return None;
+        }
+        let get_unmatured_withdrawals = |payer| {
+            let account = view.get_account(payer);
+            u128::from(cut.get_totals(payer).get(committee.ledger_payee()))
+                .saturating_sub(account.withdrawn - account.released)
+        };
+        let payers =
+            self.heads.find_unfunded_payers(committee, cut, view, get_unmatured_withdrawals);
+        let payers = payers.ok().filter(|payers| *payers != self.unsettleable_payers)?;
+        create_checkpoint(committee, state, view, &payers)
     }
 
     /// Returns the number of blocks for which this node lets others go first.

@@ -371,3 +371,60 @@ fn settled_head_of_a_closed_payee_is_accepted_before_the_seal_that_funds_it() {
     assert_eq!(fixture.get_account(ACCOMPLICE).settled, 1_005);
     assert_eq!(fixture.get_account(PAYEE).released, 1_080);
 }
+
+/// Discards a fork in which `PAYER` withdrew its balance and deposited it again. Returns the fork's cut.
+fn discard_redeposit(fixture: &mut Fixture) -> Cut {
+    let view = fixture.produce_block().view;
+    let cut = fixture.create_cut(&[(PAYER, fixture.network.committee.ledger_payee(), DEPOSIT)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYER, create_deposit(1, DEPOSIT));
+    let fork = fixture.ledger.view().clone();
+    rebuild_and_update(fixture, &view, |contract, _| contract.discard_fork(&fork, view.height + 1));
+    cut
+}
+
+#[test]
+fn head_that_spends_a_redeposited_withdrawal_is_accepted_with_the_deposit() {
+    let mut fixture = Fixture::new(4);
+    let cut = discard_redeposit(&mut fixture);
+    let overdrawn_cut = fixture.extend_cut(&cut, &[(PAYER, PAYEE, DEPOSIT + 1)]);
+    fixture.assert_rejected(PAYEE, fixture.create_checkpoint(&overdrawn_cut), "insolvent");
+    assert_eq!(fixture.get_account(PAYER).deposited, 1_000);
+    let cut = fixture.extend_cut(&cut, &[(PAYER, PAYEE, DEPOSIT)]);
+    fixture.settle_cut(&cut);
+    assert_eq!(fixture.get_settled_balances(), [0, 2_000, 1_000, 1_000]);
+    assert_eq!(fixture.get_account(PAYER).wallet, 0);
+    fixture.assert_redundant(PAYER, create_deposit(1, DEPOSIT));
+}
+
+#[test]
+fn second_restore_keeps_the_pending_deposit_of_its_backup() {
+    let mut fixture = Fixture::new(4);
+    let cut = discard_redeposit(&mut fixture);
+    let view = fixture.ledger.view().clone();
+    rebuild_and_update(&mut fixture, &view, |contract, backup| {
+        contract.keep_backup_heads(backup, &view, view.height + 1)
+    });
+    fixture.settle_cut(&cut);
+    fixture.produce_block();
+    assert_eq!(fixture.get_account(PAYER).deposited, 2_000);
+}
+
+#[test]
+fn closing_of_a_discarded_fork_waits_for_the_only_holder_of_its_lock() {
+    let mut fixture = Fixture::new(4);
+    let view = fixture.produce_block().view;
+    let (cut, locks) = start_seal_with_lock(&mut fixture);
+    fixture.assert_applied(PAYER, locks.clone());
+    report_seal(&mut fixture, 1);
+    let fork = fixture.ledger.view().clone();
+    rebuild_and_update(&mut fixture, &view, |contract, _| {
+        contract.discard_fork(&fork, view.height + 1)
+    });
+    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
+    let generation = fixture.get_account(PAYER).generation;
+    report_seal(&mut fixture, generation);
+    fixture.assert_applied(PAYER, locks);
+    submit_reports(&mut fixture, generation, &[PAYER]);
+    assert_eq!(fixture.get_account(PAYER).released, 850);
+}

@@ -92,6 +92,18 @@ impl LedgerHeads {
         cut: &Cut,
         view: &LedgerView,
     ) -> Result<MemberSet, MissingHeads> {
+        self.find_unfunded_payers(committee, cut, view, |_| 0)
+    }
+
+    /// Like [`LedgerHeads::find_unsettleable_payers`], if the ledger also executes a deposit of
+    /// `get_pending_deposit` for each payer.
+    pub(super) fn find_unfunded_payers(
+        &self,
+        committee: &Committee,
+        cut: &Cut,
+        view: &LedgerView,
+        get_pending_deposit: impl Fn(MemberId) -> u128,
+    ) -> Result<MemberSet, MissingHeads> {
         let is_ahead = |payer| cut.get_index(payer) > view.get_account(payer).accepted_index;
         self.require_heads(
             view,
@@ -119,9 +131,9 @@ impl LedgerHeads {
         }
         while let Some(payer) = committee.members().find(|&payer| {
             let account = view.get_account(payer);
+            let inflow = inflows[payer.index()] + get_pending_deposit(payer);
             // A restored ledger accepts a settled outflow before the inflow that funded it.
-            let limit =
-                account.compute_outflow_limit(inflows[payer.index()]).max(account.settled_outflow);
+            let limit = account.compute_outflow_limit(inflow).max(account.settled_outflow);
             is_ahead(payer) && !payers.contains(payer) && cut.get_outflow(payer) > limit
         }) {
             // Any payee may become insolvent in turn, so one query fetches every head.

@@ -1,0 +1,13 @@
+# A second restore dropped a pending deposit
+
+**Found by** a model that read the ledger's restore.
+
+**How it showed.** In a test of the contract, a discarded fork's deposit waited for its wallet. After another restore it was never executed.
+
+**Cause.** A view does not list pending transfers, and the restore did not take them from the backup.
+
+**Fix.** It does, unless ids are forgotten, in which case the deposit may already have been executed. Without a backup that has it, it must be repeated with its id.
+
+**Cost.** None.
+
+**Tests.** `second_restore_keeps_the_pending_deposit_of_its_backup`.
