@@ -4,6 +4,7 @@ Of members 0 to 2 only one node runs. Member 3 closes with a pending payment, th
 shuts down for good. The ledger is backed up, loses its disk, and is restored from the backup. It loses its disk again after
 the nodes have fetched its first block and before a checkpoint, and is restored from the same backup.
 With --control, there is only one restore.
+With --early-backup, there is one restore from a backup that precedes the seal, so nobody has its batch.
 """
 
 import os
@@ -12,11 +13,14 @@ import sys
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
 from restore_support import *
 
+IS_EARLY_BACKUP = "--early-backup" in sys.argv
+
 
 def reproduce_bug():
     with Network(block_interval="250ms", closing_window="8s") as network:
         leaders, survivor = [network.find_leader(member) for member in range(4)], select_standby_nodes(network)[0]
         network.wait_for_blocks(2)
+        early_backup_directory = network.back_up_ledger() if IS_EARLY_BACKUP else None
         for node in network.nodes:
             if node.member != 3 and node is not survivor:
                 node.kill()
@@ -25,14 +29,14 @@ def reproduce_bug():
         require_value(network.run_member_command(leaders[3], "close", "--yes").returncode == 0, "member 3 closes")
         require_value(wait_until(lambda: leaders[3].get_payment_status("sealed") == "settled", 30), "it settles")
         kill_member(network, 3)
-        backup_directory = network.back_up_ledger()
+        backup_directory = early_backup_directory or network.back_up_ledger()
         network.wait_for_blocks(8)
         network.ledger.replace_disk(backup_directory)
         for node in network.nodes:
             if node.member != 3:
                 node.start()
         network.require_restore()
-        if not IS_CONTROL:
+        if not (IS_CONTROL or IS_EARLY_BACKUP):
 
             def count_reconnections():
                 return sum(len(find_log_lines(node, "following the ledger again")) for node in network.nodes)
