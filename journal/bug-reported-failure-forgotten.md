@@ -9,7 +9,7 @@ disk, and paid a delayed request with that id.
 
 **Fix.** The answer to a submission waits in the same way if any of its payments has failed.
 
-Reads that show a refusal or an expiry wait too. The replicated state has the backed-up length of the log, and a read waits only for a hash after it. So a new
+Reads that show a cancellation, a refusal or an expiry wait too. The replicated state has the backed-up length of the log, and a read waits only for a hash after it. So a new
 leader without a quorum still shows the older failures.
 
 **Cost.** Such an answer takes a round trip and a sync at a quorum, and is 503 without one. The failure has taken effect by then. Without a quorum,

@@ -126,7 +126,7 @@ pub enum Request {
         wait_ms: u32,
     },
     /// Answered with [`Response::IdFailures`]: for each id that has no payment, how a payment with
-    /// it would fail at once. The answer waits until a quorum has any refusal or expiry of these ids.
+    /// it would fail at once. The answer waits until a quorum has any failure of these ids.
     FindIdFailures(Vec<String>),
     /// A [`Request::Submit`] of one payment that the client has compared with the earlier ones.
     SubmitChecked {

@@ -88,7 +88,7 @@ pub(super) async fn fetch_page(
     }
 }
 
-/// Returns once no rollback can undo a refusal or an expiry among `rows`.
+/// Returns once no rollback can undo a failure among `rows`.
 async fn wait_for_failure_backup(api: &Api, rows: &[Row<'_>]) -> Result<(), ApiError> {
     let ids: Vec<_> = (rows.iter().filter(|row| row.get_public_status().is_failed()))
         .filter_map(|row| Some(row.remittance.as_ref()?.id.clone()))

@@ -14,7 +14,7 @@
 //! an older copy. If a copy has dropped entries that the member lacks, the member holds its payments.
 //!
 //! The answer to a submission that shows a failure waits in the same way, and so does a read that shows
-//! a refusal or an expiry. A failure goes to a few successors at once, and to the other custodians with the next such answer.
+//! one. A failure goes to a few successors at once, and to the other custodians with the next such answer.
 
 mod custodian;
 mod key;

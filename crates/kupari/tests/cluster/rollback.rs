@@ -48,8 +48,13 @@ async fn cancel_without_quorum(cluster: &Cluster, id: &str) {
         for node in client.nodes() {
             assert!(node.cancel_payment(id).await.unwrap_err().is_retryable());
         }
-        let payment = client.call(|node| node.get_payment(id)).await.ok()?;
-        (payment.status == PaymentStatus::Cancelled).then_some(())
+        for node in client.nodes() {
+            let result = node.get_payment(id).await;
+            if result.is_err_and(|error| error.to_string().contains("back up the cancellation")) {
+                return Some(());
+            }
+        }
+        None
     })
     .await;
 }

@@ -1,4 +1,4 @@
-//! Finds the refusals and expiries that a read must not show yet, because no quorum has their ids.
+//! Finds the failures that a read must not show yet, because no quorum has their ids.
 
 use std::cell::OnceCell;
 use std::collections::HashSet;
@@ -9,9 +9,9 @@ use crate::api::{Event, EventBody, Failure, PaymentStatus, PaymentView};
 use crate::leader::context::Context;
 use crate::message::FailedId;
 
-/// The failures after which a forgotten id could be paid. A cancellation has an answer of its own.
-const FAILURES: [Failure; 3] =
-    [Failure::InsufficientFunds, Failure::Expired, Failure::TotalOverflow];
+/// The failures after which a forgotten id could be paid.
+const FAILURES: [Failure; 4] =
+    [Failure::Cancelled, Failure::InsufficientFunds, Failure::Expired, Failure::TotalOverflow];
 
 pub(super) struct UnbackedFailures<'a> {
     context: &'a Context,

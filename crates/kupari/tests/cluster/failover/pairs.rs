@@ -74,8 +74,13 @@ async fn sole_writer_without_a_quorum_shows_no_change_to_its_queue() {
         client.cancel_payment(UNFUNDED_ID),
         client.submit_payment(&payment, Duration::ZERO)
     );
-    let (lookup, feed) =
-        tokio::join!(client.get_payment(UNFUNDED_ID), client.get_events(None, 100, Duration::ZERO));
+    // The first page may end before the cancellation.
+    let read_feed = async {
+        let page = client.get_events(None, 100, Duration::ZERO).await?;
+        assert!(!serde_json::to_string(&page).unwrap().contains(UNFUNDED_ID));
+        client.get_events(Some(&page.next_cursor), 100, Duration::ZERO).await
+    };
+    let (lookup, feed) = tokio::join!(client.get_payment(UNFUNDED_ID), read_feed);
     for error in [cancellation.err(), submission.err(), lookup.err(), feed.err()] {
         assert!(error.as_ref().is_some_and(|error| error.is_retryable()), "{error:?}");
     }
