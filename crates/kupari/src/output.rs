@@ -35,10 +35,6 @@ pub fn write_stdout(text: fmt::Arguments<'_>) {
     }
 }
 
-pub fn has_stdout_failed() -> bool {
-    FIRST_ERROR.get().is_some()
-}
-
 pub fn write_stderr(text: fmt::Arguments<'_>) {
     // There is nowhere to report this error.
     let _ = io::stderr().write_fmt(text);

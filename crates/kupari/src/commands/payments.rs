@@ -1,5 +1,7 @@
 //! `kupari payments`.
 
+use std::io::{self, Write};
+
 use anyhow::Result;
 use kupari_client::amount::format_decimal;
 use kupari_client::api::{
@@ -8,7 +10,6 @@ use kupari_client::api::{
 use kupari_client::time::parse_timestamp;
 
 use crate::connection::ConnectionArgs;
-use crate::output::has_stdout_failed;
 
 const MAX_PAGE_LIMIT: u64 = 1_000;
 
@@ -95,10 +96,10 @@ pub async fn run(args: Args) -> Result<()> {
         for payment in &page.data {
             let line =
                 if args.json { serde_json::to_string(payment)? } else { describe_payment(payment) };
-            println!("{line}");
+            writeln!(io::stdout(), "{line}")?;
         }
         remaining_count = remaining_count.saturating_sub(page.data.len() as u64);
-        let Some(cursor) = page.next_cursor.filter(|_| !has_stdout_failed()) else { return Ok(()) };
+        let Some(cursor) = page.next_cursor else { return Ok(()) };
         query.cursor = Some(cursor);
     }
     eprintln!("stopped at --limit {}; more payments may match", args.limit);

@@ -52,23 +52,21 @@ pub async fn run(args: Args) -> Result<()> {
     if args.daily {
         let query = DailyStatementQuery { cursor: args.last_day, limit: None };
         let page = client.call(|node| node.list_daily_statements(&query)).await?;
-        if args.json {
-            println!("{}", serde_json::to_string(&page)?);
+        return Ok(if args.json {
+            writeln!(io::stdout(), "{}", serde_json::to_string(&page)?)
         } else {
-            print_days(&page.data);
-        }
-        return Ok(());
+            print_days(&page.data)
+        }?);
     }
     if args.list {
         let query =
             StatementQuery { cursor: args.number.map(|number| number.to_string()), limit: None };
         let page = client.call(|node| node.list_statements(&query)).await?;
-        if args.json {
-            println!("{}", serde_json::to_string(&page)?);
+        return Ok(if args.json {
+            writeln!(io::stdout(), "{}", serde_json::to_string(&page)?)
         } else {
-            print_summaries(&page.data);
-        }
-        return Ok(());
+            print_summaries(&page.data)
+        }?);
     }
     let format = Some(if args.json { StatementFormat::Json } else { args.format });
     let query = ExportQuery { format };
@@ -113,14 +111,14 @@ async fn copy_download(mut download: StatementDownload, output: &mut impl Write)
     Ok(output.flush()?)
 }
 
-fn print_summaries(summaries: &[StatementSummary]) {
+fn print_summaries(summaries: &[StatementSummary]) -> io::Result<()> {
     let rows = summaries
         .iter()
         .map(|summary| (format!("{:>6} {:.0}", summary.number, summary.settled_at), summary));
     print_table(&format!("{:>6} {:<20}", "number", "settled at"), rows)
 }
 
-fn print_days(days: &[DailyStatement]) {
+fn print_days(days: &[DailyStatement]) -> io::Result<()> {
     let rows = days.iter().map(|day| {
         let numbers = format!("{}-{}", day.first_number, day.summary.number);
         let state = if day.complete { "" } else { "so far" };
@@ -130,11 +128,15 @@ fn print_days(days: &[DailyStatement]) {
 }
 
 /// Prints the figures of each row after its label, which is as wide as `label_title`.
-fn print_table<'a>(label_title: &str, rows: impl Iterator<Item = (String, &'a StatementSummary)>) {
+fn print_table<'a>(
+    label_title: &str,
+    rows: impl Iterator<Item = (String, &'a StatementSummary)>,
+) -> io::Result<()> {
     let align =
         |cells: &[String]| cells.iter().map(|cell| format!(" {cell:>15}")).collect::<String>();
     let names = ["opening", "received", "sent", "deposited", "withdrawn", "released", "closing"];
-    println!("{label_title} {:>8} currency{}", "block", align(&names.map(str::to_owned)));
+    let mut output = io::stdout().lock();
+    writeln!(output, "{label_title} {:>8} currency{}", "block", align(&names.map(str::to_owned)))?;
     for (label, summary) in rows {
         let amounts = [
             summary.opening_minor,
@@ -146,9 +148,10 @@ fn print_table<'a>(label_title: &str, rows: impl Iterator<Item = (String, &'a St
             summary.closing_minor,
         ];
         let amounts = align(&amounts.map(format_decimal));
-        println!("{label} {:>8} {:>8}{amounts}", summary.ledger_height, summary.currency);
+        writeln!(output, "{label} {:>8} {:>8}{amounts}", summary.ledger_height, summary.currency)?;
         if summary.slashed_minor > 0 || summary.rewarded_minor > 0 {
-            println!("{:width$} {}", "", summary.describe_bond(), width = label.len());
+            writeln!(output, "{:width$} {}", "", summary.describe_bond(), width = label.len())?;
         }
     }
+    Ok(())
 }
