@@ -1,12 +1,18 @@
-# A node without its history and its index gives up a newer log
+# A node without its history and its index gave up a newer log
 
-**Found by** a model that tested the storage fixes. It is open.
+**Found by** a model that tested the storage fixes.
 
-**Symptom.** A pair's sole writer loses `history` and `index/`. Its intact log goes to `damaged/`, the sibling's older log wins as a reported rollback, and a payment that got 202 is gone.
+**How it showed.** A pair's sole writer lost `history` and `index/`. Its intact log went to `damaged/`, the sibling's older log won as a reported rollback, and a payment that got 202 was gone.
 
-**Cause.** A snapshot is usable only with the history before it, or with an index of that history. Without either, the node cannot tell which ids it has paid.
+**Cause.** A snapshot is usable only with the history before it, or with an index of that history. The node decided that before it had any link.
 
-**Why it is open.** If the sibling's history ends before the snapshot's position, the missing entries exist nowhere, and the log cannot be continued. If it reaches that position, the node could copy it before it opens its log.
-That needs a start-up phase with links but no state, and a rule for how long to wait for a sibling. It was not attempted.
+**Fix.** Before it gives up a log, the start connects to the siblings and fetches each entry that it cannot read. It writes them to `history` only once their chained checksum leads to an intact
+frame or to the snapshot. It waits for a sibling without a timeout, because it could not continue without one after giving up the log either. A shutdown meanwhile discards nothing.
 
-**Test.** The scenario `known/lost_history_and_index_discard_log`, as an expected failure.
+**Cost.** One round trip per entry, and room for a second copy of the missing range, even on a follower whose log is not needed. Ten seconds more if no connected sibling has an entry.
+
+**What remains.** If the lost entries were on no other node, the log is still given up, as a reported rollback. Those entries were the only record of their ids, so continuing the log would pay a repeated id
+again without any report.
+
+**Tests.** The scenario `known/lost_history_and_index_discard_log`, also with `--late-sibling`; `--unshared-history` is an expected failure.
+`history_without_an_index_is_refilled_from_a_sibling_even_after_an_interruption` and `diverged_history_of_a_sibling_is_not_copied`.

@@ -10,7 +10,7 @@
 A leader that no sibling can repair passes only `scope=node`, because a sole writer, or the same damage on all nodes, would otherwise leave a load balancer without a node. At first it
 passed plain `/readyz` too, although its stopped sibling might hold the only intact copy. The file `history-damaged` carries an unfinished repair across a restart.
 
-**Cost.** One sync per repaired range. The repair takes one round trip per entry, so removing the index too refills a long history faster.
+**Cost.** One sync per repaired range. The repair takes one round trip per entry, so an empty data directory gets a long history faster.
 
 **What remains.** Damage that no read has met yet cannot affect readiness. Verifying the whole history before each start would take hours, and miss damage that arises a second later.
 

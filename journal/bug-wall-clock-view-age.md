@@ -37,7 +37,7 @@ A model that tested this fix found two more cases of that cost. In both, 0.1.0 k
 Both stay, as the expected failure `upgrade_in_ledger_outage_stops_payments`. The status wrongly blamed an old block; `waiting_on` is now
 `the ledger's current height`.
 
-Linux's monotonic clock does not count a suspension of the machine. A resumed node is wrong until its next query is answered.
+Linux's monotonic clock does not count a suspension of the machine. That was [fixed later](bug-suspension-hides-view-age.md).
 
 ## Tests
 

@@ -17,8 +17,8 @@ empty, and `verify` called it intact. And no test would have noticed a change to
 The inode does not change when `cp` writes an old backup over the log. The first idea for that case was to read the first block again and
 compare the generation's salt, but an older copy of the same generation has the same salt. The modification time does change. It cannot
 be an error by itself, because a file system may set it at the sync, so it only triggers a comparison with a running checksum.
-An overwrite that begins and ends within one of the node's own writes goes unnoticed until the next start. So does an overwrite of the
-history that keeps its length, until scrubbing or a read finds it.
+An overwrite that begins and ends within one of the node's own writes needs [another check](bug-log-overwritten-during-write.md). An overwrite of the
+history that keeps its length goes unnoticed until scrubbing or a read finds it.
 
 The ledger writes by path, and replaces its whole state with each block. Stopping it because one file is missing would throw away the only
 copy, which is in memory. So it rewrites missing files of transfers, and stops only if the directory is not the one that it locked.

@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use kupari_client::LedgerClient;
 use kupari_files::{read_json, write_json};
 use kupari_node::Setup;
-use kupari_node::clock::read_time;
+use kupari_node::clock::Clock;
 use kupari_node::ledger_link::LedgerLink;
 use kupari_node::transport::{Endpoint, Event};
 use kupari_protocol::history::MemoryHistory;
@@ -43,8 +43,7 @@ struct Member {
     links: Links,
     ledger: LedgerLink,
     attacker: Attacker,
-    /// The origin of the core's monotonic time.
-    origin: Instant,
+    clock: Clock,
 }
 
 /// Plays the member of the devnet node that `config_file` describes, until it is killed.
@@ -83,13 +82,13 @@ impl Member {
             _ if links.has_behavior(Behavior::Twins) => 2,
             _ => 1,
         };
-        let origin = Instant::now();
+        let clock = Clock::start();
         let create_core = |_| {
             let (member, seed, tuning) = (setup.member, rand::random(), Tuning::default());
             let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
             let (committee, keys) = (setup.committee.clone(), setup.keys.clone());
             let (log, history) = Default::default();
-            let node = Node::new(options, committee, keys, log, history, read_time(origin))?;
+            let node = Node::new(options, committee, keys, log, history, clock.read_time())?;
             Ok(Core { node, write_count: 0 })
         };
         let cores = (0..core_count).map(create_core).collect::<Result<_>>()?;
@@ -97,11 +96,11 @@ impl Member {
         let ledger = LedgerLink::start(client.with_keys(setup.keys.clone()), setup.clone(), 0);
         let view = LedgerView::from_genesis(&setup.committee).into();
         ledger.set_observed_view(ObservedView { view, signature: None });
-        Ok(Self { cores, links, ledger, attacker: Attacker::new(setup.clone(), plan), origin })
+        Ok(Self { cores, links, ledger, attacker: Attacker::new(setup.clone(), plan), clock })
     }
 
     fn handle_input(&mut self, create_input: impl Fn() -> Input) -> Result<()> {
-        let now = read_time(self.origin);
+        let now = self.clock.read_time();
         Ok(self.cores.iter_mut().try_for_each(|core| core.node.handle(now, create_input()))?)
     }
 
@@ -130,7 +129,7 @@ impl Member {
 
     /// Lets the cores and the attacker act. Returns when to call it again.
     fn advance(&mut self) -> Result<Instant> {
-        let now = read_time(self.origin);
+        let now = self.clock.read_time();
         if self.attacker.take_payment_turn(now) {
             for core in &mut self.cores {
                 let request = self.attacker.create_payment_request();
@@ -184,7 +183,7 @@ impl Member {
         if let Some(core) = self.cores.first() {
             self.attacker.advance(now, core.node.get_committed_state().cut(), &mut self.links);
         }
-        let deadline = self.origin + Duration::from_millis(deadline_ms);
+        let deadline = self.clock.to_instant(deadline_ms);
         Ok(self.links.send_delayed_frames().map_or(deadline, |due| due.min(deadline)))
     }
 }

@@ -20,9 +20,10 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
 use self::follower::Follower;
-use self::height_store::{HeightStore, read_uptime_ms};
+use self::height_store::HeightStore;
 pub use self::view_store::ViewStore;
 use crate::Setup;
+use crate::clock::read_uptime_ms;
 
 /// The most uploads in progress of one kind of transaction: the proofs of two blocks.
 const MAX_SUBMISSION_COUNT: usize = 32;

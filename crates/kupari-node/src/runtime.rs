@@ -1,6 +1,7 @@
 //! The node process: signals, the HTTP API, and a core that is replaced after a fault.
 
 mod driver;
+mod entry_fetcher;
 
 use std::num::NonZeroUsize;
 use std::path::Path;
@@ -13,7 +14,7 @@ use kupari_files::Routes;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -21,12 +22,13 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{error, info};
 
 use self::driver::Driver;
+use self::entry_fetcher::{request_entry, serve_entry_requests};
 use crate::backoff::Backoff;
 use crate::descriptors::fit_api_connections;
 use crate::handle::{HandleBackend, LocalStatus, NodeHandle};
 use crate::http::{ApiConfig, Environment, Volume};
 use crate::storage::{Heartbeat, Identity, LagFlag, LockedDirectory, Storage, StorageError};
-use crate::transport::{DuplicateNodeError, bind_listener};
+use crate::transport::{DuplicateNodeError, NodeId, Transport, bind_listener};
 use crate::{Config, Setup, http};
 
 const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
@@ -161,7 +163,10 @@ impl Host {
             let start = Instant::now();
             let storage = match self.open_storage().await {
                 Ok(storage) => Ok(storage),
-                Err(StorageError::Io(error)) => Err(Error::new(error)),
+                Err(StorageError::Io(error)) => match error.downcast::<DuplicateNodeError>() {
+                    Ok(error) => return error.into(),
+                    Err(error) => Err(Error::new(error)),
+                },
                 Err(error) => return error.into(),
             };
             let result = storage.and_then(|storage| {
@@ -212,22 +217,37 @@ impl Host {
         // The flag's file is missing in a new directory, and a migration replaces it. So the flag is
         // raised again afterwards, and only that has to succeed.
         let _ = self.start_lag_reporter();
+        let (request_sender, entry_requests) = mpsc::channel(1);
         let opening = spawn_blocking(move || {
             let (identity, archive) = (Identity::from(&*setup), setup.config.archive.as_ref());
-            let mut storage = Storage::open_with_archive(directory, identity, archive)?;
+            let fetch_entry = &mut |start| match setup.list_replicas().len() {
+                1 => Ok(None),
+                _ => request_entry(&request_sender, start),
+            };
+            let mut storage =
+                Storage::open_with_archive(directory, identity, archive, fetch_entry)?;
             if setup.list_replicas().len() > 1 {
                 storage.history.enable_scrubbing()?;
             }
             Ok::<_, StorageError>(storage)
         });
+        let fetch_result = serve_entry_requests(self, entry_requests).await;
         let result = opening.await.map_err(std::io::Error::from)?;
         let flag_result = self.start_lag_reporter();
+        fetch_result?;
         let storage = result?;
         flag_result?;
         let heartbeat = Heartbeat::open(&self.setup.config.data_directory)?;
         let sender = send_heartbeats(heartbeat, self.backend.status.subscribe());
         self.heartbeat_sender = Some(AbortOnDropHandle::new(tokio::spawn(sender)));
         Ok(storage)
+    }
+
+    fn start_transport(&mut self) -> std::io::Result<Transport> {
+        let Setup { committee, member, config, keys, .. } = &*self.setup;
+        let local = NodeId { member: *member, replica: config.replica };
+        let routes = self.routes.borrow_and_update().clone();
+        Transport::start(committee.clone(), local, keys, self.listener.clone(), routes)
     }
 
     fn start_lag_reporter(&mut self) -> std::io::Result<()> {

@@ -40,8 +40,8 @@ pub(crate) use directory::LockedDirectory;
 use directory::READABLE_VERSIONS;
 pub use directory::SEARCH_INDEX_FILE;
 pub use heartbeat::{Heartbeat, wait_for_heartbeats};
-use history::IndexOptions;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
+use history::{EntrySource, IndexOptions};
 pub use lag_flag::{LagFlag, has_end_record, is_node_running};
 use log::LogScan;
 pub use log::{LogQueue, LogWriter};
@@ -120,22 +120,30 @@ impl Storage {
     /// Locks and recovers `data_directory`, which is created if it is missing. Data of another
     /// format version, network or member is refused and left unchanged.
     pub fn open(data_directory: &Path, identity: Identity) -> Result<Self, StorageError> {
-        Self::open_with_archive(LockedDirectory::lock(data_directory)?, identity, None)
+        Self::open_with_archive(LockedDirectory::lock(data_directory)?, identity, None, &mut |_| {
+            Ok(None)
+        })
     }
 
     /// Like [`Self::open`]. With `archive`, it keeps the indexes and all but the newest history there.
+    /// It calls `fetch_entry` before it gives up a log whose history is damaged.
     pub(crate) fn open_with_archive(
         mut directory: LockedDirectory,
         identity: Identity,
         archive: Option<&ArchiveConfig>,
+        fetch_entry: EntrySource,
     ) -> Result<Self, StorageError> {
         if let Some(archive) = archive {
             // Nodes may share an archive, but not an index.
             let name = format!("indexes-{}-{}", identity.member.0, identity.replica);
             directory = directory.with_index_parent(&archive.get_index_directory().join(name))?;
         }
-        let mut storage =
-            recovery::recover_storage(directory.into(), identity, IndexOptions::default())?;
+        let mut storage = recovery::recover_storage(
+            directory.into(),
+            identity,
+            IndexOptions::default(),
+            fetch_entry,
+        )?;
         archive.into_iter().try_for_each(|archive| storage.history.enable_archiving(archive))?;
         Ok(storage)
     }

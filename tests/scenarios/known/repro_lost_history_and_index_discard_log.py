@@ -1,7 +1,10 @@
 """A sole writer that loses both its history and its index gives up its intact log, which is newer than its sibling's.
 
-`--control` removes only the history.
+`--control` removes only the history. With `--late-sibling`, the writer first waits alone, and is restarted meanwhile.
+With `--unshared-history`, it writes history that its sibling never gets.
 """
+
+import signal
 
 from storage_support import *
 
@@ -20,10 +23,19 @@ def reproduce_bug():
             ),
             "the sole writer accepts the payment",
         )
+        if "--unshared-history" in sys.argv:
+            for index in range(8):
+                submit_bulk(writer, f"unshared-{index}", 5000)
         writer.kill()
         os.remove(os.path.join(writer.data_directory, "history"))
         if not IS_CONTROL:
             shutil.rmtree(os.path.join(writer.data_directory, "index"), ignore_errors=True)
+        if "--late-sibling" in sys.argv:
+            writer.start()
+            time.sleep(13)
+            writer.send_signal(signal.SIGTERM)
+            time.sleep(3)
+            writer.kill()
         start_member(cluster, 0)
         status = wait_until(lambda: get_payment(writer, "scheduled").get("status") in ("queued", 404), 30)
         require_value(status, "the member answers")

@@ -11,8 +11,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use kupari_files::PRIVATE_MODE;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
-use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::clock::read_uptime_ms;
 
 const HEIGHT_FILE: &str = "ledger-height";
 const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
@@ -52,11 +53,6 @@ impl HeightStore {
     fn compute_checksum(&self, height: u64, uptime_ms: u64) -> Option<u64> {
         Some(xxh3_64(&encode(&(self.network_id, self.boot_id.as_ref()?, height, uptime_ms))))
     }
-}
-
-pub(super) fn read_uptime_ms() -> u64 {
-    let time = clock_gettime(ClockId::Boottime);
-    time.tv_sec as u64 * 1_000 + time.tv_nsec as u64 / 1_000_000
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ mod file;
 mod index;
 mod job;
 mod reader;
+mod refill;
 mod scrub;
 mod tables;
 
@@ -28,6 +29,8 @@ pub(super) use file::HistoryFile;
 use index::Index;
 pub(super) use index::IndexOptions;
 pub use reader::{EntryScanner, HistoryReader};
+pub(crate) use refill::EntrySource;
+pub(super) use refill::refill_history;
 use scrub::Scrub;
 
 type Observer = Box<dyn Fn(&HistoryEntry) + Send>;
@@ -62,6 +65,12 @@ pub struct DiskHistory {
     observer: Option<Observer>,
     /// Declared last, so that all threads have stopped when the lock is released.
     directory: Arc<LockedDirectory>,
+}
+
+/// Checks every frame before `end` of the history in `data_directory`, without its index.
+pub(super) fn verify_history(data_directory: &Path, end: HistoryPosition) -> io::Result<()> {
+    let file = HistoryFile::open(&data_directory.join(HISTORY_FILE), end)?;
+    file.verify_frames(HistoryPosition::default(), end, u64::MAX).map(drop)
 }
 
 impl DiskHistory {

@@ -15,7 +15,11 @@ use super::file::{
 /// Copies the index of the previous run to the index parent of `directory`, and removes unused
 /// indexes from the data directory. [`INDEX_LOCATION_FILE`] changes between the two steps, so after
 /// a crash it names a complete index. Without that file, the index is in the data directory.
-pub(super) fn relocate_index(directory: &LockedDirectory) -> io::Result<()> {
+/// An unreadable index is abandoned only if `verify_history` shows that it can be rebuilt.
+pub(super) fn relocate_index(
+    directory: &LockedDirectory,
+    verify_history: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
     let (data_directory, index_parent) = (directory.get_path(), directory.get_index_parent());
     let location_file = data_directory.join(INDEX_LOCATION_FILE);
     let previous_parent = match fs::read(&location_file) {
@@ -28,6 +32,11 @@ pub(super) fn relocate_index(directory: &LockedDirectory) -> io::Result<()> {
             Ok(()) => {}
             // The failure of the previous volume may be the reason for the new location.
             Err(CopyError::Source(error)) => {
+                verify_history().map_err(|cause| {
+                    io::Error::other(format!(
+                        "cannot copy the index ({error}) or rebuild it ({cause})"
+                    ))
+                })?;
                 tracing::warn!(%error, "cannot copy the history index from its previous location");
             }
             Err(CopyError::Destination(error)) => return Err(error),

@@ -14,7 +14,7 @@ use kupari_replication::StoredLog;
 
 use super::directory::{self, HISTORY_FILE, LOG_FILES, LockedDirectory};
 use super::file::{DataFile, create_staging_directory, is_corruption, rename_path};
-use super::history::{DiskHistory, IndexOptions};
+use super::history::{DiskHistory, EntrySource, IndexOptions, refill_history, verify_history};
 use super::index_location::relocate_index;
 use super::log::{EndRecordFile, Generation, LogEnd, LogFiles, LogScan, LogWriter};
 use super::quarantine::Quarantine;
@@ -34,6 +34,7 @@ pub(super) fn recover_storage(
     directory: Arc<LockedDirectory>,
     identity: Identity,
     options: IndexOptions,
+    fetch_entry: EntrySource,
 ) -> Result<Storage, StorageError> {
     let path = directory.get_path();
     directory::check_format_version(path)?;
@@ -44,7 +45,11 @@ pub(super) fn recover_storage(
     // Nothing has been written up to here, so a refusal leaves the directory as it was.
     directory::write_format_version(path)?;
     remove_abandoned_files(path);
-    relocate_index(&directory)?;
+    relocate_index(&directory, || {
+        let newest = generations.iter().find_map(|generation| generation.stored.as_ref());
+        let end = newest.map(get_history_position).transpose()?.unwrap_or_default();
+        verify_history(path, end)
+    })?;
 
     let mut number = generations.first().map_or(1, |newest| newest.end.generation_number + 1);
     let has_both_files = generations.len() == LOG_FILES.len();
@@ -59,7 +64,7 @@ pub(super) fn recover_storage(
     let has_incomplete_end = generations.iter().any(|log| log.incomplete_end.is_some());
     let mut losses = Vec::new();
     let Selection { stored, mut history, mut source_index, mut source_end } =
-        select_generation(&directory, &generations, options, &mut losses)?;
+        select_generation(&directory, &generations, options, fetch_entry, &mut losses)?;
     losses.extend(end_error.map(|error| error.to_string()));
     if is_copy {
         tracing::warn!("{} is a copy, so it may lack committed writes", path.display());
@@ -130,9 +135,11 @@ fn select_generation(
     directory: &Arc<LockedDirectory>,
     generations: &[Generation],
     options: IndexOptions,
+    fetch_entry: EntrySource,
     causes: &mut Vec<String>,
 ) -> io::Result<Selection> {
     let has_two_generations = generations.len() == LOG_FILES.len();
+    let mut has_refilled = false;
     for (index, generation) in generations.iter().enumerate() {
         let Generation { stored, corruption, incomplete_end, .. } = generation;
         if let Some(error) = incomplete_end.as_ref().filter(|_| corruption.is_none()) {
@@ -141,7 +148,20 @@ fn select_generation(
         causes.extend(corruption.iter().map(ToString::to_string));
         let Some(stored) = stored else { continue };
         let previous = generations.get(index + 1).and_then(|previous| previous.stored.as_ref());
-        match open_history(directory, stored, previous, options) {
+        let mut result = open_history(directory, stored, previous, options);
+        // Damage before an older generation's snapshot has been tried with the newer one.
+        if let Err(error) = &result
+            && is_corruption(error)
+            && !std::mem::replace(&mut has_refilled, true)
+        {
+            tracing::warn!(%error, "the log is unusable unless a sibling has its history");
+            let joined = previous.and_then(|previous| join_logs(previous, stored));
+            if let Ok(end) = get_history_position(joined.as_ref().unwrap_or(stored)) {
+                refill_history(directory.get_path(), end, fetch_entry)?;
+                result = open_history(directory, stored, previous, options);
+            }
+        }
+        match result {
             Ok((stored, history)) => {
                 let (source_index, source_end) = (generation.file_index, generation.end);
                 return Ok(Selection { stored, history, source_index, source_end });

@@ -13,7 +13,7 @@ use crate::storage::Identity;
 use crate::storage::directory::LOG_FILES;
 use crate::storage::file::{
     AlignedBuffer, BLOCK_BYTES, DataFile, create_external_change_error, inspect_required_file,
-    sync_directory,
+    is_media_error, sync_directory,
 };
 
 /// A file grows to a multiple of this, so that most commits neither allocate nor change its length.
@@ -34,6 +34,8 @@ pub(in crate::storage) struct LogFiles {
     /// The bytes between the last block boundary and `offset`. Direct I/O writes whole blocks, so
     /// the next frame writes them again, unchanged, as the page cache would.
     partial_block: Vec<u8>,
+    /// The whole block before `partial_block`, if there is one.
+    previous_block: Vec<u8>,
     /// Covers the bytes before `offset`.
     checksum: crc32fast::Hasher,
     /// The file's modification time when its contents were last known to match `checksum`.
@@ -84,6 +86,7 @@ impl LogFiles {
             generation,
             offset: 0,
             partial_block: Vec::new(),
+            previous_block: Vec::new(),
             checksum: crc32fast::Hasher::new(),
             modified_at: SystemTime::UNIX_EPOCH,
         })
@@ -119,12 +122,34 @@ impl LogFiles {
         header.copy_from_slice(&FrameHeader::new(self.generation, payload).encode(self.offset));
         self.file.write_at(bytes, write_start)?;
         self.modified_at = self.file.read_metadata()?.modified()?;
+        self.check_tail(bytes, write_start)?;
         self.file.sync()?;
 
         let blocks = &bytes[..(frame_end - write_start) as usize];
         self.checksum.update(&blocks[self.partial_block.len()..]);
-        self.partial_block = blocks.chunks_exact(BLOCK_BYTES).remainder().to_vec();
+        let (whole_blocks, partial_block) = blocks.as_chunks::<BLOCK_BYTES>();
+        if let Some(block) = whole_blocks.last() {
+            self.previous_block = block.to_vec();
+        }
+        self.partial_block = partial_block.to_vec();
         self.offset = frame_end;
+        Ok(())
+    }
+
+    /// Reads back the `bytes` just written at `write_start`, and the block before them. The write's
+    /// modification time hides a concurrent overwrite, but any older copy of the file lacks its end.
+    fn check_tail(&self, bytes: &[u8], write_start: u64) -> io::Result<()> {
+        let (mut buffer, previous_length) = (AlignedBuffer::default(), self.previous_block.len());
+        let contents = buffer.allocate_zeroed(previous_length + bytes.len());
+        self.file.check_in_place(write_start + bytes.len() as u64)?;
+        match self.file.read_at(contents, write_start - previous_length as u64) {
+            // It is no evidence of an overwrite, and the sync decides whether the write is durable.
+            Err(error) if is_media_error(&error) => return Ok(()),
+            result => result?,
+        }
+        if contents.split_at(previous_length) != (&self.previous_block[..], bytes) {
+            return Err(create_external_change_error(self.file.get_path(), "overwritten"));
+        }
         Ok(())
     }
 

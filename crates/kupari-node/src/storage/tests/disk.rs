@@ -22,6 +22,8 @@ struct DiskState {
     failing_operation: Option<u64>,
     /// The file whose reads fail.
     unreadable_path: Option<PathBuf>,
+    /// The contents that another process writes over each file just before its next write.
+    pending_overwrites: BTreeMap<PathBuf, Vec<u8>>,
     /// For each file with unsynced writes, its contents before the first of them.
     durable_contents: BTreeMap<PathBuf, Vec<u8>>,
 }
@@ -81,6 +83,13 @@ impl TestDisk {
     /// Makes every read of the file `name` fail with `EIO`, and no other read.
     pub fn set_unreadable_file(&self, name: Option<&str>) {
         self.with_state(|disk| disk.unreadable_path = name.map(|name| self.get_path().join(name)));
+    }
+
+    /// Overwrites the file `name` between the node's checks and its next write to that file.
+    pub fn overwrite_before_write(&self, name: &str, contents: Vec<u8>) {
+        self.with_state(|disk| {
+            disk.pending_overwrites.insert(self.get_path().join(name), contents)
+        });
     }
 
     /// Cancels the failure. If it occurred, returns how many operations were attempted after it.
@@ -174,6 +183,9 @@ pub fn intercept_change(path: &Path) -> io::Result<()> {
 /// A failing write stores half of `bytes` and reports a full disk.
 pub fn intercept_write(path: &Path, bytes: &[u8], offset: u64) -> io::Result<()> {
     update_disk(path, |disk| {
+        if let Some(contents) = disk.pending_overwrites.remove(path) {
+            overwrite_file(path, &contents);
+        }
         disk.durable_contents
             .entry(path.to_owned())
             .or_insert_with(|| fs::read(path).unwrap_or_default());

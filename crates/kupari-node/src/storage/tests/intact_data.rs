@@ -8,7 +8,7 @@ use kupari_replication::{StoredLog, Term};
 
 use super::corruption::{NEWEST_LOG, create_files, damage_file};
 use super::disk::{TestDisk, overwrite_file};
-use super::model::{Model, TestNode, create_random, read_entries};
+use super::model::{Model, TestNode, create_batch_entry, create_random, read_entries};
 use crate::storage::directory::{END_RECORD_FILE, LockedDirectory};
 use crate::storage::{DiskHistory, get_history_position};
 
@@ -248,4 +248,63 @@ fn failed_read_of_a_scanner_starts_a_repair() {
     assert!(node.history.create_reader().create_scanner(0).read_entry(start.offset).is_err());
     node.history.poll_damage().unwrap();
     assert_eq!(node.history.get_damaged_position(), Some(start));
+}
+
+#[test]
+fn unreadable_index_is_not_abandoned_while_it_cannot_be_rebuilt() {
+    let (files, model) = create_files();
+    let disk = TestDisk::from_files(&files);
+    TestNode::open(disk.get_path()).unwrap().history.poll_damage().unwrap();
+    for is_damaged in [false, true] {
+        let flip_bit = |bytes: &mut Vec<u8>| bytes[10] ^= u8::from(is_damaged);
+        let disk = TestDisk::from_files(&damage_file(&disk.read_files(), "history", flip_bit));
+        let open_node = || {
+            let directory = LockedDirectory::lock(disk.get_path())?;
+            TestNode::open_locked(directory.with_index_parent(&disk.get_path().join("new"))?)
+        };
+        let unreadable_path = disk.get_path().join("index/unreadable");
+        std::os::unix::fs::symlink("unmounted", &unreadable_path).unwrap();
+        assert_eq!(open_node().is_err(), is_damaged);
+        assert_eq!(fs::remove_file(unreadable_path).is_ok(), is_damaged);
+        let node = open_node().unwrap();
+        assert!(node.stored == *model.get_log() && !node.is_restored);
+    }
+}
+
+/// Returns disks without an index, whose history is missing, truncated or corrupt.
+fn create_unindexed_damage() -> ([TestDisk; 3], Model) {
+    let (mut files, model) = create_files();
+    files.retain(|name, _| !name.starts_with("index"));
+    let faults: [fn(&mut Vec<u8>); 3] =
+        [Vec::clear, |bytes| bytes.truncate(100), |bytes| bytes[10] ^= 1];
+    (faults.map(|fault| TestDisk::from_files(&damage_file(&files, "history", fault))), model)
+}
+
+#[test]
+fn history_without_an_index_is_refilled_from_a_sibling_even_after_an_interruption() {
+    let (disks, mut model) = create_unindexed_damage();
+    let get_last_index = |log: &StoredLog| log.get_snapshot_index() + log.entries.len() as u64;
+    for disk in disks {
+        let lock_directory = || LockedDirectory::lock(disk.get_path()).unwrap();
+        let fail_fetch = &mut |_| Err(std::io::Error::other("shutdown"));
+        assert!(TestNode::open_with_sibling(lock_directory(), fail_fetch).is_err());
+        let fetch_entry = &mut |start| Ok(Some(model.history.read(start)?.0));
+        let node = TestNode::open_with_sibling(lock_directory(), fetch_entry).unwrap();
+        assert!(!node.is_restored && node.repair.is_none());
+        assert_eq!(get_last_index(&node.stored), get_last_index(model.get_log()));
+        node.history.verify_from(Default::default()).unwrap();
+    }
+}
+
+#[test]
+fn diverged_history_of_a_sibling_is_not_copied() {
+    for disk in create_unindexed_damage().0 {
+        let expected = fs::read(disk.get_path().join("history")).unwrap();
+        let directory = LockedDirectory::lock(disk.get_path()).unwrap();
+        let fetch_entry = &mut |_| Ok(Some(create_batch_entry(1, Vec::new())));
+        let node = TestNode::open_with_sibling(directory, fetch_entry).unwrap();
+        assert!(node.is_restored);
+        let quarantine_directory = node.repair.unwrap().quarantine_directory;
+        assert!(fs::read(quarantine_directory.join("history")).unwrap() == expected);
+    }
 }

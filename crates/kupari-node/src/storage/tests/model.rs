@@ -18,7 +18,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 
 use crate::storage::directory::LockedDirectory;
-use crate::storage::history::IndexOptions;
+use crate::storage::history::{EntrySource, IndexOptions};
 use crate::storage::recovery::recover_storage;
 use crate::storage::{DiskHistory, Identity, LogQueue, Repair, StorageError, get_history_position};
 
@@ -58,7 +58,14 @@ impl TestNode {
     }
 
     pub fn open_locked(directory: LockedDirectory) -> Result<Self, StorageError> {
-        let storage = recover_storage(Arc::new(directory), IDENTITY, INDEX_OPTIONS)?;
+        Self::open_with_sibling(directory, &mut |_| Ok(None))
+    }
+
+    pub fn open_with_sibling(
+        directory: LockedDirectory,
+        fetch_entry: EntrySource,
+    ) -> Result<Self, StorageError> {
+        let storage = recover_storage(Arc::new(directory), IDENTITY, INDEX_OPTIONS, fetch_entry)?;
         let (sender, reports) = channel();
         let log = storage.log.start(move |report| sender.send(report).unwrap_or_default())?;
         let (stored, history, repair) = (storage.stored, storage.history, storage.repair);

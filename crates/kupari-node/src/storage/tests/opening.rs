@@ -86,7 +86,12 @@ fn shared_lock_outlives_the_storage_and_follows_a_replaced_directory() {
     let path = disk.get_path().join("data");
     let mut lock = LockedDirectory::lock(&path).unwrap();
     for _ in 0..2 {
-        drop(Storage::open_with_archive(lock.share_lock().unwrap(), IDENTITY, None).unwrap());
+        drop(
+            Storage::open_with_archive(lock.share_lock().unwrap(), IDENTITY, None, &mut |_| {
+                Ok(None)
+            })
+            .unwrap(),
+        );
         assert!(matches!(LockedDirectory::lock(&path), Err(StorageError::Locked { .. })));
         fs::remove_dir_all(&path).unwrap();
     }

@@ -70,3 +70,16 @@ fn idle_node_notices_that_its_directory_was_removed() {
     fs::remove_dir_all(directory).unwrap();
     results.recv_timeout(Duration::from_secs(60)).unwrap().unwrap_err();
 }
+
+#[test]
+fn log_that_is_overwritten_during_a_write_stops_commits() {
+    let (disk, mut model, random) = (TestDisk::new(), Model::new(), &mut create_random(0));
+    let mut node = TestNode::open(disk.get_path()).unwrap();
+    let old_files = disk.read_files();
+    (0..20).for_each(|_| model.commit_append(&mut node, random).unwrap());
+    for name in ["log-0", "log-1"] {
+        disk.overwrite_before_write(name, old_files[Path::new(name)].clone());
+    }
+    let message = model.commit_append(&mut node, random).unwrap_err().to_string();
+    assert!(message.contains("overwritten by another process"), "{message}");
+}

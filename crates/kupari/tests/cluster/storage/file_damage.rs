@@ -66,22 +66,28 @@ fn corrupt_history(data_directory: &Path) -> impl Future<Output = ()> + use<> {
     }
 }
 
-async fn assert_damage_is_repaired(member: u16, damage: fn(&Path), expected_cause: Option<&str>) {
+/// `expected_report` is the logged cause, and whether the node gives up its log.
+async fn assert_damage_is_repaired(
+    member: u16,
+    damage: fn(&Path),
+    expected_report: Option<(&str, bool)>,
+) {
     let scenario = Scenario::start(member).await;
     let cluster = &scenario.cluster;
     let faults = async {
         for node in scenario.list_nodes() {
             let process = cluster.get_process(node);
-            if expected_cause.is_some() {
+            if expected_report.is_some() {
                 // Otherwise the previous generation may recreate the damaged data without a sibling.
                 cluster.restart_and_wait(&[node]).await;
             }
             cluster.kill(&[node]).unwrap();
             damage(&process.get_data_directory());
             cluster.restart_and_wait(&[node]).await;
-            if let Some(cause) = expected_cause {
+            if let Some((cause, is_log_discarded)) = expected_report {
                 assert!(process.read_log_tail(usize::MAX).contains(cause), "{node}");
-                assert!(process.get_data_directory().join("damaged/1").is_dir(), "{node}");
+                let quarantine = process.get_data_directory().join("damaged/1");
+                assert_eq!(quarantine.is_dir(), is_log_discarded, "{node}");
             }
         }
     };
@@ -98,7 +104,8 @@ async fn torn_log_is_repaired_from_siblings() {
 #[tokio::test]
 async fn corrupt_log_is_repaired_from_siblings() {
     for member in [THREE_NODE_MEMBER, TWO_NODE_MEMBER] {
-        assert_damage_is_repaired(member, corrupt_logs, Some("invalid frame at offset 0")).await;
+        assert_damage_is_repaired(member, corrupt_logs, Some(("invalid frame at offset 0", true)))
+            .await;
     }
 }
 
@@ -116,7 +123,7 @@ async fn truncated_history_without_an_index_is_repaired_from_siblings() {
         assert_damage_is_repaired(
             member,
             truncate_history_and_remove_index,
-            Some("history is corrupt"),
+            Some(("history is corrupt", false)),
         )
         .await;
     }

@@ -1,0 +1,131 @@
+//! Fetches history entries from the siblings while the storage is being opened.
+//!
+//! It waits for a sibling without a timeout, because a node that gave up its log could not continue
+//! without one either.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kupari_protocol::SiblingMessage;
+use kupari_protocol::history::{HistoryEntry, HistoryPosition};
+use kupari_protocol::scheduler::Traffic;
+use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::ReplicaId;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use super::Host;
+use crate::handle::LocalStatus;
+use crate::transport::{Endpoint, Event, Transport};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A sibling without the entry does not answer. The link to one that does not run closes earlier than this.
+const MAX_IDLE_POLL_COUNT: u32 = 10;
+const WAITING_REASON: &str = "a sibling to supply the history that this node's log needs";
+
+pub(super) struct EntryRequest {
+    start: HistoryPosition,
+    responder: oneshot::Sender<Option<Arc<HistoryEntry>>>,
+}
+
+/// Blocks until [`serve_entry_requests`] answers. Its end is an error, so that a shutdown discards no log.
+pub(super) fn request_entry(
+    requests: &mpsc::Sender<EntryRequest>,
+    start: HistoryPosition,
+) -> io::Result<Option<Arc<HistoryEntry>>> {
+    let (responder, response) = oneshot::channel();
+    requests.blocking_send(EntryRequest { start, responder }).map_err(io::Error::other)?;
+    response.blocking_recv().map_err(io::Error::other)
+}
+
+/// Answers `requests` until their sender is dropped. It opens no link before the first one.
+pub(super) async fn serve_entry_requests(
+    host: &mut Host,
+    mut requests: mpsc::Receiver<EntryRequest>,
+) -> io::Result<()> {
+    let mut fetcher = None;
+    while let Some(EntryRequest { start, responder }) = requests.recv().await {
+        let fetcher = match &mut fetcher {
+            Some(fetcher) => fetcher,
+            unstarted => unstarted.insert(EntryFetcher::start(host)?),
+        };
+        // The requester blocks until it has the response.
+        let _ = responder.send(fetcher.fetch_entry(host, start).await?);
+    }
+    Ok(())
+}
+
+struct EntryFetcher {
+    transport: Transport,
+    connected_siblings: BTreeSet<ReplicaId>,
+    /// An answer names no position, so each link has at most one unanswered request.
+    busy_siblings: BTreeSet<ReplicaId>,
+}
+
+impl EntryFetcher {
+    fn start(host: &mut Host) -> io::Result<Self> {
+        tracing::warn!("waiting on {WAITING_REASON}");
+        let fault = Some(WAITING_REASON.to_owned());
+        host.backend.status.send_replace(LocalStatus { fault, ..Default::default() });
+        let transport = host.start_transport()?;
+        transport.set_restored(true);
+        Ok(Self { transport, connected_siblings: BTreeSet::new(), busy_siblings: BTreeSet::new() })
+    }
+
+    async fn fetch_entry(
+        &mut self,
+        host: &mut Host,
+        start: HistoryPosition,
+    ) -> io::Result<Option<Arc<HistoryEntry>>> {
+        let mut queried_siblings = BTreeSet::new();
+        let (mut idle_poll_count, mut poll_time) = (0, Instant::now() + POLL_INTERVAL);
+        while idle_poll_count < MAX_IDLE_POLL_COUNT {
+            self.transport.check_identity().map_err(io::Error::other)?;
+            for &replica in &self.connected_siblings {
+                if self.busy_siblings.insert(replica) {
+                    queried_siblings.insert(replica);
+                    let bytes = encode(&SiblingMessage::FetchIntactEntry { start }).into();
+                    self.transport.send_message(
+                        Endpoint::Sibling(replica),
+                        Traffic::ORDERED,
+                        bytes,
+                    );
+                }
+            }
+            tokio::select! {
+                event = self.transport.receive_event() => match event {
+                    Event::Link { endpoint: Endpoint::Sibling(replica), is_connected } => {
+                        self.busy_siblings.remove(&replica);
+                        self.connected_siblings.remove(&replica);
+                        self.connected_siblings.extend(is_connected.then_some(replica));
+                        idle_poll_count = 0;
+                    }
+                    Event::Message { from: Endpoint::Sibling(replica), bytes } => {
+                        if let Ok(SiblingMessage::IntactEntry(entry)) = decode(&bytes)
+                            && self.busy_siblings.remove(&replica)
+                            && queried_siblings.contains(&replica)
+                        {
+                            return Ok(Some(entry));
+                        }
+                    }
+                    _ => {}
+                },
+                () = sleep_until(poll_time) => {
+                    let mut siblings = self.connected_siblings.iter();
+                    let is_idle = siblings.len() > 0
+                        && !siblings.any(|&replica| self.transport.take_is_receiving(replica));
+                    idle_poll_count = if is_idle { idle_poll_count + 1 } else { 0 };
+                    poll_time = Instant::now() + POLL_INTERVAL;
+                }
+                Ok(()) = host.routes.changed() => {
+                    self.transport.set_routes(host.routes.borrow_and_update().clone());
+                }
+                // A dropped call is answered with the fault.
+                Some(_) = host.backend.calls.recv() => {}
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,50 @@
+"""A pair's stale voter must not take over from a dead sole writer after a witness has lost its table.
+
+One of the three witnesses loses the table on both of its nodes, and another is down. `--old` reverts the table instead.
+With `--all`, every witness loses it, which is more than the f faults that the register tolerates.
+"""
+
+from storage_support import *
+
+
+def reproduce_bug():
+    cluster = create_cluster(replica_count=2)
+    proxies = create_sibling_proxies(cluster, 0)
+    with cluster:
+        writer = require_value(cluster.find_leader(0), "member 0 has a leader")
+        stale_node = cluster.members[0][1 - writer.replica]
+        members = (1, 2, 3) if "--all" in sys.argv else (1,)
+        paths = [pathlib.Path(node.data_directory, "witness") for member in members for node in cluster.members[member]]
+        old_tables = {path: path.read_bytes() for path in paths if "--old" in sys.argv}
+        stale_node.pause()
+        for proxy in proxies:
+            proxy.mode = "close"
+        process_after = format_time(time.time() + 86400)
+
+        def accept_payment(payment_id):
+            return writer.submit_payment(payment_id, "member-1", 7, process_after=process_after).status == 202
+
+        require_value(wait_until(lambda: accept_payment("scheduled"), 30), "the sole writer accepts the payment")
+        writer.kill()
+        for member in members:
+            kill_member(cluster, member)
+        for path in paths:
+            path.unlink()
+        for path, table in old_tables.items():
+            path.write_bytes(table)
+        restarted_nodes = [node for member in members for node in cluster.members[member]]
+        for node in restarted_nodes:
+            node.start()
+        require_value(cluster.wait_until_ready(restarted_nodes, 60), "the witnesses are ready")
+        if 3 not in members:
+            kill_member(cluster, 3)
+        stale_node.resume()
+        if wait_until(lambda: cluster.find_leader(0), 15, 0.5):
+            require_value(stale_node.get_payment_status("scheduled") != "queued", "the resumed node is stale")
+            return "the stale node took over, and a payment that got 202 is lost although its disk is intact"
+        writer.start()
+        if not wait_until(lambda: writer.get_payment_status("scheduled") == "queued", 40):
+            return "the sole writer has not resumed with its payment"
+
+
+run_reproduction(reproduce_bug)
