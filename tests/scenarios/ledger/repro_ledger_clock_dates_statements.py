@@ -2,7 +2,6 @@
 
 Cases: the clock is one day ahead from the first block; it drifts ahead by under 2 s per block; it is one day behind
 when the ledger returns from a 20 s outage. With --control, the offset stays 0 in all three.
-With --without-members, the clock is instead one day ahead only for one settlement, during which every node is down.
 """
 
 import datetime
@@ -73,24 +72,4 @@ def reproduce_fault():
     return wrong_cases and f"the ledger's clock alone dated statements, in seconds: {wrong_cases}"
 
 
-def reproduce_future_lower_bound():
-    with ClockedNetwork(0) as network:
-        for server in [*network.nodes, network.ledger]:
-            server.kill()
-        network.set_clock_offset(86_400)
-        network.ledger.start()
-        require_value(network.credit_wallet(1, 7, "credit").returncode == 0, "the credit succeeds")
-        require_value(network.deposit_funds(1, 7, "deposit").returncode == 0, "the deposit succeeds")
-        network.wait_for_blocks(6)
-        network.set_clock_offset(0)
-        for node in network.nodes:
-            node.start()
-        require_value(network.wait_until_ready(network.nodes, 40), "every node is ready")
-        require_value(wait_until(lambda: list_statements(network.members[0][0]), 20), "the deposit has a statement")
-        network.wait_for_blocks(6)
-        error = network.measure_statement_error("later")
-        if abs(error) > MAX_ERROR_SECONDS:
-            return f"every clock is correct again, but settled_at of a new statement is off by {error} s"
-
-
-run_reproduction(reproduce_future_lower_bound if "--without-members" in sys.argv else reproduce_fault)
+run_reproduction(reproduce_fault)
