@@ -64,7 +64,7 @@ use std::sync::Arc;
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
-use kupari_types::{Committee, Digest, MemberId, Time};
+use kupari_types::{Committee, CutEntry, Digest, MemberId, Time};
 use rand::rngs::StdRng;
 
 use abstention::Abstainer;
@@ -242,6 +242,10 @@ impl Leader {
         self.ranking.set_clock(clock.clone());
         self.context.clock.set_ledger_clock(clock.clone());
         ledger_cut::observe_update(&mut self.context, update);
+    }
+
+    pub fn keep_accepted_head(&mut self, entry: &CutEntry) {
+        ledger_cut::keep_accepted_head(&mut self.context, entry);
     }
 
     pub fn set_height_bound(&mut self, bound: Option<HeightBound>) {

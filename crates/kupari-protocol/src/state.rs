@@ -31,7 +31,7 @@ use kupari_replication::{Payload, StoredLog};
 use kupari_types::crypto::Signature;
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
-use kupari_types::{Committee, Cut, MemberId, RemittanceProof};
+use kupari_types::{Committee, Cut, CutEntry, MemberId, RemittanceProof};
 
 pub(crate) use coverage::Coverage;
 use failures::Failures;
@@ -115,6 +115,9 @@ pub struct MemberState {
     sorted_layout_limits: BTreeMap<MemberId, u64>,
     /// The length of the prefix of the member's log of failed ids that a quorum is known to have.
     backed_up_failure_count: u64,
+    /// The latest head that the ledger had accepted of each payer while it was unsettleable. A restored
+    /// ledger needs it again, and cannot take the one in `cut` instead.
+    accepted_heads: BTreeMap<MemberId, CutEntry>,
 }
 
 impl MemberState {
@@ -153,6 +156,7 @@ impl MemberState {
             repeatable_totals: Vec::new(),
             sorted_layout_limits: BTreeMap::new(),
             backed_up_failure_count: 0,
+            accepted_heads: BTreeMap::new(),
         }
     }
 

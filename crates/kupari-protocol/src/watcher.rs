@@ -162,6 +162,11 @@ impl Watcher {
         self.is_comparison_due |= !entries.is_empty();
     }
 
+    /// Iterates over the fetched heads of the unsettleable payers, which the member must store.
+    pub fn iter_accepted_heads(&self) -> impl Iterator<Item = &CutEntry> {
+        self.unsettleable_payers.iter().filter_map(|payer| self.heads.entries.get(&payer))
+    }
+
     /// Returns the indexes above which the watcher needs the accepted heads, by payer.
     pub fn take_head_request(&mut self) -> Option<Vec<u64>> {
         self.head_request.take()
@@ -251,7 +256,7 @@ impl Watcher {
     fn compare_heads(&mut self, state: &impl SettlementState, view: &LedgerView) {
         self.found_proofs.extend(self.heads.iter_conflicts(state));
         self.found_proofs.retain(|_, proof| !proof.is_resolved(view));
-        match self.heads.find_unsettleable_payers(&self.committee, state.cut(), view) {
+        match self.heads.find_unsettleable_payers(&self.committee, state, view) {
             Ok(payers) => self.unsettleable_payers = payers,
             Err(missing) => self.head_request = Some(missing.list_head_indexes(state.cut(), view)),
         }
@@ -481,7 +486,7 @@ impl Watcher {
                 .saturating_sub(account.withdrawn - account.released)
         };
         let payers =
-            self.heads.find_unfunded_payers(committee, cut, view, get_unmatured_withdrawals);
+            self.heads.find_unfunded_payers(committee, state, view, get_unmatured_withdrawals);
         let payers = payers.ok().filter(|payers| *payers != self.unsettleable_payers)?;
         create_checkpoint(committee, state, view, &payers)
     }

@@ -45,6 +45,14 @@ pub(super) fn observe_update(context: &mut Context, update: &LedgerUpdate) {
     context.record_lazily(Record::SetViewSignature(*signature));
 }
 
+/// Records the accepted `entry` of an unsettleable payer, unless the state has it or a later one.
+pub(super) fn keep_accepted_head(context: &mut Context, entry: &CutEntry) {
+    let stored = context.state().accepted_heads().get(&entry.payer());
+    if stored.is_none_or(|stored| stored.head.header().index < entry.head.header().index) {
+        context.record(Record::KeepAcceptedHead(entry.clone()));
+    }
+}
+
 /// The ledger's signature makes `entries` valid, so neither certificates nor funds are checked.
 fn merge_entries(context: &mut Context, mut entries: Vec<CutEntry>) {
     entries.retain(|entry| {

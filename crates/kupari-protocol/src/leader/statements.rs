@@ -7,11 +7,13 @@ mod tests;
 use std::sync::Arc;
 
 use kupari_types::ledger::api::SettlementQuery;
-use kupari_types::ledger::{LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, SettlementList, TransferKind};
+use kupari_types::ledger::{
+    LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, Settlement, SettlementList, TransferKind,
+};
 
 use super::context::Context;
 use crate::Effect;
-use crate::api::{AccountChange, AccountChangeKind};
+use crate::api::{AccountChange, AccountChangeKind, DiscardedStatements};
 use crate::history::HistoryBody;
 use crate::state::Record;
 
@@ -49,7 +51,10 @@ impl StatementKeeper {
                 Some((latest, next)) if !next.may_follow(latest) => {
                     Record::StartRevision(state.find_settlement_before(latest.block.height))
                 }
-                _ => Record::AddStatements { settlements, last_number: query.last },
+                _ => {
+                    report_reused_numbers(context, &settlements);
+                    Record::AddStatements { settlements, last_number: query.last }
+                }
             };
             context.record(record);
             self.next_fetch_ms = 0;
@@ -108,6 +113,27 @@ impl StatementKeeper {
                 revision => HistoryBody::RevisedAccount(change, revision),
             }));
         }
+    }
+}
+
+/// Reports that statement numbers may be reused, if `settlements` has the first one after a restore
+/// from a view of 0.1.0. Such a view does not count its settlements, so the numbers continue from the
+/// ledger's backup. The history never had the later statements, but clients may have read them.
+fn report_reused_numbers(context: &mut Context, settlements: &[Settlement]) {
+    let (state, lineage) = (context.state(), &context.state().ledger().lineage);
+    let first_run_height = lineage.find_fork_height(&Default::default());
+    let Some(restore_height) =
+        first_run_height.filter(|&height| height > 1 && lineage.has_restore_at(height))
+    else {
+        return;
+    };
+    let follows_restore = |settlement: &Settlement| settlement.block.height >= restore_height;
+    if !state.statements().latest.as_deref().is_some_and(follows_restore)
+        && let Some(Settlement { block, .. }) = settlements.iter().find(|it| follows_restore(it))
+    {
+        let revision = state.get_statement_revision(block.height);
+        let discarded = DiscardedStatements { first_number: block.number, revision };
+        context.record(Record::AppendHistory(HistoryBody::StatementsDiscarded(discarded)));
     }
 }
 

@@ -85,9 +85,16 @@ fn find_payment_blocker(context: &Context, payer: &Payer, abstainer: &Abstainer)
         "nothing: the account is closing or closed, and makes no further payment".to_owned()
     } else if let Some(seal) = account.seal.as_ref().filter(|_| is_chain_sealed(context)) {
         let (reported, needed) = (seal.reporters.len(), context.committee.quorum_size());
-        format!(
-            "the ledger's seal of its chain: {reported} members have reported, and {needed} are needed"
-        )
+        let missing = context.committee.members().filter(|&it| !seal.reporters.contains(it));
+        let cause = if reported < needed {
+            format!("{reported} members have reported, and {needed} are needed")
+        } else if reported < context.committee.member_count() {
+            let names = join_names(&context.committee, &Vec::from_iter(missing));
+            format!("after a restore of the ledger it can need every report, and lacks: {names}")
+        } else {
+            "all members have reported, but the restored ledger lacks settled payments".to_owned()
+        };
+        format!("the ledger's seal of its chain: {cause}")
     } else if !context.has_quorum_connected() {
         let (connected, needed) =
             (context.peers.connected_count(), context.committee.quorum_size());

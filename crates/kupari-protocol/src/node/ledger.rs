@@ -76,6 +76,9 @@ impl<H: HistoryStore> Node<H> {
             leader.handle_ledger_update(&update, &self.ledger_clock);
         }
         self.watcher.handle_heads(&update.entries);
+        if let Some(leader) = &mut self.leader {
+            self.watcher.iter_accepted_heads().for_each(|entry| leader.keep_accepted_head(entry));
+        }
         self.ledger_update = Some(LedgerUpdate { entries: Vec::new(), ..update });
     }
 

@@ -20,12 +20,17 @@ impl ReportPermit {
 
 impl Voter<'_> {
     /// Returns the permit for the seals on which `member`, this voter, can report and has not yet.
+    ///
+    /// An abstainer may have forgotten an endorsement, so its report must not count toward the quorum.
+    /// It follows that quorum, because after a restore of the ledger a seal can need every member's.
     pub fn permit_reports(&self, member: MemberId) -> Option<ReportPermit> {
         let accounts = self.committee.members().zip(&self.view.accounts);
         let reportable = accounts.filter(|&(payer, account)| {
-            account.seal.as_ref().is_some_and(|seal| !seal.reporters.contains(member))
+            let Some(seal) = &account.seal else { return false };
+            let has_quorum = seal.reporters.len() >= self.committee.quorum_size();
+            !seal.reporters.contains(member)
                 && !self.is_rollback_unchecked
-                && (!self.abstains_on(payer) || self.has_final_head(payer))
+                && (!self.abstains_on(payer) || self.has_final_head(payer) || has_quorum)
                 && self.is_chain_on_ledger(payer)
         });
         let reports: Vec<_> =

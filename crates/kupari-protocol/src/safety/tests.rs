@@ -294,6 +294,19 @@ fn abstention_lasts_until_the_head_names_a_later_block() {
 }
 
 #[test]
+fn abstainer_reports_only_after_a_quorum() {
+    let mut fixture = Fixture::new();
+    fixture.abstention = Some(Abstention::AwaitingHeight);
+    fixture.start_seal();
+    let committee = fixture.network.committee.clone();
+    for reporter in committee.members().filter(|&it| it != MEMBER).take(committee.quorum_size()) {
+        assert!(!fixture.can_report());
+        fixture.account_mut().seal.as_mut().unwrap().reporters.insert(reporter);
+    }
+    assert!(fixture.can_report());
+}
+
+#[test]
 fn report_waits_until_the_ledger_has_the_head_and_every_lock() {
     let mut fixture = Fixture::new();
     assert!(!fixture.can_report());

@@ -102,6 +102,9 @@ impl MemberState {
             &Record::FinishPeerAudit { peer, next_serial } => {
                 self.finish_peer_audit(peer, next_serial)
             }
+            Record::KeepAcceptedHead(entry) => {
+                self.accepted_heads.insert(entry.payer(), entry.clone());
+            }
             Record::KeepEvidence(proof) => self.keep_evidence(proof.clone()),
             Record::ObserveLedger(view) => self.observe_view(view.migrate().into()),
             Record::ObserveView(view) => self.observe_view(view.clone()),

@@ -132,6 +132,8 @@ pub(crate) enum Record {
     LimitSortedLayout(MemberId, u64),
     /// Notes that a quorum has this many entries of the member's log of failed ids.
     SetBackedUpFailureCount(u64),
+    /// Keeps the ledger's accepted head of an unsettleable payer.
+    KeepAcceptedHead(CutEntry),
 }
 
 impl Record {

@@ -17,9 +17,9 @@ use crate::safety::Abstention;
 /// Precedes the version. A snapshot of version 2 has neither, and starts with a history offset.
 const VERSION_MARKER: [u8; 8] = [0xff; 8];
 const VERSION: u32 = 5;
-/// The empty values of the fields that version 5 appends to the state: a map, an option, a list, a map
-/// and a count.
-const VERSION_5_SUFFIX: [u8; 21] = [0; 4 + 1 + 4 + 4 + 8];
+/// The empty values of the fields that version 5 appends to the state: a map, an option, a list, a map,
+/// a count and a map.
+const VERSION_5_SUFFIX: [u8; 25] = [0; 4 + 1 + 4 + 4 + 8 + 4];
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {

@@ -126,7 +126,7 @@ impl MemberState {
 
     /// Returns what distinguishes the statement of the block at `height` from discarded ones with its
     /// number. After a restore that depends only on the block, so the member's rollback cannot change it.
-    fn get_statement_revision(&self, height: u64) -> Revision {
+    pub(crate) fn get_statement_revision(&self, height: u64) -> Revision {
         let lineage = &self.ledger.lineage;
         match lineage.follows_restore(height) {
             // The top bit separates these values from those of the counter.

@@ -1,9 +1,10 @@
 //! The part of the state on which the member's endorsements and reports depend.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Batch, ChainTip, Committee, MemberId};
+use kupari_types::{Batch, ChainTip, Committee, CutEntry, MemberId};
 
 use super::{MemberState, Recovery};
 use crate::safety::{Abstention, LockedChain, Voter};
@@ -33,6 +34,10 @@ impl MemberState {
     pub(super) fn get_locked_tip(&self, payer: MemberId) -> ChainTip<'_> {
         let locks = self.locks[payer.index()].batches.iter();
         self.cut.get_tip(payer).append_checked(locks.map(Arc::as_ref))
+    }
+
+    pub(crate) fn accepted_heads(&self) -> &BTreeMap<MemberId, CutEntry> {
+        &self.accepted_heads
     }
 
     pub(crate) fn abstention(&self) -> Option<Abstention> {

@@ -10,11 +10,12 @@ use kupari_types::ledger::{FraudProof, LedgerView};
 use kupari_types::{Batch, Committee, Cut, CutEntry, MemberId, MemberSet, Totals};
 
 use super::SettlementState;
+use super::transactions::find_lost_head;
 
 /// The latest accepted head of each payer that this process has fetched.
 #[derive(Default)]
 pub struct LedgerHeads {
-    entries: BTreeMap<MemberId, CutEntry>,
+    pub(super) entries: BTreeMap<MemberId, CutEntry>,
 }
 
 /// The payers whose accepted heads must be fetched first.
@@ -89,10 +90,10 @@ impl LedgerHeads {
     pub fn find_unsettleable_payers(
         &self,
         committee: &Committee,
-        cut: &Cut,
+        state: &impl SettlementState,
         view: &LedgerView,
     ) -> Result<MemberSet, MissingHeads> {
-        self.find_unfunded_payers(committee, cut, view, |_| 0)
+        self.find_unfunded_payers(committee, state, view, |_| 0)
     }
 
     /// Like [`LedgerHeads::find_unsettleable_payers`], if the ledger also executes a deposit of
@@ -100,10 +101,11 @@ impl LedgerHeads {
     pub(super) fn find_unfunded_payers(
         &self,
         committee: &Committee,
-        cut: &Cut,
+        state: &impl SettlementState,
         view: &LedgerView,
         get_pending_deposit: impl Fn(MemberId) -> u128,
     ) -> Result<MemberSet, MissingHeads> {
+        let cut = state.cut();
         let is_ahead = |payer| cut.get_index(payer) > view.get_account(payer).accepted_index;
         self.require_heads(
             view,
@@ -112,7 +114,8 @@ impl LedgerHeads {
         let mut inflows = Vec::from_iter(committee.members().map(|payee| cut.get_inflow(payee)));
         let empty_totals = Totals::new(committee);
         let use_accepted_totals = |inflows: &mut [u128], payer| {
-            let totals = self.get_entry(view, payer).map_or(&empty_totals, |entry| &entry.totals);
+            let entry = self.get_entry(view, payer).or_else(|| find_lost_head(state, view, payer));
+            let totals = entry.map_or(&empty_totals, |entry| &entry.totals);
             for (inflow, (payee, total)) in inflows.iter_mut().zip(totals.iter()) {
                 *inflow =
                     *inflow - u128::from(cut.get_totals(payer).get(payee)) + u128::from(total);

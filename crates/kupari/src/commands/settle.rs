@@ -138,7 +138,7 @@ async fn submit_state(
 ) -> Result<(Arc<LedgerView>, MemberSet)> {
     for _ in 0..MAX_ROUND_COUNT {
         let (view, heads) = session.get_view_and_heads().await?;
-        let payers = heads.find_unsettleable_payers(committee, state.cut(), &view)?;
+        let payers = heads.find_unsettleable_payers(committee, state, &view)?;
         let mut transactions = Vec::from_iter(create_checkpoint(committee, state, &view, &payers));
         let mut members = Vec::from_iter(committee.members());
         members.sort_by_key(|&payer| Some(view.get_account(payer).seal.as_ref()?.start_height));
