@@ -102,8 +102,10 @@ function listSubmittedFields(payment) {
 /** @param {NewPayment | AcceptedPayment} payment */
 export function createPaymentSummary(payment) {
   const isQueued = "on_insufficient_funds" in payment && payment.on_insufficient_funds === "queue";
+  const isOverdue = Date.parse(payment.process_after ?? "") <= Date.now();
   return createFieldList([
     ...listSubmittedFields(payment),
+    ["Due", isOverdue ? 'Now, because "Not before" has passed on this computer.' : null],
     ["Without funds", isQueued ? "It waits for up to 24 hours." : null],
   ]);
 }
@@ -112,7 +114,7 @@ export function createPaymentSummary(payment) {
 export function createPaymentDetails(payment) {
   const { meaning } = describeStatus(payment);
   return createFieldList([
-    ["Status", createElement("span", "", createStatusBadge(payment), ` ${meaning}`)],
+    ["Status", createElement("span", "payment-status", createStatusBadge(payment), ` ${meaning}`)],
     [
       "Shortfall",
       payment.shortfall_minor && `${formatAmount(payment.shortfall_minor)} ${payment.currency}`,

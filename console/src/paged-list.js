@@ -2,7 +2,7 @@
 
 /** @import { ApiClient } from "./api.js" */
 /** @import { Page } from "./types.js" */
-import { describeError } from "./api.js";
+import { ApiError, describeError } from "./api.js";
 import { createButton, createElement, isInUse, replaceContent } from "./dom.js";
 import { sleep } from "./time.js";
 
@@ -125,6 +125,15 @@ export class PagedList {
       this.#showPage(items, cursor);
     } catch (error) {
       if (loadNumber !== this.#loadCount) {
+        return;
+      }
+      // A rollback invalidates the cursors of all pages.
+      if (
+        error instanceof ApiError &&
+        error.code === "unknown_cursor" &&
+        this.#cursors.length > 1
+      ) {
+        void this.#openPage([null]);
         return;
       }
       this.#retryButton.hidden = false;

@@ -382,10 +382,10 @@ export class PaymentForm {
    * Shows `payment`, and updates it until it is final or the user moves on.
    * @param {StoredPayment} stored
    * @param {Payment | ListedPayment} payment The node's record of `stored`.
-   * @param {boolean} isRepeat Whether someone else had submitted it.
+   * @param {boolean} isRepeat Whether its id was known, from another clerk or a proxy's retry.
    */
   async #followPayment(stored, payment, isRepeat) {
-    let title = isRepeat ? "Already submitted, so nothing more was paid" : "Payment submitted";
+    let title = isRepeat ? "Submitted more than once, but paid at most once" : "Payment submitted";
     const buttons = [createButton("New payment", "", () => this.#startNextPayment())];
     if (isUncertain(payment)) {
       title = "May have been paid";
@@ -414,7 +414,7 @@ export class PaymentForm {
     const details = createPaymentDetails({ ...payment, shortfall_minor });
     this.#showOutcome(title, [details], buttons);
     this.#markAnswered(stored);
-    const latest = await waitForChange(this.#client, payment, () => details.isConnected);
+    const latest = await waitForChange(this.#client, payment, details, () => details.isConnected);
     if (latest) {
       void this.#followPayment(stored, latest, isRepeat);
     }

@@ -3,7 +3,7 @@
 /** @import { ApiClient } from "./api.js" */
 /** @import { Direction, ListedPayment, Page, Payment } from "./types.js" */
 import { formatAmount, formatPaymentAmount } from "./amount.js";
-import { describeError } from "./api.js";
+import { ApiError, describeError } from "./api.js";
 import { canBePaid, createPaymentDetails, createStatusBadge, isFailed, isPaid } from "./details.js";
 import {
   createButton,
@@ -18,6 +18,7 @@ import { showReview } from "./review.js";
 import { formatTime, sleep } from "./time.js";
 
 const POLL_DELAY_MS = 1000;
+const LOST_TEXT = "Your servers no longer have this payment. Enter it again if it is still due.";
 /** The number of newest payments with one text among which a replacement is searched for. */
 const REPLACEMENT_SEARCH_LIMIT = 100;
 
@@ -89,17 +90,34 @@ function getPaymentPath({ id }) {
 
 /**
  * Returns the next state of an unfinished payment, or null if there is none while `isShown`.
+ * Meanwhile, the status in `details` shows any error of the latest lookup.
  * @param {ApiClient} client
  * @param {Payment | ListedPayment} payment
+ * @param {HTMLElement} details From `createPaymentDetails`.
  * @param {() => boolean} isShown
  */
-export async function waitForChange(client, payment, isShown) {
+export async function waitForChange(client, payment, details, isShown) {
+  const status = details.querySelector(".payment-status");
+  const warning = createElement("span", "error", " It cannot be updated, and may be out of date.");
+  let isLost = false;
   while (!isPaid(payment) && !isFailed(payment) && isShown()) {
     await sleep(POLL_DELAY_MS);
-    /** @type {Payment | null} */
-    const latest = await client.getJson(getPaymentPath(payment)).catch(() => null);
-    if (latest && (latest.status !== payment.status || latest.waiting_on !== payment.waiting_on)) {
-      return isShown() ? latest : null;
+    try {
+      /** @type {Payment} */
+      const latest = await client.getJson(getPaymentPath(payment));
+      warning.remove();
+      if (isLost || latest.status !== payment.status || latest.waiting_on !== payment.waiting_on) {
+        return isShown() ? latest : null;
+      }
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "not_found")) {
+        if (!warning.isConnected) {
+          status?.append(warning);
+        }
+      } else if (!isLost || warning.isConnected) {
+        isLost = true;
+        status?.replaceChildren(createElement("span", "badge bad", "lost"), ` ${LOST_TEXT}`);
+      }
     }
   }
   return null;
@@ -221,7 +239,7 @@ async function showPaymentDialog(client, payment, errorText = "") {
   const details = createPaymentDetails(payment);
   const alert = Object.assign(createElement("p", "error", errorText), { role: "alert" });
   showDialog("Payment", errorText ? [alert, details] : [details], buttons);
-  const latest = await waitForChange(client, payment, () => details.checkVisibility());
+  const latest = await waitForChange(client, payment, details, () => details.checkVisibility());
   if (latest) {
     void showPaymentDialog(client, latest);
   }

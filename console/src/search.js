@@ -5,6 +5,7 @@ import { getElement } from "./dom.js";
 import { PagedList } from "./paged-list.js";
 import { findMemberName } from "./pay-form.js";
 import { createPaymentTable } from "./payments.js";
+import { INVALID_DATE_TEXT } from "./time.js";
 
 /**
  * Returns the instant at which the local day `dayOffset` days after `date` starts.
@@ -22,6 +23,9 @@ function getStartOfDay(date, dayOffset) {
  * @param {HTMLFormElement} form
  */
 function readQuery(form) {
+  if (!form.checkValidity()) {
+    throw new Error(INVALID_DATE_TEXT);
+  }
   const fields = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]);
   /** @type {Record<string, string>} */
   const { since, until, counterparty, ...filters } = Object.fromEntries(

@@ -8,7 +8,7 @@ import { createButton, createElement, createTable, getElement } from "./dom.js";
 import { createDownloadButton, STATEMENT_FORMATS } from "./download.js";
 import { PagedList } from "./paged-list.js";
 import { showEntries } from "./statement-entries.js";
-import { formatTime } from "./time.js";
+import { formatTime, INVALID_DATE_TEXT } from "./time.js";
 
 const DAYS_PER_PAGE = 7;
 
@@ -158,6 +158,11 @@ export function createStatementsPage(client) {
     DAYS_PER_PAGE,
   );
   const loadLists = async () => {
+    if (!dateInput.validity.valid) {
+      days.showInvalidQuery(INVALID_DATE_TEXT);
+      list.showInvalidQuery(INVALID_DATE_TEXT);
+      return;
+    }
     const cursor = dateInput.value;
     if (!cursor) {
       await Promise.all([days.loadFirstPage({}), list.loadFirstPage({})]);

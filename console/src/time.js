@@ -3,6 +3,9 @@
 /** This locale writes ISO 8601 dates. The time zone is the browser's. */
 const DATE_TIME = new Intl.DateTimeFormat("sv-SE", { dateStyle: "short", timeStyle: "medium" });
 
+/** A browser reads the typed year 28 as 0028, so each date input has a `min`. */
+export const INVALID_DATE_TEXT = "Enter a complete date, with a four-digit year from 2000 on.";
+
 /** @param {string} timestamp RFC 3339. */
 export function formatTime(timestamp) {
   return DATE_TIME.format(new Date(timestamp));

@@ -84,6 +84,7 @@ impl MemberClient {
         let rank_error = |error: &NodeError| (error.is_outcome_unknown(), error.code().is_some());
         loop {
             let first_index = self.preferred_index.load(Ordering::Relaxed);
+            let mut first_answer_time = None;
             let (mut is_token_rejected, mut rate_limit_delay) = (false, None);
             for index in (first_index..self.nodes.len()).chain(0..first_index) {
                 attempt_count += 1;
@@ -93,6 +94,9 @@ impl MemberClient {
                     {
                         if error.is_outcome_unknown() {
                             earlier = EarlierAttempts::PossiblyExecuted;
+                        }
+                        if error.code().is_some() {
+                            first_answer_time.get_or_insert(start.elapsed());
                         }
                         let delays = [rate_limit_delay, get_rate_limit_delay(&error)];
                         rate_limit_delay = delays.into_iter().flatten().min();
@@ -109,7 +113,9 @@ impl MemberClient {
                     }
                 }
             }
-            let is_over = start.elapsed() >= timeout && attempt_count >= MIN_ATTEMPT_COUNT;
+            // A node that answered within `timeout` is asked again, even if a hung one used the rest.
+            let elapsed = first_answer_time.unwrap_or_else(|| start.elapsed());
+            let is_over = elapsed >= timeout && attempt_count >= MIN_ATTEMPT_COUNT;
             if is_token_rejected || is_over || timeout.is_zero() {
                 return (Err(reported_error.expect("nodes is not empty")), earlier);
             }
@@ -130,6 +136,26 @@ fn get_rate_limit_delay(error: &NodeError) -> Option<Duration> {
 mod tests {
     use super::*;
     use crate::api::Problem;
+
+    #[tokio::test]
+    async fn answering_nodes_get_one_more_round_after_a_hung_node() {
+        let node = NodeClient::new("http://127.0.0.1:1", "token").unwrap();
+        let timeout = Duration::from_secs(2);
+        let client = MemberClient::new(vec![node; 3], timeout);
+        let mut attempt_count = 0;
+        let result = client.call(|_| {
+            attempt_count += 1;
+            let is_hung = attempt_count == 3;
+            async move {
+                if is_hung {
+                    tokio::time::sleep(timeout).await;
+                }
+                Err::<(), _>(Problem::new(ErrorCode::NotReady, "").into())
+            }
+        });
+        assert!(result.await.is_err());
+        assert_eq!(attempt_count, 6);
+    }
 
     #[tokio::test]
     async fn later_error_does_not_hide_an_unknown_outcome() {

@@ -16,7 +16,7 @@ use super::token::hash_token;
 use super::{Api, Scope, TokenRecord, TokenSettings};
 
 /// The longest time for which a revoked token still works.
-const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+const RELOAD_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The accepted tokens, which follow changes to the configuration file.
 pub(super) struct TokenSet(Mutex<TokenCache>);

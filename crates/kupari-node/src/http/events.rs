@@ -20,6 +20,7 @@ use super::authorization::Caller;
 use super::budget::Reservation;
 use super::error::ApiError;
 use super::extract::{Query, WaitMs, check_limit};
+use super::revocation::run_until_revoked;
 use super::slots::try_acquire_lease;
 use super::views::{convert_event, format_cursor, parse_cursor};
 use super::{Api, ApiState};
@@ -190,8 +191,9 @@ struct Subscription {
 impl Subscription {
     async fn fetch_frames(mut self) -> Option<(Vec<sse::Event>, Self)> {
         let after = EventStart::Cursor(self.cursor.take()?);
-        let page = fetch_page(&self.api, after, STREAM_PAGE_LIMIT, STREAM_WAIT_MS).await;
-        let frames = match self.caller.reauthenticate(&self.api.tokens).and(page) {
+        let page = fetch_page(&self.api, after, STREAM_PAGE_LIMIT, STREAM_WAIT_MS);
+        let page = run_until_revoked(page, || self.caller.reauthenticate(&self.api.tokens)).await;
+        let frames = match page.flatten() {
             Ok(page) => self.create_frames(page),
             Err(ApiError(problem)) => vec![create_frame("error", &problem)],
         };

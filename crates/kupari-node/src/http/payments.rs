@@ -290,7 +290,15 @@ pub(super) async fn cancel_payment(
             Err(RequestError::NotReady(reason.to_owned()).into())
         }
         status => {
-            let detail = format!("the payment is {status}; only a queued one can be cancelled");
+            // `refused` without a reason would mean that the id was never paid.
+            let reason = match payment.refusal_reason {
+                Some(json::RefusalReason::PossibleDuplicate) => {
+                    " as a possible_duplicate, so its id may have been paid"
+                }
+                _ => "",
+            };
+            let detail =
+                format!("the payment is {status}{reason}; only a queued one can be cancelled");
             Err(ApiError::new(ErrorCode::NotCancellable, "id", detail))
         }
     }

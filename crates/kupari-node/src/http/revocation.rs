@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use axum::BoxError;
 use axum::body::{Body, HttpBody};
@@ -18,6 +19,9 @@ use super::ApiState;
 use super::authorization::Caller;
 use super::error::ApiError;
 
+/// How often a request that is waiting authenticates again.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 tokio::task_local! {
     /// The caller of the request that is being handled, once it has authenticated.
     static CALLER: Cell<Option<Caller>>;
@@ -28,6 +32,24 @@ pub(super) fn register_caller(caller: Caller) {
     CALLER.with(|cell| cell.set(Some(caller)));
 }
 
+/// Runs `future` until `check_token` fails, which is called before each poll of `future`, and at
+/// least once in each `CHECK_INTERVAL`.
+pub(super) async fn run_until_revoked<T>(
+    future: impl Future<Output = T>,
+    check_token: impl Fn() -> Result<(), ApiError>,
+) -> Result<T, ApiError> {
+    let mut future = pin!(future);
+    let mut guarded_future = pin!(poll_fn(move |context| match check_token() {
+        Ok(()) => future.as_mut().poll(context).map(Ok),
+        Err(error) => Poll::Ready(Err(error)),
+    }));
+    loop {
+        if let Ok(result) = tokio::time::timeout(CHECK_INTERVAL, &mut guarded_future).await {
+            return result;
+        }
+    }
+}
+
 /// Authenticates again whenever the handler or its streamed response resumes, so that neither runs
 /// with a revoked token, whatever it was waiting for.
 pub(super) async fn enforce_revocation(
@@ -36,13 +58,9 @@ pub(super) async fn enforce_revocation(
     next: Next,
 ) -> Response {
     let is_read = request.method().is_safe();
-    let mut handler = pin!(next.run(request));
-    let guarded_handler = poll_fn(|context| {
-        if let Some(caller) = CALLER.with(Cell::get) {
-            caller.reauthenticate(&api.tokens)?;
-        }
-        let Poll::Ready(response) = handler.as_mut().poll(context) else { return Poll::Pending };
-        Poll::Ready(Ok::<_, ApiError>((response, CALLER.with(Cell::get))))
+    let handler = async { (next.run(request).await, CALLER.with(Cell::get)) };
+    let guarded_handler = run_until_revoked(handler, || {
+        CALLER.with(Cell::get).map_or(Ok(()), |caller| caller.reauthenticate(&api.tokens))
     });
     match CALLER.scope(Cell::new(None), guarded_handler).await {
         Ok((response, Some(caller))) if is_download(&response) => response.map(|body| {

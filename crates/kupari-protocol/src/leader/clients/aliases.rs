@@ -21,7 +21,9 @@ pub(super) fn find_alias_payment(
     committed: &mut Committed<'_>,
     id: &str,
 ) -> io::Result<Result<PaymentView, RequestError>> {
-    for mut alias in iter_path_aliases(id).chain(parse_quoted_key(id)) {
+    // Before data version 4, the quotes of an `Idempotency-Key` became part of the id.
+    let quoted_id = format!("\"{}\"", id.replace('\\', r"\\").replace('"', r#"\""#));
+    for mut alias in iter_path_aliases(id).chain(parse_quoted_key(id)).chain([quoted_id]) {
         if context.ids.resolve_id(committed.history, &mut alias)? == IdState::Used
             && let Ok(payment) = get_payment(context, committed, &alias, HashMap::new())?
             && !matches!(payment.status, PaymentStatus::Failed(failure) if failure != Failure::PossibleDuplicate)
