@@ -13,7 +13,7 @@ use std::sync::Arc;
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::MissingRange;
 use kupari_types::ledger::LedgerView;
-use kupari_types::{Certificate, Committee, Cut, Digest, Header, MemberId, MemberSet};
+use kupari_types::{Certificate, Committee, Cut, Digest, Generation, Header, MemberId, MemberSet};
 
 pub(crate) use self::chains::Chains;
 use crate::Config;
@@ -34,6 +34,8 @@ pub(crate) struct Checker {
     pub byzantine: MemberSet,
     /// Honest members that lost acknowledged writes on every disk.
     rolled_back: MemberSet,
+    /// By member.
+    rollback_counts: Vec<u32>,
     /// Those of them that still count toward f, with the ledger's height at their latest rollback.
     unrecovered: BTreeMap<MemberId, u64>,
     /// Those that have contradicted an endorsement of their own. They count toward f for good.
@@ -60,6 +62,7 @@ impl Checker {
             fault_tolerance,
             byzantine: committee.members().filter(is_byzantine).collect(),
             rolled_back: MemberSet::default(),
+            rollback_counts: vec![0; member_count],
             unrecovered: BTreeMap::new(),
             equivocators: MemberSet::default(),
             ledger_height: 0,
@@ -78,6 +81,19 @@ impl Checker {
     /// Returns whether `member` is honest and has kept every acknowledged write.
     pub fn is_intact(&self, member: MemberId) -> bool {
         self.is_honest(member) && !self.rolled_back.contains(member)
+    }
+
+    /// Returns whether `payer` has signed a header that uses `sequence` in an earlier generation.
+    pub fn has_signed_before_generation(
+        &self,
+        payer: MemberId,
+        sequence: u64,
+        generation: Generation,
+    ) -> bool {
+        self.signed_headers[payer.index()].iter().any(|header| {
+            header.generation() < generation
+                && (header.first_sequence..header.next_sequence()).contains(&sequence)
+        })
     }
 
     /// Returns the honest members that have endorsed `root`.

@@ -6,8 +6,8 @@ mod payments;
 
 use kupari_protocol::Input;
 use kupari_protocol::api::{
-    Balance, BalanceAlert, FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request,
-    RequestError, Response,
+    Balance, BalanceAlert, FundsPolicy, PaymentOptions, PaymentRequest, PaymentStatus, Priority,
+    Request, RequestError, Response,
 };
 use kupari_types::{CertificateVerifier, MemberId, Remittance};
 use rand::RngExt;
@@ -40,22 +40,26 @@ pub(crate) struct Client {
 #[derive(Clone, Debug)]
 pub(crate) struct Call {
     pub sent_ms: u64,
+    /// The member's rollbacks before `sent_ms`.
+    rollback_count: u32,
+    /// The member reports a failure to this request only once a quorum has a backup of it.
+    backs_up_failures: bool,
     kind: CallKind,
 }
 
 #[derive(Clone, Debug)]
 enum CallKind {
-    /// Each payment's index, and the rank of its known status.
-    Payments(Vec<(usize, u8)>),
+    /// Each payment's index, and its binding status.
+    Payments(Vec<(usize, Option<PaymentStatus>)>),
     /// The same for a cancellation.
-    Cancel(usize, u8),
+    Cancel(usize, Option<PaymentStatus>),
     /// Reuses an accepted id with another reference.
     ConflictingSubmit,
     Confirm,
     Events {
         generation: u32,
         start_index: usize,
-        /// The number of events that the client had read.
+        /// The number of events that the client had read, or 0 if a rollback may have removed some.
         known_count: usize,
     },
     Receipt {
@@ -85,15 +89,15 @@ impl Client {
         }));
         self.payments.len() - 1
     }
-
-    fn describe_payments(&self, indexes: &[usize]) -> CallKind {
-        CallKind::Payments(
-            indexes.iter().map(|&index| (index, self.payments[index].get_rank())).collect(),
-        )
-    }
 }
 
 impl Simulation {
+    fn describe_payments(&self, group: GroupId, indexes: &[usize]) -> CallKind {
+        CallKind::Payments(
+            indexes.iter().map(|&index| (index, self.get_binding_status(group, index))).collect(),
+        )
+    }
+
     pub fn run_client(&mut self, group: GroupId) {
         let is_generating = !self.is_healed && self.config.fault_phase_ms > 0;
         let interval_ms =
@@ -187,7 +191,7 @@ impl Simulation {
             id: payment.request.remittance.id.clone(),
             may_cancel_withdrawal: true,
         };
-        let kind = CallKind::Cancel(index, payment.get_rank());
+        let kind = CallKind::Cancel(index, self.get_binding_status(group, index));
         self.send_request(group, 1, request, kind);
     }
 
@@ -220,7 +224,12 @@ impl Simulation {
     fn look_up_payment(&mut self, group: GroupId, index: usize) {
         let client = &self.groups[group].client;
         let id = client.payments[index].request.remittance.id.clone();
-        self.send_request(group, 1, Request::GetPayment { id }, client.describe_payments(&[index]));
+        self.send_request(
+            group,
+            1,
+            Request::GetPayment { id },
+            self.describe_payments(group, &[index]),
+        );
     }
 
     /// Submits the payments at `indexes`, sometimes to all nodes at once.
@@ -232,7 +241,7 @@ impl Simulation {
         let payments =
             indexes.iter().map(|&index| client.payments[index].request.clone()).collect();
         let wait_ms = *[0, 0, 1_000].choose(&mut self.rng).unwrap();
-        let kind = client.describe_payments(indexes);
+        let kind = self.describe_payments(group, indexes);
         let node_count = if self.rng.random_bool(0.2) { 3 } else { 1 };
         self.send_request(group, node_count, Request::Submit { payments, wait_ms }, kind);
     }
@@ -285,11 +294,17 @@ impl Simulation {
     ) {
         let hosts: Vec<_> =
             self.groups[group].hosts.sample(&mut self.rng, node_count).copied().collect();
+        let call = Call {
+            sent_ms: self.queue.now_ms(),
+            rollback_count: self.checker.get_rollback_count(self.groups[group].member),
+            backs_up_failures: matches!(request, Request::Submit { .. } | Request::Cancel { .. }),
+            kind,
+        };
         for host in hosts {
             let Some(process) = &mut self.hosts[host].process else { continue };
             process.next_request_id += 1;
             let (process_id, id) = (process.id, process.next_request_id);
-            process.calls.insert(id, Call { sent_ms: self.queue.now_ms(), kind: kind.clone() });
+            process.calls.insert(id, call.clone());
             self.deliver_input(process_id, Input::Request { id, request: request.clone() });
         }
     }
@@ -320,23 +335,23 @@ impl Simulation {
             return Ok(());
         }
         let is_intact = self.checker.is_intact(member);
-        match (call.kind, result) {
+        match (call.kind.clone(), result) {
             (_, Err(RequestError::NotReady(_) | RequestError::Overloaded)) => Ok(()),
             (CallKind::Payments(known), result) => {
-                self.check_payment_answer(group, &known, call.sent_ms, result)
+                self.check_payment_answer(group, &known, &call, result)
             }
-            (CallKind::Cancel(index, rank), result) => {
+            (CallKind::Cancel(index, status), result) => {
                 let is_unknown = result == Err(RequestError::NotFound);
                 self.groups[group].client.payments[index].is_id_cancelled |= is_unknown;
                 self.report.add_count("unknown id cancelled", is_unknown.into());
-                self.check_payment_answer(group, &[(index, rank)], call.sent_ms, result)
+                self.check_payment_answer(group, &[(index, status)], &call, result)
             }
             _ if !self.checker.is_honest(member) => Ok(()),
             (CallKind::Events { generation, start_index, known_count }, result) => {
                 if matches!(&result, Ok(Response::Events { events, .. }) if events.is_empty()) {
-                    self.check_feed_end(group, start_index, known_count, call.sent_ms)?;
+                    self.check_feed_end(group, start_index, known_count, &call)?;
                 }
-                self.check_feed_page(group, generation, start_index, result)
+                self.check_feed_page(group, generation, start_index, &call, result)
             }
             (CallKind::Receipt { sequence, amount }, Ok(Response::Receipt(receipt))) => {
                 let mut verifier = CertificateVerifier::new(self.committee.clone(), 1);

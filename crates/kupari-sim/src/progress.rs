@@ -116,8 +116,12 @@ impl Simulation {
                 Progress,
                 "member {member} has {payment:?}"
             );
+            let needs_event =
+                self.get_binding_status(member.index(), index).is_some_and(|status| {
+                    matches!(status, PaymentStatus::Settled { .. } | PaymentStatus::Failed(_))
+                });
             require!(
-                client.feed.has_finished_event(index) || !is_intact,
+                client.feed.has_finished_event(index) || !needs_event,
                 Progress,
                 "the feed of member {member} lacks {payment:?}"
             );
@@ -217,11 +221,11 @@ impl Simulation {
     fn check_final_chain(&mut self, member: MemberId) -> Outcome {
         let (client, chains) = (&self.groups[member.index()].client, &self.checker.chains);
         for (sequence, &(payee, amount)) in chains.get_payments(member) {
-            let payment = client.payments.get((amount % AMOUNT_UNIT) as usize);
+            let index = (amount % AMOUNT_UNIT) as usize;
+            let payment = client.payments.get(index);
             let is_requested = payment.is_some_and(|payment| {
-                let is_failed = matches!(payment.status, Some(PaymentStatus::Failed(_)));
                 (payment.request.payee, payment.request.amount) == (payee, amount)
-                    && !(is_failed && self.checker.is_intact(member))
+                    && !self.has_binding_failure(member.index(), index)
             });
             require!(is_requested, Status, "member {member} paid {payment:?} at {sequence}");
         }

@@ -11,6 +11,16 @@ impl Checker {
         self.is_honest(member) && !self.unrecovered.contains_key(&member)
     }
 
+    pub fn get_rollback_count(&self, member: MemberId) -> u32 {
+        self.rollback_counts[member.index()]
+    }
+
+    /// Returns whether `member` is honest, and has kept every write that it acknowledged after its
+    /// first `rollback_count` rollbacks.
+    pub fn is_intact_since(&self, member: MemberId, rollback_count: u32) -> bool {
+        self.is_honest(member) && self.get_rollback_count(member) == rollback_count
+    }
+
     /// Counts `member` toward f until it has recovered. Returns `false` instead if that would
     /// exceed f, or if some certificate could lose the last of its honest endorsers' locks, which a
     /// seal without a quorum needs.
@@ -32,6 +42,7 @@ impl Checker {
     pub fn note_rollback(&mut self, member: MemberId) {
         if self.is_honest(member) {
             self.rolled_back.insert(member);
+            self.rollback_counts[member.index()] += 1;
             self.unrecovered.insert(member, self.ledger_height);
         }
     }

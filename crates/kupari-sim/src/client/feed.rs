@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_protocol::api::{
-    BalanceCrossing, Event, EventBody, EventStart, Request, RequestError, Response,
+    BalanceCrossing, Event, EventBody, EventStart, Failure, PaymentStatus, Request, RequestError,
+    Response,
 };
 use kupari_types::MemberId;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::books::Books;
-use super::{AMOUNT_UNIT, CallKind, create_id};
+use super::{AMOUNT_UNIT, Call, CallKind, create_id};
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{GroupId, Simulation};
 
@@ -20,9 +21,12 @@ pub(crate) struct Feed {
     /// The number of times that the client started again because its member was rolled back.
     generation: u32,
     events: Vec<Event>,
+    /// The member's rollbacks before the latest call that confirmed all of `events`.
+    rollback_count: u32,
     /// By payer.
     received: BTreeMap<MemberId, Received>,
-    finished_indexes: BTreeSet<usize>,
+    /// By the index of the client's payment.
+    final_statuses: BTreeMap<usize, PaymentStatus>,
     is_balance_low: bool,
     pub(super) books: Books,
     /// When the latest call was sent that got an empty page, and the number of events before that page.
@@ -53,7 +57,7 @@ impl Feed {
 
     /// Returns whether the feed has reported the end of the client's payment at `index`.
     pub fn has_finished_event(&self, index: usize) -> bool {
-        self.finished_indexes.contains(&index)
+        self.final_statuses.contains_key(&index)
     }
 
     /// Returns whether every incoming payment so far came with its details.
@@ -67,8 +71,8 @@ impl Feed {
         })
     }
 
-    fn restart(&mut self) {
-        *self = Self { generation: self.generation + 1, ..Self::default() };
+    fn restart(&mut self, rollback_count: u32) {
+        *self = Self { generation: self.generation + 1, rollback_count, ..Self::default() };
     }
 }
 
@@ -91,30 +95,33 @@ impl Simulation {
             limit: *[1, 7, 1_000].choose(&mut self.rng).unwrap(),
             wait_ms: *[0, 500].choose(&mut self.rng).unwrap(),
         };
+        let is_binding =
+            self.checker.is_intact_since(self.groups[group].member, feed.rollback_count);
         let kind = CallKind::Events {
             generation: feed.generation,
             start_index,
-            known_count: feed.events.len(),
+            known_count: if is_binding { feed.events.len() } else { 0 },
         };
         self.send_request(group, 1, request, kind);
     }
 
-    /// Checks an empty page, which asserts that the feed had `start_index` events at `sent_ms`.
+    /// Checks an empty page, which asserts that the feed had `start_index` events when `call` was sent.
     pub(super) fn check_feed_end(
         &mut self,
         group: GroupId,
         start_index: usize,
         known_count: usize,
-        sent_ms: u64,
+        call: &Call,
     ) -> Outcome {
         let member = self.groups[group].member;
         require!(
-            start_index == known_count || !self.checker.is_intact(member),
+            start_index >= known_count
+                || !self.checker.is_intact_since(member, call.rollback_count),
             Feed,
             "feed of member {member} ends after {start_index} events, but had {known_count}"
         );
         let feed = &mut self.groups[group].client.feed;
-        feed.end = feed.end.max(Some((sent_ms, start_index)));
+        feed.end = feed.end.max(Some((call.sent_ms, start_index)));
         Ok(())
     }
 
@@ -123,6 +130,7 @@ impl Simulation {
         group: GroupId,
         generation: u32,
         start_index: usize,
+        call: &Call,
         result: Result<Response, RequestError>,
     ) -> Outcome {
         let member = self.groups[group].member;
@@ -131,23 +139,25 @@ impl Simulation {
             return Ok(());
         }
         let known = &feed.events[start_index..];
+        let rollback_count = self.checker.get_rollback_count(member);
         match result {
             Ok(Response::Events { events, next_cursor })
                 if known.iter().zip(&events).all(|(a, b)| a == b) =>
             {
                 let ends_at_last_event = events.len() >= known.len();
                 let mut new_events = events.into_iter().skip(known.len());
-                new_events.try_for_each(|event| self.check_new_event(group, event))?;
+                new_events.try_for_each(|event| self.check_new_event(group, event, call))?;
                 if ends_at_last_event {
+                    self.groups[group].client.feed.rollback_count = call.rollback_count;
                     self.check_booked_cursor(group, next_cursor)
                 } else {
                     Ok(())
                 }
             }
             Ok(Response::Events { .. }) | Err(RequestError::UnknownCursor)
-                if !self.checker.is_intact(member) =>
+                if feed.rollback_count.min(call.rollback_count) < rollback_count =>
             {
-                feed.restart();
+                feed.restart(rollback_count);
                 self.report.increment("feed restarted after a rollback");
                 Ok(())
             }
@@ -157,7 +167,7 @@ impl Simulation {
         }
     }
 
-    fn check_new_event(&mut self, group: GroupId, event: Event) -> Outcome {
+    fn check_new_event(&mut self, group: GroupId, event: Event, call: &Call) -> Outcome {
         let member = self.groups[group].member;
         if let Some((end_ms, event_count)) = self.groups[group].client.feed.end {
             require!(
@@ -261,13 +271,19 @@ impl Simulation {
             }
             EventBody::Finished(view) => {
                 let index = (view.amount % AMOUNT_UNIT) as usize;
+                let earlier =
+                    self.groups[group].client.feed.final_statuses.insert(index, view.status);
+                // A payee may return the original after its retry was refused.
+                let is_recovered = earlier
+                    == Some(PaymentStatus::Failed(Failure::PossibleDuplicate))
+                    && !matches!(view.status, PaymentStatus::Failed(_));
                 require!(
-                    self.groups[group].client.feed.finished_indexes.insert(index)
-                        || !self.checker.is_intact(member),
+                    earlier.is_none() || is_recovered,
                     Feed,
-                    "member {member} repeated {event:?}"
+                    "member {member} reported {event:?} after {earlier:?}"
                 );
-                self.check_payment_view(group, index, view)?;
+                let is_binding = self.checker.is_intact_since(member, call.rollback_count);
+                self.check_payment_view(group, index, view, is_binding)?;
             }
         }
         self.groups[group].client.feed.events.push(event);

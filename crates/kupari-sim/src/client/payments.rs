@@ -5,8 +5,9 @@ use kupari_protocol::api::{
     RequestError, Response, WaitingOn,
 };
 use kupari_types::MemberId;
-use kupari_types::ledger::{AccountStatus, LedgerView};
+use kupari_types::ledger::AccountStatus;
 
+use super::Call;
 use crate::config::MAX_CLOCK_SKEW_MS;
 use crate::faults::FaultKind;
 use crate::report::{Outcome, require, violation};
@@ -20,6 +21,10 @@ const CLOCK_TOLERANCE_MS: u64 = 500;
 pub(crate) struct TrackedPayment {
     pub request: PaymentRequest,
     pub status: Option<PaymentStatus>,
+    /// The most advanced status in the answers to calls that followed this number of rollbacks.
+    latest_answer: Option<(u32, PaymentStatus)>,
+    /// A submission or a cancellation has reported a failure, which no rollback may undo.
+    is_failure_backed_up: bool,
     pub is_cancel_requested: bool,
     /// Its expiry time had passed when the client created it, so it must never be paid.
     pub is_created_expired: bool,
@@ -27,6 +32,8 @@ pub(crate) struct TrackedPayment {
     pub is_id_cancelled: bool,
     /// When the latest call was sent that found no payment with the id, or 0.
     denied_ms: u64,
+    /// When the client first saw the payment saved. No rollback excuses a denial after that.
+    saved_ms: Option<u64>,
     /// The latest answer was that the payee must first return the ids that the member has lost.
     pub is_awaiting_payee: bool,
 }
@@ -53,6 +60,11 @@ fn get_decision(status: PaymentStatus) -> Option<Result<u64, Failure>> {
     }
 }
 
+/// Returns whether `status` says that the id has not been paid and never will be.
+fn is_unpaid(status: PaymentStatus) -> bool {
+    matches!(status, PaymentStatus::Failed(failure) if failure != Failure::PossibleDuplicate)
+}
+
 /// Switches between the two references that a client uses.
 pub(super) fn toggle_reference(request: &mut PaymentRequest) {
     let reference = &mut request.remittance.reference;
@@ -64,10 +76,13 @@ impl TrackedPayment {
         Self {
             request,
             status: None,
+            latest_answer: None,
+            is_failure_backed_up: false,
             is_cancel_requested: false,
             is_created_expired: false,
             is_id_cancelled: false,
             denied_ms: 0,
+            saved_ms: None,
             is_awaiting_payee: false,
         }
     }
@@ -86,33 +101,64 @@ impl TrackedPayment {
     }
 }
 
-/// Returns whether a seal may return a payment of `member` whose status has `rank` to the queue.
-fn may_be_omitted(view: &LedgerView, member: MemberId, rank: u8) -> bool {
-    rank == get_rank(Some(PaymentStatus::Pending { sequence: 0 }))
-        && view.get_account(member).generation > 0
-}
-
 impl Simulation {
-    /// Checks the answer about the payments in `known`, which has their indexes and earlier ranks.
+    /// Returns whether a seal may return a payment of `member` with `status` to the queue.
+    fn may_be_omitted(&self, member: MemberId, status: Option<PaymentStatus>) -> bool {
+        let Some(PaymentStatus::Pending { sequence }) = status else { return false };
+        let generation = self.ledger.view().get_account(member).generation;
+        self.checker.has_signed_before_generation(member, sequence, generation)
+    }
+
+    /// Returns the most advanced status of the payment at `index` that no rollback may have undone.
+    pub fn get_binding_status(&self, group: GroupId, index: usize) -> Option<PaymentStatus> {
+        let (member, payment) =
+            (self.groups[group].member, &self.groups[group].client.payments[index]);
+        if self.checker.is_intact(member) {
+            return payment.status;
+        }
+        let (rollback_count, status) = payment.latest_answer?;
+        self.checker.is_intact_since(member, rollback_count).then_some(status)
+    }
+
+    /// Returns whether the member is bound by an answer that it never pays the payment at `index`.
+    pub fn has_binding_failure(&self, group: GroupId, index: usize) -> bool {
+        let payment = &self.groups[group].client.payments[index];
+        payment.is_failure_backed_up
+            || payment.is_id_cancelled
+            || self.get_binding_status(group, index).is_some_and(is_unpaid)
+    }
+
+    /// Checks the answer about the payments in `known`, which has their indexes and binding statuses.
     pub(super) fn check_payment_answer(
         &mut self,
         group: GroupId,
-        known: &[(usize, u8)],
-        sent_ms: u64,
+        known: &[(usize, Option<PaymentStatus>)],
+        call: &Call,
         result: Result<Response, RequestError>,
     ) -> Outcome {
         let member = self.groups[group].member;
         let is_intact = self.checker.is_intact(member);
+        let is_binding = self.checker.is_intact_since(member, call.rollback_count);
         let answers = match result {
             Ok(Response::Submitted(results)) if results.len() == known.len() => results
                 .into_iter()
                 .map(|row| row.map(|submission| Some(submission.payment)))
                 .collect(),
             Ok(Response::Payment(view)) => vec![Ok(Some(view))],
-            Err(RequestError::NotFound) => vec![Ok(None)],
+            Err(RequestError::NotFound) => {
+                let payment = &self.groups[group].client.payments[known[0].0];
+                require!(
+                    payment.saved_ms.is_none_or(|saved_ms| saved_ms >= call.sent_ms)
+                        || !self.checker.is_honest(member),
+                    Status,
+                    "member {member} denied the saved {payment:?}"
+                );
+                vec![Ok(None)]
+            }
             other => return Err(violation!(Status, "member {member} answered {other:?}")),
         };
-        for (&(index, earlier_rank), answer) in known.iter().zip(answers) {
+        for (&(index, earlier), answer) in known.iter().zip(answers) {
+            let may_be_omitted = self.may_be_omitted(member, earlier);
             let payment = &mut self.groups[group].client.payments[index];
             let view = match answer {
                 Ok(view) => view,
@@ -129,25 +175,35 @@ impl Simulation {
                 Err(error) => return Err(violation!(Status, "member {member} answered {error}")),
             };
             require!(
-                !is_intact
-                    || get_rank(view.as_ref().map(|view| view.status)) >= earlier_rank
-                    || view.is_some() && may_be_omitted(self.ledger.view(), member, earlier_rank),
+                !is_binding
+                    || get_rank(view.as_ref().map(|view| view.status)) >= get_rank(earlier)
+                    || view.is_some() && may_be_omitted,
                 Status,
-                "member {member} went back from {payment:?} to {view:?}"
+                "member {member} went back from {earlier:?} to {view:?} for {payment:?}"
             );
-            match view {
-                Some(view) => self.check_payment_view(group, index, &view)?,
-                None => payment.denied_ms = payment.denied_ms.max(sent_ms),
+            let Some(view) = view else {
+                payment.denied_ms = payment.denied_ms.max(call.sent_ms);
+                continue;
+            };
+            payment.is_failure_backed_up |= call.backs_up_failures && is_unpaid(view.status);
+            self.check_payment_view(group, index, &view, is_binding)?;
+            if is_binding
+                && get_rank(Some(view.status)) >= get_rank(self.get_binding_status(group, index))
+            {
+                self.groups[group].client.payments[index].latest_answer =
+                    Some((call.rollback_count, view.status));
             }
         }
         Ok(())
     }
 
+    /// `is_binding` says that the member has had no rollback since it built `view`.
     pub(super) fn check_payment_view(
         &mut self,
         group: GroupId,
         index: usize,
         view: &PaymentView,
+        is_binding: bool,
     ) -> Outcome {
         let member = self.groups[group].member;
         let is_redirected = view.payee != self.groups[group].client.payments[index].request.payee;
@@ -163,14 +219,17 @@ impl Simulation {
         if let PaymentStatus::Queued { waiting_on: WaitingOn::Hold(_), .. } = view.status {
             self.confirm_payment(group, index);
         }
+        let earlier = self.get_binding_status(group, index);
         let payment = &mut self.groups[group].client.payments[index];
-        let earlier = payment.status;
         payment.is_awaiting_payee = matches!(
             view.status,
             PaymentStatus::Queued { waiting_on: WaitingOn::Hold(HoldReason::Recovery), .. }
         );
-        if get_rank(Some(view.status)) >= get_rank(earlier) {
+        if get_rank(Some(view.status)) >= payment.get_rank() {
             payment.status = Some(view.status);
+        }
+        if payment.get_saved_sequence().is_some() {
+            payment.saved_ms.get_or_insert(self.queue.now_ms());
         }
         if !self.checker.is_honest(member) {
             return Ok(());
@@ -189,15 +248,11 @@ impl Simulation {
             "member {member} denied {view:?} after accepting it"
         );
         let statuses = [earlier, Some(view.status)];
-        let decisions =
-            (earlier.and_then(get_decision).zip(get_decision(view.status))).filter(|_| {
-                !statuses
-                    .into_iter()
-                    .any(|status| may_be_omitted(self.ledger.view(), member, get_rank(status)))
-            });
+        let decisions = (earlier.and_then(get_decision).zip(get_decision(view.status)))
+            .filter(|_| !statuses.into_iter().any(|status| self.may_be_omitted(member, status)));
         require!(
             (view.payee, view.amount) == (request.payee, request.amount)
-                && (!is_intact || decisions.is_none_or(|(earlier, later)| earlier == later)),
+                && (!is_binding || decisions.is_none_or(|(earlier, later)| earlier == later)),
             Status,
             "member {member} changed {request:?} from {earlier:?} to {view:?}"
         );
@@ -232,7 +287,7 @@ impl Simulation {
                         .is_some_and(|id| is_settled_by(id.number) && !is_settled_by(id.number - 1))
             }
             PaymentStatus::Failed(Failure::PossibleDuplicate) => !is_intact,
-            PaymentStatus::Failed(_) if !sequences.is_empty() && is_intact => false,
+            PaymentStatus::Failed(_) if !sequences.is_empty() && is_binding => false,
             PaymentStatus::Failed(Failure::Cancelled) => payment.is_cancel_requested,
             PaymentStatus::Failed(Failure::Expired) => {
                 request.options.expires_at_ms.is_some_and(|time_ms| time_ms <= latest_clock_ms)
