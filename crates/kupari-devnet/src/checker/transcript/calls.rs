@@ -110,8 +110,16 @@ impl Checker<'_> {
         }));
         for (index, (first, first_payment)) in answers.iter().enumerate() {
             for (second, second_payment) in &answers[index + 1..] {
-                let start_ms = first.exchange.requested_ms.min(second.exchange.requested_ms);
-                let is_excused = member.has_rollback_between(start_ms, second.exchange.answered_ms);
+                let end_ms = first.exchange.answered_ms.max(second.exchange.answered_ms);
+                // A member never forgets an answer from before the copy, or that it has paid an id.
+                let may_be_forgotten = |call: &Call, payment: &Item| {
+                    !payment.status.is_some_and(Status::is_saved)
+                        && member
+                            .find_undoing_rollback(&call.exchange)
+                            .is_some_and(|rollback| rollback.stopped_ms <= end_ms)
+                };
+                let is_excused = may_be_forgotten(first, first_payment)
+                    || may_be_forgotten(second, second_payment);
                 let is_single = first_payment.amount_minor == second_payment.amount_minor
                     && [first_payment.replayed, second_payment.replayed] != [Some(false); 2];
                 require!(self, is_single || is_excused, AcceptedTwice, "{first:?} and {second:?}");
@@ -120,7 +128,7 @@ impl Checker<'_> {
     }
 
     /// A member that said that it will never pay an id does not, unless it lost its disks since and
-    /// a client then asked for the payment again. The answer to a cancellation has no such exception.
+    /// a client then asked for the payment again. A cancellation or a submission has no such exception.
     fn check_paid_id(&mut self, terms: &PaymentTerms, calls: &[&Call]) {
         let member = &self.transcript.members[usize::from(terms.payer)];
         for call in calls {
@@ -138,7 +146,9 @@ impl Checker<'_> {
             });
             require!(
                 self,
-                !is_denial || is_excused && call.operation != Operation::Cancel,
+                !is_denial
+                    || is_excused
+                        && !matches!(call.operation, Operation::Cancel | Operation::Submit { .. }),
                 FailedButReceived,
                 "the id was paid in spite of {call:?}"
             );

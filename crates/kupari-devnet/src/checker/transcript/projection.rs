@@ -1,12 +1,12 @@
 //! Reduces a transcript to the history of those answers that must still hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::history::{
     Arrival, History, MemberHistory, MissingRange, Observation, Origin, Status, hash_reference,
 };
-use crate::transcript::{Answer, Call, Event, Item, Transcript};
+use crate::transcript::{Answer, Call, Event, Item, PaymentTerms, Transcript};
 use crate::workload::References;
 use crate::{ScheduledPayment, Workload};
 
@@ -151,8 +151,9 @@ impl Projection<'_> {
     }
 
     /// If the payer of a missing range lost its disks, no client may ever have seen which payments
-    /// it holds. Their sum is then taken as given.
+    /// it holds. Their sum is then accepted, up to that of the ids that no client knows to be paid.
     fn add_forgotten_amounts(&mut self) {
+        let mut unexplained_sums = self.sum_unexplained_amounts();
         for payee in 0..self.members.len() as u16 {
             for MissingRange { payer, sequences, amount } in
                 self.members[usize::from(payee)].missing_ranges.clone()
@@ -165,14 +166,33 @@ impl Projection<'_> {
                 let known = self
                     .saved_amounts
                     .range((payer, payee, *sequences.start())..=(payer, payee, *sequences.end()));
+                let limit = unexplained_sums.entry((payer, payee)).or_default();
                 let forgotten =
-                    i128::from(amount.saturating_sub(known.map(|(_, amount)| amount).sum()));
+                    amount.saturating_sub(known.map(|(_, amount)| amount).sum()).min(*limit);
+                *limit -= forgotten;
+                let forgotten = i128::from(forgotten);
                 for (member, change) in [(payer, -forgotten), (payee, forgotten)] {
                     let balance = &mut self.members[usize::from(member)].initial_balance;
                     *balance = balance.map(|balance| balance.saturating_add_signed(change));
                 }
             }
         }
+    }
+
+    /// Returns, by payer and payee, the sum of the funded payments that are not known to be saved.
+    fn sum_unexplained_amounts(&self) -> BTreeMap<(u16, u16), u64> {
+        let saved_indexes = BTreeSet::from_iter(
+            self.saved_amounts.values().map(|&amount| PaymentTerms::identify_amount(amount).0),
+        );
+        let mut sums = BTreeMap::new();
+        for terms in &self.transcript.payments {
+            if terms.is_funded && !saved_indexes.contains(&(terms.index as usize)) {
+                for (variant, payee) in terms.payees.into_iter().enumerate() {
+                    *sums.entry((terms.payer, payee)).or_default() += terms.get_amount(variant);
+                }
+            }
+        }
+        sums
     }
 
     fn create_workload(&self) -> Workload {

@@ -243,14 +243,59 @@ fn status_without_its_cause_is_found() {
 
 #[test]
 fn paid_id_that_was_denied_needs_a_rollback_and_a_new_request() {
-    for operation in [SUBMIT, Operation::Lookup] {
-        for (stopped_ms, expected) in [(8, &[][..]), (15, &[FailedButReceived])] {
-            assert_violations(expected, |transcript| {
-                add_call(transcript, 2, PAID, Operation::Cancel, Answer::Unknown);
-                add_call(transcript, 2, PAID, operation, create_answer(PAID, Status::Cancelled));
-                add_rollback(transcript, 0, stopped_ms);
-            });
+    for (operation, stopped_ms, expected) in [
+        (Operation::Lookup, 8, &[][..]),
+        (Operation::Lookup, 15, &[FailedButReceived]),
+        (SUBMIT, 8, &[FailedButReceived]),
+        (SUBMIT, 15, &[FailedButReceived]),
+    ] {
+        assert_violations(expected, |transcript| {
+            add_call(transcript, 2, PAID, Operation::Cancel, Answer::Unknown);
+            add_call(transcript, 2, PAID, operation, create_answer(PAID, Status::Cancelled));
+            add_rollback(transcript, 0, stopped_ms);
+        });
+    }
+}
+
+#[test]
+fn rollback_excuses_a_second_acceptance_only_if_it_can_undo_the_first() {
+    for (status, copied_ms, expected) in [
+        (Status::Queued, 0, &[][..]),
+        (Status::Queued, 5, &[AcceptedTwice]),
+        (Status::Saved, 0, &[AcceptedTwice]),
+    ] {
+        assert_violations(expected, |transcript| {
+            transcript.members.iter_mut().for_each(|member| member.feed_passes.clear());
+            add_call(transcript, 2, PAID, SUBMIT, create_answer(PAID, status));
+            add_rollback(transcript, copied_ms, 8);
+            for call in [0, 3] {
+                get_answer(transcript, call).replayed = Some(false);
+            }
+        });
+    }
+}
+
+#[test]
+fn missing_range_of_a_rolled_back_payer_hides_no_second_payment() {
+    for is_other_id_funded in [true, false] {
+        let mut transcript = create_transcript();
+        transcript.payments[CANCELLED as usize].is_funded = false;
+        transcript.payments.push(PaymentTerms { is_funded: is_other_id_funded, ..create_terms(2) });
+        add_rollback(&mut transcript, 0, 80);
+        let range = Item {
+            payer: Some("member-0".into()),
+            first_sequence: Some(2),
+            last_sequence: Some(4),
+            amount_minor: 6,
+            ..Item::default()
+        };
+        add_event(&mut transcript, 1, &create_event("payment.missing_range", range));
+        for (member, balance) in [(0, 92), (1, 108)] {
+            transcript.ledger_reads[2].data[member].settled_minor = balance;
+            transcript.members[member].final_views[1].balance.saved_minor = balance as i128;
         }
+        let verdict = check_transcript(&transcript);
+        assert_eq!(verdict.contains_key(&WrongSettledBalance), !is_other_id_funded, "{verdict:#?}");
     }
 }
 
