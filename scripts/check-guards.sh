@@ -101,7 +101,7 @@ check_guard receipt-gap $leader/backfill/pages.rs \
 check_guard repeated-details $leader/backfill/late_details.rs \
     '&& !has_remittances(committed.history, header)?' ''
 check_guard repeated-sum $leader/feed.rs \
-    'context.state().may_repeat_events()' 'false'
+    'context.state().may_repeat_all_events(payer)' 'false'
 check_guard median-clock $leader/wall_clock.rs \
     'TimeBounds { earliest_ms, latest_ms }' 'TimeBounds { earliest_ms: now.unix_ms, latest_ms: now.unix_ms }'
 check_guard missing-range kupari-protocol/src/state/coverage.rs \

@@ -38,6 +38,8 @@ def reproduce_bug():
             wait_until(lambda: node.submit_payment("second", "member-1", 1, wait=2).status in (200, 201), 30),
             "node 0 pays after it has found the damage",
         )
+        if not wait_until(node.is_ready, 30):
+            return f"node 0 has not recreated the entry, and waits on {node.get_status().get('waiting_on')}"
         fill_history(node)
         node.kill()
         node.start()

@@ -171,6 +171,9 @@ impl Fixture {
     pub fn produce_block(&mut self) -> ExecutedBlock {
         let executed = self.ledger.produce_block(self.get_height() * 1_000);
         let (view, cut) = (&executed.view, self.ledger.contract().accepted_cut());
+        // Only after a restore. The missing payments may fund another member's settled outflow.
+        let lacks_settled_payments = (self.network.committee.members())
+            .any(|member| cut.get_outflow(member) < view.get_account(member).settled_outflow);
         let (mut funds_in, mut funds_out) = (0, view.forfeited);
         for (member, account) in self.network.committee.members().zip(&view.accounts) {
             funds_in += account.deposited + u128::from(TestNetwork::BOND);
@@ -178,7 +181,7 @@ impl Fixture {
                 account.settled + u128::from(account.bond) + account.withdrawn + account.rewarded;
             assert!(
                 view.has_lost_cut()
-                    || cut.get_outflow(member) <= account.settled_outflow
+                    || lacks_settled_payments && cut.get_outflow(member) <= account.settled_outflow
                     || cut.get_outflow(member) + account.released
                         <= account.deposited + cut.get_inflow(member)
             );

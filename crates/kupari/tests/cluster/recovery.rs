@@ -196,6 +196,9 @@ async fn status_lists_the_payments_that_an_offline_payee_has_not_returned(replic
         // The retry outlasts a reconciliation and a failover, while payments to other members pass it.
         let retry = create_retry(&to_offline);
         client.call(|node| node.submit_payment(&retry, Duration::ZERO)).await.unwrap();
+        let leader = cluster.wait_until_in_sync(MEMBER).await;
+        cluster.restart(&[leader]).await.unwrap();
+        client.call(|node| node.get_payment(&retry.id)).await.unwrap();
         // It is still queued, so the failure of a cancellation is not permanent.
         let leader = cluster.create_node_client(cluster.wait_until_in_sync(MEMBER).await);
         let error = leader.cancel_payment(&retry.id).await.unwrap_err();
