@@ -8,7 +8,7 @@ With --control, the headers have the current format.
 import sys
 
 sys.dont_write_bytecode = True
-from coalition import IS_CONTROL, ByzantineCluster, SetupError, print_log, require_value, run_reproduction
+from coalition import IS_CONTROL, ByzantineCluster, SetupError, require_value, run_reproduction
 
 PAYER = 3
 
@@ -28,16 +28,14 @@ def reproduce_fault():
                 return None
             return batch
 
-        head = request_endorsements(None, [], cluster.honest_members)
-        if head is None:
-            require_value(not IS_CONTROL, "the first skip is endorsed")
-            return print_log("the members do not endorse a new chain in the old format")
+        # A member endorses payments in the old format only as its first two locks of a payer.
+        head = request_endorsements(None, [], [1, 2])
+        require_value(head is not None, "members 1 and 2 endorse the first skip")
         cluster.send_command("send_certificate", batch=head, recipients=cluster.honest_members)
         skip = require_value(request_endorsements(head, [], [1, 2]), "members 1 and 2 endorse the skip")
-        first_payment = request_endorsements(head, [[1, 100]], [0])
-        if first_payment is None:
-            require_value(not IS_CONTROL, "member 0 endorses the first payment")
-            return print_log("member 0 endorses no new payment in the old format")
+        first_payment = require_value(
+            request_endorsements(head, [[1, 100]], [0]), "member 0 endorses the first payment"
+        )
         cluster.send_command("send_certificate", batch=skip, recipients=cluster.honest_members)
         second_payment = request_endorsements(skip, [[2, 200]], [0])
         if second_payment is None:
