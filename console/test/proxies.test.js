@@ -103,6 +103,13 @@ test("without a quorum, the shipped health check keeps the API available", async
   const response = await request.post(`${url}/v1/payments/large/cancel`);
   // The cancellation takes effect, but the node confirms it only once a quorum has stored it.
   assert.equal((await response.json()).code, "not_ready");
-  const lookup = await request.get(`${url}/v1/payments/large`);
-  assert.equal((await lookup.json()).status, "cancelled");
+  const getPayment = async () => (await request.get(`${url}/v1/payments/large`)).json();
+  assert.equal((await getPayment()).code, "not_ready");
+  assert.equal((await request.get(`${url}/v1/balance`)).status(), 200);
+  await devnet.runCommand("devnet restart --node 1 --node 2");
+  const deadlineMs = Date.now() + 60_000;
+  while ((await getPayment()).code === "not_ready" && Date.now() < deadlineMs) {
+    await sleep(100);
+  }
+  assert.equal((await getPayment()).status, "cancelled");
 });
