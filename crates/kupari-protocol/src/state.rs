@@ -118,6 +118,8 @@ pub struct MemberState {
     /// The latest head that the ledger had accepted of each payer while it was unsettleable. A restored
     /// ledger needs it again, and cannot take the one in `cut` instead.
     accepted_heads: BTreeMap<MemberId, CutEntry>,
+    /// By payee, the part of `outgoing` that has no event, because 0.1.0 had none for payments without ids.
+    unreported_outgoing: BTreeMap<MemberId, u64>,
 }
 
 impl MemberState {
@@ -157,6 +159,7 @@ impl MemberState {
             sorted_layout_limits: BTreeMap::new(),
             backed_up_failure_count: 0,
             accepted_heads: BTreeMap::new(),
+            unreported_outgoing: BTreeMap::new(),
         }
     }
 

@@ -11,6 +11,7 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::{Committee, MemberId};
 
 use super::{MemberState, v2, v3};
+use crate::api::MissingRange;
 use crate::history::{HistoryBody, HistoryPosition, HistoryStore};
 use crate::safety::Abstention;
 
@@ -18,8 +19,8 @@ use crate::safety::Abstention;
 const VERSION_MARKER: [u8; 8] = [0xff; 8];
 const VERSION: u32 = 5;
 /// The empty values of the fields that version 5 appends to the state: a map, an option, a list, a map,
-/// a count and a map.
-const VERSION_5_SUFFIX: [u8; 25] = [0; 4 + 1 + 4 + 4 + 8 + 4];
+/// a count and two maps.
+const VERSION_5_SUFFIX: [u8; 29] = [0; 4 + 1 + 4 + 4 + 8 + 4 + 4];
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {
@@ -65,7 +66,7 @@ impl MemberState {
     }
 
     /// Starts abstaining if `snapshot`, from which this state was decoded, has version 2 and follows
-    /// a rollback in `history`.
+    /// a rollback in `history`. Also finds the outgoing amounts that the rollback left without an event.
     ///
     /// Release 0.1.0 voted again after a rollback, and its snapshots show only one that the latest
     /// recovery found. Replaying any rollback from the log starts an abstention, so a sibling with an
@@ -80,13 +81,30 @@ impl MemberState {
         }
         let (mut position, end) = (HistoryPosition::default(), Self::read_history_end(snapshot)?);
         tracing::info!(byte_count = end.offset, "scanning the history of 0.1.0 for a rollback");
-        while position != end && self.abstention.is_none() {
+        let mut amounts = Vec::from_iter(self.outgoing.iter().map(|coverage| coverage.total));
+        let mut subtract_amount = |payee: MemberId, amount| {
+            amounts[payee.index()] = amounts[payee.index()].saturating_sub(amount);
+        };
+        while position != end {
             let (entry, next_position) = history.read(position)?;
-            if matches!(entry.body, HistoryBody::RolledBack(_)) {
-                self.abstention = Some(Abstention::AwaitingHeight);
+            match &entry.body {
+                HistoryBody::RolledBack(_) => {
+                    _ = self.abstention.get_or_insert(Abstention::AwaitingHeight)
+                }
+                HistoryBody::Sent(batch) => {
+                    for payment in &batch.payments {
+                        subtract_amount(payment.request.payee, payment.request.amount);
+                    }
+                }
+                HistoryBody::Recovered(receipt) if receipt.remittances.is_some() => {
+                    subtract_amount(receipt.payee, MissingRange::from_sent(receipt).amount);
+                }
+                _ => {}
             }
             position = next_position;
         }
+        self.unreported_outgoing =
+            (0..).map(MemberId).zip(amounts).filter(|&(_, amount)| amount > 0).collect();
         Ok(())
     }
 
