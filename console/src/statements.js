@@ -158,7 +158,7 @@ export function createStatementsPage(client) {
     DAYS_PER_PAGE,
   );
   const loadLists = async () => {
-    if (!dateInput.validity.valid) {
+    if (dateInput.value && !dateInput.validity.valid) {
       days.showInvalidQuery(INVALID_DATE_TEXT);
       list.showInvalidQuery(INVALID_DATE_TEXT);
       return;
