@@ -480,14 +480,13 @@ impl Watcher {
         {
             return None;
         }
-        let get_max_deposit = |payer| {
+        let get_unmatured_withdrawals = |payer| {
             let account = view.get_account(payer);
-            let withdrawals = u128::from(cut.get_totals(payer).get(committee.ledger_payee()))
-                .saturating_sub(account.withdrawn - account.released);
-            // A deposit that waits for `withdrawals` also takes what the wallet already has.
-            if withdrawals == 0 { 0 } else { withdrawals + account.wallet }
+            u128::from(cut.get_totals(payer).get(committee.ledger_payee()))
+                .saturating_sub(account.withdrawn - account.released)
         };
-        let payers = self.heads.find_unfunded_payers(committee, state, view, get_max_deposit);
+        let payers =
+            self.heads.find_unfunded_payers(committee, state, view, get_unmatured_withdrawals);
         let payers = payers.ok().filter(|payers| *payers != self.unsettleable_payers)?;
         create_checkpoint(committee, state, view, &payers)
     }
