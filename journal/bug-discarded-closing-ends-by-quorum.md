@@ -2,7 +2,7 @@
 
 **Found by** a model that read the ledger's restore.
 
-**How it showed.** In a test of the contract, a discarded seal had saved a payment whose lock only one member held. The repeated seal ended without that member,
+**How it showed.** By reading of the contract, a discarded seal had saved a payment whose lock only one member held. The repeated seal ended without that member,
 and released the amount to the payer.
 
 **Cause.** Only the seals of the restored block counted as interrupted, not those that a discarded fork's closing or slashing starts.
@@ -12,3 +12,5 @@ and released the amount to the payer.
 **Cost.** Such a seal needs every member's report, or else the closing window.
 
 **Tests.** `closing_of_a_discarded_fork_waits_for_the_only_holder_of_its_lock`.
+
+The bug was found only by reading, and the test has not run without the fix.

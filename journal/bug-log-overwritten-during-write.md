@@ -2,7 +2,7 @@
 
 **Found by** a model that read the storage code.
 
-**How it showed.** In a unit test, an older copy of the log was written over it between the node's check and its write. The node acknowledged that write, which the next start would not have reached.
+**How it showed.** By reading, an older copy of the log was written over it between the node's check and its write. The node acknowledged that write, which the next start would not have reached.
 
 **Cause.** Only a changed modification time triggered a check of the contents, and the node's own write replaced that time.
 
@@ -13,3 +13,5 @@
 **What remains.** A write of other bytes into earlier blocks only, within that instant, is found at the next start, like corruption by the disk. An overwritten history is [repaired](bug-corrupt-history-entry.md) when it is read.
 
 **Test.** `log_that_is_overwritten_during_a_write_stops_commits`.
+
+The bug was found only by reading, and the test has not run without the fix.

@@ -2,7 +2,7 @@
 
 **Found by** a model that read the ledger's restore.
 
-**How it showed.** In a test of the contract, a discarded fork's deposit waited for its wallet. After another restore it was never executed.
+**How it showed.** By reading of the contract, a discarded fork's deposit waited for its wallet. After another restore it was never executed.
 
 **Cause.** A view does not list pending transfers, and the restore did not take them from the backup.
 
@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `second_restore_keeps_the_pending_deposit_of_its_backup`.
+
+The bug was found only by reading, and the test has not run without the fix.
