@@ -1,9 +1,13 @@
-# Archived snapshot discards log
+# A node gave up a log whose history was archived
 
-**Found by** a model that tested storage. The README's known issues have the trigger and the effect.
+**Found by** a model that tested the ledger and storage fixes.
 
-**Cause,** by reading. `refill_history` does not extend the sparse file over archived entries.
+**How it showed.** An archiving sole writer lost `history` and its index. A payment that got 202 was gone, although every entry was available.
 
-**Fix.** None is in effect.
+**Cause.** The archive had every entry before the snapshot, so the repair wrote nothing. The new `history` stayed shorter than the snapshot's offset, which counts as corruption.
 
-**Tests.** The scenario `known/archived_snapshot_discards_log`, an expected failure.
+**Fix.** The repair extends the file over the entries that it has verified.
+
+**Cost.** None.
+
+**Tests.** The scenario `known/archived_snapshot_discards_log`.

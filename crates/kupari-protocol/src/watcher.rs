@@ -480,13 +480,14 @@ impl Watcher {
         {
             return None;
         }
-        let get_unmatured_withdrawals = |payer| {
+        let get_max_deposit = |payer| {
             let account = view.get_account(payer);
-            u128::from(cut.get_totals(payer).get(committee.ledger_payee()))
-                .saturating_sub(account.withdrawn - account.released)
+            let withdrawals = u128::from(cut.get_totals(payer).get(committee.ledger_payee()))
+                .saturating_sub(account.withdrawn - account.released);
+            // A deposit that waits for `withdrawals` also takes what the wallet already has.
+            if withdrawals == 0 { 0 } else { withdrawals + account.wallet }
         };
-        let payers =
-            self.heads.find_unfunded_payers(committee, state, view, get_unmatured_withdrawals);
+        let payers = self.heads.find_unfunded_payers(committee, state, view, get_max_deposit);
         let payers = payers.ok().filter(|payers| *payers != self.unsettleable_payers)?;
         create_checkpoint(committee, state, view, &payers)
     }

@@ -48,7 +48,10 @@ pub(super) fn recover_storage(
     relocate_index(&directory, || {
         let newest = generations.iter().find_map(|generation| generation.stored.as_ref());
         let end = newest.map(get_history_position).transpose()?.unwrap_or_default();
-        verify_history(path, end)
+        verify_history(path, end).or_else(|_| {
+            refill_history(path, end, fetch_entry)?;
+            verify_history(path, end)
+        })
     })?;
 
     let mut number = generations.first().map_or(1, |newest| newest.end.generation_number + 1);

@@ -5,7 +5,7 @@ mod funds_check;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, RemittanceSet};
@@ -21,6 +21,8 @@ use crate::state::{Outbox, PendingBatch, QueueIndex, Record};
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
+/// This long before its expiry, a funded payment stops waiting for the funds check of another.
+const EXPIRY_MARGIN_MS: u64 = 3_000;
 
 /// An index of the queue, so that scheduled and unfunded payments are not read for every batch. It
 /// is not replicated: a new leader builds it again. A payment that has left the queue stays in it
@@ -41,8 +43,11 @@ pub(super) struct BatchBuilder {
     /// The `ready_ms` of each payment in `funds_check`, which may yet find funds for it. It blocks the
     /// payments that sort after it and were ready no earlier, so a stream of new ones starves nothing.
     blockers: BTreeMap<(Priority, QueueIndex), u64>,
-    /// Funded, but only with what one of `blockers` may need.
-    blocked: Vec<Candidate>,
+    /// Funded, but only with what one of `blockers` or an earlier one of these may need. Each has
+    /// its amount, which is reserved against the payments that sort after it.
+    blocked: BTreeMap<Candidate, u64>,
+    /// The Unix time from which `blockers` no longer apply to each of `blocked`.
+    block_deadlines: BTreeSet<(u64, Candidate)>,
     /// The payments from this queue index on are not in `expiries` yet. Most never get there.
     first_without_expiry: QueueIndex,
     expiries: Timers,
@@ -142,6 +147,21 @@ impl BatchBuilder {
         }
     }
 
+    fn release_blocked_payments(&mut self) {
+        self.ready.extend(std::mem::take(&mut self.blocked).into_keys());
+        self.block_deadlines.clear();
+    }
+
+    fn release_expiring_payments(&mut self, unix_ms: u64) {
+        while let Some(&(deadline_ms, candidate)) = self.block_deadlines.first()
+            && deadline_ms <= unix_ms
+        {
+            self.block_deadlines.pop_first();
+            self.blocked.remove(&candidate);
+            self.ready.push(candidate);
+        }
+    }
+
     /// Moves every payment that may have become payable to `ready`, and sorts that.
     fn collect_ready(&mut self, outbox: &Outbox, due_by_ms: u64, ready_ms: u64, available: u128) {
         for (&queue_index, payment) in outbox.queue().range(self.first_unscanned..) {
@@ -169,7 +189,7 @@ impl BatchBuilder {
         }
         if self.smallest_unfunded.take_if(|amount| u128::from(*amount) <= available).is_some() {
             self.ready.append(&mut self.unfunded);
-            self.ready.append(&mut self.blocked);
+            self.release_blocked_payments();
             // The scan adds those that are still unfunded again.
             self.blockers.clear();
         }
@@ -181,6 +201,7 @@ impl BatchBuilder {
         let (state, time) = (context.state(), context.clock.get_bounds(context.now));
         let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
         self.had_forgotten_ids |= holds.has_forgotten_ids;
+        self.release_expiring_payments(time.latest_ms);
         self.collect_ready(state.outbox(), time.earliest_ms, context.now_ms(), available);
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
         let mut totals = BTreeMap::<MemberId, u64>::new();
@@ -190,7 +211,11 @@ impl BatchBuilder {
             self.unfunded.push(candidate);
         };
         let (mut blockers, mut new_blockers) = (self.blockers.iter().peekable(), Vec::new());
-        let mut blocked_since_ms = u64::MAX;
+        let (mut blocked, mut newly_blocked) = (self.blocked.iter().peekable(), Vec::new());
+        let (mut blocked_since_ms, mut unreserved) = (u64::MAX, available);
+        let mut reserve_amount = |amount: u64| {
+            unreserved.checked_sub(amount.into()).map(|rest| unreserved = rest).is_some()
+        };
         for (index, &candidate) in self.ready.iter().enumerate() {
             let sort_key = (candidate.priority, candidate.queue_index);
             while let Some((_, &ready_ms)) = blockers.next_if(|&(&key, _)| key < sort_key) {
@@ -213,6 +238,7 @@ impl BatchBuilder {
             }
             let total =
                 totals.entry(payee).or_insert(state.cut().get_totals(context.member).get(payee));
+            let block_deadline_ms = payment.get_expiry_ms().saturating_sub(EXPIRY_MARGIN_MS);
             if state.decided_failures().contains_key(&queue_index) {
                 continue;
             } else if let Some(failure) = find_failure(context, time.earliest_ms, payment) {
@@ -237,9 +263,18 @@ impl BatchBuilder {
                         pass_over(Candidate { required_amount: amount, ..candidate }, amount)
                     }
                 }
-            } else if candidate.ready_ms >= blocked_since_ms {
-                self.blocked.push(candidate);
+            } else if candidate.ready_ms >= blocked_since_ms && time.latest_ms < block_deadline_ms {
+                reserve_amount(amount);
+                self.block_deadlines.insert((block_deadline_ms, candidate));
+                newly_blocked.push((candidate, amount));
             } else if let Some(new_total) = total.checked_add(amount) {
+                while let Some((_, &amount)) = blocked.next_if(|&(&other, _)| other < candidate) {
+                    reserve_amount(amount);
+                }
+                if !reserve_amount(amount) {
+                    newly_blocked.push((candidate, amount));
+                    continue;
+                }
                 (*total, available) = (new_total, available - u128::from(amount));
                 remittance_bytes = new_remittance_bytes;
                 queue_indexes.push(queue_index);
@@ -249,6 +284,7 @@ impl BatchBuilder {
         }
         self.ready.drain(..examined_count);
         self.blockers.extend(new_blockers);
+        self.blocked.extend(newly_blocked);
         (queue_indexes, failures)
     }
 
@@ -260,7 +296,7 @@ impl BatchBuilder {
                 self.undecided_failures.entry(queue_index).or_insert(Failure::InsufficientFunds);
             }
             self.blockers.retain(|&(_, queue_index), _| self.funds_check.contains(queue_index));
-            self.ready.append(&mut self.blocked);
+            self.release_blocked_payments();
             context.wake_at(0);
         }
         if self.undecided_failures.is_empty() {

@@ -94,7 +94,7 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
     for title in &titles {
         check_title_payer(title, validator).with_context(|| format!("line {}", title.line))?;
     }
-    let title_date = titles.iter().filter_map(find_title_date).max();
+    let title_date = find_title_date(&titles, now)?;
     let constraints =
         Constraints::new(&header, &records, &other_indexes, title_date, now, validator);
     let currency_indexes = find_currency_columns(&header, &other_indexes, records.iter_remaining());

@@ -49,6 +49,10 @@ pub(in crate::storage) fn refill_history(
         }
         position = next;
     }
+    // Archived entries are a hole in the file, so a new file has to be extended over them.
+    if output.get_length()? < verified_end.offset {
+        output.set_length(verified_end.offset)?;
+    }
     output.sync()
 }
 

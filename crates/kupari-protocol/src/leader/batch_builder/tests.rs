@@ -15,9 +15,13 @@ fn create_builder() -> (BatchBuilder, Context) {
 }
 
 fn accept_payment(context: &mut Context, id: &str, amount: u64, priority: Priority) {
-    let remittance = Remittance::new(id.to_owned(), String::new());
     let on_insufficient_funds = FundsPolicy::Refuse;
-    let options = PaymentOptions { on_insufficient_funds, priority, ..<_>::default() }.into();
+    let options = PaymentOptions { on_insufficient_funds, priority, ..<_>::default() };
+    accept_with_options(context, id, amount, options);
+}
+
+fn accept_with_options(context: &mut Context, id: &str, amount: u64, options: PaymentOptions) {
+    let (remittance, options) = (Remittance::new(id.to_owned(), String::new()), options.into());
     let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
     context.record(Record::Accept(vec![Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })]));
 }
@@ -49,6 +53,35 @@ fn payment_waits_only_for_the_refusals_that_were_due_before_it() {
     run_round(&mut builder, &mut context, 0);
     accept_payment(&mut context, "second rent", BALANCE + 1, Priority::High);
     assert_eq!(builder.scan_queue(&context).0, [0, 2]);
+}
+
+#[test]
+fn blocked_payment_keeps_its_funds_from_later_ones() {
+    let (mut builder, mut context) = create_builder();
+    accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::High);
+    accept_payment(&mut context, "rent", BALANCE - 1, Priority::High);
+    let expires_at_ms = Some(context.now.unix_ms + EXPIRY_MARGIN_MS);
+    for (id, amount, expected) in [("a", 2, &[][..]), ("b", 2, &[]), ("c", 1, &[4])] {
+        let options = PaymentOptions { expires_at_ms, ..<_>::default() };
+        accept_with_options(&mut context, id, amount, options);
+        assert_eq!(builder.scan_queue(&context).0, expected, "{id}");
+    }
+    run_round(&mut builder, &mut context, 0);
+    assert_eq!(builder.scan_queue(&context).0, [1]);
+}
+
+#[test]
+fn blocked_payment_is_released_before_its_expiry() {
+    let (mut builder, mut context) = create_builder();
+    accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::High);
+    let expires_at_ms = Some(context.now.unix_ms + EXPIRY_MARGIN_MS + 1_000);
+    accept_with_options(&mut context, "fee", 1, PaymentOptions { expires_at_ms, ..<_>::default() });
+    assert!(builder.scan_queue(&context).0.is_empty());
+    context.now.unix_ms += 1_000;
+    context.now.monotonic_ms += 1_000;
+    assert_eq!(builder.scan_queue(&context).0, [1]);
+    run_round(&mut builder, &mut context, 0);
+    assert!(builder.scan_queue(&context).0.is_empty());
 }
 
 #[test]

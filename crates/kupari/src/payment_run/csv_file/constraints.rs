@@ -42,13 +42,57 @@ struct DateColumn {
     format_mask: u32,
 }
 
+impl DateColumn {
+    fn list_readings(&self, text: &str, now: &ZonedDateTime) -> Vec<DateTime> {
+        // A text such as `20-11-45` or `40671015` is an identifier, unless its day is near.
+        let is_plausible = |reading: &DateTime| {
+            let mut numbers = text.split(|character: char| !character.is_ascii_digit());
+            self.has_date_name
+                || reading.year() <= now.year() + 1
+                || numbers.any(|number| number.len() == 4)
+        };
+        let readings = list_date_readings(text)
+            .into_iter()
+            .filter(|(mask, _)| self.format_mask == 0 || self.format_mask & mask != 0);
+        // `YY/MM/DD` counts only as the nearest reading, so that `31/12/26` is not in 2031. So does
+        // `YY-MM-DD`, unless the column is known to have the date of payment.
+        let (dashed_readings, readings): (Vec<_>, Vec<_>) =
+            readings.partition(|&(mask, _)| mask == SHORT_YEAR_FIRST_MASK && !self.is_required);
+        let mut readings: Vec<_> = readings.into_iter().map(|(_, reading)| reading).collect();
+        let dashed_reading = dashed_readings.first().map(|&(_, reading)| reading);
+        let get_distance = |reading: &DateTime| reading.duration_since(now.datetime()).abs();
+        let year_first_reading =
+            parse_short_year_first_date(text).or(dashed_reading).filter(|candidate| {
+                readings.iter().all(|reading| get_distance(candidate) < get_distance(reading))
+            });
+        readings.extend(year_first_reading);
+        readings.retain(is_plausible);
+        if readings.is_empty() && self.has_date_name {
+            readings.extend(parse_serial_date(text));
+        }
+        readings
+    }
+}
+
+/// Returns the readings of `text` as the only cell of a column, which is one of [`DATE_COLUMNS`] if `is_required`.
+pub fn list_cell_readings(text: &str, is_required: bool, now: &ZonedDateTime) -> Vec<DateTime> {
+    DateColumn { index: 0, is_required, has_date_name: is_required, format_mask: u32::MAX }
+        .list_readings(text, now)
+}
+
+/// The latest dates of payment that the title rows state, without and with a time zone.
+#[derive(Default)]
+pub struct TitleDate {
+    pub local_time: Option<DateTime>,
+    pub timestamp: Option<Timestamp>,
+}
+
 /// The field indexes of these columns.
 pub struct Constraints<'a> {
     header: &'a Record<'a>,
     payer_indexes: Vec<usize>,
     date_columns: Vec<DateColumn>,
-    /// The date of payment that a title row states.
-    title_date: Option<DateTime>,
+    title_date: TitleDate,
     now: &'a ZonedDateTime,
 }
 
@@ -58,7 +102,7 @@ impl<'a> Constraints<'a> {
         header: &'a Record<'a>,
         records: &Records,
         indexes: &[usize],
-        title_date: Option<DateTime>,
+        title_date: TitleDate,
         now: &'a ZonedDateTime,
         validator: &mut Validator,
     ) -> Self {
@@ -126,12 +170,13 @@ impl<'a> Constraints<'a> {
         let offset =
             Pieces::parse(process_after).ok().and_then(|pieces| pieces.to_numeric_offset());
         let zone = offset.map_or_else(|| self.now.time_zone().clone(), TimeZone::fixed);
-        if let Some(date) = self.title_date {
+        let title_time = self.title_date.local_time.map(|time| convert_local_time(time, &zone));
+        if let Some(time) = title_time.transpose()?.max(self.title_date.timestamp) {
             ensure!(
-                convert_local_time(date, &zone)? <= payment_time,
+                time <= payment_time,
                 "the date {} in the title is later than the row would be paid; schedule the row with a \
                  process_after column or --process-after, or delete the title",
-                date.date()
+                zone.to_datetime(time).date()
             );
         }
         for column in &self.date_columns {
@@ -157,30 +202,7 @@ impl<'a> Constraints<'a> {
             return Ok(Some(time));
         }
         let (text, zone) = split_zone(text).unwrap_or_else(|| (text, zone.clone()));
-        // A text such as `20-11-45` or `40671015` is an identifier, unless its day is near.
-        let is_plausible = |reading: &DateTime| {
-            let mut numbers = text.split(|character: char| !character.is_ascii_digit());
-            column.has_date_name
-                || reading.year() <= self.now.year() + 1
-                || numbers.any(|number| number.len() == 4)
-        };
-        let readings = list_date_readings(text)
-            .into_iter()
-            .filter(|(mask, _)| column.format_mask == 0 || column.format_mask & mask != 0);
-        // `YY/MM/DD` counts only as the nearest reading, so that `31/12/26` is not in 2031. So does
-        // `YY-MM-DD`, unless the column is known to have the date of payment.
-        let (dashed_readings, readings): (Vec<_>, Vec<_>) =
-            readings.partition(|&(mask, _)| mask == SHORT_YEAR_FIRST_MASK && !column.is_required);
-        let mut readings: Vec<_> = readings.into_iter().map(|(_, reading)| reading).collect();
-        let dashed_reading = dashed_readings.first().map(|&(_, reading)| reading);
-        let get_distance = |reading: &DateTime| reading.duration_since(self.now.datetime()).abs();
-        let year_first_reading =
-            parse_short_year_first_date(text).or(dashed_reading).filter(|candidate| {
-                readings.iter().all(|reading| get_distance(candidate) < get_distance(reading))
-            });
-        readings.extend(year_first_reading);
-        let latest = readings.into_iter().filter(is_plausible).max();
-        let latest = latest.or_else(|| parse_serial_date(text).filter(|_| column.has_date_name));
+        let latest = column.list_readings(text, self.now).into_iter().max();
         ensure!(
             latest.is_some() || !column.is_required,
             "the date {text:?} is unreadable; write it like 2027-01-08, or delete it"

@@ -150,6 +150,7 @@ async fn only_bulk_response_is_compressed_for_a_client_that_accepts_zstd() {
         let request = create_request(&cluster, FIRST_NODE, call).header("accept-encoding", "zstd");
         assert!(request.send().await.unwrap().content_length() > Some(8 << 10), "{call}");
     }
+    let mut pages = Vec::new();
     for (encoding, is_compressed) in [("zstd", true), ("gzip", false)] {
         let request =
             create_request(&cluster, FIRST_NODE, "POST /v1/payments/bulk").json(&payments);
@@ -159,7 +160,9 @@ async fn only_bulk_response_is_compressed_for_a_client_that_accepts_zstd() {
         let page = response.json::<serde_json::Value>().await.unwrap();
         let ids = page["data"].as_array().unwrap().iter().map(|row| &row["id"]);
         assert!(ids.eq(payments.iter().map(|payment| &payment.id)));
+        pages.push(page);
     }
+    assert_eq!(pages[0], pages[1]);
 }
 
 /// A follower forwards at most 20,000 calls at once, so the leader must end the abandoned ones.
