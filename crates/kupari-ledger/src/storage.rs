@@ -25,7 +25,7 @@ use crate::Config;
 use crate::settlements::SettlementDirectory;
 
 /// The version of every file format in the directory.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 /// Starts the state. One of version 1 starts with the network id.
 const STATE_MARKER: [u8; 8] = *b"state-v3";
 /// The number of transfers in each file of `transfers` but the last.
@@ -277,7 +277,7 @@ fn check_format_version(directory: &Path) -> Result<()> {
     );
     let version = read_format_version(directory).unwrap_or(FORMAT_VERSION);
     ensure!(
-        [1, 3, 4, FORMAT_VERSION].contains(&version),
+        [1, 3, 4, 5, FORMAT_VERSION].contains(&version),
         "{} has format version {version}, but this program reads 1 and 3 to {FORMAT_VERSION}",
         directory.display()
     );

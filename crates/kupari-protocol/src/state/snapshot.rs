@@ -17,10 +17,12 @@ use crate::safety::Abstention;
 
 /// Precedes the version. A snapshot of version 2 has neither, and starts with a history offset.
 const VERSION_MARKER: [u8; 8] = [0xff; 8];
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 /// The empty values of the fields that version 5 appends to the state: a map, an option, a list, a map,
 /// a count and two maps.
 const VERSION_5_SUFFIX: [u8; 29] = [0; 4 + 1 + 4 + 4 + 8 + 4 + 4];
+/// The same for version 6.
+const VERSION_6_SUFFIX: &[u8] = &[];
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {
@@ -49,7 +51,8 @@ impl MemberState {
         match snapshot.map(split_version).transpose()? {
             None => Ok((HistoryPosition::default(), Self::new(committee, member))),
             Some((VERSION, bytes)) => decode(bytes),
-            Some((4, bytes)) => decode(&[bytes, &VERSION_5_SUFFIX].concat()),
+            Some((5, bytes)) => decode(&[bytes, VERSION_6_SUFFIX].concat()),
+            Some((4, bytes)) => decode(&[bytes, &VERSION_5_SUFFIX, VERSION_6_SUFFIX].concat()),
             Some((3, bytes)) => {
                 let (history_end, state) = decode::<(HistoryPosition, v3::State)>(bytes)?;
                 Ok((history_end, state.migrate(committee)))

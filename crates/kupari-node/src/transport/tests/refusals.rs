@@ -82,7 +82,7 @@ async fn dialer_names_an_unknown_wire_version() {
     let (mut future_node, _) = fixture.listeners[0][1].accept().await.unwrap();
     future_node.write_all(b"KUPARI\x00\x63").await.unwrap();
     let error = fixture.create_hello().send(&mut stream).await.unwrap_err().to_string();
-    assert_eq!(error, "the remote wire version is 99, but this program supports only 5");
+    assert_eq!(error, "the remote wire version is 99, but this program supports only 6");
 }
 
 #[tokio::test]

@@ -56,8 +56,8 @@ pub(super) async fn extract_devnet(release: &str, name: &str) -> (Cluster, Value
         Devnet::open(&directory, launcher)
     })
     .await;
-    // From that version on, a node notices that its directory is a copy.
-    if release == "version-4" {
+    // From version 4 on, a node notices that its directory is a copy.
+    if ["version-4", "version-5"].contains(&release) {
         for node in cluster.list_nodes() {
             let config_file = cluster.get_process(node).get_config_file();
             let config = config_file.to_str().unwrap();
@@ -191,6 +191,11 @@ async fn version_4_devnet_keeps_all_its_data_and_pays() {
     check_devnet_upgrade("version-4").await;
 }
 
+#[tokio::test]
+async fn version_5_devnet_keeps_all_its_data_and_pays() {
+    check_devnet_upgrade("version-5").await;
+}
+
 async fn check_devnet_upgrade(release: &str) {
     let (cluster, expected) = extract_devnet(release, "devnet").await;
     start_devnet(&cluster).await;
@@ -238,6 +243,11 @@ async fn version_3_backup_restores_a_member() {
 #[tokio::test]
 async fn version_4_backup_restores_a_member() {
     check_backup_restore("version-4").await;
+}
+
+#[tokio::test]
+async fn version_5_backup_restores_a_member() {
+    check_backup_restore("version-5").await;
 }
 
 async fn check_backup_restore(release: &str) {
