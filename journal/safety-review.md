@@ -41,7 +41,7 @@ ledger link could then not merge any cut that spends what a seal executed.
 - If a restore discards a block that ended a seal, and its holder stays away until the repeated seal ends, a payment that only the
   discarded seal executed never settles. Whoever holds a discarded block can also stop the ledger once.
 - A witness that has lost every disk counts toward f until the pair's leader reconnects.
-- A seal executes a payment to its own payer, which endorsers refuse. It moves no money.
+- A seal executed a payment to its own payer, which endorsers refuse. That has been [fixed](bug-seal-pays-own-payer.md) since.
 
 ## Changes to earlier fault tests
 

@@ -122,9 +122,13 @@ impl Contract {
         let (accepted, account) = (&self.state.accepted, &self.state.accounts[payer.index()]);
         let batches = select_descendants(batches, accepted, payer);
         let outflow_limit = account.compute_outflow_limit(accepted.get_inflow(payer));
+        // A lost seal of an earlier release may have executed a batch that pays its own payer.
+        let repeats_lost_seal =
+            self.state.restore.may_omit_saved_payment(payer, accepted.get_outflow(payer));
         let mut tip = accepted.get_tip(payer);
         let valid = batches.iter().take_while(|batch| {
             !batch.header().is_skip()
+                && (batch.has_valid_payees() || repeats_lost_seal)
                 && batch.header().outflow <= outflow_limit
                 && batch.signed().verify(&self.committee)
                 && tip.check_extension(batch).map(|next| tip = next).is_ok()

@@ -67,6 +67,12 @@ impl Batch {
         size_of::<Header>() + size_of::<Signature>() + self.payments.byte_count()
     }
 
+    /// Returns whether no payment goes to the payer. One with a header of version 1 may, and can be locked.
+    pub fn has_valid_payees(&self) -> bool {
+        let header = self.header();
+        header.is_version_1() || self.payments.iter_payee(header.payer).next().is_none()
+    }
+
     /// Returns whether each of `batches` is signed by its payer, in one batch verification.
     pub fn verify_signatures<'a>(
         committee: &Committee,

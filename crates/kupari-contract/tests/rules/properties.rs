@@ -185,6 +185,8 @@ impl Model {
         let account = self.views[self.views.len().saturating_sub(view_age + 1)].get_account(payer);
         let limit = account.compute_outflow_limit(self.public.get_inflow(payer));
         let amount = limit.saturating_sub(self.public.get_outflow(payer)) as u64 * percent / 100;
+        // No honest member endorses a payment to its own payer, so that becomes a withdrawal.
+        let payee = if payee == payer { MemberId(MEMBER_COUNT) } else { payee };
         if amount > 0 && self.hidden[payer.index()].is_none() {
             let batch = self.fixture.network.create_batch(&self.public, payer, &[(payee, amount)]);
             self.hidden[payer.index()] = Some(batch).filter(|_| account.generation == 0);

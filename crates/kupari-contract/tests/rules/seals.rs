@@ -1,5 +1,6 @@
 //! What a seal executes, and when it ends.
 
+use kupari_contract::{Contract, MemoryLedger};
 use kupari_types::ledger::{AccountStatus, FraudProof, Transaction};
 use kupari_types::{Batch, Cut, CutEntry, Digest, Header, MemberId, PaymentList};
 
@@ -83,6 +84,7 @@ fn header_that_no_honest_member_would_endorse_is_not_executed() {
         vec![sign(Header { previous: Digest::default(), ..header() }, payments())],
         vec![sign(header(), PaymentList::new([(ENDORSER, 50)]))],
         vec![network.create_batch(&cut, PAYER, &[(ACCOMPLICE, 901)])],
+        vec![network.create_batch(&cut, PAYER, &[(PAYER, 1), (ACCOMPLICE, 50)])],
         [&[][..], &[(ACCOMPLICE, 50)]]
             .map(|payments| network.pay(&mut skipped, PAYER, payments))
             .into(),
@@ -92,6 +94,35 @@ fn header_that_no_honest_member_would_endorse_is_not_executed() {
     }
     finish_seal(&mut fixture);
     assert_eq!(fixture.get_settled_balances(), [900, 1_100, 1_000, 1_000]);
+}
+
+#[test]
+fn payment_to_its_own_payer_is_executed_with_a_version_1_header() {
+    let mut fixture = Fixture::new(4);
+    let mut cut = fixture.create_cut(&[]);
+    let skip = Header { session: None, ..cut.create_skip_header(PAYER, 0, [0; 16]) };
+    fixture.apply_batch(&mut cut, &fixture.network.sign_batch(skip), &QUORUM);
+    fixture.settle_cut(&cut);
+    let lock = fixture.network.create_batch(&cut, PAYER, &[(PAYER, 1), (PAYEE, 50)]);
+    assert!(lock.header().is_version_1());
+    fixture.assert_applied(PAYER, Transaction::RequestSeal { generation: 0 });
+    fixture.assert_applied(ENDORSER, create_locks(&[lock]));
+    finish_seal(&mut fixture);
+    assert_eq!(fixture.get_settled_balances(), [950, 1_050, 1_000, 1_000]);
+}
+
+/// An earlier release may have executed it in a block that the restore has lost.
+#[test]
+fn payment_to_its_own_payer_is_executed_by_a_seal_that_a_restore_repeats() {
+    let (mut fixture, cut) = start_seal();
+    let (committee, keys) = (&fixture.network.committee, fixture.network.ledger_keys.clone());
+    let contract = Contract::from_view(committee.clone(), keys, fixture.ledger.view(), Vec::new());
+    fixture.ledger = MemoryLedger::from_contract(committee.clone(), contract);
+    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
+    let lock = fixture.network.create_batch(&cut, PAYER, &[(PAYER, 1), (PAYEE, 50)]);
+    fixture.assert_applied(PAYER, create_locks(&[lock]));
+    fixture.produce_blocks(CLOSING_WINDOW + CHALLENGE_WINDOW);
+    assert_eq!(fixture.get_settled_balances(), [850, 1_150, 1_000, 1_000]);
 }
 
 #[test]

@@ -23,10 +23,10 @@ pub(super) fn check_member_list<T>(context: &Context, items: &[T]) -> Result<(),
     is_valid.then_some(()).ok_or(InvalidData("list does not have one item per member"))
 }
 
-/// Checks that `batch` does not pay its own payer. A header of version 1 may, and can be locked.
+/// Checks [`Batch::has_valid_payees`].
 pub(super) fn check_payees(batch: &Batch) -> Result<(), InvalidData> {
-    let header = batch.header();
-    let is_valid =
-        header.is_version_1() || batch.payments().iter_payee(header.payer).next().is_none();
-    is_valid.then_some(()).ok_or(InvalidData("batch with a payment to its own payer"))
+    batch
+        .has_valid_payees()
+        .then_some(())
+        .ok_or(InvalidData("batch with a payment to its own payer"))
 }
