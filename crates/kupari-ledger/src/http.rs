@@ -1,9 +1,12 @@
 //! The ledger's HTTP API. `docs/ledger.md` is the reference.
 
 mod access;
+mod capacity;
 mod download;
 mod problem;
 mod server;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod updates;
 mod upload;
@@ -11,7 +14,6 @@ mod upload;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
@@ -20,6 +22,7 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_pool::Pool;
 use kupari_types::Digest;
@@ -31,7 +34,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::access::AccessControl;
-use self::access::require_reader;
+use self::access::{Reader, identify_sender, require_reader};
+use self::capacity::Capacity;
 use self::download::{MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block};
 use self::problem::ApiError;
 pub(crate) use self::server::accept_connections;
@@ -51,7 +55,7 @@ const MAX_FILE_THREADS: usize = 2;
 struct Server {
     access: Arc<AccessControl>,
     shared: Arc<Shared>,
-    upload_memory: Pool,
+    upload_memory: Capacity,
     mempool_threads: Arc<Semaphore>,
     file_threads: Arc<Semaphore>,
 }
@@ -78,10 +82,17 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
     let server = Server {
         access: access.clone(),
         shared,
-        upload_memory: Pool::new(MAX_BUFFERED_BYTES),
+        upload_memory: Capacity::new(MAX_BUFFERED_BYTES),
         mempool_threads: Arc::new(Semaphore::new(MAX_MEMPOOL_THREADS)),
         file_threads: Arc::new(Semaphore::new(MAX_FILE_THREADS)),
     };
+    // These reveal only the height, or concern a signed body that the caller already has.
+    let public_routes = Router::new()
+        .route("/livez", get(StatusCode::OK))
+        .route("/v1/height", get(get_height))
+        .route("/v1/transactions", post(submit_transaction))
+        .route("/v1/view/confirm", post(updates::confirm_view))
+        .route_layer(from_fn_with_state(access.clone(), identify_sender));
     Router::new()
         .route("/v1/accounts", get(get_accounts))
         .route("/v1/view", get(get_view))
@@ -91,11 +102,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/transactions/{id}", get(get_transaction))
         .route_layer(from_fn_with_state(response_pools, limit_unread_responses))
         .route_layer(from_fn_with_state(access, require_reader))
-        // These reveal only the height, or concern a signed body that the caller already has.
-        .route("/livez", get(StatusCode::OK))
-        .route("/v1/height", get(get_height))
-        .route("/v1/transactions", post(submit_transaction))
-        .route("/v1/view/confirm", post(updates::confirm_view))
+        .merge(public_routes)
         .fallback(async || ApiError::UnknownPath)
         .with_state(Arc::new(server))
 }
@@ -192,9 +199,13 @@ async fn list_settlements(
     server.run_blocking(&server.file_threads, read_signed_list).await
 }
 
-async fn submit_transaction(State(server): ServerState, body: Body) -> Result<Response, ApiError> {
+async fn submit_transaction(
+    State(server): ServerState,
+    Extension(sender): Extension<Reader>,
+    body: Body,
+) -> Result<Response, ApiError> {
     let max_bytes = Limits::from_committee(&server.shared.committee).max_transaction_bytes;
-    let upload = Upload::new(&server.upload_memory);
+    let upload = Upload::new(&server.upload_memory, sender);
     let bytes = upload.read_body(body, max_bytes).await?;
     let admission = server
         .run_blocking(&server.mempool_threads, move |shared| admit_transaction(shared, &bytes));

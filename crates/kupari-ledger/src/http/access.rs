@@ -12,6 +12,7 @@ use kupari_types::ledger::Credential;
 use kupari_types::{Committee, Digest, Domain, MemberId};
 use tokio::time::Instant;
 
+use super::capacity::Allocation;
 use super::problem::ApiError;
 
 /// A challenge is issued for one period, and accepted for one more.
@@ -88,12 +89,28 @@ impl AccessControl {
 /// The middleware of every route that reveals more than the height.
 pub(super) async fn require_reader(
     State(access): State<Arc<AccessControl>>,
-    mut request: Request,
+    request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
-    let reader = access.authorize_request(&request)?;
+    Ok(run_request(access.authorize_request(&request)?, request, next).await)
+}
+
+/// The middleware of the routes that anyone may call.
+pub(super) async fn identify_sender(
+    State(access): State<Arc<AccessControl>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    run_request(access.authorize_request(&request).unwrap_or(Reader(None)), request, next).await
+}
+
+/// Reserves the connection of a member, and passes `reader` to the handler.
+async fn run_request(reader: Reader, mut request: Request, next: Next) -> Response {
+    if let Some((member, slot)) = reader.0.zip(request.extensions().get::<Arc<Allocation>>()) {
+        slot.reserve_units(member, 1);
+    }
     request.extensions_mut().insert(reader);
-    Ok(next.run(request).await)
+    next.run(request).await
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
-//! Connections. Anyone may open one, so the oldest are closed to make room for new ones.
+//! Connections. Anyone may open one, so the oldest unreserved ones are closed to make room for new ones.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
@@ -8,7 +9,6 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use kupari_pool::Pool;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
@@ -16,6 +16,7 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 
 use super::access::Channel;
+use super::capacity::{Allocation, Capacity};
 use super::tls::negotiate_tls;
 
 /// How long a connection may be idle or take to send a request's headers.
@@ -31,7 +32,7 @@ pub(crate) async fn accept_connections(
     router: Router,
     max_connections: usize,
 ) -> Infallible {
-    let (slots, mut tasks) = (Pool::new(max_connections), JoinSet::new());
+    let (slots, mut tasks) = (Capacity::new(max_connections), JoinSet::new());
     let routers = [Channel::Confidential, Channel::RemotePlaintext]
         .map(|channel| router.clone().layer(Extension(channel)));
     loop {
@@ -46,12 +47,16 @@ pub(crate) async fn accept_connections(
         while tasks.try_join_next().is_some() {}
         // An evicted connection keeps its descriptor until its task has ended.
         while tasks.len() > max_connections && tasks.join_next().await.is_some() {}
-        let eviction = CancellationToken::new();
-        let connection = serve_connection(stream, tls.clone(), routers.clone(), eviction.clone());
-        let slot = slots.acquire_lease(1, &eviction);
+        let (slot, eviction) = (Arc::new(slots.allocate_units(1)), CancellationToken::new());
+        let connection =
+            serve_connection(stream, tls.clone(), routers.clone(), slot.clone(), eviction.clone());
         tasks.spawn(async move {
-            let _slot = slot;
-            if let Some(Err(error)) = eviction.run_until_cancelled(connection).await {
+            let result = tokio::select! {
+                biased;
+                () = slot.wait_for_eviction() => None,
+                result = eviction.run_until_cancelled(connection) => result,
+            };
+            if let Some(Err(error)) = result {
                 tracing::debug!(%error, "connection failed");
             }
         });
@@ -62,6 +67,7 @@ async fn serve_connection(
     stream: TcpStream,
     tls: TlsAcceptor,
     [confidential_router, plaintext_router]: [Router; 2],
+    slot: Arc<Allocation>,
     eviction: CancellationToken,
 ) -> anyhow::Result<()> {
     let is_local = stream.peer_addr()?.ip().to_canonical().is_loopback();
@@ -70,6 +76,7 @@ async fn serve_connection(
     let router = if is_confidential { confidential_router } else { plaintext_router };
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(slot.clone());
         request.extensions_mut().insert(eviction.clone());
         router.call(request)
     });

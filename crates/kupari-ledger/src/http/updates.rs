@@ -11,7 +11,6 @@ use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
-use kupari_pool::Pool;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::MAX_WAIT_MS;
 use kupari_types::ledger::{LedgerSigned, LedgerView, UpdateQuery};
@@ -19,7 +18,8 @@ use kupari_types::{Committee, MAX_MEMBER_COUNT};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::access::{AccessControl, Reader, require_reader};
+use super::access::{AccessControl, Reader, identify_sender, require_reader};
+use super::capacity::Capacity;
 use super::problem::ApiError;
 use super::upload::Upload;
 use super::{BINARY, MAX_BUFFERED_BYTES, ServerState};
@@ -37,7 +37,8 @@ pub(super) async fn get_update(
     body: Body,
 ) -> Result<Response, ApiError> {
     let shared = &server.shared;
-    let query = read_query(&shared.committee, &server.upload_memory, body).await?;
+    let query =
+        read_query(&shared.committee, Upload::new(&server.upload_memory, reader), body).await?;
     let member = server.access.require_member(reader)?;
     let reading = Reading { instant: Instant::now(), unix_ms: query.time_ms };
     shared.lock_clock().record_reading(member, reading);
@@ -59,10 +60,12 @@ pub(super) async fn get_update(
 
 pub(super) async fn confirm_view(
     State(server): ServerState,
+    Extension(reader): Extension<Reader>,
     body: Body,
 ) -> Result<StatusCode, ApiError> {
     let shared = &server.shared;
-    let view = read_view(&shared.committee, &server.upload_memory, body).await?;
+    let view =
+        read_view(&shared.committee, Upload::new(&server.upload_memory, reader), body).await?;
     let block = view.get_block_id();
     if is_block_lost(&shared.get_publication().view, block) {
         shared.rollback.report_lost_view(view);
@@ -77,7 +80,7 @@ pub(super) async fn confirm_view(
 struct RestoreServer {
     access: Arc<AccessControl>,
     election: Arc<Mutex<ChainElection>>,
-    upload_memory: Pool,
+    upload_memory: Capacity,
 }
 
 /// Returns a router that takes a node's calls as input to `election`, and publishes nothing.
@@ -86,12 +89,14 @@ pub(crate) fn create_restore_router(
     election: Arc<Mutex<ChainElection>>,
 ) -> Router {
     let authorization = from_fn_with_state(access.clone(), require_reader);
-    let server = RestoreServer { access, election, upload_memory: Pool::new(MAX_BUFFERED_BYTES) };
+    let identification = from_fn_with_state(access.clone(), identify_sender);
+    let server =
+        RestoreServer { access, election, upload_memory: Capacity::new(MAX_BUFFERED_BYTES) };
     Router::new()
         .route("/v1/updates", post(add_vote))
         .route("/v1/view/attest", post(add_attestation))
         .route_layer(authorization)
-        .route("/v1/view/confirm", post(add_candidate))
+        .route("/v1/view/confirm", post(add_candidate).route_layer(identification))
         .fallback(async || ApiError::Restoring)
         .with_state(Arc::new(server))
 }
@@ -101,7 +106,9 @@ async fn add_vote(
     Extension(reader): Extension<Reader>,
     body: Body,
 ) -> Result<(), ApiError> {
-    let query = read_query(&server.access.committee, &server.upload_memory, body).await?;
+    let query =
+        read_query(&server.access.committee, Upload::new(&server.upload_memory, reader), body)
+            .await?;
     let member = server.access.require_member(reader)?;
     let is_known = server.election.lock().await.add_vote(member, query.after, !query.has_view);
     Err(if is_known { ApiError::Restoring } else { ApiError::LostBlock(query.after.height) })
@@ -109,9 +116,12 @@ async fn add_vote(
 
 async fn add_candidate(
     State(server): State<Arc<RestoreServer>>,
+    Extension(reader): Extension<Reader>,
     body: Body,
 ) -> Result<(), ApiError> {
-    let view = read_view(&server.access.committee, &server.upload_memory, body).await?;
+    let view =
+        read_view(&server.access.committee, Upload::new(&server.upload_memory, reader), body)
+            .await?;
     server.election.lock().await.add_candidate(view);
     Err(ApiError::Restoring)
 }
@@ -122,22 +132,22 @@ async fn add_attestation(
     body: Body,
 ) -> Result<(), ApiError> {
     let member = server.access.require_member(reader)?;
-    let view = read_unsigned_view(&server.upload_memory, body).await?;
+    let view = read_unsigned_view(Upload::new(&server.upload_memory, reader), body).await?;
     server.election.lock().await.add_attestation(&server.access.committee, member, view);
     Err(ApiError::Restoring)
 }
 
-async fn read_unsigned_view(memory: &Pool, body: Body) -> Result<LedgerView, ApiError> {
-    let view = decode(&Upload::new(memory).read_body(body, MAX_VIEW_BYTES).await?);
+async fn read_unsigned_view(upload: Upload, body: Body) -> Result<LedgerView, ApiError> {
+    let view = decode(&upload.read_body(body, MAX_VIEW_BYTES).await?);
     view.map_err(|_| ApiError::InvalidRequest("body is not an encoded view".to_owned()))
 }
 
 async fn read_query(
     committee: &Committee,
-    memory: &Pool,
+    upload: Upload,
     body: Body,
 ) -> Result<UpdateQuery, ApiError> {
-    let query = decode::<UpdateQuery>(&Upload::new(memory).read_body(body, MAX_QUERY_BYTES).await?);
+    let query = decode::<UpdateQuery>(&upload.read_body(body, MAX_QUERY_BYTES).await?);
     let member_count = committee.member_count();
     query.ok().filter(|query| query.head_indexes.len() <= member_count).ok_or_else(|| {
         let cause =
@@ -148,10 +158,10 @@ async fn read_query(
 
 async fn read_view(
     committee: &Committee,
-    memory: &Pool,
+    upload: Upload,
     body: Body,
 ) -> Result<LedgerView, ApiError> {
-    let bytes = Upload::new(memory).read_body(body, MAX_VIEW_BYTES).await?;
+    let bytes = upload.read_body(body, MAX_VIEW_BYTES).await?;
     let signed = decode::<LedgerSigned<LedgerView>>(&bytes).ok();
     signed.and_then(|signed| signed.verify(committee)).ok_or_else(|| {
         ApiError::InvalidRequest("body is not a view that this ledger signed".to_owned())

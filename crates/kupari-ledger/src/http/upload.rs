@@ -1,35 +1,38 @@
-//! Request bodies, whose sender is unknown until the whole body has arrived.
+//! Request bodies, which anyone may send.
 
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use http_body_util::BodyExt;
 use kupari_contract::AdmissionError;
-use kupari_pool::{Lease, Pool};
 use kupari_types::ledger::api::compute_transfer_time;
 use tokio::time::{Instant, timeout_at};
-use tokio_util::sync::CancellationToken;
 
+use super::access::Reader;
+use super::capacity::{Allocation, Capacity};
 use super::problem::ApiError;
 
 /// How long a body may stall, or lag behind [`compute_transfer_time`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A body's share of the memory for uploads. Only bytes that have arrived count, so a stalled
-/// upload delays nobody, and the oldest uploads are refused when the memory is full.
+/// upload delays nobody, and the oldest unreserved uploads are refused when the memory is full.
 pub(super) struct Upload {
-    lease: Lease,
-    eviction: CancellationToken,
+    allocation: Allocation,
+    sender: Reader,
 }
 
 impl Upload {
-    pub fn new(memory: &Pool) -> Self {
-        let eviction = CancellationToken::new();
-        Self { lease: memory.acquire_lease(0, &eviction), eviction }
+    pub fn new(memory: &Capacity, sender: Reader) -> Self {
+        Self { allocation: memory.allocate_units(0), sender }
     }
 
     /// Reads `body`, which may have `max_bytes`.
     pub async fn read_body(&self, mut body: Body, max_bytes: usize) -> Result<Vec<u8>, ApiError> {
+        if let Reader(Some(member)) = self.sender {
+            let declared_bytes = body.size_hint().upper().unwrap_or(u64::MAX);
+            self.allocation.reserve_units(member, declared_bytes.min(max_bytes as u64) as usize);
+        }
         let read_frames = async {
             let (mut bytes, start) = (Vec::new(), Instant::now());
             while bytes.len() as u64 + body.size_hint().lower() <= max_bytes as u64 {
@@ -39,7 +42,7 @@ impl Upload {
                 let frame =
                     frame.map_err(|error| ApiError::InvalidRequest(format!("body: {error}")))?;
                 let data = frame.into_data().unwrap_or_default();
-                self.lease.add_units(data.len());
+                self.allocation.add_units(data.len());
                 bytes.extend_from_slice(&data);
             }
             Err(AdmissionError::TooLarge { max_bytes }.into())
@@ -52,7 +55,11 @@ impl Upload {
         &self,
         future: impl Future<Output = T>,
     ) -> Result<T, ApiError> {
-        self.eviction.run_until_cancelled(future).await.ok_or(ApiError::Overloaded)
+        tokio::select! {
+            biased;
+            () = self.allocation.wait_for_eviction() => Err(ApiError::Overloaded),
+            output = future => Ok(output),
+        }
     }
 }
 
@@ -65,10 +72,11 @@ mod tests {
 
     #[tokio::test]
     async fn stalled_upload_that_fills_the_memory_is_refused_in_favor_of_a_new_one() {
-        let memory = Pool::new(1_000);
+        let memory = Capacity::new(1_000);
         let (mut stalled_client, stream) = tokio::io::duplex(1_000);
         stalled_client.write_all(&[0; 999]).await.unwrap();
-        let (stalled, new) = (Upload::new(&memory), Upload::new(&memory));
+        let (stalled, new) =
+            (Upload::new(&memory, Reader(None)), Upload::new(&memory, Reader(None)));
         let (stalled_result, new_result) = tokio::join!(
             stalled.read_body(Body::from_stream(ReaderStream::new(stream)), 1_000),
             new.read_body(vec![7; 1_000].into(), 1_000),
@@ -82,7 +90,8 @@ mod tests {
     #[tokio::test]
     async fn body_without_a_length_is_limited() {
         let body = Body::from_stream(ReaderStream::new(tokio::io::repeat(0)));
-        let result = Upload::new(&Pool::new(1 << 20)).read_body(body, 1_000).await;
+        let result =
+            Upload::new(&Capacity::new(1 << 20), Reader(None)).read_body(body, 1_000).await;
         assert!(matches!(result, Err(ApiError::Admission(AdmissionError::TooLarge { .. }))));
     }
 }
