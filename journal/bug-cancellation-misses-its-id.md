@@ -21,3 +21,6 @@ Cost: a quoted key takes one more lookup. New ids with dot segments, and bare ke
 
 Tests: `api::cancellation` in the cluster tests, `spelling_above_the_length_limit_resolves_to_the_payment` and
 `payment_takes_precedence_over_a_cancelled_spelling`, and the five scenarios that first showed it.
+
+Its scenarios include `clients/cancel_misses_long_decomposed_id`, `history/cancellation_in_other_normal_form`, `history/cancellation_of_long_normal_form`,
+`outside/cancellation_404_behind_nginx` and `outside/quoted_idempotency_key`.

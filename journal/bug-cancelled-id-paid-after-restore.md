@@ -39,3 +39,5 @@ Refusals and expiries still wait for nobody. One that happens without links, and
 
 `cancellation_survives_a_restore_a_network_restart_and_a_confirmation`, the unit tests of `leader/failure_backup` and `message/failures.rs`,
 and the four scenarios that first showed it.
+
+Its scenarios include `history/cancellation_before_handover`, `history/retry_at_failover_after_restore` and `known/restore_forgets_cancelled_id`.

@@ -20,3 +20,5 @@ sibling is intact. That takes the loss of the index as well, or damage to entrie
 copy from a sibling. Keeping the queue would then forget ids and so pay retries twice. It would need a way to mark the ids of a part of the history as unrecovered.
 
 **Tests.** `storage::tests::intact_data`, `scrubbing_finds_corruption_that_nothing_reads`, and the cluster tests of corrupt history, which now require that the node discards nothing.
+
+Its scenarios include `known/corrupt_history_entry_erases_queue` and `known/missing_catalog_discards_state`.

@@ -12,3 +12,5 @@ in the payee column. A file must not end inside quotes.
 **Cost.** None.
 
 **Tests.** `rows_between_stray_quotes_are_not_dropped`, `clients/stray_quotes_drop_rows`, `known/csv_pays_wrong_amount --truncated`.
+
+Its scenario is `known/ditto_marks_drop_row`.

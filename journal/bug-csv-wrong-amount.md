@@ -21,3 +21,5 @@ reference `Invoices 88`, the amount 89 and the shipment 1250. Whatever refuses t
 
 **Tests.** `no_unquoted_text_changes_the_amount` tries 432 rows. It replaces `amount_that_may_be_the_end_of_an_unquoted_text_is_rejected`, which accepted
 `Invoice 88,89,1250`, also with spaces, and `Invoice 88,89.00,1250.00`. `known/shifted_row_pays_other_column`, `known/clean_file_refused`, `clients/invoice_number_paid_as_amount`, `clients/split_amount_with_currency`, `known/csv_pays_wrong_amount`.
+
+The expected failure `known/shifted_row_looks_clean` shows the row that looks clean.

@@ -26,3 +26,5 @@ look torn. Only a second sync per commit would close that.
 
 **Tests.** `storage::tests::lost_writes`. `bit_flip_in_the_log_loses_the_frames_from_there_on_and_marks_the_log` replaces a test that required
 a corrupt last frame to go unreported. The crash tests now also assert that no failed operation or power loss marks the log.
+
+Its scenarios include `known/corrupt_last_frame_undoes_cancellation` and `restore/truncated_log_allows_double_spend`.

@@ -15,3 +15,5 @@ shows that it is about something else. A time without an offset in an unknown zo
 **Tests.** `row_is_never_paid_before_a_reading_of_its_date`, `clients/future_date_paid_now`, `outside/unknown_time_zone_pays_early`.
 
 A model that tested this fix had `NetDueDate` refused. Names are now split at capitals too (`known/due_date_column_refused`).
+
+Its scenarios include `known/future_row_paid_now` and `known/scheduled_before_execution_date`.

@@ -18,3 +18,5 @@ A model that tested this fix had a renumbered leg paid twice. A file with a conf
 
 A check named only the newest payment of an invoice. That could be another leg (`known/renumbered_last_leg_paid_twice`), and a row that a rollback held got none
 (`known/held_row_pays_invoice_twice`). For such rows, a second search prefers the same shipment and leg and skips the held rows themselves.
+
+Its scenario is `known/renumbered_file_pays_twice`.

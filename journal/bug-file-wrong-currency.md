@@ -13,3 +13,5 @@ Found by a model that tested the clients.
 **Tests.** `other_currency_is_rejected_wherever_the_file_states_it`, `clients/currency_symbol_in_header`.
 
 A model that tested this fix had TRY, RUB and MAD paid, which were excepted as words (`known/word_currency_paid`). Only ALL, BOB, KGS and TOP still are.
+
+Its scenario is `known/other_currency_paid`.

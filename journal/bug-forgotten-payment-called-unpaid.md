@@ -23,3 +23,6 @@ still works with `kupari pay` and `kupari confirm`. Each check, and each page of
 ## Tests
 
 `check_and_search_do_not_omit_a_forgotten_payment`, and the four scenarios that first showed it.
+
+Its scenarios include `clients/checks_wrong_after_lost_disks`, `clients/paid_withdrawal_called_never_paid`, `history/payment_check_after_rollback` and
+`known/search_omits_forgotten_payment`.

@@ -17,3 +17,6 @@ a rebuild, and after an archive segment that held the snapshot's position was co
 **Cost.** A node with a permanently unreadable sector in its current log no longer repairs itself. Its status names the file, and the operator rebuilds it.
 
 **Tests.** `storage::tests::intact_data`, and `corrupt_segment_with_the_position_of_the_snapshot_discards_nothing`.
+
+Its scenarios include `operator/corrupt_segment_discards_state`, `operator/index_sync_error_discards_state`, `operator/index_volume_fault_discards_state` and
+`outside/transient_read_error_discards_log`.

@@ -10,4 +10,4 @@
 
 **Cost.** One sync per start.
 
-**Tests.** None: no test discards an unsynced rename.
+**Tests.** The scenario `known/ledger_publishes_unsynced_state` traces a restart, and requires that sync before the first connection or rename. It fails on data version 3.

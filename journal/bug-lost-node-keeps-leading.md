@@ -20,3 +20,5 @@ outage of the uplink.
 
 **Tests.** `sole_survivor_deposes_running_nodes_that_are_declared_lost`, `reply_to_another_node_reveals_its_record_only_if_signed`, and the scenarios `lost_node_still_running` and
 `copy_displaces_sole_writer`.
+
+Its scenario is `known/survivor_restart_needs_ledger`.

@@ -22,3 +22,6 @@ needs a quorum of members for its first start. Terms of earlier releases name no
 **Tests.** `recovery_is_a_rollback_exactly_if_a_write_quorum_has_no_intact_log` tries each combination of intact, empty, restored and lost nodes.
 `losing_and_replacing_one_node_at_a_time_is_no_rollback` and `power_loss_during_the_first_start_is_no_rollback` check the opposite error. The scenarios are
 `stale_survivor_allows_double_spend`, `restore_behind_stale_sibling_pays_cancelled` and `restore_with_stale_sibling`.
+
+Its scenarios include `known/fewer_addresses_pays_cancelled`, `known/interrupted_refill_counts_as_intact`, `known/restore_marker_outlives_rejoin` and
+`known/seeded_sibling_reports_rollback`.

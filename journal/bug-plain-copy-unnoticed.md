@@ -25,3 +25,5 @@ A revert under a running node is noticed.
 **Cost.** One command per node for a move of a whole member, and 128 KiB per node. A file system that changes inode numbers causes a needless rollback.
 
 **Tests.** `storage::tests::lost_writes`. The cluster tests' `roll_back_disks` confirms its copies, so they still test a rollback that storage cannot see.
+
+Its scenario is `known/plain_copy_allows_double_spend`, which is an expected failure with `--volume-snapshot`.

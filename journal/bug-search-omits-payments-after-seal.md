@@ -10,3 +10,5 @@ The search now reads the later entry and compares the headers, as every other us
 late details, and existing indexes stay valid.
 
 Tests: `late_details_hide_no_batch_of_another_generation`, and the two scenarios that first showed it.
+
+Its scenarios include `history/search_omits_after_seal` and `review/search_omits_payment_after_seal`.

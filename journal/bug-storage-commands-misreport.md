@@ -20,3 +20,7 @@ A plain copy whose log is zeroed from a frame boundary on looks like a copy of a
 
 **Tests.** `restore_refuses_a_copy_that_lacks_the_newest_state`, `shared_lock_outlives_the_storage_and_follows_a_replaced_directory`,
 `power_loss_during_a_commit_is_not_reported_as_damage`, `config_check_refuses_what_would_not_run`, `backup_and_restore_name_the_cause_of_each_refusal`, and a scenario for each find.
+
+Its scenarios include `operator/backup_of_faulted_node_succeeds`, `operator/restore_accepts_damaged_copy`, `operator/restore_ignores_faulted_node`,
+`operator/torn_write_blocks_backups`, `restore/damaged_network_file_passes_verify`, `restore/node_accepts_ledger_directory` and
+`restore/runbook_restore_is_erased`.

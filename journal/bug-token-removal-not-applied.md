@@ -15,3 +15,5 @@ rewrite in place, for one without tokens (`known/rewritten_config_rejects_tokens
 **Cost.** One read of the file per second while requests arrive.
 
 **Tests.** `outside/token_removal_with_same_mtime`, `known/revoked_token_stays_valid`.
+
+Its scenario is `known/revocation_without_effect`.

@@ -11,3 +11,5 @@ Found by a model that tested the clients.
 **Cost.** None.
 
 **Tests.** `later_error_does_not_hide_an_unknown_outcome`, `known/rejected_row_is_paid`.
+
+Its scenarios include `known/client_calls_paid_payment_not_executed` and `known/rejected_after_unknown_attempt`.

@@ -4,6 +4,8 @@ The benchmark's checker and the simulator were written with the system, and shar
 the promises and `docs/` by a model that wrote none of the code. It is a Python client that uses only the command
 line, `devnet.json` and HTTP, and is kept outside the repository so that it stays independent.
 
+CI runs a similar check of a record, by another model, as the scenario `history/record_under_overlapping_faults`.
+
 ## What it checks
 
 | Promise | Check on the clients' record |
