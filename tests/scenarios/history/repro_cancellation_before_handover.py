@@ -36,7 +36,9 @@ def reproduce_fault():
             require_value(
                 leader.submit_payment("invoice", "member-1", 700, **fields).status == 202, "the payment is queued"
             )
-            require_value(leader.cancel_without_quorum("invoice"), "the payment is cancelled")
+            # The call gets 200 only if it lasts until the handover. The lookup after that shows its effect.
+            status = leader.call_api("POST", "/v1/payments/invoice/cancel", timeout=15).status
+            require_value(status == 200 or status == 503 and "--control" not in sys.argv, "the payment is cancelled")
 
         if "--control" in sys.argv:
             submit_and_cancel()

@@ -18,7 +18,7 @@ def reproduce_bug():
         cluster.partition_members([0], [1, 2, 3])
         time.sleep(0.5)
         node.submit_payment("other", "member-2", 5, wait=1)
-        is_cancelled = node.cancel_without_quorum("cancelled")
+        require_value(node.cancel_without_quorum("cancelled"), "the payment is cancelled")
         time.sleep(2)
         node.kill()
         if not IS_CONTROL:
@@ -28,9 +28,9 @@ def reproduce_bug():
         time.sleep(max(0, due_time - time.time()) + 5)
         rollback_count = len(list_events(node, "member.rolled_back"))
         print_log(
-            f"is_cancelled={is_cancelled} status={node.get_payment_status('cancelled')} rollback_count={rollback_count} warnings={node.get_status().get('warnings')}"
+            f"status={node.get_payment_status('cancelled')} rollback_count={rollback_count} warnings={node.get_status().get('warnings')}"
         )
-        if is_cancelled and "cancelled" in list_received_ids(payee):
+        if "cancelled" in list_received_ids(payee):
             return f"a payment was paid after it was cancelled, with {rollback_count} member.rolled_back events"
 
 

@@ -21,9 +21,9 @@ def reproduce_bug():
             submit_saved_payment(payee, "unrelated", "member-2", 5)
         cluster.partition_members([0], [1, 2, 3])
         time.sleep(1)
-        is_cancelled = node.cancel_without_quorum("cancelled")
+        require_value(node.cancel_without_quorum("cancelled"), "the payment is cancelled")
         is_accepted = node.submit_payment("accepted", "member-1", 30).status == 202
-        print_log(f"without a quorum: is_cancelled={is_cancelled} is_accepted={is_accepted}")
+        print_log(f"without a quorum: is_accepted={is_accepted}")
         kill_member(cluster, 0)
         for sibling, copy in zip(cluster.members[0], copies):
             restore_node(cluster, sibling, copy) if IS_CONTROL else sibling.replace_disk(
@@ -36,7 +36,7 @@ def reproduce_bug():
         rollback_count, received_ids = len(list_events(node, "member.rolled_back")), list_received_ids(payee)
         print_log(f"rollback_count={rollback_count} received_ids={received_ids}")
         violations = []
-        if is_cancelled and "cancelled" in received_ids:
+        if "cancelled" in received_ids:
             violations.append("a payment was paid after it was cancelled")
         if is_accepted and not rollback_count and node.get_payment_status("accepted") == "not_found":
             violations.append("a payment that got 202 is not_found, without member.rolled_back")
