@@ -75,13 +75,16 @@ pub(super) fn verify_history(data_directory: &Path, end: HistoryPosition) -> io:
 
 impl DiskHistory {
     /// Opens the history as it was at `end`, without changing its file. Returns an error for
-    /// which `is_corruption` holds only if the file is damaged where the index does not cover it.
+    /// which `is_corruption` holds only if the file is damaged where the index does not cover it,
+    /// or in the segment that contains `end`.
     pub(super) fn open(
         directory: Arc<LockedDirectory>,
         end: HistoryPosition,
         options: IndexOptions,
     ) -> io::Result<Self> {
         let file = Arc::new(HistoryFile::open(&directory.get_path().join(HISTORY_FILE), end)?);
+        // A truncation to `end` copies these frames from their segment, and then stops using it.
+        file.verify_segment_before(end.offset)?;
         let end_error = match file.check_end(end) {
             Err(error) if !is_corruption(&error) => return Err(error),
             result => result.err(),
@@ -301,6 +304,7 @@ impl HistoryStore for DiskHistory {
         let Some(start) = self.get_damaged_position() else { return Ok(()) };
         let encoded = encode(entry);
         if self.contains(start.advance(&encoded))? {
+            self.file.check_in_place()?;
             self.file.rewrite_frame(start, &encoded)?;
             self.repair_progress_time = Instant::now();
             self.recheck_damage()?;

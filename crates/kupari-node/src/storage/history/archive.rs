@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::storage::file::{DataFile, describe_error, replace_file};
+use crate::storage::file::{DataFile, describe_error, is_corruption, replace_file};
 
 /// Whole frames of the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,23 +25,33 @@ pub(super) struct Segment {
 pub(super) struct Catalog(pub Vec<Segment>);
 
 impl Segment {
-    /// Opens the file and passes it to `operation`.
+    /// Opens the file and passes it to `operation`. Only wrong or truncated contents count as corruption.
     pub fn read_with<T>(
         &self,
         operation: impl FnOnce(&DataFile) -> io::Result<T>,
     ) -> io::Result<T> {
-        let result = DataFile::open_read_only(&self.path).and_then(|file| operation(&file));
-        result.map_err(create_archive_error)
+        let file = DataFile::open_read_only(&self.path).map_err(create_archive_error)?;
+        operation(&file).map_err(|error| {
+            if is_corruption(&error) { error } else { create_archive_error(error) }
+        })
     }
 
-    /// Checks that the file exists and has the right length.
-    pub fn check_length(&self) -> io::Result<()> {
+    /// Checks that the file exists. A truncated one is repaired like any damaged entry.
+    pub fn check_existence(&self) -> io::Result<()> {
         let length = self.read_with(DataFile::get_length)?;
         if Some(length) != self.end_offset.checked_sub(self.start_offset) {
-            let path = self.path.display();
-            return Err(create_archive_error(format_args!("{path} has the wrong length {length}")));
+            tracing::error!(path = %self.path.display(), length, "a segment has the wrong length");
         }
         Ok(())
+    }
+
+    /// Durably restores the original `bytes` at `offset` of the history.
+    pub fn rewrite_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let rewrite = |file: DataFile| {
+            file.write_at(bytes, offset - self.start_offset)?;
+            file.sync()
+        };
+        DataFile::open(&self.path).and_then(rewrite).map_err(create_archive_error)
     }
 }
 
@@ -76,8 +86,8 @@ impl Catalog {
     }
 }
 
-/// Returns an error that does not count as corruption. A repair would discard the node's state,
-/// whereas the usual cause is a volume that is not mounted.
-fn create_archive_error(cause: impl std::fmt::Display) -> io::Error {
+/// Returns an error that does not count as corruption. A fallback would discard the node's state,
+/// whereas the operator can mount the volume or copy the file back.
+pub(super) fn create_archive_error(cause: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!("the history archive is unusable: {cause}"))
 }

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use kupari_protocol::history::{DamagedEntryError, HistoryEntry, HistoryPosition};
 use kupari_types::encoding::decode;
 
-use super::archive::{Catalog, Segment};
+use super::archive::{Catalog, Segment, create_archive_error};
 use crate::storage::directory::CATALOG_FILE;
 use crate::storage::file::{DataFile, create_corruption_error, is_corruption, is_media_error};
 
@@ -71,7 +71,7 @@ impl HistoryFile {
         let catalog_path = file.get_path().with_file_name(CATALOG_FILE);
         let catalog = Catalog::load(&catalog_path)?;
         let mut segments = catalog.0.iter().filter(|segment| segment.start_offset < end.offset);
-        segments.try_for_each(Segment::check_length)?;
+        segments.try_for_each(Segment::check_existence)?;
         Ok(Self {
             file,
             buffer,
@@ -91,8 +91,8 @@ impl HistoryFile {
         Ok(())
     }
 
-    /// Returns an error of the archive if the byte before `offset` is in a corrupt segment.
-    fn verify_segment_before(&self, offset: u64) -> io::Result<()> {
+    /// Verifies the frames before `offset` in the segment that holds the preceding byte, if any.
+    pub(super) fn verify_segment_before(&self, offset: u64) -> io::Result<()> {
         let segment = self.lock_catalog().find_segment(offset.saturating_sub(1)).cloned();
         let Some(Segment { start_offset, .. }) = segment else { return Ok(()) };
         let start = self.read_position(start_offset)?;
@@ -202,8 +202,11 @@ impl HistoryFile {
     pub(super) fn rewrite_frame(&self, start: HistoryPosition, encoded: &[u8]) -> io::Result<()> {
         let mut frame = Vec::new();
         write_frame(&mut frame, encoded, start.advance(encoded));
-        self.check_in_place()?;
-        self.file.write_at(&frame, start.offset)
+        let segment = self.lock_catalog().find_segment(start.offset).cloned();
+        match segment {
+            Some(segment) => segment.rewrite_bytes(&frame, start.offset),
+            None => self.file.write_at(&frame, start.offset),
+        }
     }
 
     /// Makes rewritten frames durable. Unlike [`Self::sync`], it precedes no snapshot.
@@ -292,7 +295,9 @@ impl HistoryFile {
         let Some(segment) = catalog.find_segment(end_offset).cloned() else { return Ok(()) };
         for offset in (segment.start_offset..end_offset).step_by(COPY_BYTES as usize) {
             let mut bytes = vec![0; COPY_BYTES.min(end_offset - offset) as usize];
-            segment.read_with(|file| file.read_at(&mut bytes, offset - segment.start_offset))?;
+            let result =
+                segment.read_with(|file| file.read_at(&mut bytes, offset - segment.start_offset));
+            result.map_err(create_archive_error)?;
             self.file.write_at(&bytes, offset)?;
         }
         self.file.sync()?;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use kupari_protocol::history::{DamagedEntryError, HistoryEntry, HistoryPosition};
 use kupari_types::encoding::encode;
 
+use super::archive::create_archive_error;
 use super::file::{HistoryFile, parse_frame, write_frame};
 use crate::storage::directory::HISTORY_FILE;
 use crate::storage::file::{DataFile, create_staging_directory};
@@ -19,6 +20,7 @@ pub(crate) type EntrySource<'a> =
     &'a mut dyn FnMut(HistoryPosition) -> io::Result<Option<Arc<HistoryEntry>>>;
 
 /// Replaces the damaged entries before `end`, as far as `fetch_entry` provides the originals.
+/// Fails if an archived one stays damaged, so that a corrupt segment never discards a log.
 pub(in crate::storage) fn refill_history(
     data_directory: &Path,
     end: HistoryPosition,
@@ -29,10 +31,12 @@ pub(in crate::storage) fn refill_history(
     let staging = create_staging_directory(data_directory)?;
     let staged = DataFile::open(&staging.path().join(HISTORY_FILE))?;
     let [mut verified_end, mut position] = [HistoryPosition::default(); 2];
+    let mut first_damage = None;
     while position.offset < end.offset {
         let (next, is_intact) = match history.read(position, end) {
             Ok((_, next)) => (next, true),
             Err(error) if DamagedEntryError::find_in(&error).is_some() => {
+                first_damage.get_or_insert(error);
                 let Some(entry) = fetch_entry(position)? else { break };
                 let (encoded, mut frame) = (encode(&entry), Vec::new());
                 let next = position.advance(&encoded);
@@ -44,8 +48,8 @@ pub(in crate::storage) fn refill_history(
         };
         if is_intact || next == end {
             let staged_end = if is_intact { position } else { next };
-            copy_frames(&staged, &output, verified_end, staged_end)?;
-            verified_end = next;
+            copy_frames(&staged, &history, verified_end, staged_end)?;
+            (verified_end, first_damage) = (next, None);
         }
         position = next;
     }
@@ -53,21 +57,22 @@ pub(in crate::storage) fn refill_history(
     if output.get_length()? < verified_end.offset {
         output.set_length(verified_end.offset)?;
     }
-    output.sync()
+    output.sync()?;
+    let archive_damage =
+        first_damage.filter(|_| verified_end.offset < history.get_archived_bytes());
+    archive_damage.map_or(Ok(()), |error| Err(create_archive_error(error)))
 }
 
 fn copy_frames(
     source: &DataFile,
-    destination: &DataFile,
+    destination: &HistoryFile,
     mut start: HistoryPosition,
     end: HistoryPosition,
 ) -> io::Result<()> {
     while start != end {
         let read_at = |output: &mut [u8], offset| source.read_at(output, offset);
         let (encoded, next) = parse_frame(read_at, source.get_path(), start, Some(end))?;
-        let mut frame = Vec::new();
-        write_frame(&mut frame, &encoded, next);
-        destination.write_at(&frame, start.offset)?;
+        destination.rewrite_frame(start, &encoded)?;
         start = next;
     }
     Ok(())

@@ -5,14 +5,21 @@ use std::path::PathBuf;
 use std::sync::mpsc::channel;
 
 use kupari_protocol::history::{HistoryPosition, HistoryStore};
+use kupari_replication::StoredLog;
 use rand::RngExt;
 
 use super::backup::{create_backup, restore_backup};
 use super::disk::TestDisk;
-use super::model::{IDENTITY, Model, TestNode, create_random, read_entries};
-use crate::storage::ExistingData;
+use super::model::{IDENTITY, Model, TestNode, create_batch_entry, create_random, read_entries};
+use crate::storage::{ExistingData, LockedDirectory};
 
 const LOCAL_BYTES: u64 = 16 << 10;
+const SEGMENT_DAMAGES: [fn(&mut Vec<u8>); 4] = [
+    |contents| contents[20] ^= 1,
+    |contents| *contents.last_mut().unwrap() ^= 1,
+    |contents| contents.fill(0),
+    |contents| contents.truncate(20),
+];
 
 /// A data directory and an archive, whose operations fail at the same count.
 struct Disks(TestDisk);
@@ -50,6 +57,19 @@ impl Disks {
         }
         self.archive_history(&node).unwrap();
         model
+    }
+
+    /// Applies `damage` to every segment, and returns their paths and original contents.
+    fn damage_segments(&self, damage: fn(&mut Vec<u8>)) -> Vec<(PathBuf, Vec<u8>)> {
+        let damage_segment = |path: PathBuf| {
+            let original = fs::read(&path).unwrap();
+            let mut contents = original.clone();
+            damage(&mut contents);
+            fs::write(&path, contents).unwrap();
+            (path, original)
+        };
+        let entries = self.get_archive_path().read_dir().unwrap();
+        entries.map(|entry| damage_segment(entry.unwrap().path())).collect()
     }
 
     fn assert_intact(&self, model: &mut Model) -> TestNode {
@@ -167,6 +187,58 @@ fn corrupt_segment_with_the_position_of_the_snapshot_discards_nothing() {
     let error = TestNode::open(&disks.get_data_path()).err().unwrap().to_string();
     assert!(error.contains("archive/history-"), "{error}");
     assert!(disks.0.read_files() == files);
+}
+
+#[test]
+fn corrupt_segments_without_an_index_are_repaired_only_by_their_original_entries() {
+    for damage in SEGMENT_DAMAGES {
+        let disks = Disks::new();
+        let mut model = disks.create_archived_history();
+        let originals = disks.damage_segments(damage);
+        fs::remove_dir_all(disks.get_data_path().join("index")).unwrap();
+        let lock_directory = || LockedDirectory::lock(&disks.get_data_path()).unwrap();
+        for entry in [None, Some(create_batch_entry(1, Vec::new()))] {
+            let result = TestNode::open_with_sibling(lock_directory(), &mut |_| Ok(entry.clone()));
+            let error = result.err().unwrap().to_string();
+            assert!(
+                error.contains("archive is unusable") && error.contains("/history-"),
+                "{error}"
+            );
+        }
+        let fetch_entry = &mut |start| Ok(Some(model.history.read(start)?.0));
+        let node = TestNode::open_with_sibling(lock_directory(), fetch_entry).unwrap();
+        assert!(!node.is_restored && node.repair.is_none());
+        let get_last_index = |log: &StoredLog| log.get_snapshot_index() + log.entries.len() as u64;
+        assert_eq!(get_last_index(&node.stored), get_last_index(model.get_log()));
+        node.history.verify_from(HistoryPosition::default()).unwrap();
+        let (path, original) = originals.iter().min().unwrap();
+        assert!(fs::read(path).unwrap() == *original);
+    }
+}
+
+#[test]
+fn running_node_repairs_corrupt_segments() {
+    for damage in SEGMENT_DAMAGES {
+        let disks = Disks::new();
+        let mut model = disks.create_archived_history();
+        drop(disks.assert_intact(&mut model));
+        // A restart empties the cache of entries.
+        let mut node = disks.open_node();
+        let originals = disks.damage_segments(damage);
+        for (start, entry) in read_entries(&mut model.history).unwrap() {
+            if node.history.read(start).is_err() {
+                assert_eq!(node.history.get_damaged_position(), Some(start));
+                node.history.repair_entry(&entry).unwrap();
+            }
+        }
+        assert_eq!(node.history.get_damaged_position(), None);
+        // The start has taken back the segment that reached beyond the snapshot.
+        let catalog = fs::read_to_string(disks.get_data_path().join("archive.json")).unwrap();
+        for (path, original) in originals {
+            let is_used = catalog.contains(path.to_str().unwrap());
+            assert_eq!(fs::read(&path).unwrap() == original, is_used, "{}", path.display());
+        }
+    }
 }
 
 #[test]
