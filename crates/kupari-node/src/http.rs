@@ -17,6 +17,7 @@ mod events;
 mod extract;
 mod health;
 mod idempotency_key;
+mod invalid_head;
 mod json;
 mod metrics;
 mod openapi;

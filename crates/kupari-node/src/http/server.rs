@@ -9,13 +9,14 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::Api;
+use super::invalid_head::{RejectionFilter, encode_rejection};
 use super::slots::SlotPools;
 
 /// How long a connection may be idle or take to send a request's headers.
@@ -96,11 +97,12 @@ impl Connection {
                 response.await.inspect(|response| api.metrics.count_response(response.status()))
             }
         });
+        let mut filter = RejectionFilter { stream: stream.as_mut(), status: None };
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(MAX_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(&mut stream), service);
+            .serve_connection(TokioIo::new(&mut filter), service);
         let result = {
             let mut connection = pin!(connection);
             match self.api.shutdown.run_until_cancelled(connection.as_mut()).await {
@@ -110,6 +112,17 @@ impl Connection {
                     connection.await
                 }
             }
+        };
+        let result = match filter.status {
+            // Boxed so that every connection does not carry this state in its future.
+            Some(status) => {
+                Box::pin(async {
+                    stream.write_all(&encode_rejection(api, status).await?).await?;
+                    stream.shutdown().await
+                })
+                .await
+            }
+            None => result.map_err(std::io::Error::other),
         };
         match result {
             // Closing a socket with unread input resets the connection, and a client that is still
