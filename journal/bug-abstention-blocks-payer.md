@@ -27,3 +27,5 @@ withhold its endorsements too, and no head that ends the abstention is certified
 
 **Tests.** `height_blocker_names_the_members_that_have_not_confirmed`, `abstainers_block_a_payer_while_the_other_members_are_no_quorum`, and
 `restores_block_offline_payer --status`.
+
+`review/withheld_height_prolongs_abstention` is the expected failure for the withheld report.
