@@ -12,5 +12,6 @@ the heads that would be solvent if their unmatured withdrawals were deposited ag
 
 **Cost.** That amount skips the challenge window, which it had passed in the fork. Cuts that are in their window start it again. If no such deposit is pending,
 the ledger rejects one checkpoint per block for as long as the head is insolvent. `kupari settle --config` does not submit such a head: it takes a running node.
+The view has since [gained the pending deposits](bug-pending-deposits-missing-from-view.md), which ended both.
 
 **Tests.** `head_that_spends_a_redeposited_withdrawal_is_accepted_with_the_deposit`, and the scenario `restore_discards_redeposited_withdrawal`.

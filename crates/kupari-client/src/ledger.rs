@@ -44,6 +44,8 @@ pub enum LedgerError {
     InvalidSignature,
     #[error("the ledger rejected the transaction in block {height}: {reason}")]
     Rejected { height: u64, reason: String },
+    #[error("as of block {0}, the deposit waits for a withdrawal that a restore has discarded")]
+    Deferred(u64),
     #[error("the ledger, or a proxy in front of it, responded with HTTP {0}")]
     UnexpectedStatus(StatusCode),
     #[error("there is no result after {0:?}")]
@@ -59,7 +61,7 @@ impl LedgerError {
             Self::Transport(error) => !error.is_builder(),
             Self::Refused(problem) => problem.retryable,
             Self::UnexpectedStatus(status) => crate::http::is_transient_status(status.as_u16()),
-            Self::ResponseTimeout(_) => true,
+            Self::ResponseTimeout(_) | Self::Deferred(_) => true,
             _ => false,
         }
     }
@@ -293,6 +295,7 @@ impl LedgerClient {
                 }
                 Outcome::Queued => self.wait_for_outcome(&id).await?,
                 Outcome::Applied { height } | Outcome::Redundant { height } => return Ok(height),
+                Outcome::Deferred { height } => return Err(LedgerError::Deferred(height)),
                 Outcome::Rejected { height, reason } => {
                     return Err(LedgerError::Rejected { height, reason });
                 }

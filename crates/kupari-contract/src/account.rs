@@ -20,7 +20,7 @@ pub(crate) struct Flows {
     inflow: u128,
     /// Includes `withdrawals`.
     outflow: u128,
-    withdrawals: u64,
+    pub(crate) withdrawals: u64,
     pub(crate) next_sequence: u64,
 }
 
@@ -83,7 +83,7 @@ impl Account {
             matured: Flows {
                 inflow: view.settled + view.settled_outflow + view.released - view.deposited,
                 outflow: view.settled_outflow,
-                withdrawals: (view.withdrawn - view.released) as u64,
+                withdrawals: view.get_settled_withdrawals() as u64,
                 next_sequence: view.settled_next_sequence,
             },
             rewarded: view.rewarded,

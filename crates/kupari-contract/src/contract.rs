@@ -73,7 +73,7 @@ pub struct ContractState {
     /// The merge of every accepted checkpoint.
     pub(crate) accepted: Cut,
     pub(crate) settlements: SettlementQueue,
-    #[borsh(deserialize_with = "RestoreState::decode_suffix")]
+    #[borsh(deserialize_with = "crate::restore::decode_suffix")]
     pub(crate) restore: RestoreState,
 }
 
@@ -199,6 +199,7 @@ impl Contract {
             lineage: state.lineage.clone(),
             transfer_count: self.transfers().len() as u64,
             recent_transfers: self.transfers.get_recent_transfers().to_vec(),
+            discarded_funds: self.collect_discarded_funds(),
         }
     }
 
@@ -216,14 +217,18 @@ impl Contract {
         let mut statuses = Vec::with_capacity(transactions.len());
         self.execute_pending_transfers();
         for AuthenticatedTransaction { id, signed, .. } in transactions {
-            let outcome = match self.execute_transaction(&signed) {
-                Ok(true) => {
-                    block.transactions.push(signed);
-                    Outcome::Applied { height }
+            let result = self.execute_transaction(&signed);
+            let outcome = match result {
+                Ok(_) if self.resolve_transfer(&signed).is_some_and(|it| self.is_deferred(&it)) => {
+                    Outcome::Deferred { height }
                 }
+                Ok(true) => Outcome::Applied { height },
                 Ok(false) => Outcome::Redundant { height },
                 Err(error) => Outcome::Rejected { height, reason: error.to_string() },
             };
+            if result == Ok(true) {
+                block.transactions.push(signed);
+            }
             statuses.push(TransactionStatus { id, outcome });
         }
         self.state.block_digest = block.compute_digest(&self.committee);
@@ -254,20 +259,10 @@ impl Contract {
                 self.add_locks(get_sender(), *payer, head.as_ref(), batches)
             }
             Transaction::ReportSeals(reports) => Ok(self.add_reports(get_sender(), reports)),
-            Transaction::Deposit { id, amount } => {
-                self.execute_transfer(TransferKind::Deposit, get_sender(), *id, *amount)
-            }
-            Transaction::Credit { id, member, amount } => {
-                self.execute_transfer(TransferKind::Credit, *member, *id, *amount)
-            }
-            &Transaction::AliasedTransfer { credited_member, ids, amount } => {
-                let (kind, member) = match credited_member {
-                    Some(member) => (TransferKind::Credit, member),
-                    None => (TransferKind::Deposit, get_sender()),
-                };
-                let used_id = ids.into_iter().find(|&id| self.transfers.is_used(member, kind, id));
-                self.execute_transfer(kind, member, used_id.unwrap_or(ids[0]), amount)
-            }
+            Transaction::Deposit { .. }
+            | Transaction::Credit { .. }
+            | Transaction::AliasedTransfer { .. } => self
+                .execute_or_defer_transfer(self.resolve_transfer(signed).expect("is a transfer")),
             Transaction::CloseAccount => {
                 Ok(accounts[get_sender().index()].start_closing(height, closing_height))
             }
@@ -276,6 +271,27 @@ impl Contract {
             }
             Transaction::Reconfigure { .. } => Ok(false),
         }
+    }
+
+    /// Returns the deposit or credit that `signed` requests, with the spelling of its id that is in use.
+    fn resolve_transfer(&self, signed: &SignedTransaction) -> Option<WalletTransfer> {
+        let (credited_member, ids, amount) = match signed.transaction {
+            Transaction::Deposit { id, amount } => (None, [id; 3], amount),
+            Transaction::Credit { id, member, amount } => (Some(member), [id; 3], amount),
+            Transaction::AliasedTransfer { credited_member, ids, amount } => {
+                (credited_member, ids, amount)
+            }
+            _ => return None,
+        };
+        let (kind, member) = match credited_member {
+            Some(member) => (TransferKind::Credit, member),
+            None => (TransferKind::Deposit, signed.sender()?),
+        };
+        let height = self.state.height;
+        let transfers = ids.map(|id| WalletTransfer { height, member, kind, id, amount });
+        let used = transfers.iter().find(|it| self.transfers.is_used(member, kind, it.id));
+        let used = used.or_else(|| transfers.iter().find(|it| self.is_deferred(it)));
+        Some(*used.unwrap_or(&transfers[0]))
     }
 
     /// Merges all of `entries` or none. Returns whether the accepted cut advanced.

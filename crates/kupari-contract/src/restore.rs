@@ -6,12 +6,17 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::encoding::decode;
-use kupari_types::ledger::{AccountStatus, LedgerView, TransferKind, WalletTransfer};
+use kupari_types::ledger::{
+    AccountStatus, DiscardedFunds, LedgerView, TransferKind, WalletTransfer,
+};
 use kupari_types::{Batch, Cut, CutEntry, MemberId};
 
 use crate::account::Flows;
 use crate::contract::compute_closing_height;
 use crate::{Contract, ExecutionError, checkpoint};
+
+/// A member's own transactions add no pending deposit beyond this number, which bounds the view.
+const MAX_DEFERRED_DEPOSITS: usize = 32;
 
 /// The work that a restore leaves to later blocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,12 +33,28 @@ pub(crate) struct RestoreState {
     sealed_outflows: BTreeMap<MemberId, u128>,
     /// The deposits and credits of discarded blocks. A deposit stays here until its wallet funds it.
     pending_transfers: Vec<WalletTransfer>,
+    /// By member, the largest total of withdrawals that a discarded fork had settled.
+    #[borsh(deserialize_with = "decode_suffix")]
+    discarded_withdrawals: BTreeMap<MemberId, u128>,
+}
+
+/// Decodes the rest of `reader`, which is empty in a state of a format version without that field.
+pub(crate) fn decode_suffix<T: BorshDeserialize + Default>(
+    reader: &mut impl Read,
+) -> io::Result<T> {
+    let mut bytes = Vec::new();
+    reader.read_to_end(&mut bytes)?;
+    if bytes.is_empty() { Ok(T::default()) } else { decode(&bytes) }
 }
 
 impl RestoreState {
     pub(crate) fn from_view(view: &LedgerView) -> Self {
         let accounts = (0..).map(MemberId).zip(&view.accounts);
-        let mut state = Self::default();
+        let mut state = Self {
+            pending_transfers: view.discarded_funds.pending_deposits.clone(),
+            discarded_withdrawals: view.discarded_funds.withdrawals.clone(),
+            ..Self::default()
+        };
         for (payer, account) in accounts.filter(|(_, account)| account.generation > 0) {
             state.sealed_outflows.insert(payer, account.accepted_outflow);
             state.interrupted_payers.extend(account.seal.as_ref().map(|_| payer));
@@ -55,11 +76,18 @@ impl RestoreState {
         self.backup_candidates.remove(&payer);
     }
 
-    /// Decodes the rest of `reader`, which is empty in a state up to format version 4.
-    pub(crate) fn decode_suffix(reader: &mut impl Read) -> io::Result<Self> {
-        let mut bytes = Vec::new();
-        reader.read_to_end(&mut bytes)?;
-        if bytes.is_empty() { Ok(Self::default()) } else { decode(&bytes) }
+    /// Returns the pending transfer that has the member, kind and id of `transfer`.
+    fn find_pending_transfer(&self, transfer: &WalletTransfer) -> Option<&WalletTransfer> {
+        let get_key = |it: &WalletTransfer| (it.member, it.kind, it.id);
+        self.pending_transfers.iter().find(|pending| get_key(pending) == get_key(transfer))
+    }
+
+    fn add_pending_transfers<'a>(&mut self, transfers: impl Iterator<Item = &'a WalletTransfer>) {
+        for transfer in transfers {
+            if self.find_pending_transfer(transfer).is_none() {
+                self.pending_transfers.push(*transfer);
+            }
+        }
     }
 }
 
@@ -81,12 +109,10 @@ impl Contract {
         };
         let entries = self.committee.members().filter_map(get_entry);
         self.state.restore.backup_entries = entries.filter(is_accepted).collect();
-        // A view does not list pending transfers. One whose id is forgotten would be executed twice.
+        // A view of data version 5 does not list pending transfers. One whose id is forgotten would be
+        // executed twice.
         if self.count_forgotten_ids() == 0 {
-            self.state
-                .restore
-                .pending_transfers
-                .clone_from(&backup.state.restore.pending_transfers);
+            self.state.restore.add_pending_transfers(backup.state.restore.pending_transfers.iter());
         }
         if is_ancestor {
             let candidates = &mut self.state.restore.backup_candidates;
@@ -129,25 +155,26 @@ impl Contract {
     /// Discards the blocks of `fork` from `fork_height` on, but keeps what they confirmed and no
     /// member submits again: deposits, credits, closings, slashings and a halt.
     pub fn discard_fork(&mut self, fork: &LedgerView, fork_height: u64) {
-        // A fork can be presented again at any time. An operator may have replaced the transfers that
-        // an earlier release discarded, and one whose id is forgotten would be executed twice.
-        if self.create_view().has_discarded_block(fork.get_block_id())
-            && (!self.state.lineage.has_restore_at(fork_height) || self.count_forgotten_ids() > 0)
-        {
+        // A fork can be presented again at any time. An operator may have replaced what an earlier release
+        // discarded, and a transfer whose id is forgotten would be executed twice.
+        let is_repeat = self.create_view().has_discarded_block(fork.get_block_id());
+        if is_repeat && !self.state.lineage.has_restore_at(fork_height) {
             return;
         }
         let closing_height = compute_closing_height(&self.committee, self.state.height);
         let state = &mut self.state;
         state.lineage.discard_fork(&fork.lineage, fork_height);
-        let pending_transfers = &mut state.restore.pending_transfers;
-        for transfer in &fork.recent_transfers {
-            if transfer.height >= fork_height && !pending_transfers.contains(transfer) {
-                pending_transfers.push(*transfer);
-            }
+        if !(is_repeat && self.transfers.may_have_forgotten_since(fork_height)) {
+            let executed = fork.recent_transfers.iter().filter(|it| it.height >= fork_height);
+            let pending = &fork.discarded_funds.pending_deposits;
+            state.restore.add_pending_transfers(executed.chain(pending));
         }
         let mut slashed_amount = 0;
         for (payer, account) in self.committee.members().zip(&mut state.accounts) {
             let discarded = fork.get_account(payer);
+            let earlier = fork.discarded_funds.withdrawals.get(&payer).copied();
+            let total = state.restore.discarded_withdrawals.entry(payer).or_default();
+            *total = (*total).max(earlier.unwrap_or(discarded.get_settled_withdrawals()));
             if account.is_active() && discarded.status != AccountStatus::Active {
                 state.restore.interrupted_payers.push(payer);
             }
@@ -172,6 +199,62 @@ impl Contract {
     pub fn skip_blocks(&mut self, block_count: u64) {
         self.state.height += block_count;
         self.state.accounts.iter_mut().for_each(|account| account.postpone_seal(block_count));
+    }
+
+    /// Returns the view's part of what discarded forks have left to later blocks.
+    pub(crate) fn collect_discarded_funds(&self) -> DiscardedFunds {
+        let restore = &self.state.restore;
+        let deposits = restore.pending_transfers.iter().filter(|it| self.is_deferred(it));
+        let withdrawals = (restore.discarded_withdrawals.iter())
+            .filter(|&(&member, _)| self.sum_discarded_withdrawals(member) > 0);
+        DiscardedFunds {
+            pending_deposits: deposits.copied().collect(),
+            withdrawals: withdrawals.map(|(&member, &total)| (member, total)).collect(),
+        }
+    }
+
+    /// Returns the withdrawals of `member` that a discarded fork has settled, and this chain has not.
+    fn sum_discarded_withdrawals(&self, member: MemberId) -> u128 {
+        let total = self.state.restore.discarded_withdrawals.get(&member).copied().unwrap_or(0);
+        total.saturating_sub(self.state.accounts[member.index()].matured.withdrawals.into())
+    }
+
+    /// Returns whether `transfer` has the id of a deposit that waits for its wallet.
+    pub(crate) fn is_deferred(&self, transfer: &WalletTransfer) -> bool {
+        transfer.kind == TransferKind::Deposit
+            && !self.transfers.is_used(transfer.member, transfer.kind, transfer.id)
+            && self.state.restore.find_pending_transfer(transfer).is_some()
+    }
+
+    /// Executes `transfer`. A deposit becomes pending instead if its wallet lacks only withdrawals that a
+    /// discarded fork has settled, because it may repeat one of that fork, which their head spends.
+    /// Returns whether the state changed.
+    pub(crate) fn execute_or_defer_transfer(
+        &mut self,
+        transfer: WalletTransfer,
+    ) -> Result<bool, ExecutionError> {
+        let WalletTransfer { kind, member, id, amount, .. } = transfer;
+        let pending = self.state.restore.find_pending_transfer(&transfer);
+        let pending_amount = pending.filter(|it| self.is_deferred(it)).map(|it| it.amount);
+        if let Some(earlier_amount) = pending_amount.filter(|&earlier| earlier != amount) {
+            return Err(ExecutionError::IdConflict { earlier_amount });
+        }
+        let result = self.execute_transfer(kind, member, id, amount);
+        let Err(ExecutionError::InsufficientWallet { wallet, .. }) = result else { return result };
+        if pending_amount.is_some() {
+            return Ok(false);
+        }
+        let transfers = self.state.restore.pending_transfers.iter();
+        let deposits = transfers.filter(|it| it.member == member && self.is_deferred(it));
+        let amounts = Vec::from_iter(deposits.map(|it| u128::from(it.amount)));
+        if amounts.len() >= MAX_DEFERRED_DEPOSITS
+            || amounts.iter().sum::<u128>() + u128::from(amount)
+                > wallet + self.sum_discarded_withdrawals(member)
+        {
+            return result;
+        }
+        self.state.restore.pending_transfers.push(transfer);
+        Ok(true)
     }
 
     pub(crate) fn execute_pending_transfers(&mut self) {

@@ -106,6 +106,14 @@ impl TransferLog {
         self.transfers.iter().filter(|&transfer| *transfer == FORGOTTEN_TRANSFER).count() as u64
     }
 
+    /// Returns whether a transfer whose id is forgotten may have been executed at or above `height`.
+    pub(crate) fn may_have_forgotten_since(&self, height: u64) -> bool {
+        let last_index = self.transfers.iter().rposition(|&it| it == FORGOTTEN_TRANSFER);
+        last_index.is_some_and(|index| {
+            self.transfers.get(index + 1).is_none_or(|next| next.height >= height)
+        })
+    }
+
     pub(crate) fn as_slice(&self) -> &[WalletTransfer] {
         &self.transfers
     }

@@ -245,7 +245,6 @@ impl Watcher {
             self.update_deadline(now);
             transactions.extend(self.submit_proofs(state, view));
             transactions.extend(self.submit_locks(state, view));
-            transactions.extend(self.submit_redeposit_checkpoint(state, view));
         }
         if now.monotonic_ms >= self.deadline_ms {
             transactions.extend(self.submit_checkpoint(state, view));
@@ -361,7 +360,7 @@ impl Watcher {
                     || to_ms(view.height - view.checkpoint_height) > view.time_ms - start_ms
             }
         };
-        if (has_started || view.has_lost_cut())
+        if (has_started || view.has_lost_cut() || self.spends_pending_deposit(state, view))
             && !is_covered(outflows, view, &self.unsettleable_payers)
         {
             self.tasks[Reason::Interval as usize] = Some(self.create_task(outflows, view.height));
@@ -466,30 +465,16 @@ impl Watcher {
         checkpoint.inspect(|_| self.status.last_submission_height = Some(view.height))
     }
 
-    /// Returns a checkpoint that is solvent only if deposits of a discarded fork wait for its withdrawals.
-    /// A view does not show those, so the ledger may reject it, and only one member tries per block.
-    fn submit_redeposit_checkpoint(
-        &self,
-        state: &impl SettlementState,
-        view: &LedgerView,
-    ) -> Option<Transaction> {
-        let (committee, cut) = (&self.committee, state.cut());
-        if self.unsettleable_payers.is_empty()
-            || view.height % committee.member_count() as u64 != u64::from(self.member.0)
-            || !view.lineage.follows_restore(view.height)
-        {
-            return None;
-        }
-        let get_max_deposit = |payer| {
+    /// Returns whether a head in `state` spends a pending deposit. Until the ledger has both, other
+    /// members find that payer insolvent.
+    fn spends_pending_deposit(&self, state: &impl SettlementState, view: &LedgerView) -> bool {
+        let (cut, deposits) = (state.cut(), &view.discarded_funds.pending_deposits);
+        deposits.iter().map(|deposit| deposit.member).any(|payer| {
             let account = view.get_account(payer);
-            let withdrawals = u128::from(cut.get_totals(payer).get(committee.ledger_payee()))
-                .saturating_sub(account.withdrawn - account.released);
-            // A deposit that waits for `withdrawals` also takes what the wallet already has.
-            if withdrawals == 0 { 0 } else { withdrawals + account.wallet }
-        };
-        let payers = self.heads.find_unfunded_payers(committee, state, view, get_max_deposit);
-        let payers = payers.ok().filter(|payers| *payers != self.unsettleable_payers)?;
-        create_checkpoint(committee, state, view, &payers)
+            let limit = account.compute_outflow_limit(cut.get_inflow(payer));
+            !self.unsettleable_payers.contains(payer)
+                && cut.get_outflow(payer) > limit.max(account.accepted_outflow)
+        })
     }
 
     /// Returns the number of blocks for which this node lets others go first.

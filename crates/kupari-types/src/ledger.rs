@@ -2,6 +2,7 @@
 
 pub mod api;
 mod credential;
+mod discarded_funds;
 mod fraud_proof;
 mod lineage;
 mod settlement;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::credential::Credential;
+pub use self::discarded_funds::DiscardedFunds;
 pub use self::fraud_proof::{FraudProof, FraudProofError};
 pub use self::lineage::{BlockId, Lineage};
 pub use self::settlement::{
@@ -156,6 +158,11 @@ impl AccountView {
                 .seal
                 .as_ref()
                 .is_some_and(|seal| seal.candidates.contains(&header.compute_digest()))
+    }
+
+    /// Returns the total of the member's withdrawals in the matured cut.
+    pub fn get_settled_withdrawals(&self) -> u128 {
+        self.withdrawn - self.released
     }
 
     /// Returns the largest solvent outflow for a member that has received `inflow`.

@@ -50,7 +50,9 @@ def reproduce_bug():
         network.ledger.kill()
         network.require_restore("--forget-ids")
         network.ledger.start()
-        network.deposit_funds(0, OPENING_DEPOSIT, "deposit-1")
+        result = network.deposit_funds(0, OPENING_DEPOSIT, "deposit-1")
+        if result.returncode != 0:
+            return f"the repeated deposit fails: {result.stderr.strip()}"
         expected = [0, OPENING_DEPOSIT, OPENING_DEPOSIT, 2 * OPENING_DEPOSIT]
         if wait_for_settlement(leaders, lambda: list_account_values(network, "settled_minor") == expected, 12):
             return None

@@ -4,6 +4,7 @@ Members 1 and 2 are backed up, and member 3 is offline. Member 0 withdraws its b
 member 3. The ledger and members 1 and 2 lose their disks, and are restored while member 0 is offline. Member 0 returns with
 intact disks, and the operator restores the ledger again.
 With --control, the deposit is funded by a credit instead of the withdrawal.
+With --settle-config, every node stops after the second restore, and `kupari settle --config` must submit the payment.
 """
 
 import os
@@ -46,7 +47,14 @@ def reproduce_bug():
         require_value(wait_until(lambda: has_exited(network.ledger), 15), "member 0 stops the ledger")
         network.ledger.kill()
         network.require_restore()
+        if "--settle-config" in sys.argv:
+            for member in range(4):
+                kill_member(network, member)
         network.ledger.start()
+        if "--settle-config" in sys.argv:
+            result = network.run_member_command(leaders[0], "settle")
+            if result.returncode != 0:
+                return f"settle --config fails: {result.stderr.strip()}"
         expected = [0, OPENING_DEPOSIT, OPENING_DEPOSIT, 2 * OPENING_DEPOSIT]
         if wait_for_settlement(leaders, lambda: list_account_values(network, "settled_minor") == expected, 20):
             return None

@@ -1,7 +1,9 @@
 //! A contract that is rebuilt from a view.
 
 use kupari_contract::{Contract, MemoryLedger};
-use kupari_types::ledger::{AccountStatus, BlockId, LedgerView, Transaction};
+use kupari_types::encoding::{decode, encode};
+use kupari_types::ledger::api::Outcome;
+use kupari_types::ledger::{AccountStatus, BlockId, DiscardedFunds, LedgerView, Transaction};
 use kupari_types::{Cut, MemberId};
 
 use crate::fixture::*;
@@ -427,4 +429,43 @@ fn closing_of_a_discarded_fork_waits_for_the_only_holder_of_its_lock() {
     fixture.assert_applied(PAYER, locks);
     submit_reports(&mut fixture, generation, &[PAYER]);
     assert_eq!(fixture.get_account(PAYER).released, 850);
+}
+
+#[test]
+fn second_restore_keeps_a_pending_deposit_without_a_backup() {
+    let mut fixture = Fixture::new(4);
+    let cut = discard_redeposit(&mut fixture);
+    let view = decode::<LedgerView>(&encode(&**fixture.ledger.view())).unwrap();
+    assert_eq!(view, **fixture.ledger.view());
+    rebuild_from_view(&mut fixture, &view);
+    fixture.settle_cut(&fixture.extend_cut(&cut, &[(PAYER, PAYEE, DEPOSIT)]));
+    assert_eq!(fixture.get_settled_balances(), [0, 2_000, 1_000, 1_000]);
+    assert_eq!(fixture.ledger.view().discarded_funds, DiscardedFunds::default());
+}
+
+#[test]
+fn repeated_deposits_wait_for_discarded_withdrawals_up_to_their_amount() {
+    let mut fixture = Fixture::new(4);
+    let view = fixture.produce_block().view;
+    let cut = fixture.create_cut(&[(PAYER, fixture.network.committee.ledger_payee(), DEPOSIT)]);
+    fixture.settle_cut(&cut);
+    let fork = fixture.ledger.view().clone();
+    rebuild_and_update(&mut fixture, &view, |contract, _| {
+        contract.discard_fork(&fork, view.height + 1)
+    });
+    for (id, amount) in [(1, 600), (1, 600), (2, 400)] {
+        rebuild_from_latest_view(&mut fixture);
+        let outcome = fixture.execute_transaction(PAYER, create_deposit(id, amount));
+        assert_eq!(outcome, Outcome::Deferred { height: fixture.get_height() });
+    }
+    fixture.assert_rejected(PAYER, create_deposit(2, 300), "already used");
+    fixture.assert_rejected(PAYER, create_deposit(3, 1), "wallet has only 0");
+    fixture.assert_rejected(PAYEE, create_deposit(1, 1), "wallet has only 0");
+    let funded_sums =
+        [599, 999, 1_000].map(|it| fixture.ledger.view().sum_funded_deposits(PAYER, it));
+    assert_eq!(funded_sums, [400, 600, 1_000]);
+    fixture.settle_cut(&fixture.extend_cut(&cut, &[(PAYER, PAYEE, DEPOSIT)]));
+    assert_eq!(fixture.get_settled_balances(), [0, 2_000, 1_000, 1_000]);
+    fixture.assert_redundant(PAYER, create_deposit(1, 600));
+    fixture.assert_rejected(PAYER, create_deposit(3, 1), "wallet has only 0");
 }

@@ -1,7 +1,7 @@
 //! Restores of a real directory, with the members' votes given directly.
 
 use kupari_contract::AuthenticatedTransaction;
-use kupari_types::ledger::{SignedTransaction, Transaction};
+use kupari_types::ledger::{AccountStatus, SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{Digest, Domain, Genesis, MemberId};
 use tempfile::TempDir;
@@ -184,6 +184,40 @@ fn running_ledger_keeps_the_credits_of_a_later_block_of_a_discarded_run() {
         shared.add_discarded_view(late_view.clone());
         producer = producer.produce_block(1).unwrap();
         assert_eq!(shared.get_publication().view.accounts[0].wallet, 3);
+    }
+}
+
+#[test]
+fn forgotten_ids_hide_only_the_transfers_of_a_late_view_that_they_may_duplicate() {
+    for is_forgotten_after_fork in [false, true] {
+        let [original, first, second] = [(); 3].map(|()| Directory::new());
+        original.execute_credits(0..1_000);
+        let common_view = original.execute_credits(1_000..1_100);
+        let discarded_view = original.execute_credits(1_100..1_101);
+        let mut late_view = LedgerView::clone(&original.execute_credits(1_101..1_102));
+        late_view.lineage = discarded_view.lineage.clone();
+        late_view.accounts[1].status = AccountStatus::Closing;
+        late_view.accounts[2].is_slashed = true;
+        first.restore([&common_view; 4], true).unwrap();
+        let view = first.execute_credits(0..0);
+        first.restore([&view, &view, &view, &discarded_view], true).unwrap();
+        let (mut directory, mut expected_wallet) = (&first, 1_102);
+        if is_forgotten_after_fork {
+            first.execute_credits(2_000..3_000);
+            second
+                .restore([&first.execute_credits(3_000..3_100); 4].map(|it| &**it), true)
+                .unwrap();
+            (directory, expected_wallet) = (&second, 1_101 + 1_100);
+        }
+
+        let Restore { committee, keys, storage, rollback, stored } = directory.open();
+        let producer = Producer::new(committee, keys, stored.unwrap(), storage, rollback).unwrap();
+        let shared = producer.get_shared();
+        shared.add_discarded_view(late_view);
+        producer.produce_block(1).unwrap();
+        let accounts = &shared.get_publication().view.accounts;
+        assert_eq!((accounts[1].status, accounts[2].is_slashed), (AccountStatus::Closing, true));
+        assert_eq!(accounts[0].wallet, expected_wallet);
     }
 }
 

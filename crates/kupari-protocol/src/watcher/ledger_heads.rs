@@ -93,18 +93,6 @@ impl LedgerHeads {
         state: &impl SettlementState,
         view: &LedgerView,
     ) -> Result<MemberSet, MissingHeads> {
-        self.find_unfunded_payers(committee, state, view, |_| 0)
-    }
-
-    /// Like [`LedgerHeads::find_unsettleable_payers`], if the ledger also executes a deposit of
-    /// `get_pending_deposit` for each payer.
-    pub(super) fn find_unfunded_payers(
-        &self,
-        committee: &Committee,
-        state: &impl SettlementState,
-        view: &LedgerView,
-        get_pending_deposit: impl Fn(MemberId) -> u128,
-    ) -> Result<MemberSet, MissingHeads> {
         let cut = state.cut();
         let is_ahead = |payer| cut.get_index(payer) > view.get_account(payer).accepted_index;
         self.require_heads(
@@ -134,7 +122,8 @@ impl LedgerHeads {
         }
         while let Some(payer) = committee.members().find(|&payer| {
             let account = view.get_account(payer);
-            let inflow = inflows[payer.index()] + get_pending_deposit(payer);
+            let withdrawals = cut.get_totals(payer).get(committee.ledger_payee());
+            let inflow = inflows[payer.index()] + view.sum_funded_deposits(payer, withdrawals);
             // A restored ledger accepts a settled outflow before the inflow that funded it.
             let limit = account.compute_outflow_limit(inflow).max(account.settled_outflow);
             is_ahead(payer) && !payers.contains(payer) && cut.get_outflow(payer) > limit

@@ -177,6 +177,8 @@ pub enum Outcome {
     Redundant { height: u64 },
     /// It is invalid and changed nothing.
     Rejected { height: u64, reason: String },
+    /// It is a deposit that waits for a withdrawal of a discarded fork. A later block executes it.
+    Deferred { height: u64 },
 }
 
 impl Outcome {
@@ -186,6 +188,7 @@ impl Outcome {
             Self::Queued => None,
             Self::Applied { height }
             | Self::Redundant { height }
+            | Self::Deferred { height }
             | Self::Rejected { height, .. } => Some(height),
         }
     }

@@ -4,8 +4,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AccountStatus, ClaimKind, LedgerStatement, Lineage, ReplicaId, Reservation, SealView,
-    WriterRecord,
+    AccountStatus, ClaimKind, DiscardedFunds, LedgerStatement, Lineage, ReplicaId, Reservation,
+    SealView, WriterRecord,
 };
 use crate::{Digest, Domain, Position};
 
@@ -79,6 +79,7 @@ impl LedgerView {
             lineage: Lineage::default(),
             transfer_count: 0,
             recent_transfers: Vec::new(),
+            discarded_funds: DiscardedFunds::default(),
         }
     }
 }
@@ -107,7 +108,7 @@ impl super::LedgerView {
             // Only the net flow is known. A lower bound serves, because the first checkpoint must
             // also cover `settled_next_sequence`.
             let net_outflow = account.deposited.saturating_sub(account.settled + account.released);
-            let withdrawals = account.withdrawn - account.released;
+            let withdrawals = account.get_settled_withdrawals();
             account.settled_outflow = account.settled_outflow.max(net_outflow).max(withdrawals);
             transfer_count += u64::from(account.deposited > backup.accounts[index].deposited);
         }

@@ -1,13 +1,23 @@
 //! The public state of the ledger after one block.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{AccountStatus, AccountView, BlockId, Lineage, WalletTransfer, WriterRecord};
+use super::{
+    AccountStatus, AccountView, BlockId, DiscardedFunds, Lineage, WalletTransfer, WriterRecord,
+};
+use crate::encoding::create_decode_error;
 use crate::{Committee, Digest, MemberId};
+
+/// Bits of the byte that encodes `is_halted`. An empty `discarded_funds` is omitted, so the views that
+/// data versions 3 to 5 stored keep their encoding and their signatures.
+const HALTED_FLAG: u8 = 1;
+const DISCARDED_FUNDS_FLAG: u8 = 2;
 
 /// The public state of the ledger after one block. A ledger that has lost its disk is rebuilt from
 /// this and a member's cut.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LedgerView {
     /// The height of the block; 0 for genesis.
     pub height: u64,
@@ -31,6 +41,55 @@ pub struct LedgerView {
     pub transfer_count: u64,
     /// The latest of them, oldest first, so that a backup that lacks them can be completed.
     pub recent_transfers: Vec<WalletTransfer>,
+    /// What discarded forks have left to later blocks.
+    pub discarded_funds: DiscardedFunds,
+}
+
+impl BorshSerialize for LedgerView {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let has_funds = self.discarded_funds != DiscardedFunds::default();
+        let flags =
+            (u8::from(self.is_halted) * HALTED_FLAG) | (u8::from(has_funds) * DISCARDED_FUNDS_FLAG);
+        (self.get_stamp(), self.checkpoint_height, self.settlement_count, flags)
+            .serialize(writer)?;
+        (self.forfeited, &self.accounts, &self.lineage).serialize(writer)?;
+        (self.transfer_count, &self.recent_transfers).serialize(writer)?;
+        if has_funds { self.discarded_funds.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for LedgerView {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let BlockStamp { height, time_ms, block_digest } = BlockStamp::deserialize_reader(reader)?;
+        let (checkpoint_height, settlement_count, flags) =
+            <(_, _, u8)>::deserialize_reader(reader)?;
+        let (forfeited, accounts, lineage, transfer_count, recent_transfers) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let has_funds = flags & DISCARDED_FUNDS_FLAG != 0;
+        let discarded_funds = match has_funds {
+            true => DiscardedFunds::deserialize_reader(reader)?,
+            false => DiscardedFunds::default(),
+        };
+        if flags > (HALTED_FLAG | DISCARDED_FUNDS_FLAG)
+            || has_funds && discarded_funds == DiscardedFunds::default()
+        {
+            return Err(create_decode_error("a view has invalid flags"));
+        }
+        Ok(Self {
+            height,
+            time_ms,
+            block_digest,
+            checkpoint_height,
+            settlement_count,
+            is_halted: flags & HALTED_FLAG != 0,
+            forfeited,
+            accounts,
+            lineage,
+            transfer_count,
+            recent_transfers,
+            discarded_funds,
+        })
+    }
 }
 
 /// The fields of a [`LedgerView`] that every block changes. Most blocks change no other.
@@ -76,12 +135,29 @@ impl LedgerView {
             lineage: Lineage::default(),
             transfer_count: 0,
             recent_transfers: Vec::new(),
+            discarded_funds: DiscardedFunds::default(),
         }
     }
 
     /// Returns the account of `member`, which must be in range.
     pub fn get_account(&self, member: MemberId) -> &AccountView {
         &self.accounts[member.index()]
+    }
+
+    /// Returns the sum of the pending deposits of `payer` that the ledger executes together with a head
+    /// whose total of withdrawals is `withdrawals`, if that head is insolvent without them.
+    pub fn sum_funded_deposits(&self, payer: MemberId, withdrawals: u64) -> u128 {
+        let account = self.get_account(payer);
+        let funds = account.wallet
+            + u128::from(withdrawals).saturating_sub(account.get_settled_withdrawals());
+        let deposits = self.discarded_funds.pending_deposits.iter();
+        deposits.filter(|deposit| deposit.member == payer && !self.is_halted).fold(
+            0,
+            |sum, deposit| {
+                let next_sum = sum + u128::from(deposit.amount);
+                if next_sum <= funds { next_sum } else { sum }
+            },
+        )
     }
 
     /// Returns the id of the block.
