@@ -6,7 +6,7 @@
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `failures`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
 //! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
 //! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
-//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `finisher`, `imports`, `ledger_cut`, `view_age` |
+//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `feed_correction`, `finisher`, `imports`, `ledger_cut`, `view_age` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
@@ -30,6 +30,7 @@ mod evidence;
 mod failure_backup;
 mod failures;
 mod feed;
+mod feed_correction;
 mod fetch_queue;
 mod finisher;
 mod gate;
@@ -76,6 +77,7 @@ use clients::Clients;
 use context::Context;
 use endorser::Endorser;
 use feed::Feed;
+use feed_correction::FeedCorrector;
 use finisher::Finisher;
 use gate::{Gate, Released};
 pub(crate) use id_registry::IdRegistry;
@@ -135,6 +137,7 @@ pub(crate) struct Leader {
     finisher: Finisher,
     catch_up: CatchUp,
     feed: Feed,
+    feed_corrector: FeedCorrector,
     backfill: Backfill,
     importer: Importer,
     statements: StatementKeeper,
@@ -174,6 +177,7 @@ impl Leader {
             finisher: Finisher::new(member_count),
             catch_up: CatchUp::default(),
             feed: Feed::new(&context),
+            feed_corrector: FeedCorrector::default(),
             backfill: Backfill::default(),
             importer: Importer::default(),
             statements: StatementKeeper::new(&context),
@@ -314,6 +318,7 @@ impl Leader {
         self.backfill.advance(context);
         failure_backup::advance(context, committed.state);
         self.statements.advance(context);
+        self.feed_corrector.advance(context, committed)?;
         self.payer.advance(context, &mut self.ranking);
         self.seals.advance(context, self.payer.get_outstanding(context.now_ms()));
         self.abstainer.advance(context);

@@ -118,8 +118,10 @@ pub struct MemberState {
     /// The latest head that the ledger had accepted of each payer while it was unsettleable. A restored
     /// ledger needs it again, and cannot take the one in `cut` instead.
     accepted_heads: BTreeMap<MemberId, CutEntry>,
-    /// By payee, the part of `outgoing` that has no event, because 0.1.0 had none for payments without ids.
+    /// Unused. Version 5 counted the outgoing amounts without an event here.
     unreported_outgoing: BTreeMap<MemberId, u64>,
+    /// Whether the history has a correction for each amount that 0.1.0 left without an event.
+    is_feed_corrected: bool,
 }
 
 impl MemberState {
@@ -160,6 +162,7 @@ impl MemberState {
             backed_up_failure_count: 0,
             accepted_heads: BTreeMap::new(),
             unreported_outgoing: BTreeMap::new(),
+            is_feed_corrected: false,
         }
     }
 
@@ -233,6 +236,10 @@ impl MemberState {
 
     pub(crate) fn import_count(&self) -> u64 {
         self.import_count
+    }
+
+    pub(crate) fn is_feed_corrected(&self) -> bool {
+        self.is_feed_corrected
     }
 
     pub(crate) fn time_ms(&self) -> u64 {

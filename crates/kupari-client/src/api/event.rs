@@ -102,6 +102,9 @@ pub enum EventData {
     /// A restore of the ledger has discarded the settlements of the latest statements.
     #[serde(rename = "statement.discarded")]
     StatementsDiscarded(DiscardedStatements),
+    /// Release 0.1.0 left an amount without an event. The balance is unchanged.
+    #[serde(rename = "feed.corrected")]
+    FeedCorrected(FeedCorrection),
 }
 
 impl EventData {
@@ -128,6 +131,7 @@ impl EventData {
             Self::SlashingReverted(_) => "account.slashing_reverted",
             Self::RewardReverted(_) => "account.reward_reverted",
             Self::StatementsDiscarded(_) => "statement.discarded",
+            Self::FeedCorrected(_) => "feed.corrected",
             Self::RolledBack(_) => "member.rolled_back",
         }
     }
@@ -223,4 +227,21 @@ pub struct AccountChange {
 pub struct DiscardedStatements {
     /// Every earlier statement from this number on is discarded.
     pub first_number: u64,
+}
+
+/// An amount that a sum from the beginning of the feed lacks. Every balance since then includes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedCorrection {
+    /// The type of the events that lack the amount: `payment.unrecovered_range`, `account.deposited`,
+    /// `account.released`, `account.slashed` or `account.rewarded`.
+    pub omitted_type: String,
+    /// The payee's name. Null unless the amount is that of payments.
+    pub payee: Option<String>,
+    /// Minor units.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub amount_minor: u128,
+    /// The ISO 4217 code of the network's currency.
+    #[schema(value_type = String, pattern = "^[A-Z]{3}$")]
+    pub currency: Currency,
 }

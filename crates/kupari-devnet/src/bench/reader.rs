@@ -78,6 +78,7 @@ impl Reader<'_> {
             | EventData::StatementsDiscarded(_)
             | EventData::StatementCreated(_)
             | EventData::UnrecoveredRange(_)
+            | EventData::FeedCorrected(_)
             | EventData::BalanceLow(_)
             | EventData::BalanceRestored(_)
             | EventData::RolledBack(_) => {}

@@ -3,7 +3,8 @@
 use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails};
 use kupari_protocol::api::{
     AccountChange, AccountChangeKind, BalanceCrossing, Cursor, Event, EventBody, Failure,
-    HoldReason, MissingRange, PaymentStatus, PaymentView, Priority, WaitingOn,
+    FeedCorrection, FeedSum, HoldReason, MissingRange, PaymentStatus, PaymentView, Priority,
+    WaitingOn,
 };
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{MemberId, Remittance};
@@ -112,6 +113,40 @@ pub(super) fn convert_range(
     }
 }
 
+fn convert_account_change(node: &NodeHandle, change: AccountChange) -> EventData {
+    let AccountChange { kind, amount, total, ledger_height } = change;
+    let create_data = match kind {
+        AccountChangeKind::Deposit => EventData::Deposited,
+        AccountChangeKind::Release => EventData::Released,
+        AccountChangeKind::Slashing => EventData::Slashed,
+        AccountChangeKind::Reward => EventData::Rewarded,
+        AccountChangeKind::DepositReversal => EventData::DepositReverted,
+        AccountChangeKind::ReleaseReversal => EventData::ReleaseReverted,
+        AccountChangeKind::SlashingReversal => EventData::SlashingReverted,
+        AccountChangeKind::RewardReversal => EventData::RewardReverted,
+    };
+    let currency = node.committee().currency();
+    create_data(json::AccountChange {
+        amount_minor: amount,
+        total_minor: total,
+        currency,
+        ledger_height,
+    })
+}
+
+fn convert_correction(node: &NodeHandle, correction: FeedCorrection) -> json::FeedCorrection {
+    let FeedCorrection { sum, amount } = correction;
+    let (omitted_type, payee) = match sum {
+        FeedSum::Outgoing(payee) => ("payment.unrecovered_range", Some(get_name(node, payee))),
+        FeedSum::Account(kind) => {
+            let change = AccountChange { kind, amount, total: amount, ledger_height: 0 };
+            (convert_account_change(node, change).get_type(), None)
+        }
+    };
+    let (omitted_type, currency) = (omitted_type.to_owned(), node.committee().currency());
+    json::FeedCorrection { omitted_type, payee, amount_minor: amount, currency }
+}
+
 pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
     let convert_received = |payer, sequence, amount_minor, remittance: Option<Remittance>| {
         let details = RemittanceDetails::new(remittance.as_ref());
@@ -153,24 +188,10 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
             })
         }
         EventBody::Account(change) | EventBody::RevisedAccount(change, _) => {
-            let AccountChange { kind, amount, total, ledger_height } = change;
-            let create_data = match kind {
-                AccountChangeKind::Deposit => EventData::Deposited,
-                AccountChangeKind::Release => EventData::Released,
-                AccountChangeKind::Slashing => EventData::Slashed,
-                AccountChangeKind::Reward => EventData::Rewarded,
-                AccountChangeKind::DepositReversal => EventData::DepositReverted,
-                AccountChangeKind::ReleaseReversal => EventData::ReleaseReverted,
-                AccountChangeKind::SlashingReversal => EventData::SlashingReverted,
-                AccountChangeKind::RewardReversal => EventData::RewardReverted,
-            };
-            let currency = node.committee().currency();
-            create_data(json::AccountChange {
-                amount_minor: amount,
-                total_minor: total,
-                currency,
-                ledger_height,
-            })
+            convert_account_change(node, change)
+        }
+        EventBody::Correction(correction) => {
+            EventData::FeedCorrected(convert_correction(node, correction))
         }
         EventBody::StatementsDiscarded(discarded) => {
             EventData::StatementsDiscarded(json::DiscardedStatements {
@@ -227,6 +248,10 @@ fn format_event_id(data: &EventData, cursor: &str) -> String {
         | EventData::RewardReverted(change)
         | EventData::Rewarded(change) => format!("{kind}:{}", change.total_minor),
         EventData::StatementsDiscarded(discarded) => format!("{kind}:{}", discarded.first_number),
+        EventData::FeedCorrected(correction) => {
+            let subject = correction.payee.as_ref().unwrap_or(&correction.omitted_type);
+            format!("{kind}:{subject}:{}", correction.amount_minor)
+        }
         EventData::StatementCreated(summary) => format!("{kind}:{}", summary.number),
         EventData::BalanceLow(_) | EventData::BalanceRestored(_) | EventData::RolledBack(_) => {
             format!("{kind}:{cursor}")

@@ -102,6 +102,26 @@ pub enum EventBody {
     RevisedStatement(Box<Statement>, Revision),
     /// The ledger has discarded the settlements of the latest statements.
     StatementsDiscarded(DiscardedStatements),
+    /// An amount from under release 0.1.0 has no other event.
+    Correction(FeedCorrection),
+}
+
+/// An amount that release 0.1.0 left without an event. Every balance since then includes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedCorrection {
+    /// The sum whose events lack the amount.
+    pub sum: FeedSum,
+    /// How much they lack.
+    pub amount: u128,
+}
+
+/// A sum of events that the member's state also has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum FeedSum {
+    /// The member's saved payments to this payee.
+    Outgoing(MemberId),
+    /// The changes of this kind, which is no reversal, less their reversals.
+    Account(AccountChangeKind),
 }
 
 /// The number of times that the member has reverted events, because the ledger discarded their
@@ -131,7 +151,7 @@ pub struct AccountChange {
 }
 
 /// The ways in which the ledger changes an account without a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum AccountChangeKind {
     /// Adds to the balance.
     Deposit,

@@ -16,8 +16,8 @@ use super::forgotten::{
     UncertifiedReceipt, create_forgotten_head_key, create_uncertified_receipt_key,
 };
 use crate::api::{
-    AccountChange, BalanceCrossing, DEFAULT_EXPIRY_MS, DiscardedStatements, Failure, MissingRange,
-    PaymentRequest, Revision, Rollback, Statement,
+    AccountChange, BalanceCrossing, DEFAULT_EXPIRY_MS, DiscardedStatements, Failure,
+    FeedCorrection, MissingRange, PaymentRequest, Revision, Rollback, Statement,
 };
 
 /// One element of the history.
@@ -73,6 +73,8 @@ pub enum HistoryBody {
     /// A released header, with its serial number, that left the state before every member had been
     /// shown it. This entry has no event.
     EvictedHeader(u64, SignedHeader),
+    /// An amount from under release 0.1.0 that has no other event.
+    Correction(FeedCorrection),
 }
 
 impl HistoryBody {

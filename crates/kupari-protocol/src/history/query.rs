@@ -122,6 +122,7 @@ fn iter_events(
         HistoryBody::StatementsDiscarded(discarded) => {
             iter_single(EventBody::StatementsDiscarded(*discarded))
         }
+        HistoryBody::Correction(correction) => iter_single(EventBody::Correction(*correction)),
         HistoryBody::RolledBack(rollback) => iter_single(EventBody::RolledBack(*rollback)),
         HistoryBody::Balance(crossing) => iter_single(EventBody::Balance(*crossing)),
         _ => {

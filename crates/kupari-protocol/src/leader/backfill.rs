@@ -31,7 +31,7 @@ use super::Committed;
 use super::context::Context;
 use super::invalid::InvalidData;
 use super::page_check::VerifiedPage;
-use crate::history::{HistoryBody, catch_damage};
+use crate::history::catch_damage;
 use crate::message::Direction::{self, Incoming, Outgoing};
 use crate::message::{PeerMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
 use crate::state::Record;
@@ -157,9 +157,6 @@ impl Backfill {
             && std::mem::replace(&mut self.recovered_index, index) != index
         {
             keep_forgotten_head(context);
-        }
-        while let Some(range) = context.state().find_unreported_range() {
-            context.record(Record::AppendHistory(HistoryBody::Unrecovered(range)));
         }
         self.find_lost_payments(context);
         let state = context.state();

@@ -19,7 +19,7 @@ use crate::state::Record;
 
 const FETCH_TIMEOUT_MS: u64 = 1_000;
 /// For each of an account's sums, the kind of an increase and of a decrease.
-const CHANGE_KINDS: [(AccountChangeKind, AccountChangeKind); 4] = [
+pub(super) const CHANGE_KINDS: [(AccountChangeKind, AccountChangeKind); 4] = [
     (AccountChangeKind::Deposit, AccountChangeKind::DepositReversal),
     (AccountChangeKind::Release, AccountChangeKind::ReleaseReversal),
     (AccountChangeKind::Slashing, AccountChangeKind::SlashingReversal),
@@ -139,7 +139,7 @@ fn report_reused_numbers(context: &mut Context, settlements: &[Settlement]) {
 
 /// Returns the sums of `CHANGE_KINDS` that the history has once the member has observed `view`.
 /// Release 0.1.0 had no account events, so its changes are reported with the first later block.
-fn list_reported_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
+pub(super) fn list_reported_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
     if view.is_migrated() { [0; 4] } else { list_totals(context, view) }
 }
 

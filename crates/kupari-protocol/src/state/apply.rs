@@ -4,7 +4,6 @@ use kupari_types::{Head, Receipt};
 
 use super::{HistorySink, MemberState, Record, Recovery};
 use crate::history::HistoryBody;
-use crate::message::Direction;
 
 impl MemberState {
     pub(crate) fn apply(&mut self, record: &Record, history: &mut HistorySink<'_>) {
@@ -68,9 +67,6 @@ impl MemberState {
             }
             Record::ReportMissing(direction, range) => {
                 self.report_missing(*direction, *range, history);
-                if *direction == Direction::Outgoing {
-                    self.add_unreported_range(range);
-                }
             }
             Record::DeliverLate { payer, receipts, next_sequence } => {
                 self.incoming[payer.index()].narrow_hole(*next_sequence);
@@ -98,11 +94,12 @@ impl MemberState {
             &Record::DropReceipt(payer, index) => {
                 _ = self.imported_receipts.remove(&(payer, index))
             }
-            Record::AppendHistory(body) => {
-                if let HistoryBody::Unrecovered(range) = body {
-                    self.remove_unreported_range(range);
+            Record::AppendHistory(body) => history.push(self.time_ms, || body.clone()),
+            Record::CorrectFeed(corrections) => {
+                self.is_feed_corrected = true;
+                for &correction in corrections {
+                    history.push(self.time_ms, || HistoryBody::Correction(correction));
                 }
-                history.push(self.time_ms, || body.clone());
             }
             Record::FinishAudit(payers) => {
                 payers.iter().for_each(|payer| self.locks[payer.index()].overtaken = None);

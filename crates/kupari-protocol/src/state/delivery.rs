@@ -43,9 +43,7 @@ impl MemberState {
         }
         history.push(self.time_ms, || HistoryBody::Recovered(receipt.clone()));
         if receipt.remittances.is_none() {
-            let range = MissingRange::from_sent(receipt);
-            self.add_unreported_range(&range);
-            self.add_unrecovered(range);
+            self.add_unrecovered(MissingRange::from_sent(receipt));
         }
     }
 
@@ -86,25 +84,6 @@ impl MemberState {
             total: self.get_coverage(direction, range.counterparty).total,
         };
         self.gaps.insert((direction, range.counterparty), gap);
-    }
-
-    /// Returns a range that contains the outgoing payments to one payee that have no event.
-    pub(crate) fn find_unreported_range(&self) -> Option<MissingRange> {
-        let (&counterparty, &amount) = self.unreported_outgoing.first_key_value()?;
-        let last_sequence = self.outgoing[counterparty.index()].next_sequence - 1;
-        Some(MissingRange { counterparty, first_sequence: 1, last_sequence, amount })
-    }
-
-    pub(super) fn add_unreported_range(&mut self, range: &MissingRange) {
-        *self.unreported_outgoing.entry(range.counterparty).or_default() += range.amount;
-    }
-
-    pub(super) fn remove_unreported_range(&mut self, range: &MissingRange) {
-        if let Some(amount) = self.unreported_outgoing.remove(&range.counterparty)
-            && amount > range.amount
-        {
-            self.unreported_outgoing.insert(range.counterparty, amount - range.amount);
-        }
     }
 
     fn add_unrecovered(&mut self, range: MissingRange) {

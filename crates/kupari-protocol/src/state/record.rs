@@ -12,7 +12,7 @@ use kupari_types::{
 
 use super::logged_batch::LoggedBatch;
 use super::{MemberState, QueueIndex};
-use crate::api::{BalanceAlert, Failure, MissingRange};
+use crate::api::{BalanceAlert, Failure, FeedCorrection, MissingRange};
 use crate::history::{AcceptedPayment, HistoryBody};
 use crate::message::{Direction, FailedId, FailureLog};
 use crate::safety::Abstention;
@@ -134,6 +134,8 @@ pub(crate) enum Record {
     SetBackedUpFailureCount(u64),
     /// Keeps the ledger's accepted head of an unsettleable payer.
     KeepAcceptedHead(CutEntry),
+    /// Adds all corrections of the feed to the history.
+    CorrectFeed(Vec<FeedCorrection>),
 }
 
 impl Record {

@@ -11,7 +11,6 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::{Committee, MemberId};
 
 use super::{MemberState, v2, v3};
-use crate::api::MissingRange;
 use crate::history::{HistoryBody, HistoryPosition, HistoryStore};
 use crate::safety::Abstention;
 
@@ -21,8 +20,8 @@ const VERSION: u32 = 6;
 /// The empty values of the fields that version 5 appends to the state: a map, an option, a list, a map,
 /// a count and two maps.
 const VERSION_5_SUFFIX: [u8; 29] = [0; 4 + 1 + 4 + 4 + 8 + 4 + 4];
-/// The same for version 6.
-const VERSION_6_SUFFIX: &[u8] = &[];
+/// The same for version 6: a flag.
+const VERSION_6_SUFFIX: &[u8] = &[0; 1];
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {
@@ -69,7 +68,7 @@ impl MemberState {
     }
 
     /// Starts abstaining if `snapshot`, from which this state was decoded, has version 2 and follows
-    /// a rollback in `history`. Also finds the outgoing amounts that the rollback left without an event.
+    /// a rollback in `history`.
     ///
     /// Release 0.1.0 voted again after a rollback, and its snapshots show only one that the latest
     /// recovery found. Replaying any rollback from the log starts an abstention, so a sibling with an
@@ -84,30 +83,13 @@ impl MemberState {
         }
         let (mut position, end) = (HistoryPosition::default(), Self::read_history_end(snapshot)?);
         tracing::info!(byte_count = end.offset, "scanning the history of 0.1.0 for a rollback");
-        let mut amounts = Vec::from_iter(self.outgoing.iter().map(|coverage| coverage.total));
-        let mut subtract_amount = |payee: MemberId, amount| {
-            amounts[payee.index()] = amounts[payee.index()].saturating_sub(amount);
-        };
-        while position != end {
+        while position != end && self.abstention.is_none() {
             let (entry, next_position) = history.read(position)?;
-            match &entry.body {
-                HistoryBody::RolledBack(_) => {
-                    _ = self.abstention.get_or_insert(Abstention::AwaitingHeight)
-                }
-                HistoryBody::Sent(batch) => {
-                    for payment in &batch.payments {
-                        subtract_amount(payment.request.payee, payment.request.amount);
-                    }
-                }
-                HistoryBody::Recovered(receipt) if receipt.remittances.is_some() => {
-                    subtract_amount(receipt.payee, MissingRange::from_sent(receipt).amount);
-                }
-                _ => {}
+            if matches!(entry.body, HistoryBody::RolledBack(_)) {
+                self.abstention = Some(Abstention::AwaitingHeight);
             }
             position = next_position;
         }
-        self.unreported_outgoing =
-            (0..).map(MemberId).zip(amounts).filter(|&(_, amount)| amount > 0).collect();
         Ok(())
     }
 

@@ -183,6 +183,7 @@ impl Simulation {
             | EventBody::StatementsDiscarded(_) => {
                 panic!("the simulated ledger discards no block, but a feed has {event:?}")
             }
+            EventBody::Correction(_) => panic!("no member ran 0.1.0, but a feed has {event:?}"),
             EventBody::Account(_) => self.report.increment("account changed"),
             EventBody::Statement(_) => self.report.increment("statement created"),
             EventBody::Received { payer, sequence, amount, remittance } => {

@@ -306,6 +306,9 @@ impl Cluster {
                     | EventData::SlashingReverted(_)
                     | EventData::RewardReverted(_)
                     | EventData::StatementsDiscarded(_) => panic!("the ledger discarded a block"),
+                    EventData::FeedCorrected(correction) => {
+                        panic!("the feed lacked {correction:?}")
+                    }
                     EventData::Slashed(_)
                     | EventData::Rewarded(_)
                     | EventData::StatementCreated(_)

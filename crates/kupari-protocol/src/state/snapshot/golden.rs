@@ -40,8 +40,6 @@ fn check_transition(committee: &Committee, transition: Transition) {
     assert!(encode(&entries) == transition.history, "the history changed to {entries:?}");
     assert_eq!(decode::<Vec<HistoryEntry>>(&transition.history).unwrap(), entries);
     let end = entries.iter().fold(start, |position, entry| position.advance(&encode(entry)));
-    // The migration computes this field from the whole history, which a golden file lacks.
-    state.unreported_outgoing.clear();
     assert_eq!((end, state), decode_snapshot(transition.snapshot_after));
 }
 
@@ -89,29 +87,4 @@ fn upgraded_node_abstains_after_any_rollback_in_its_history() {
         let is_abstaining = node.get_committed_state().abstention().is_some();
         assert_eq!(is_abstaining, expected, "rollback_index {rollback_index}, version {version}");
     }
-}
-
-#[test]
-fn migration_finds_outgoing_amounts_without_an_event() {
-    let (committee, mut unreported_count) = (TestNetwork::new(4, 0).committee, 0);
-    for file in fs::read_dir(DIRECTORY).unwrap() {
-        let transition = decode::<Transition>(&fs::read(file.unwrap().path()).unwrap()).unwrap();
-        let mut snapshot =
-            Snapshot { position: Position::default(), state: transition.snapshot_before };
-        let (_, mut state) =
-            MemberState::from_snapshot(&committee, MemberId(0), Some(&snapshot)).unwrap();
-        // The history starts with this transition, so the totals do too.
-        state.outgoing.iter_mut().for_each(|coverage| coverage.total = 0);
-        let (mut entries, mut history) = (Vec::new(), MemoryHistory::default());
-        state.apply_payload(&transition.payload, &mut HistorySink::Collect(&mut entries)).unwrap();
-        for entry in entries {
-            history.append(entry.into()).unwrap();
-        }
-        let expected = std::mem::take(&mut state.unreported_outgoing);
-        snapshot.state = encode(&history.get_end()).into();
-        state.migrate_abstention(&snapshot, &mut history).unwrap();
-        assert_eq!(state.unreported_outgoing, expected);
-        unreported_count += expected.len();
-    }
-    assert!(unreported_count > 0);
 }
