@@ -162,6 +162,9 @@ impl Leader {
     ) -> Self {
         let mut context = Context::new(options, Gate::new(signer, first_index));
         recovery::report_due_rollback(&mut context);
+        if !context.state().omitted_payments().is_enabled {
+            context.record_lazily(Record::EnableOmittedPayments);
+        }
         let member_count = context.committee.member_count();
         let needs_locks = context.state().recovery() == Some(Recovery::Locks);
         Self {

@@ -11,6 +11,7 @@ mod history_sink;
 mod holds;
 mod imports;
 mod logged_batch;
+mod omitted;
 mod outbox;
 mod queued_ids;
 mod record;
@@ -38,6 +39,7 @@ use failures::Failures;
 pub(crate) use history_sink::HistorySink;
 pub(crate) use holds::Holds;
 use imports::ImportedReceipts;
+use omitted::OmittedPayments;
 pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
 use released::ReleasedHeaders;
@@ -122,6 +124,7 @@ pub struct MemberState {
     unreported_outgoing: BTreeMap<MemberId, u64>,
     /// Whether the history has a correction for each amount that 0.1.0 left without an event.
     is_feed_corrected: bool,
+    omitted_payments: OmittedPayments,
 }
 
 impl MemberState {
@@ -163,6 +166,7 @@ impl MemberState {
             accepted_heads: BTreeMap::new(),
             unreported_outgoing: BTreeMap::new(),
             is_feed_corrected: false,
+            omitted_payments: OmittedPayments::default(),
         }
     }
 

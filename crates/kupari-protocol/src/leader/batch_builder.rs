@@ -117,7 +117,10 @@ impl BatchBuilder {
     ///
     /// A payment gets its sequence number only here, so an unfunded one never blocks the chain.
     pub fn build_batch(&mut self, context: &mut Context) -> bool {
-        let (mut queue_indexes, failures) = self.scan_queue(context);
+        let (mut queue_indexes, failures) = match self.list_omitted_payments(context) {
+            Some(queue_indexes) => (queue_indexes, Vec::new()),
+            None => self.scan_queue(context),
+        };
         self.undecided_failures.extend(failures);
         if queue_indexes.is_empty() {
             return false;
@@ -134,6 +137,24 @@ impl BatchBuilder {
         self.built =
             Some((record_batch(context, header, salt_seed, queue_indexes), list, remittances));
         true
+    }
+
+    /// Returns the payments that a seal has omitted, if they are the next batch. They are requeued if
+    /// a restore of the ledger has reverted their funds, or the closing that refused one of them.
+    fn list_omitted_payments(&mut self, context: &mut Context) -> Option<Vec<QueueIndex>> {
+        let (state, omitted) = (context.state(), context.state().omitted_payments());
+        if omitted.sequences.is_empty() || !is_account_active(context) {
+            return None;
+        }
+        let queue_indexes = Vec::from_iter(omitted.sequences.keys().copied());
+        if omitted.amount <= state.get_saved_balance()
+            && !queue_indexes.iter().any(|index| state.decided_failures().contains_key(index))
+        {
+            return Some(queue_indexes);
+        }
+        context.record(Record::RequeueOmittedPayments);
+        self.reset();
+        None
     }
 
     /// Returns the two parts of `pending`. They are computed only if batching did not leave them.

@@ -28,8 +28,12 @@ pub(super) fn get_decision_capacity(state: &MemberState) -> usize {
 }
 
 /// Decides that the queued payment at `queue_index` fails, unless that is decided already.
+/// One that a seal has omitted is pending, and fails only if the account closes.
 pub(super) fn decide_failure(context: &mut Context, queue_index: QueueIndex, failure: Failure) {
-    if !context.state().decided_failures().contains_key(&queue_index) {
+    let is_omitted = context.state().omitted_payments().sequences.contains_key(&queue_index);
+    if (!is_omitted || failure == Failure::AccountClosed)
+        && !context.state().decided_failures().contains_key(&queue_index)
+    {
         context.record(Record::DecideFailure(queue_index, failure));
     }
 }

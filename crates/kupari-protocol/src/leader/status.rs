@@ -38,7 +38,10 @@ pub(super) fn get_member_status(
         state.get_uncovered_amount(Incoming, payer) > 0
             || state.find_unapplied_receipt(payer).is_some()
     });
-    let pending_payments = state.outbox().pending().into_iter().flat_map(|batch| &batch.payments);
+    let (queue, omitted) = (state.outbox().queue(), &state.omitted_payments().sequences);
+    let pending_payments = (state.outbox().pending().into_iter())
+        .flat_map(|batch| batch.payments.iter().map(|(_, payment)| payment))
+        .chain(omitted.keys().map(|queue_index| &queue[queue_index]));
     MemberStatus {
         waiting_on: find_payment_blocker(context, payer, abstainer),
         settlement_stall: settlement_stall.map(SettlementStall::to_string),
@@ -56,15 +59,12 @@ pub(super) fn get_member_status(
         },
         aggregator: ranking.select_aggregator(context),
         next_sequence,
-        queued_count: state.outbox().queue().len() as u32,
-        pending_count: state.outbox().pending().map_or(0, |pending| pending.payments.len() as u32),
-        oldest_queued_ms: state
-            .outbox()
-            .queue()
-            .values()
-            .next()
-            .map(|payment| payment.accepted_at_ms),
-        oldest_pending_ms: pending_payments.map(|(_, it)| it.accepted_at_ms).min(),
+        queued_count: (queue.len() - omitted.len()) as u32,
+        pending_count: pending_payments.clone().count() as u32,
+        oldest_queued_ms: (queue.iter())
+            .find(|(queue_index, _)| !omitted.contains_key(queue_index))
+            .map(|(_, payment)| payment.accepted_at_ms),
+        oldest_pending_ms: pending_payments.map(|payment| payment.accepted_at_ms).min(),
         incomplete_feed_count: incomplete_feeds.count() as u16,
         unrecovered: state.unrecovered().iter().copied().chain(unanswered).collect(),
         is_waiting_for_funds: payer.batch_builder.has_unfunded_payment(state.outbox()),

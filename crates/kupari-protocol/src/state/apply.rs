@@ -20,6 +20,9 @@ impl MemberState {
             }
             Record::BuildBatch { header, salt_seed, queue_indexes } => {
                 self.outbox.start_batch(header.clone(), *salt_seed, queue_indexes);
+                if !queue_indexes.is_empty() {
+                    self.omitted_payments.clear();
+                }
             }
             Record::CancelId(id) => {
                 self.outbox.note_change();
@@ -30,6 +33,8 @@ impl MemberState {
             Record::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
             Record::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
             Record::RequeueBatch => self.outbox.requeue_batch(),
+            Record::EnableOmittedPayments => self.omitted_payments.is_enabled = true,
+            Record::RequeueOmittedPayments => self.omitted_payments.clear(),
             Record::Lock(batches) => {
                 for logged in batches {
                     let batch = logged.to_batch(self);

@@ -14,6 +14,7 @@ impl MemberState {
     pub(crate) fn get_pending_amount(&self) -> u128 {
         let pending = self.outbox.pending();
         pending.map_or(0, |batch| batch.header.outflow - self.cut.get_outflow(self.member))
+            + self.omitted_payments.amount
     }
 
     /// Returns the member's own funds after its saved and pending payments.

@@ -99,6 +99,9 @@ impl MemberState {
     ) {
         let header = head.header();
         let Some(batch) = self.outbox.take_certified(header) else {
+            if is_known_seal {
+                self.omit_pending_batch();
+            }
             self.outbox.requeue_batch();
             if is_known_seal {
                 return self.outbox.note_change();

@@ -37,8 +37,7 @@ impl MemberState {
             if let Some((payment, Stage::Queued(queue_index))) = self.outbox.find(&remittance.id)
                 && payment.request.payee == receipt.payee
             {
-                self.outbox.remove(queue_index);
-                self.decided_failures.remove(&queue_index);
+                self.remove_queued_payment(queue_index);
             }
         }
         history.push(self.time_ms, || HistoryBody::Recovered(receipt.clone()));

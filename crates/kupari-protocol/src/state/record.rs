@@ -136,6 +136,10 @@ pub(crate) enum Record {
     KeepAcceptedHead(CutEntry),
     /// Adds all corrections of the feed to the history.
     CorrectFeed(Vec<FeedCorrection>),
+    /// From here on, the payments that a seal omits stay pending.
+    EnableOmittedPayments,
+    /// Makes those payments queued ones, because they cannot be batched again.
+    RequeueOmittedPayments,
 }
 
 impl Record {

@@ -6,7 +6,7 @@ use kupari_types::MemberId;
 
 use super::{HistorySink, MemberState, Recovery};
 use crate::api::{Failure, Rollback};
-use crate::history::HistoryBody;
+use crate::history::{AcceptedPayment, HistoryBody};
 use crate::safety::Abstention;
 
 impl MemberState {
@@ -32,6 +32,7 @@ impl MemberState {
     /// during a recovery, before a client can submit or cancel, so once per recovery is enough.
     pub(super) fn report_rollback(&mut self, history: &mut HistorySink<'_>) {
         (self.is_rollback_due, self.is_rollback_interrupted) = (false, false);
+        self.omitted_payments.clear();
         if !std::mem::replace(&mut self.is_rollback_reported, true) {
             self.abstention = Some(Abstention::AwaitingHeight);
             self.outbox.require_confirmation();
@@ -72,6 +73,13 @@ impl MemberState {
             payers.map(|payer| self.cut.get_totals(payer).get(self.member)).collect();
     }
 
+    pub(super) fn remove_queued_payment(&mut self, queue_index: u64) -> Arc<AcceptedPayment> {
+        let payment = self.outbox.remove(queue_index);
+        self.decided_failures.remove(&queue_index);
+        self.omitted_payments.remove(queue_index, payment.request.amount);
+        payment
+    }
+
     /// Every other failure tells the client that the payment was never paid, which is unknown for a
     /// possible duplicate. One can expire or be cancelled before the batch builder has examined it.
     pub(super) fn fail_payment(
@@ -80,8 +88,7 @@ impl MemberState {
         failure: Failure,
         history: &mut HistorySink<'_>,
     ) {
-        let payment = self.outbox.remove(queue_index);
-        self.decided_failures.remove(&queue_index);
+        let payment = self.remove_queued_payment(queue_index);
         let is_possible_duplicate = self.is_possible_duplicate(&payment.request);
         let failure = if is_possible_duplicate { Failure::PossibleDuplicate } else { failure };
         history.push(self.time_ms, || HistoryBody::Failed(Arc::unwrap_or_clone(payment), failure));
@@ -95,7 +102,6 @@ mod tests {
 
     use super::*;
     use crate::api::{MissingRange, PaymentRequest};
-    use crate::history::AcceptedPayment;
     use crate::message::Direction;
     use crate::state::Record;
 

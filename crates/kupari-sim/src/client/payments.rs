@@ -102,7 +102,7 @@ impl TrackedPayment {
 }
 
 impl Simulation {
-    /// Returns whether a seal may return a payment of `member` with `status` to the queue.
+    /// Returns whether a seal may have omitted a payment of `member` with `status`.
     fn may_be_omitted(&self, member: MemberId, status: Option<PaymentStatus>) -> bool {
         let Some(PaymentStatus::Pending { sequence }) = status else { return false };
         let generation = self.ledger.view().get_account(member).generation;
@@ -158,7 +158,8 @@ impl Simulation {
             other => return Err(violation!(Status, "member {member} answered {other:?}")),
         };
         for (&(index, earlier), answer) in known.iter().zip(answers) {
-            let may_be_omitted = self.may_be_omitted(member, earlier);
+            // An omitted payment from before a rollback is held in the queue.
+            let may_be_requeued = !is_intact && self.may_be_omitted(member, earlier);
             let payment = &mut self.groups[group].client.payments[index];
             let view = match answer {
                 Ok(view) => view,
@@ -177,7 +178,7 @@ impl Simulation {
             require!(
                 !is_binding
                     || get_rank(view.as_ref().map(|view| view.status)) >= get_rank(earlier)
-                    || view.is_some() && may_be_omitted,
+                    || view.is_some() && may_be_requeued,
                 Status,
                 "member {member} went back from {earlier:?} to {view:?} for {payment:?}"
             );

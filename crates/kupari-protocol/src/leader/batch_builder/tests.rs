@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
-use kupari_types::Remittance;
 use kupari_types::testing::TestNetwork;
+use kupari_types::{CutEntry, Head, Remittance};
 
 use super::*;
 use crate::Effect;
@@ -93,4 +93,51 @@ fn lagging_member_refuses_only_what_the_missing_funds_cannot_cover() {
     run_round(&mut builder, &mut context, 10);
     assert_eq!(Vec::from_iter(context.state().decided_failures().keys()), [&1]);
     assert!(builder.funds_check.contains(0));
+}
+
+/// Returns a member whose batch, with one payment of all its funds at queue index 0, a seal has omitted.
+fn create_builder_after_seal() -> (BatchBuilder, Context) {
+    let ((mut builder, mut context), network) = (create_builder(), TestNetwork::new(4, BALANCE));
+    context.record(Record::EnableOmittedPayments);
+    accept_payment(&mut context, "omitted", BALANCE, Priority::Low);
+    assert!(builder.build_batch(&mut context));
+    let tip = context.state().cut().get_tip(context.member);
+    let head =
+        Head::sign_seal(&network.committee, &*network.ledger_keys, tip.create_seal_header(1, 0));
+    let entries = vec![CutEntry { head: head.into(), totals: tip.totals().clone().into() }];
+    context.record(Record::Advance { entries, batches: Vec::new() });
+    builder.reset();
+    assert!(context.state().outbox().pending().is_none());
+    assert_eq!(context.state().get_pending_amount(), BALANCE.into());
+    (builder, context)
+}
+
+#[test]
+fn omitted_payment_is_not_cancelled_or_expired_and_keeps_its_funds() {
+    let (mut builder, mut context) = create_builder_after_seal();
+    decide_failure(&mut context, 0, Failure::Cancelled);
+    decide_failure(&mut context, 0, Failure::Expired);
+    accept_payment(&mut context, "urgent", BALANCE, Priority::High);
+    assert!(builder.build_batch(&mut context));
+    let payments = &context.state().outbox().pending().unwrap().payments;
+    assert_eq!(Vec::from_iter(payments.iter().map(|(_, payment)| payment.id())), ["omitted"]);
+    assert_eq!(context.state().get_pending_amount(), BALANCE.into());
+}
+
+#[test]
+fn omitted_payment_is_not_batched_after_a_rollback_a_closing_or_the_loss_of_its_funds() {
+    let (_, context) = create_builder_after_seal();
+    let mut view = context.state().ledger().as_ref().clone();
+    view.accounts[0].deposited -= 1;
+    for record in [
+        Record::ReportRollback,
+        Record::DecideFailure(0, Failure::AccountClosed),
+        Record::Fail(0, Failure::AccountClosed),
+        Record::ObserveView(view.into()),
+    ] {
+        let (mut builder, mut context) = create_builder_after_seal();
+        context.record(record);
+        assert!(!builder.build_batch(&mut context));
+        assert_eq!(context.state().get_pending_amount(), 0);
+    }
 }

@@ -35,7 +35,8 @@ pub(super) fn get_balance(
         }
         None => (settled_account.settled, settled_account.bond, settled_view.height),
     };
-    let (available, queued) = (state.get_available_balance(), state.outbox().queued_amount());
+    let available = state.get_available_balance();
+    let queued = state.outbox().queued_amount() - state.omitted_payments().amount;
     let can_withdraw = account.status == AccountStatus::Active && !ledger.is_halted;
     Balance {
         available,
@@ -227,6 +228,9 @@ impl<'a> PaymentLookup<'a> {
         queue_index: QueueIndex,
         payment: &AcceptedPayment,
     ) -> PaymentStatus {
+        if let Some(&sequence) = self.state.omitted_payments().sequences.get(&queue_index) {
+            return PaymentStatus::Pending { sequence };
+        }
         let request = &payment.request;
         let available = self.state.get_available_balance().try_into().unwrap_or(u64::MAX);
         let shortfall = request.amount.saturating_sub(available);
