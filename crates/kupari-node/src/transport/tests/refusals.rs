@@ -72,7 +72,7 @@ async fn unknown_wire_version_is_refused_with_the_supported_one() {
     let _node = fixture.start_follower(0, 1);
     let mut stream = fixture.connect_tcp().await;
     stream.write_all(b"KUPARI\x00\x63 and a body in a future format").await.unwrap();
-    assert_eq!(read_until_closed(stream).await, b"KUPARI\x00\x05\x01\x00");
+    assert_eq!(read_until_closed(stream).await, b"KUPARI\x00\x06\x01\x00");
 }
 
 #[tokio::test]
