@@ -40,6 +40,7 @@ pub(crate) use directory::LockedDirectory;
 use directory::READABLE_VERSIONS;
 pub use directory::SEARCH_INDEX_FILE;
 pub use heartbeat::{Heartbeat, wait_for_heartbeats};
+pub(crate) use history::read_unindexed_entry;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};
 use history::{EntrySource, IndexOptions};
 pub use lag_flag::{LagFlag, has_end_record, is_node_running};

@@ -20,7 +20,10 @@ def submit_bulk(node, prefix, row_count, payee="member-1", wait="30s", **fields)
         )
         for index in range(row_count)
     ]
-    response = node.call_api("POST", f"/v1/payments/bulk?wait={wait}", rows, 40)
+    deadline = time.monotonic() + 30
+    while (response := node.call_api("POST", f"/v1/payments/bulk?wait={wait}", rows, 40)).status == 503:
+        require_value(time.monotonic() < deadline, f"the member is ready, got {response.body}")
+        time.sleep(0.2)
     require_value(response.status in (200, 201, 202), f"the bulk request succeeds, got {response.body}")
 
 

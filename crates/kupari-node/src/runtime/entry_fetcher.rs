@@ -1,7 +1,7 @@
 //! Fetches history entries from the siblings while the storage is being opened.
 //!
 //! It waits for a sibling without a timeout, because a node that gave up its log could not continue
-//! without one either.
+//! without one either. It answers the siblings' requests too, which may be in the same state.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -14,10 +14,12 @@ use kupari_protocol::scheduler::Traffic;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::ReplicaId;
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
 use super::Host;
 use crate::handle::LocalStatus;
+use crate::storage::read_unindexed_entry;
 use crate::transport::{Endpoint, Event, Transport};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,16 +47,23 @@ pub(super) async fn serve_entry_requests(
     host: &mut Host,
     mut requests: mpsc::Receiver<EntryRequest>,
 ) -> io::Result<()> {
-    let mut fetcher = None;
-    while let Some(EntryRequest { start, responder }) = requests.recv().await {
-        let fetcher = match &mut fetcher {
-            Some(fetcher) => fetcher,
-            unstarted => unstarted.insert(EntryFetcher::start(host)?),
-        };
+    let Some(mut request) = requests.recv().await else { return Ok(()) };
+    let mut fetcher = EntryFetcher::start(host)?;
+    loop {
         // The requester blocks until it has the response.
-        let _ = responder.send(fetcher.fetch_entry(host, start).await?);
+        let _ = request.responder.send(fetcher.fetch_entry(host, request.start).await?);
+        request = loop {
+            tokio::select! {
+                request = requests.recv() => match request {
+                    Some(request) => break request,
+                    None => return Ok(()),
+                },
+                event = fetcher.transport.receive_event() => {
+                    fetcher.handle_event(host, event).await?;
+                }
+            }
+        };
     }
-    Ok(())
 }
 
 struct EntryFetcher {
@@ -72,6 +81,42 @@ impl EntryFetcher {
         let transport = host.start_transport()?;
         transport.set_restored(true);
         Ok(Self { transport, connected_siblings: BTreeSet::new(), busy_siblings: BTreeSet::new() })
+    }
+
+    /// Returns the entry and its sender, if `event` answers a request.
+    async fn handle_event(
+        &mut self,
+        host: &Host,
+        event: Event,
+    ) -> io::Result<Option<(ReplicaId, Arc<HistoryEntry>)>> {
+        match event {
+            Event::Link { endpoint: Endpoint::Sibling(replica), is_connected } => {
+                self.busy_siblings.remove(&replica);
+                self.connected_siblings.remove(&replica);
+                self.connected_siblings.extend(is_connected.then_some(replica));
+            }
+            Event::Message { from: from @ Endpoint::Sibling(replica), bytes } => {
+                match decode(&bytes) {
+                    Ok(SiblingMessage::IntactEntry(entry))
+                        if self.busy_siblings.remove(&replica) =>
+                    {
+                        return Ok(Some((replica, entry)));
+                    }
+                    Ok(SiblingMessage::FetchIntactEntry { start }) => {
+                        let directory = host.setup.config.data_directory.clone();
+                        let result =
+                            spawn_blocking(move || read_unindexed_entry(&directory, start));
+                        if let Ok(entry) = result.await? {
+                            let bytes = encode(&SiblingMessage::IntactEntry(entry.into())).into();
+                            self.transport.send_message(from, Traffic::ORDERED, bytes);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+        Ok(None)
     }
 
     async fn fetch_entry(
@@ -95,23 +140,16 @@ impl EntryFetcher {
                 }
             }
             tokio::select! {
-                event = self.transport.receive_event() => match event {
-                    Event::Link { endpoint: Endpoint::Sibling(replica), is_connected } => {
-                        self.busy_siblings.remove(&replica);
-                        self.connected_siblings.remove(&replica);
-                        self.connected_siblings.extend(is_connected.then_some(replica));
+                event = self.transport.receive_event() => {
+                    if matches!(event, Event::Link { endpoint: Endpoint::Sibling(_), .. }) {
                         idle_poll_count = 0;
                     }
-                    Event::Message { from: Endpoint::Sibling(replica), bytes } => {
-                        if let Ok(SiblingMessage::IntactEntry(entry)) = decode(&bytes)
-                            && self.busy_siblings.remove(&replica)
-                            && queried_siblings.contains(&replica)
-                        {
-                            return Ok(Some(entry));
-                        }
+                    if let Some((replica, entry)) = self.handle_event(host, event).await?
+                        && queried_siblings.contains(&replica)
+                    {
+                        return Ok(Some(entry));
                     }
-                    _ => {}
-                },
+                }
                 () = sleep_until(poll_time) => {
                     let mut siblings = self.connected_siblings.iter();
                     let is_idle = siblings.len() > 0

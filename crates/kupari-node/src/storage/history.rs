@@ -29,8 +29,8 @@ pub(super) use file::HistoryFile;
 use index::Index;
 pub(super) use index::IndexOptions;
 pub use reader::{EntryScanner, HistoryReader};
-pub(crate) use refill::EntrySource;
 pub(super) use refill::refill_history;
+pub(crate) use refill::{EntrySource, read_unindexed_entry};
 use scrub::Scrub;
 
 type Observer = Box<dyn Fn(&HistoryEntry) + Send>;

@@ -25,7 +25,7 @@ const COPY_BYTES: u64 = 1 << 20;
 const MAX_ENTRY_BYTES: usize = 64 << 20;
 
 /// An end that no frame reaches.
-const UNKNOWN_END: HistoryPosition = HistoryPosition { offset: u64::MAX, checksum: 0 };
+pub(super) const UNKNOWN_END: HistoryPosition = HistoryPosition { offset: u64::MAX, checksum: 0 };
 
 /// The history file, shared between the core, which appends, and the log's thread, which syncs.
 ///

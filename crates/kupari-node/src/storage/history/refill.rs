@@ -11,7 +11,7 @@ use kupari_protocol::history::{DamagedEntryError, HistoryEntry, HistoryPosition}
 use kupari_types::encoding::encode;
 
 use super::archive::create_archive_error;
-use super::file::{HistoryFile, parse_frame, write_frame};
+use super::file::{HistoryFile, UNKNOWN_END, parse_frame, write_frame};
 use crate::storage::directory::HISTORY_FILE;
 use crate::storage::file::{DataFile, create_staging_directory};
 
@@ -61,6 +61,16 @@ pub(in crate::storage) fn refill_history(
     let archive_damage =
         first_damage.filter(|_| verified_end.offset < history.get_archived_bytes());
     archive_damage.map_or(Ok(()), |error| Err(create_archive_error(error)))
+}
+
+/// Reads the entry at `start` without the index, for a sibling that refills its own history meanwhile.
+pub(crate) fn read_unindexed_entry(
+    data_directory: &Path,
+    start: HistoryPosition,
+) -> io::Result<HistoryEntry> {
+    let path = data_directory.join(HISTORY_FILE);
+    let history = HistoryFile::open_read_only(&path, HistoryPosition::default())?;
+    history.decode_entry(&history.read(start, UNKNOWN_END)?.0, start.offset)
 }
 
 fn copy_frames(
