@@ -8,6 +8,6 @@
 
 **Fix.** A node relays an unshared record only while its owner's pre-vote says that it hears this node.
 
-**What remains.** The expected failure `known/link_fails_after_relayed_takeover`: if the sibling link fails between the relay and the next block, the pair waits until one of the owner's two links returns. A submitted swap cannot be recalled.
+**What remained.** The link could [fail after the relay](bug-link-fails-after-relayed-takeover.md).
 
 **Tests.** `takeover_is_not_relayed_for_a_sibling_that_cannot_receive_the_result` and the scenario `known/relayed_takeover_deposes_reachable_node`.

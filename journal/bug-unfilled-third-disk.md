@@ -10,8 +10,13 @@
 
 **Cost.** If that node's link returns while another node is down, it cannot rejoin until that one is back.
 
-**What remains.** Exclusions are in memory. If the remaining node restarts too, the rollback is still reported (`--restart`). Its disk cannot show that the third node was never filled. That would take a committed
-entry before each promotion, which a snapshot preserves, and was not attempted.
+**What remains.** Exclusions are in memory. If the remaining node restarts too, the rollback is still reported (`--restart`). Its disk cannot show that the third node was never filled.
+It sees two empty disks, exactly as if the other two had committed without it and then lost theirs. There are two ways to tell these runs apart, and each causes a worse fault:
+
+- A durable exclusion. Its release then needs a write on the partner's disk, so a [hung disk](bug-hung-learner-blocks-readmission.md) stops a trio with two healthy nodes. A release without that write would hide a true rollback.
+- An identity for the third node's original, empty directory. A machine that is reset to the image from its installation has that identity too, and would hide a true rollback.
+
+Neither was built.
 
 **Tests.** `loss_of_one_disk_is_no_rollback_if_the_third_node_failed_before_its_first_write` and the scenario `known/unfilled_third_disk_reports_rollback`.
 The simulator requires the member to stay intact through such a disk loss if the remaining node has an agreed exclusion. It permits a rollback only without one, or once that node crashes before a sibling is refilled.

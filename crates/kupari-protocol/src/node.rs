@@ -220,7 +220,7 @@ impl<H: HistoryStore> Node<H> {
             Input::PeerMessage { from, message: PeerMessage::Failover(message) }
                 if is_peer(from) =>
             {
-                self.handle_failover_message(from, *message);
+                self.handle_failover_message(from, *message)?;
             }
             Input::PeerMessage { from, message } => {
                 self.uplink.has_traffic = true;
@@ -435,10 +435,7 @@ impl<H: HistoryStore> Node<H> {
             SiblingMessage::HistoryPage { nonce, position, bytes, is_last } => {
                 self.transfer.handle_chunk(nonce, position, &bytes, is_last);
             }
-            SiblingMessage::Witness(message) => {
-                self.witness.set_exclusion(self.replica.get_exclusion());
-                self.witness.handle_sibling_message(from, *message, &mut self.effects);
-            }
+            SiblingMessage::Witness(message) => self.handle_witness_message(from, *message),
             SiblingMessage::FetchIntactEntry { start } => self.send_intact_entry(from, start)?,
             SiblingMessage::IntactEntry(entry) => self.history.repair_entry(&entry)?,
             SiblingMessage::HistoryDiverged { nonce } => self.handle_history_diverged(nonce)?,

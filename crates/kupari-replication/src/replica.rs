@@ -1,6 +1,7 @@
 //! One node's state, its inputs and its outputs. The submodules hold the rules.
 
 mod clock;
+mod effective_record;
 mod election;
 mod eligibility;
 mod exclusion;
@@ -123,6 +124,8 @@ pub struct Replica {
     log: Log,
     role: Role,
     is_voter: bool,
+    /// A witness has shown that the member committed an entry which this log lacks.
+    is_log_incomplete: bool,
     log_origin: LogOrigin,
     /// The index that must be durable before the disk is as intact as `log_origin` says.
     intact_index: u64,
@@ -164,13 +167,14 @@ impl Replica {
             log,
             role: Role::Leaderless { since_ms: 0 },
             is_voter: false,
+            is_log_incomplete: false,
             log_origin: if last.index == 0 { LogOrigin::Empty } else { LogOrigin::Intact },
             intact_index: 0,
             promised: last.term,
             highest_ballot: last.term.ballot,
             highest_number: last.term.number,
             follower: FollowerState::default(),
-            register: Register::default(),
+            register: Register::new(last.term),
             takeover: Takeover::default(),
             exclusion: None,
             health: Health::default(),
@@ -304,10 +308,9 @@ impl Replica {
 
     /// `promotion_index` ends the entries that make the log complete, or that report the rollback.
     fn become_voter(&mut self, promotion_index: u64) {
-        if self.log_origin != LogOrigin::Intact {
-            self.intact_index = promotion_index;
-        }
-        (self.is_voter, self.log_origin) = (true, LogOrigin::Intact);
+        self.mark_log_intact(promotion_index);
+        (self.is_voter, self.is_log_incomplete) = (true, false);
+        self.register.was_sole_writer = false;
     }
 
     fn become_leaderless(&mut self) {

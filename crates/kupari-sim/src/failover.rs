@@ -23,10 +23,11 @@ impl Simulation {
     ) {
         let from = self.hosts[sender].member;
         if let PeerMessage::Failover(message) = &mut message
-            && let FailoverMessage::Reply { is_complete, register, .. } = &mut **message
+            && let FailoverMessage::Reply { is_complete, register, latest_header, .. } =
+                &mut **message
             && !self.checker.is_honest(from)
         {
-            (*is_complete, *register) = (true, Default::default());
+            (*is_complete, *register, *latest_header) = (true, Default::default(), None);
         }
         let find_linked = |host: HostId| {
             let process = self.hosts[host].process.as_ref()?;

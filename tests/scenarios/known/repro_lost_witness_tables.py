@@ -1,7 +1,8 @@
 """A pair's stale voter must not take over from a dead sole writer after a witness has lost its table.
 
 One of the three witnesses loses the table on both of its nodes, and another is down. `--old` reverts the table instead.
-With `--all`, every witness loses it, which is more than the f faults that the register tolerates.
+With `--all`, every witness loses it, so only the pair's latest header in their logs shows that the node is stale.
+`--stale-leader` pauses the leader instead of the follower. It sends its obsolete record to the witnesses when it resumes.
 """
 
 from storage_support import *
@@ -13,6 +14,8 @@ def reproduce_bug():
     with cluster:
         writer = require_value(cluster.find_leader(0), "member 0 has a leader")
         stale_node = cluster.members[0][1 - writer.replica]
+        if "--stale-leader" in sys.argv:
+            writer, stale_node = stale_node, writer
         members = (1, 2, 3) if "--all" in sys.argv else (1,)
         paths = [pathlib.Path(node.data_directory, "witness") for member in members for node in cluster.members[member]]
         old_tables = {path: path.read_bytes() for path in paths if "--old" in sys.argv}
@@ -39,12 +42,20 @@ def reproduce_bug():
         if 3 not in members:
             kill_member(cluster, 3)
         stale_node.resume()
-        if wait_until(lambda: cluster.find_leader(0), 15, 0.5):
+
+        def has_taken_over():
+            # A resumed leader still leads its old term until a timeout.
+            is_old_term = "--stale-leader" in sys.argv and not stale_node.get_node_status().get("single_node")
+            return not is_old_term and cluster.find_leader(0)
+
+        if wait_until(has_taken_over, 15, 0.5):
             require_value(stale_node.get_payment_status("scheduled") != "queued", "the resumed node is stale")
             return "the stale node took over, and a payment that got 202 is lost although its disk is intact"
         writer.start()
         if not wait_until(lambda: writer.get_payment_status("scheduled") == "queued", 40):
             return "the sole writer has not resumed with its payment"
+        if list_events(writer, "member.rolled_back"):
+            return "the sole writer reports a rollback although nothing was lost"
 
 
 run_reproduction(reproduce_bug)

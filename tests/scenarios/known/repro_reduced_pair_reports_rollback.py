@@ -2,17 +2,19 @@
 """A pair that is reduced to one node reports a rollback and holds its queue, although the remaining log is complete.
 
 It follows docs/operations.md: stop all nodes, change the address book, and delete network.json.
---control keeps both addresses and declares node 1 lost instead.
+--control keeps both addresses and declares node 1 lost instead. --sole-writer stops the removed node first.
+--keep-second keeps the data of node 1, which becomes node 0.
 """
 
 import json
 import os
+import shutil
 import sys
 import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "history"))
-from fault_cluster import Cluster, format_time, kill_member, require_value, run_reproduction, set_option
+from fault_cluster import Cluster, format_time, kill_member, require_value, run_reproduction, set_option, wait_until
 
 
 def remove_second_address(cluster, node):
@@ -28,11 +30,19 @@ def remove_second_address(cluster, node):
 
 def reproduce_fault():
     with Cluster(options=["--replicas", "2", "--block-interval", "500ms"]) as cluster:
-        node = cluster.members[0][0]
+        node, second_node = cluster.members[0]
         response = node.submit_payment("scheduled", "member-1", 5, process_after=format_time(time.time() + 3600))
         require_value(response.status == 202, f"the payment is queued, got {response.body}")
         require_value(cluster.wait_until_ready(cluster.members[0], 30), "both nodes are ready")
+        if "--sole-writer" in sys.argv:
+            kept_node, removed_node = (second_node, node) if "--keep-second" in sys.argv else (node, second_node)
+            removed_node.kill()
+            has_paid = wait_until(lambda: kept_node.submit_payment("saved", "member-1", 1, wait=2).status in (200, 201), 30)
+            require_value(has_paid, "the remaining node pays")
         kill_member(cluster, 0)
+        if "--keep-second" in sys.argv:
+            shutil.rmtree(node.data_directory)
+            os.rename(second_node.data_directory, node.data_directory)
         if "--control" in sys.argv:
             set_option(node, "lost_replicas", [1])
         else:

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use kupari_replication::{WitnessQuorum, WitnessRequest};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::WriterRecord;
-use kupari_types::{Committee, MemberId, MemberSet};
+use kupari_types::{Committee, MemberId, MemberSet, SignedHeader};
 
 use super::create_send;
 use crate::Effect;
@@ -53,7 +53,9 @@ pub(crate) struct WitnessCaller {
     latest_signed: Option<SignedRequest>,
     /// The highest verified record in any reply.
     highest_record: WriterRecord,
-    /// The members that sent a higher one with an invalid signature, which costs one check each.
+    /// The highest index of a verified header in any reply.
+    highest_header_index: u64,
+    /// The members that sent a higher record or header with an invalid signature, which costs one check each.
     record_forgers: MemberSet,
 }
 
@@ -66,6 +68,7 @@ impl WitnessCaller {
             round: None,
             latest_signed: None,
             highest_record: WriterRecord::default(),
+            highest_header_index: 0,
             record_forgers: MemberSet::default(),
         }
     }
@@ -125,6 +128,19 @@ impl WitnessCaller {
         }
         self.highest_record = record;
         Some(record)
+    }
+
+    /// Returns whether this member has signed `signed`, and its index is the highest in any reply.
+    pub fn check_new_header(&mut self, from: MemberId, signed: &SignedHeader) -> bool {
+        if signed.header.index <= self.highest_header_index || self.record_forgers.contains(from) {
+            return false;
+        }
+        if signed.header.payer != self.member || !signed.verify(&self.committee) {
+            self.record_forgers.insert(from);
+            return false;
+        }
+        self.highest_header_index = signed.header.index;
+        true
     }
 
     /// Starts, repeats or ends the call for `request`. Each repeat returns the quorum again, because

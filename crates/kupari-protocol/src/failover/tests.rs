@@ -4,6 +4,7 @@ use kupari_replication::{Exclusion, WitnessRequest};
 use kupari_types::crypto::{Signature, Signer};
 use kupari_types::ledger::WriterRecord;
 use kupari_types::testing::TestNetwork;
+use kupari_types::{Cut, SignedHeader};
 
 use super::*;
 use crate::SiblingMessage;
@@ -61,7 +62,12 @@ impl WitnessMember {
                     Effect::SendSibling { to, message: SiblingMessage::Witness(message) } => {
                         let to = usize::from(to);
                         if let Some(sibling) = &mut self.nodes[to] {
-                            sibling.handle_sibling_message(index as u8, *message, &mut queues[to]);
+                            sibling.handle_sibling_message(
+                                index as u8,
+                                *message,
+                                None,
+                                &mut queues[to],
+                            );
                         }
                     }
                     Effect::SendPeer { message: PeerMessage::Failover(message), .. } => {
@@ -90,7 +96,7 @@ impl WitnessMember {
     fn call_node(&mut self, index: usize, request: WitnessRequest) -> Vec<(bool, u64)> {
         self.run_until_idle(index, VecDeque::new());
         let (node, mut effects) = (self.nodes[index].as_mut().unwrap(), VecDeque::new());
-        node.handle_request(0, PAIR, create_unsigned(request), &mut effects);
+        node.handle_request(0, PAIR, create_unsigned(request), None, &mut effects);
         self.run_until_idle(index, effects)
     }
 }
@@ -205,4 +211,19 @@ fn quorum_counts_each_member_once_and_takes_only_signed_records() {
     assert_eq!(add_reply(5, request, true, genuine), Some((false, 5)));
     assert_eq!(add_reply(6, request, false, genuine), Some((false, 5)));
     assert_eq!(add_reply(6, request, true, genuine), Some((true, 5)));
+}
+
+#[test]
+fn header_in_a_reply_counts_only_if_the_member_has_signed_it() {
+    let network = TestNetwork::new(5, 0);
+    let mut cut = Cut::new(&network.committee);
+    let [first, second] = [(); 2].map(|()| network.pay(&mut cut, PAIR, &[]).signed().clone());
+    let forged = SignedHeader { signature: first.signature, ..second.clone() };
+    let foreign = network.pay(&mut cut, MemberId(2), &[]).signed().clone();
+    let mut caller = WitnessCaller::new(network.committee, PAIR, network.keys[0].clone());
+    let replies =
+        [(1, &forged), (2, &foreign), (3, &first), (4, &first), (1, &second), (4, &second)];
+    let results =
+        replies.map(|(witness, signed)| caller.check_new_header(MemberId(witness), signed));
+    assert_eq!(results, [false, false, true, false, false, true]);
 }

@@ -11,13 +11,14 @@
 //! A pair's sole writer merges nothing first, because a network of such nodes could otherwise never
 //! restart. If its disk was old, or all of a member's disks were, that member counts toward f for a
 //! pair until the pair's leader has sent its record again, which it does as soon as it connects.
+//! Each reply also has the pair's latest header, which shows a stale node that its sibling wrote alone.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::Exclusion;
 use kupari_types::ledger::{ReplicaId, WriterRecord};
-use kupari_types::{MemberId, RateLimit};
+use kupari_types::{MemberId, RateLimit, SignedHeader};
 
 use super::create_send;
 use crate::message::{FailoverMessage, Register, SignedRequest, WitnessMessage};
@@ -34,7 +35,7 @@ const MAX_WAITING_COUNT: usize = 4_096;
 pub struct WitnessTable {
     registers: BTreeMap<MemberId, Register>,
     /// This node wrote its own member's log alone.
-    is_sole_writer: bool,
+    pub(crate) is_sole_writer: bool,
 }
 
 impl WitnessTable {
@@ -124,6 +125,7 @@ impl Witness {
         now_ms: u64,
         member: MemberId,
         signed: SignedRequest,
+        latest_header: Option<SignedHeader>,
         effects: &mut VecDeque<Effect>,
     ) {
         if !self.request_limits.entry(member).or_insert(REQUEST_LIMIT).try_acquire(now_ms) {
@@ -131,8 +133,9 @@ impl Witness {
         }
         let (request, register) = (signed.request, self.merge_requests(member, [signed]));
         if self.siblings.len() <= 1 && (self.is_merged || self.table.is_sole_writer) {
-            let is_complete = self.siblings.is_empty();
-            let reply = FailoverMessage::Reply { request, is_complete, register };
+            let (is_complete, latest_header) =
+                (self.siblings.is_empty(), latest_header.map(Box::new));
+            let reply = FailoverMessage::Reply { request, is_complete, register, latest_header };
             self.send_when_durable(create_send(member, reply));
         }
         let store = WitnessMessage::Store { boot_id: self.boot_id, member, request, register };
@@ -140,10 +143,12 @@ impl Witness {
         effects.extend(siblings.map(|&sibling| create_sibling_send(sibling, store.clone())));
     }
 
+    /// `latest_header` is for the reply that a [`WitnessMessage::Stored`] completes.
     pub fn handle_sibling_message(
         &mut self,
         from: ReplicaId,
         message: WitnessMessage,
+        latest_header: Option<SignedHeader>,
         effects: &mut VecDeque<Effect>,
     ) {
         match message {
@@ -171,7 +176,9 @@ impl Witness {
                 if boot_id == self.boot_id =>
             {
                 let register = self.merge_requests(member, register.iter_requests());
-                let reply = FailoverMessage::Reply { request, is_complete: true, register };
+                let latest_header = latest_header.map(Box::new);
+                let reply =
+                    FailoverMessage::Reply { request, is_complete: true, register, latest_header };
                 self.send_when_durable(create_send(member, reply));
             }
             _ => {}

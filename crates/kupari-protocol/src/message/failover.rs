@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_replication::WitnessRequest;
 use kupari_types::crypto::Signature;
 use kupari_types::ledger::{ReplicaId, WriterRecord};
-use kupari_types::{Committee, Digest, Domain, MemberId};
+use kupari_types::{Committee, Digest, Domain, MemberId, SignedHeader};
 
 /// A message between any two connected nodes of different members, whether or not they lead.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -19,6 +19,8 @@ pub enum FailoverMessage {
         is_complete: bool,
         /// The register on those nodes.
         register: Register,
+        /// The recipient's highest header in the sender's log, which outlasts a loss of `register`.
+        latest_header: Option<Box<SignedHeader>>,
     },
     /// Asks for a [`FailoverMessage::Pong`] with the number of the sending node.
     Ping(ReplicaId),

@@ -1,11 +1,13 @@
 //! Connects replication to the witnesses and to the measurement of the uplink.
 
 use kupari_replication::Status;
-use kupari_types::MemberId;
+use kupari_types::ledger::ReplicaId;
+use kupari_types::{MemberId, SignedHeader};
 
-use super::Node;
+use super::{Node, Result};
 use crate::history::HistoryStore;
-use crate::message::FailoverMessage;
+use crate::message::{FailoverMessage, WitnessMessage};
+use crate::state::HistorySink;
 use crate::watcher::SettlementStall;
 use crate::{Effect, PeerMessage, WitnessTable};
 
@@ -15,6 +17,9 @@ const LEDGER_STALL_BLOCK_COUNT: u64 = 3;
 impl<H: HistoryStore> Node<H> {
     /// Takes, before the first input, the table of the last completed [`Effect::StoreWitnessTable`].
     pub fn load_witness_table(&mut self, table: WitnessTable) {
+        if table.is_sole_writer {
+            self.replica.note_former_sole_writer();
+        }
         self.witness.load_table(table);
     }
 
@@ -31,12 +36,18 @@ impl<H: HistoryStore> Node<H> {
         }
     }
 
-    pub(super) fn handle_failover_message(&mut self, from: MemberId, message: FailoverMessage) {
+    pub(super) fn handle_failover_message(
+        &mut self,
+        from: MemberId,
+        message: FailoverMessage,
+    ) -> Result {
         match message {
             FailoverMessage::Request(signed) => {
-                self.witness.handle_request(self.now.monotonic_ms, from, signed, &mut self.effects);
+                let header = self.get_watched_state().find_latest_header(from);
+                let now_ms = self.now.monotonic_ms;
+                self.witness.handle_request(now_ms, from, signed, header, &mut self.effects);
             }
-            FailoverMessage::Reply { request, is_complete, register } => {
+            FailoverMessage::Reply { request, is_complete, register, latest_header } => {
                 let caller = &mut self.witness_caller;
                 if let Some(quorum) = caller.handle_reply(from, request, is_complete, register) {
                     self.replica.handle_witness_quorum(self.now, quorum);
@@ -44,6 +55,7 @@ impl<H: HistoryStore> Node<H> {
                 if let Some(record) = caller.find_new_record(from, register) {
                     self.replica.learn_record(record);
                 }
+                latest_header.map_or(Ok(()), |signed| self.check_own_header(from, &signed))?;
             }
             FailoverMessage::Ping(replica) => {
                 let message = PeerMessage::Failover(Box::new(FailoverMessage::Pong(replica)));
@@ -54,6 +66,31 @@ impl<H: HistoryStore> Node<H> {
             }
             FailoverMessage::Pong(_) => {}
         }
+        Ok(())
+    }
+
+    pub(super) fn handle_witness_message(&mut self, from: ReplicaId, message: WitnessMessage) {
+        let header = match message {
+            WitnessMessage::Stored { member, .. } => {
+                self.get_watched_state().find_latest_header(member)
+            }
+            _ => None,
+        };
+        self.witness.set_exclusion(self.replica.get_exclusion());
+        self.witness.handle_sibling_message(from, message, header, &mut self.effects);
+    }
+
+    /// Tells the replica if its log lacks the header that `witness` has of this member.
+    fn check_own_header(&mut self, witness: MemberId, signed: &SignedHeader) -> Result {
+        let index = signed.header.index;
+        if index > self.committed.cut().get_index(self.options.member)
+            && self.witness_caller.check_new_header(witness, signed)
+            && self.replay_unapplied_entries(HistorySink::Discard)?.lacks_own_header(index)
+            && self.replica.note_incomplete_log()
+        {
+            tracing::warn!(%witness, index, "waiting for the sibling: the log lacks a signed header");
+        }
+        Ok(())
     }
 
     pub(super) fn advance_failover(&mut self) {

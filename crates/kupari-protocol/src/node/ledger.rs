@@ -32,7 +32,7 @@ impl<H: HistoryStore> Node<H> {
         self.get_watched_state().get_observed_view()
     }
 
-    fn get_watched_state(&self) -> &MemberState {
+    pub(super) fn get_watched_state(&self) -> &MemberState {
         self.leaderless_state.as_ref().map_or(&self.committed, |(_, state)| state)
     }
 

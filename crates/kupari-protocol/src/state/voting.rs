@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Batch, ChainTip, Committee, CutEntry, MemberId};
+use kupari_types::{Batch, ChainTip, Committee, CutEntry, MemberId, SignedHeader};
 
 use super::{MemberState, Recovery};
 use crate::safety::{Abstention, LockedChain, Voter};
@@ -29,6 +29,28 @@ impl MemberState {
 
     pub(crate) fn get_locked_chain(&self, payer: MemberId) -> &LockedChain {
         &self.locks[payer.index()]
+    }
+
+    /// Returns the highest header of `payer` among the locks and the head, unless that is a seal.
+    pub(crate) fn find_latest_header(&self, payer: MemberId) -> Option<SignedHeader> {
+        match self.locks[payer.index()].batches.last() {
+            Some(lock) => Some(lock.signed().clone()),
+            None => self
+                .cut
+                .get_head(payer)
+                .filter(|head| !head.header().is_seal())
+                .map(|head| head.to_signed()),
+        }
+    }
+
+    /// Returns whether a header of the member at `index` shows that this state lacks committed entries.
+    /// A header is committed before it is signed, but a recovery expects to find forgotten ones.
+    pub(crate) fn lacks_own_header(&self, index: u64) -> bool {
+        let locks = self.locks[self.member.index()].batches.iter().map(|lock| lock.header());
+        let mut headers = locks.chain(self.outbox.pending().map(|pending| &pending.header));
+        self.recovery.is_none()
+            && self.cut.get_index(self.member) < index
+            && headers.all(|header| header.index < index)
     }
 
     pub(super) fn get_locked_tip(&self, payer: MemberId) -> ChainTip<'_> {

@@ -64,6 +64,11 @@ pub(super) fn are_paired(first: &NodeState, second: &NodeState) -> bool {
     })
 }
 
+/// Returns the node that created `ballot`.
+pub(super) fn get_ballot_owner(ballot: u64) -> ReplicaId {
+    (ballot % (1 << REPLICA_BITS)) as ReplicaId
+}
+
 /// Applies the election rule to `votes` from a member with two or three nodes.
 fn decide_election(
     votes: &Votes,

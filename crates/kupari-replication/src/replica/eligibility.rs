@@ -11,9 +11,14 @@
 //!   that never began a term: its voter may have withdrawn it, and written more with the sibling.
 //! - Otherwise both nodes recover jointly, and the better log wins.
 //!
+//! Witnesses that have lost their tables report an obsolete record. Their logs still have the member's
+//! latest header, so a node whose log lacks that header does not continue alone, unless its own disk says
+//! that it was the sole writer.
+//!
 //! A node whose siblings are all declared lost recovers from whatever log it has. It claims the register
 //! too: the record that it finds shows whether a lost node wrote alone, and its own deposes any that runs.
-//! After a restart it continues that ballot, until it learns of a higher record.
+//! After a restart it continues that ballot, until it learns of a higher record. A node with one address
+//! claims in the same way if it starts from the log of a pair.
 
 use std::cmp::Reverse;
 
@@ -31,9 +36,21 @@ fn rank_claimant(replica: ReplicaId, state: &NodeState) -> impl Ord + use<> {
 }
 
 impl Replica {
+    /// Notes that the member has committed an entry which this node's log lacks. A node of a pair
+    /// then continues only with its sibling. Returns whether the register had not shown that yet.
+    pub fn note_incomplete_log(&mut self) -> bool {
+        let was_eligible = self.is_pair() && self.check_eligibility().is_some();
+        // A sole writer's old disk resumes, and its recovery reports the rollback. No sibling has more.
+        self.is_log_incomplete = !self.register.was_sole_writer;
+        if was_eligible && self.is_log_incomplete {
+            self.restart_as_learner();
+        }
+        was_eligible && self.is_log_incomplete
+    }
+
     /// Returns whether this process is a voter that no known record has excluded.
     pub(super) fn is_current_voter(&self) -> bool {
-        let highest = &self.register.highest;
+        let highest = self.get_effective_record();
         let is_own_takeover = highest.get_sole_writer() == Some(self.config.replica)
             && highest.kind == ClaimKind::Takeover;
         self.is_voter
@@ -45,13 +62,13 @@ impl Replica {
         if self.is_voter {
             return self.is_current_voter().then_some(ClaimKind::Takeover);
         }
-        (self.is_sole_survivor() || self.is_registered_writer())
+        (self.is_sole_survivor() || self.is_registered_writer() && !self.is_log_incomplete)
             .then(|| self.classify_recovery(&Votes::new()))
     }
 
     /// Returns whether the highest known record names this node, with this log, as the sole writer.
     pub fn is_registered_writer(&self) -> bool {
-        let (highest, last) = (&self.register.highest, self.log.get_last_position());
+        let (highest, last) = (self.get_effective_record(), self.log.get_last_position());
         // A log that ends in any other term is from an abandoned history.
         let is_interrupted_recovery =
             highest.kind != ClaimKind::Takeover && last.term == highest.position.term;

@@ -71,16 +71,21 @@ impl Replica {
             || self.clock.has_elapsed(sibling.heard_ms, self.config.timeouts.exclusion_ms);
         let Role::Leader(leadership) = &self.role else { return };
         let mut others = leadership.followers.iter();
-        let Some((_, partner)) = others.find(|(replica, _)| **replica != follower) else { return };
+        let Some((partner_id, partner)) = others.find(|(replica, _)| **replica != follower) else {
+            return;
+        };
         let change = leadership.exclusion_change;
-        // A release needs only a voter's confirmation of a round, which takes no disk write.
+        // A release needs only the confirmation of a round, which takes no disk write. While the partner
+        // is a learner, only the exclusion shows that this log is complete, so it waits for a working disk.
+        let is_partner_stalled = partner.is_admitted()
+            && (change.is_release || self.siblings[partner_id].comparison.is_sibling_slow());
         let can_release = (!is_gone || change.is_release)
             && self.is_answering(partner)
-            && partner.last_ack.is_some_and(|(state, _)| state.is_voter);
+            && (is_partner_stalled || partner.last_ack.is_some_and(|(state, _)| state.is_voter));
         if !(partner.is_in_sync() || self.is_excluded(follower) && can_release) {
             return;
         }
-        let is_confirmed = partner.voter_round >= change.round;
+        let is_confirmed = partner.admitted_round >= change.round;
         let Role::Leader(leadership) = &mut self.role else { return };
         match &mut self.exclusion {
             None if is_gone => {

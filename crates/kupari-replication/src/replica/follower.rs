@@ -58,17 +58,20 @@ impl Replica {
     }
 
     /// Empties the log of a follower whose state machine cannot use the leader's snapshot.
-    ///
-    /// The node continues under a new boot id, as if it had restarted with an empty disk, so that
-    /// no earlier offer of promotion applies to it.
     pub fn reset(&mut self) {
+        self.restart_as_learner();
+        self.log_origin = LogOrigin::Empty;
+        let write = self.log.replace(None, Vec::new(), self.disk_clock.get_ms());
+        self.outputs.push_back(Output::Write(write));
+    }
+
+    /// Continues under a new boot id, so that no earlier offer of promotion applies to this node.
+    pub(super) fn restart_as_learner(&mut self) {
         self.boot_id = self.rng.next_u64();
-        (self.is_voter, self.log_origin) = (false, LogOrigin::Empty);
+        self.is_voter = false;
         self.takeover.end_claim();
         self.follower = FollowerState::default();
         self.become_leaderless();
-        let write = self.log.replace(None, Vec::new(), self.disk_clock.get_ms());
-        self.outputs.push_back(Output::Write(write));
     }
 
     pub(super) fn handle_append(&mut self, leader: ReplicaId, term: Term, append: Append) {

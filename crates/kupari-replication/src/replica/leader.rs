@@ -121,7 +121,8 @@ impl Replica {
     }
 
     pub(super) fn handle_ack(&mut self, from: ReplicaId, state: NodeState, ack: Ack) {
-        let is_counted = state.is_voter && !self.is_excluded(from);
+        let is_excluded = self.is_excluded(from);
+        let is_counted = state.is_voter && !is_excluded;
         let Role::Leader(leadership) = &mut self.role else { return };
         let Some(progress) = leadership.followers.get_mut(&from) else { return };
         if state.promised != self.promised {
@@ -130,6 +131,9 @@ impl Replica {
         if is_counted || leadership.partner_boot_id == Some(state.boot_id) {
             progress.count_ack(&ack);
             leadership.voter_heard_ms = self.clock.get_ms();
+        }
+        if !is_excluded && (state.is_voter || progress.is_admitted()) {
+            progress.admitted_round = progress.admitted_round.max(ack.round);
         }
         progress.record_ack(&self.log, state, ack, self.clock.get_ms());
         self.update_quorum_progress();
@@ -196,7 +200,7 @@ impl Replica {
         } else {
             followers
                 .iter()
-                .all(|(&other, progress)| other == follower || progress.voter_round >= round)
+                .all(|(&other, progress)| other == follower || progress.admitted_round >= round)
         };
         let is_admitted = state.is_voter || is_term_confirmed;
         if is_admitted && let Some(progress) = followers.get_mut(&follower) {

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{ReplicaId, WriterRecord};
 
-use super::{Output, Replica};
+use super::{Impairment, Output, Replica};
 
 /// What a node of a pair tells its sibling about the ledger.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -29,6 +29,23 @@ impl Replica {
     pub(super) fn is_ledger_stalled_for_pair(&self) -> bool {
         self.register.relay.is_stalled
             && self.siblings.values().all(|sibling| sibling.ledger_relay.is_stalled)
+    }
+
+    /// Returns whether this node gets no new blocks, or lacks one that its sibling has.
+    pub(super) fn lacks_blocks(&self) -> bool {
+        let mut impairments =
+            self.siblings.values().flat_map(|sibling| sibling.comparison.iter_own_impairments());
+        self.register.relay.is_stalled || impairments.any(|kind| kind == Impairment::StaleLedger)
+    }
+
+    /// Returns the relay of a message to `sibling`. It has a takeover only once that node's pre-vote
+    /// has shown that the two do not continue together.
+    pub(super) fn create_ledger_relay(&self, sibling: ReplicaId) -> LedgerRelay {
+        let relay = if self.is_pair() { self.register.relay } else { LedgerRelay::default() };
+        let swap = relay.swap.filter(|(_, record)| {
+            record.is_shared || self.get_pre_vote(sibling).is_some() && !self.prefers_withdrawal()
+        });
+        LedgerRelay { swap, ..relay }
     }
 
     pub(super) fn handle_ledger_relay(&mut self, from: ReplicaId, relay: LedgerRelay) {

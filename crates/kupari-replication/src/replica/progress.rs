@@ -37,6 +37,9 @@ pub(super) struct Progress {
     pub voter_index: u64,
     /// The highest round that the follower confirmed while a voter.
     pub voter_round: u64,
+    /// The highest round that the follower confirmed while a voter or an admitted learner. No promise
+    /// that its node has forgotten can elect anybody then, so this confirms the term, but not the log.
+    pub admitted_round: u64,
     /// The follower's state in its latest acknowledgement, and the time of that.
     pub last_ack: Option<(NodeState, u64)>,
 }
@@ -56,6 +59,7 @@ impl Progress {
             durable_index: 0,
             voter_index: 0,
             voter_round: 0,
+            admitted_round: 0,
             last_ack: None,
         }
     }

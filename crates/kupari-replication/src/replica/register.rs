@@ -7,9 +7,10 @@
 use kupari_types::Time;
 use kupari_types::ledger::WriterRecord;
 
+use super::rollback::decode_node_list;
 use super::{LedgerRelay, Output, Replica, Role};
 use crate::message::Body;
-use crate::{WitnessQuorum, WitnessRequest};
+use crate::{Term, WitnessQuorum, WitnessRequest};
 
 /// What this process knows of the register.
 #[derive(Debug, Default)]
@@ -22,6 +23,17 @@ pub(super) struct Register {
     pub relay: LedgerRelay,
     /// The record that this process has submitted for its sibling since its own latest block.
     pub relayed_record: Option<WriterRecord>,
+    /// This process started from a log that two nodes wrote.
+    pub has_pair_log: bool,
+    /// Its disk said that it wrote alone, and it has not been a voter since.
+    pub was_sole_writer: bool,
+}
+
+impl Register {
+    pub fn new(last_term: Term) -> Self {
+        let has_pair_log = decode_node_list(last_term).is_some_and(|replicas| replicas.len() == 2);
+        Self { has_pair_log, ..Self::default() }
+    }
 }
 
 /// One request, and the quorum that has answered it so far.
@@ -95,9 +107,11 @@ impl Replica {
         self.config.replicas.len() == 2
     }
 
-    /// Returns whether the member has other nodes, and all of them are declared lost.
+    /// Returns whether all other nodes are declared lost, or a pair's second address was removed
+    /// before this run.
     pub(super) fn is_sole_survivor(&self) -> bool {
-        self.siblings.is_empty() && self.config.lost_replica_count > 0
+        self.siblings.is_empty()
+            && (self.config.lost_replica_count > 0 || self.register.has_pair_log)
     }
 
     /// Returns whether this node begins each ballot with a claim.

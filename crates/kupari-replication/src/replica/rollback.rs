@@ -18,7 +18,8 @@ use crate::{Config, Term};
 const NODE_LIST_TAG: u32 = 0x4b55_5040;
 const NODE_LIST_MASK: u32 = 0b111;
 
-/// What a process knows about the log that it started with. Its promotion makes the log `Intact`.
+/// What a process knows about the log that it started with. Its promotion makes the log `Intact`, and
+/// so does winning a recovery that is no rollback.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum LogOrigin {
     Intact,
@@ -92,6 +93,13 @@ impl Replica {
         self.log_origin = LogOrigin::Restored;
     }
 
+    /// Makes the log intact, and the disk too once `intact_index` is durable.
+    pub(super) fn mark_log_intact(&mut self, intact_index: u64) {
+        if self.log_origin != LogOrigin::Intact {
+            (self.log_origin, self.intact_index) = (LogOrigin::Intact, intact_index);
+        }
+    }
+
     /// Returns whether the next run may count the log on disk as intact.
     pub fn is_disk_intact(&self) -> bool {
         self.log_origin == LogOrigin::Intact && self.log.get_durable_index() >= self.intact_index
@@ -116,7 +124,7 @@ impl Replica {
         let intact = select_intact(&votes, is_first_start);
 
         let (record, last_ballot) =
-            (&self.register.highest, self.log.get_last_position().term.ballot);
+            (&self.get_effective_record(), self.log.get_last_position().term.ballot);
         let is_record_current = record.ballot >= last_ballot
             && (record.ballot > 0 || self.config.count_configured_nodes() == 2);
         let is_unlogged = record.kind == ClaimKind::Rollback && record.ballot > last_ballot;

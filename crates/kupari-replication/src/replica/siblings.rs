@@ -166,7 +166,7 @@ impl Replica {
             fitness: self.get_fitness(),
             needs_standby: self.needs_standby(),
             relayed_request: relayed_call.map(|call| call.request),
-            ledger_relay: if self.is_pair() { self.register.relay } else { Default::default() },
+            ledger_relay: self.create_ledger_relay(to),
             body,
         };
         self.outputs.push_back(Output::Send { to, message: Box::new(message) });

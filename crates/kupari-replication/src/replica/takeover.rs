@@ -14,7 +14,8 @@
 //!
 //! Until then nothing has been written under the new ballot. So a voter may withdraw its takeover,
 //! and share the old ballot with its sibling again. The ledger may still execute the swap. That record
-//! licenses only the process that proposed it (`eligibility.rs`), which holds every committed entry.
+//! licenses the process that proposed it (`eligibility.rs`), which holds every committed entry. It counts
+//! as a shared record on a node whose log shows the withdrawal (`effective_record.rs`).
 
 use kupari_types::ledger::{ClaimKind, ReplicaId, WriterRecord};
 use rand::RngExt;
@@ -126,18 +127,29 @@ impl Replica {
         }
     }
 
-    /// Withdraws a takeover that waits for a stalled ledger, if the sibling is back as a voter of the
-    /// same ballot. While the ledger works, its next block would depose the leader of that ballot.
-    fn withdraw_takeover(&mut self) {
-        let Some(term) = self.takeover.withdrawal_term else { return };
-        let Some(&replica) = self.siblings.keys().next() else { return };
+    /// Returns the term to which this node could return, because its takeover waits for the ledger
+    /// and its sibling is back as a voter of the same ballot.
+    fn find_withdrawal_term(&self) -> Option<Term> {
+        let (term, &replica) = self.takeover.withdrawal_term.zip(self.siblings.keys().next())?;
         let is_in_ballot =
             |state: NodeState| state.is_voter && state.last.term.ballot == term.ballot;
-        if self.is_ledger_stalled_for_pair()
-            && self.register.highest.ballot <= term.ballot
+        let is_reunited = self.get_effective_record().ballot <= term.ballot
             && is_in_ballot(self.get_node_state())
-            && self.get_pre_vote(replica).is_some_and(is_in_ballot)
-        {
+            && self.get_pre_vote(replica).is_some_and(is_in_ballot);
+        is_reunited.then_some(term)
+    }
+
+    /// Returns whether this node would withdraw its takeover instead of claiming through its sibling's
+    /// link to the ledger. A relayed swap deposes the sibling even if the result never reaches this node.
+    pub(super) fn prefers_withdrawal(&self) -> bool {
+        self.find_withdrawal_term().is_some()
+            && self.siblings.values().all(|sibling| !sibling.comparison.is_sibling_slow())
+    }
+
+    /// Withdraws a takeover if this node does not get the block that it waits for.
+    fn withdraw_takeover(&mut self) {
+        let Some(term) = self.find_withdrawal_term() else { return };
+        if self.is_ledger_stalled_for_pair() || self.lacks_blocks() && self.prefers_withdrawal() {
             self.promised = term;
             (self.takeover.claim, self.takeover.withdrawal_term) = (None, None);
             self.register.relay.swap = None;
@@ -216,7 +228,12 @@ impl Replica {
             && state.promised.ballot == call.request.get_ballot()
             && state.last <= self.log.get_last_position()
         {
-            self.propose_record(call, self.classify_recovery(&[(from, state)].into()), expected);
+            let kind = self.classify_recovery(&[(from, state)].into());
+            // This log includes an intact one, and a repeated claim finds only this node in the record.
+            if kind == ClaimKind::Recovery && self.is_log_restored() {
+                self.mark_log_intact(self.log.get_last_index());
+            }
+            self.propose_record(call, kind, expected);
         }
     }
 
@@ -233,7 +250,7 @@ impl Replica {
         let withdrawal_term = self.takeover.withdrawal_term.unwrap_or(self.promised);
         self.promise_term(Term { ballot, ..Term::default() });
         self.become_leaderless();
-        let (owner, position) = (self.config.replica, self.log.get_durable_position());
+        let (owner, position) = (self.get_record_owner(), self.log.get_durable_position());
         let record = WriterRecord { ballot, is_shared: false, owner, position, kind };
         match expected {
             Some(expected) => {

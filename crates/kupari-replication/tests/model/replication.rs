@@ -26,7 +26,7 @@ pub enum Guard {
     ThirdNodeConfirms,
     /// That confirmation is later than the follower's restart.
     ConfirmationAfterRestart,
-    /// The confirming node is a voter.
+    /// The confirming node is a voter, or a learner that the leader has admitted.
     ConfirmerIsVoter,
     /// A follower copies the leader's log before it is promoted.
     CatchUpBeforePromotion,
@@ -247,7 +247,7 @@ impl ReplicationModel {
 
     /// Makes `follower` accept the term of `leader`, and returns that term.
     fn follow_leader(&self, state: &mut State, follower: usize, leader: usize) -> Option<usize> {
-        let Role::Leader { term, .. } = state.nodes[leader].role else { return None };
+        let Role::Leader { term, admitted, .. } = state.nodes[leader].role else { return None };
         let rank = state.get_rank(term);
         let Node { excluded, is_releasing, .. } = state.nodes[leader];
         let node = &mut state.nodes[follower];
@@ -256,7 +256,9 @@ impl ReplicationModel {
         node.is_exclusion_agreed &= (node.promised, node.excluded) == (rank, announced);
         (node.promised, node.role, node.excluded) = (rank, Role::Follower, announced);
         node.is_releasing = false;
-        if node.is_voter && excluded.is_some_and(|excluded| excluded != follower) {
+        if (node.is_voter || is_releasing && contains(admitted, follower))
+            && excluded.is_some_and(|excluded| excluded != follower)
+        {
             let node = &mut state.nodes[leader];
             (node.excluded, node.is_exclusion_agreed, node.is_releasing) =
                 (announced, !is_releasing, false);
@@ -267,12 +269,28 @@ impl ReplicationModel {
     /// Lets `follower` confirm a round, on which the admission of the three-node member's third node depends.
     fn confirm_round(&self, state: &mut State, follower: usize, leader: usize) -> Option<()> {
         self.follow_leader(state, follower, leader)?;
-        (state.nodes[follower].is_voter || !self.has_guard(Guard::ConfirmerIsVoter))
-            .then_some(())?;
-        if let Role::Leader { admitted, .. } = &mut state.nodes[leader].role {
+        let Node { excluded, is_exclusion_agreed, .. } = state.nodes[leader];
+        let is_voter = state.nodes[follower].is_voter;
+        let Role::Leader { admitted, .. } = &mut state.nodes[leader].role else { return None };
+        let is_admitted = contains(*admitted, follower) && excluded.is_none();
+        if is_voter || is_admitted || !self.has_guard(Guard::ConfirmerIsVoter) {
             *admitted |= 1 << (3 - follower - leader);
+        } else if is_exclusion_agreed && excluded != Some(follower) {
+            *admitted |= 1 << follower;
+            self.void_leader_votes(state, leader);
         }
         Some(())
+    }
+
+    /// Keeps a `leader` that has admitted a learner under an exclusion out of the current candidacies.
+    fn void_leader_votes(&self, state: &mut State, leader: usize) {
+        let voids_vote =
+            state.nodes[leader].excluded.is_some() && self.has_guard(Guard::VoterHasNotLed);
+        for node in state.nodes.iter_mut().filter(|_| voids_vote) {
+            if let Role::Candidate { asked, .. } = &mut node.role {
+                *asked &= !(1 << leader);
+            }
+        }
     }
 
     fn replicate_log(&self, state: &mut State, follower: usize, leader: usize) -> Option<()> {
@@ -284,12 +302,7 @@ impl ReplicationModel {
             || !self.has_guard(Guard::ThirdNodeConfirms);
         (node.is_voter || contains(admitted, follower) || is_term_confirmed).then_some(())?;
 
-        let voids_vote = leader_node.excluded.is_some() && self.has_guard(Guard::VoterHasNotLed);
-        for node in state.nodes.iter_mut().filter(|_| voids_vote) {
-            if let Role::Candidate { asked, .. } = &mut node.role {
-                *asked &= !(1 << leader);
-            }
-        }
+        self.void_leader_votes(state, leader);
         state.nodes[follower].is_voter = true;
         if node.is_voter || self.has_guard(Guard::CatchUpBeforePromotion) {
             state.nodes[follower].log = leader_node.log;

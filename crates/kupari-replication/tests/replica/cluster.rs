@@ -47,7 +47,7 @@ pub struct Ledger {
     pub is_down: bool,
     height: u64,
     /// Each has the expected and the new record.
-    transactions: Vec<(WriterRecord, WriterRecord)>,
+    pub transactions: Vec<(WriterRecord, WriterRecord)>,
 }
 
 pub struct Cluster {

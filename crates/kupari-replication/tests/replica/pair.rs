@@ -149,6 +149,85 @@ fn takeover_is_not_relayed_for_a_sibling_that_cannot_receive_the_result() {
     cluster.commit(0, 1);
 }
 
+#[test]
+fn voter_without_the_ledger_withdraws_its_takeover_instead_of_relaying_it() {
+    let mut cluster = Cluster::start(2);
+    cluster.witnesses.availability = Availability::Partial(0);
+    cluster.nodes[1].is_ledger_cut = true;
+    cluster.cut_links.insert((0, 1));
+    cluster.run_for(1_300);
+    cluster.get_process(1).replica.note_demand();
+    cluster.run_for(1_000);
+    assert!(cluster.get_replica(1).get_status().waiting_on.unwrap().starts_with("the ledger"));
+
+    cluster.cut_links.clear();
+    cluster.run_for(700);
+    cluster.isolate(0);
+    cluster.run_for(10 * BLOCK_MS);
+    cluster.wait_for_leader(0, 10 * BLOCK_MS);
+    cluster.commit(0, 1);
+}
+
+#[test]
+fn leader_without_the_ledger_claims_through_a_sibling_whose_disk_hangs() {
+    let mut cluster = Cluster::start(2);
+    cluster.witnesses.availability = Availability::Partial(0);
+    (cluster.nodes[0].is_ledger_cut, cluster.nodes[1].is_disk_stalled) = (true, true);
+    let position = cluster.append(0, 1);
+    cluster.wait_until(5 * BLOCK_MS, |cluster| cluster.checker.is_committed(position));
+}
+
+#[test]
+fn node_whose_log_lacks_a_header_continues_only_with_its_sibling() {
+    for stale_node in [0, 1] {
+        let (mut cluster, sole_writer) = (Cluster::start(2), 1 - stale_node);
+        cluster.nodes[stale_node].is_paused = true;
+        cluster.wait_until(10_000, |cluster| cluster.get_replica(sole_writer).is_sole_writer());
+        let position = cluster.commit(sole_writer, 1);
+        cluster.crash(sole_writer);
+        cluster.isolate(sole_writer);
+        cluster.witnesses = Default::default();
+        cluster.nodes[stale_node].is_paused = false;
+        assert!(cluster.get_process(stale_node).replica.note_incomplete_log());
+        assert_stays_leaderless(&mut cluster);
+
+        cluster.cut_links.clear();
+        cluster.restart(sole_writer);
+        assert_eq!(cluster.wait_for_sync(5_000), sole_writer);
+        assert!(cluster.checker.is_committed(position));
+        assert!(!has_reported_rollback(&cluster, sole_writer));
+    }
+}
+
+#[test]
+fn named_node_whose_log_lacks_a_header_resumes_only_if_its_disk_names_it_too() {
+    for was_sole_writer in [false, true] {
+        let mut cluster = start_after_takeover();
+        cluster.restart(1);
+        let replica = &mut cluster.get_process(1).replica;
+        if was_sole_writer {
+            replica.note_former_sole_writer();
+        }
+        replica.note_incomplete_log();
+        cluster.run_for(10_000);
+        assert_eq!(cluster.iter_leaders().count(), usize::from(was_sole_writer));
+    }
+}
+
+#[test]
+fn sole_writer_resumes_without_its_record_only_if_its_disk_names_it() {
+    let mut cluster = start_after_takeover();
+    let position = cluster.commit(1, 1);
+    cluster.witnesses = Default::default();
+    cluster.restart(1);
+    assert_stays_leaderless(&mut cluster);
+
+    cluster.restart(1);
+    cluster.get_process(1).replica.note_former_sole_writer();
+    cluster.wait_for_leader(1, 2_000);
+    assert!(cluster.checker.is_committed(position) && !has_reported_rollback(&cluster, 1));
+}
+
 /// Returns a pair that was partitioned during a ledger outage, and whose swaps the ledger has yet to execute.
 fn start_after_withdrawal() -> (Cluster, [StoredLog; 2]) {
     let mut cluster = Cluster::start(2);
@@ -170,6 +249,42 @@ fn reunited_voters_continue_without_the_ledger_and_survive_their_late_swap() {
     cluster.run_step();
     cluster.wait_for_sync(3 * BLOCK_MS);
     assert_eq!((cluster.checker.lost_count, cluster.checker.recovery_count), (0, 1));
+}
+
+/// Returns a pair whose nodes have both withdrawn a takeover, and the node whose swap executes.
+fn start_before_late_swap() -> (Cluster, usize) {
+    let (mut cluster, _) = start_after_withdrawal();
+    // The second write stores the committed index of the first on both disks.
+    let leader = cluster.wait_for_sync(1_000);
+    cluster.commit(leader, 1);
+    let proposer = usize::from(cluster.ledger.transactions[0].1.owner);
+    (cluster, proposer)
+}
+
+#[test]
+fn sibling_replaces_the_failed_proposer_of_a_withdrawn_takeover() {
+    let (mut cluster, proposer) = start_before_late_swap();
+    cluster.crash(proposer);
+    cluster.ledger.is_down = false;
+    cluster.wait_until(BLOCK_MS, |cluster| cluster.ledger.swap_count > 0);
+    assert_eq!(cluster.ledger.record.get_sole_writer(), Some(proposer as u8));
+    cluster.run_step();
+    cluster.wait_for_leader(1 - proposer, 5 * BLOCK_MS);
+    cluster.commit(1 - proposer, 1);
+    assert_eq!((cluster.checker.lost_count, cluster.checker.recovery_count), (0, 1));
+}
+
+#[test]
+fn disk_loss_of_the_proposer_of_a_withdrawn_takeover_is_no_rollback() {
+    let (mut cluster, proposer) = start_before_late_swap();
+    (0..2).for_each(|node| cluster.crash(node));
+    cluster.ledger.is_down = false;
+    cluster.run_for(BLOCK_MS);
+    assert_eq!(cluster.ledger.record.get_sole_writer(), Some(proposer as u8));
+    cluster.restart_with_disk(proposer, StoredLog::default());
+    cluster.restart(1 - proposer);
+    let leader = cluster.wait_for_sync(5 * BLOCK_MS);
+    assert!(cluster.checker.lost_count == 0 && !has_reported_rollback(&cluster, leader));
 }
 
 #[test]
@@ -370,4 +485,34 @@ fn node_with_unsynced_sole_writer_writes_does_not_take_the_register_from_their_o
     cluster.close_links(1);
     cluster.run_for(2 * BLOCK_MS);
     assert_eq!(cluster.witnesses.get_highest_record().get_sole_writer(), Some(1));
+}
+
+#[test]
+fn refilled_node_that_repeats_its_recovery_claim_reports_no_rollback() {
+    for has_longer_log in [false, true] {
+        let mut cluster = start_after_takeover();
+        let position = cluster.commit(1, 1);
+        cluster.witnesses.availability = Availability::Unavailable;
+        cluster.restart_with_disk(0, StoredLog::default());
+        cluster.run_for(1_000);
+        if has_longer_log {
+            cluster.nodes[1].is_disk_stalled = true;
+            cluster.append(1, 1);
+            cluster.run_for(100);
+            cluster.nodes[1].is_disk_stalled = false;
+        }
+        assert!(cluster.get_replica(0).is_log_restored());
+        cluster.witnesses.availability = Availability::Complete;
+        cluster.restart(1);
+        cluster.wait_until(2_000, |cluster| {
+            matches!(cluster.get_replica(0).get_witness_request(), Some(WitnessRequest::Store(_)))
+        });
+
+        // A higher promise refuses the record, so node 0 claims again and finds its own record.
+        let ballot = cluster.get_replica(0).get_witness_request().unwrap().get_ballot();
+        cluster.witnesses.answer_request(WitnessRequest::Prepare(ballot + 1));
+        let leader = cluster.wait_for_sync(5_000);
+        assert!(cluster.checker.is_committed(position));
+        assert!(!has_reported_rollback(&cluster, leader), "has_longer_log: {has_longer_log}");
+    }
 }

@@ -226,3 +226,50 @@ fn sole_survivor_deposes_running_nodes_that_are_declared_lost() {
         assert!(has_reported_rollback(&cluster, survivor));
     }
 }
+
+/// Starts the only node of a member with one address from `disk`.
+fn start_single_address(cluster: &mut Cluster, disk: StoredLog, was_sole_writer: bool) {
+    cluster.replicas = vec![0];
+    cluster.restart_with_disk(0, disk);
+    let replica = &mut cluster.get_process(0).replica;
+    replica.set_lost_replica_count(0);
+    if was_sole_writer {
+        replica.note_former_sole_writer();
+    }
+}
+
+#[test]
+fn removal_of_an_address_is_a_rollback_exactly_if_the_removed_node_wrote_alone() {
+    for sole_writer in [None, Some(0), Some(1)] {
+        for (kept_node, is_interrupted) in [(0, false), (0, true), (1, false), (1, true)] {
+            let (mut cluster, _) = start_with_backup(2);
+            if let Some(node) = sole_writer {
+                // The sibling has entries of the sole writer's ballot, but not the last one.
+                stop_node(&mut cluster, 1 - node);
+                cluster.wait_until(10_000, |cluster| cluster.get_replica(node).is_sole_writer());
+                cluster.commit(node, 1);
+                cluster.nodes[1 - node].disk = cluster.nodes[node].disk.clone();
+                cluster.commit(node, 1);
+            }
+            (0..2).for_each(|node| cluster.crash(node));
+            let (disk, was_sole_writer) =
+                (cluster.nodes[kept_node].disk.clone(), sole_writer == Some(kept_node));
+            cluster.checker.record_disk_replacement(1, &StoredLog::default());
+            if is_interrupted {
+                let record = cluster.witnesses.get_highest_record();
+                start_single_address(&mut cluster, disk.clone(), was_sole_writer);
+                cluster
+                    .wait_until(1_000, |cluster| cluster.witnesses.get_highest_record() > record);
+            }
+            start_single_address(&mut cluster, disk, was_sole_writer);
+            cluster.wait_for_leader(0, 1_000);
+            let expected = sole_writer == Some(1 - kept_node);
+            let case = format!("{sole_writer:?}, {kept_node}, is_interrupted: {is_interrupted}");
+            assert_eq!(has_reported_rollback(&cluster, 0), expected, "{case}");
+
+            cluster.commit(0, 1);
+            let leader = recover_member(&mut cluster, &[Intact, Empty], &StoredLog::default());
+            assert_eq!(has_reported_rollback(&cluster, leader), expected, "{case}");
+        }
+    }
+}

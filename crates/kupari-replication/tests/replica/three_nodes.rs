@@ -291,3 +291,22 @@ fn excluded_voter_does_not_replace_the_leader_that_relies_on_its_exclusion() {
     cluster.nodes[0].is_paused = false;
     assert_eq!(cluster.wait_for_sync(3_000), 0);
 }
+
+#[test]
+fn excluded_node_is_readmitted_while_the_disk_of_a_restarted_partner_hangs() {
+    let mut cluster = Cluster::start(3);
+    cluster.crash(2);
+    cluster.run_for(50);
+    cluster.report_stopped(2);
+    cluster.commit(0, 1);
+    cluster.run_for(100);
+    cluster.nodes[1].is_disk_stalled = true;
+    cluster.restart_with_disk(1, StoredLog::default());
+    cluster.run_for(3_000);
+    assert!(!cluster.get_replica(1).get_status().is_voter);
+
+    cluster.restart(2);
+    cluster.wait_for_leader(0, 5_000);
+    cluster.commit(0, 1);
+    assert_eq!((cluster.checker.lost_count, cluster.checker.recovery_count), (0, 1));
+}

@@ -36,7 +36,7 @@ impl Witnesses {
         self.copies[0].1.max(self.copies[1].1)
     }
 
-    fn answer_request(&mut self, request: WitnessRequest) -> Option<WitnessQuorum> {
+    pub fn answer_request(&mut self, request: WitnessRequest) -> Option<WitnessQuorum> {
         let copies = match self.availability {
             Availability::Complete => &mut self.copies[..],
             Availability::Partial(index) => &mut self.copies[index..=index],

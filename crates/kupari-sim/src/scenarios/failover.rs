@@ -167,3 +167,36 @@ fn sole_writer_refills_the_registers_of_witnesses_that_lost_them() -> Outcome {
     assert_eq!(simulation.find_leader(pair), None);
     simulation.finish()
 }
+
+/// Every witness loses its table, or gets an old one, while the sole writer is down.
+#[test]
+fn stale_node_waits_for_the_sole_writer_although_no_witness_has_its_record() -> Outcome {
+    for (is_stale_leader, has_old_tables) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (mut simulation, pair) = (start_mixed_network(4)?, MemberId(1));
+        let witnesses = [0, 2, 3].map(MemberId);
+        let hosts = witnesses.map(|witness| simulation.get_hosts(witness)).concat();
+        let get_table = |&host: &usize| simulation.hosts[host].disk.durable.witness_table.clone();
+        let old_tables: Vec<_> = hosts.iter().map(get_table).collect();
+        let leader = simulation.find_leader(pair);
+        let mut nodes = simulation.get_hosts(pair);
+        nodes.sort_by_key(|&host| (Some(host) == leader) != is_stale_leader);
+        let (stale_node, sole_writer) = (nodes[0], nodes[1]);
+        simulation.set_paused(stale_node, true);
+        simulation.pay_and_wait(pair, MemberId(0))?;
+        simulation.crash_process(sole_writer);
+        witnesses.iter().for_each(|&witness| simulation.crash_member(witness));
+        for (&host, table) in hosts.iter().zip(old_tables) {
+            simulation.hosts[host].disk.durable.witness_table =
+                if has_old_tables { table } else { Default::default() };
+        }
+        witnesses.iter().try_for_each(|&witness| simulation.start_member(witness))?;
+        simulation.set_paused(stale_node, false);
+        simulation.run_for(30_000)?;
+        assert_eq!(simulation.find_leader(pair), None);
+        simulation.finish()?;
+        assert!(!simulation.report.counts.contains_key("rollback reported"));
+    }
+    Ok(())
+}
