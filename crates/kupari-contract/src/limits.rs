@@ -34,7 +34,7 @@ const MAX_QUEUED_CHECKPOINT_BYTES: usize = 512 << 20;
 /// Bounds a head with a 16-level Merkle path, without the signer bitmap and totals.
 const MAX_FIXED_BYTES_PER_PAYER: usize = 900;
 /// Bounds a full window of batches: a signed header has under 300 bytes, and a payment 12.
-const MAX_LOCKED_BYTES: usize = MAX_LOCKED_HEADERS * 300 + MAX_LOCKED_PAYMENTS * 12;
+pub(crate) const MAX_LOCKED_BYTES: usize = MAX_LOCKED_HEADERS * 300 + MAX_LOCKED_PAYMENTS * 12;
 /// Bounds the sender, signature, reference height and length prefixes.
 const MAX_ENVELOPE_BYTES: usize = 128;
 const MAX_VARINT_BYTES: usize = 10;
@@ -48,6 +48,8 @@ pub struct Limits {
     pub checkpoints_per_block: usize,
     /// The number of checkpoints that may wait, over all members.
     pub max_queued_checkpoints: usize,
+    /// The number of lock submissions in one turn of the checkpoint lane: about a checkpoint's bytes.
+    pub locks_per_turn: usize,
     /// The bytes in one member's share of the seal lane.
     pub seal_bytes_per_member: usize,
     /// The number of transactions in that share.
@@ -68,6 +70,7 @@ impl Limits {
             checkpoints_per_block: (CHECKPOINT_LANE_BYTES / max_transaction_bytes)
                 .min(CHECKPOINT_LANE_WORK / max_work),
             max_queued_checkpoints: MAX_QUEUED_CHECKPOINT_BYTES / max_transaction_bytes,
+            locks_per_turn: max_transaction_bytes / MAX_LOCKED_BYTES,
             seal_bytes_per_member: PROOF_LANE_BYTES / member_count,
             seal_transactions_per_member: SEAL_TRANSACTIONS_PER_MEMBER,
         }
@@ -88,6 +91,7 @@ impl Limits {
     ///
     /// Members are served least recently served first, so each competitor goes ahead at most once.
     /// The member's own locks and report, if they overflowed the seal lane before, take a turn each.
+    /// Competitors that submit locks can multiply the bound by up to [`Limits::locks_per_turn`].
     pub fn get_inclusion_bound(&self, competitor_count: usize) -> usize {
         (competitor_count + 1).div_ceil(self.checkpoints_per_block)
     }
@@ -112,6 +116,7 @@ mod tests {
     fn inclusion_bounds_are_the_documented_ones() {
         assert_eq!(Limits::new(300).get_inclusion_bound(99), 10);
         assert_eq!(Limits::new(300).get_inclusion_bound(299), 30);
+        assert_eq!([350, 1_000].map(|count| Limits::new(count).locks_per_turn), [1, 13]);
         assert_eq!(Limits::new(1_000).get_inclusion_bound(333), 334);
     }
 }

@@ -1,7 +1,11 @@
 //! The queue of checkpoints, served least recently served member first.
 //!
 //! A checkpoint cannot be split, because cyclic payments can make every part of a cut insolvent.
-//! So members take turns, instead of getting a share of each block's bytes.
+//! So members take turns, instead of getting a share of each block's bytes. In a large network,
+//! locks are much smaller than a checkpoint, so a turn that starts with locks lasts for several.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::mem::discriminant;
@@ -18,6 +22,7 @@ pub(super) struct CheckpointLane {
     senders: Vec<SenderQueue>,
     served_count: u64,
     max_queued_count: usize,
+    locks_per_turn: usize,
 }
 
 #[derive(Clone, Default)]
@@ -25,9 +30,38 @@ struct SenderQueue {
     checkpoints: VecDeque<AuthenticatedTransaction>,
     /// `served_count` after this member's latest turn, or 0.
     last_turn: u64,
+    /// The number of locks that the latest turn has had, and the `last_turn` before it, if it has room for more.
+    open_turn: Option<(usize, u64)>,
 }
 
 impl SenderQueue {
+    /// Returns the rank of the oldest queued transaction. The lowest is served first.
+    fn get_rank(&self) -> u64 {
+        self.find_continued_turn().map_or(self.last_turn, |(_, rank)| rank)
+    }
+
+    fn find_continued_turn(&self) -> Option<(usize, u64)> {
+        self.open_turn.filter(|_| self.starts_with_locks())
+    }
+
+    fn starts_with_locks(&self) -> bool {
+        let transaction = self.checkpoints.front().map(|queued| &queued.signed.transaction);
+        matches!(transaction, Some(Transaction::SubmitLocks { .. }))
+    }
+
+    /// Removes the oldest transaction, which is the lane's number `served_count`.
+    fn take_turn(
+        &mut self,
+        served_count: u64,
+        locks_per_turn: usize,
+    ) -> Option<AuthenticatedTransaction> {
+        let (lock_count, rank) = self.find_continued_turn().unwrap_or((0, self.last_turn));
+        self.open_turn = (self.starts_with_locks() && lock_count + 1 < locks_per_turn)
+            .then_some((lock_count + 1, rank));
+        self.last_turn = served_count;
+        self.checkpoints.pop_front()
+    }
+
     /// Each kind has its own quota. Byzantine payers decide how many locks an honest member
     /// submits, so locks must not keep its checkpoints or reports out.
     fn has_room(&self, transaction: &Transaction) -> bool {
@@ -42,10 +76,12 @@ impl SenderQueue {
 
 impl CheckpointLane {
     pub(super) fn new(committee: &Committee) -> Self {
+        let limits = Limits::from_committee(committee);
         Self {
             senders: vec![SenderQueue::default(); committee.member_count()],
             served_count: 0,
-            max_queued_count: Limits::from_committee(committee).max_queued_checkpoints,
+            max_queued_count: limits.max_queued_checkpoints,
+            locks_per_turn: limits.locks_per_turn,
         }
     }
 
@@ -66,7 +102,7 @@ impl CheckpointLane {
             return Ok(None);
         }
         let last =
-            self.senders.iter_mut().max_by_key(|queue| (queue.checkpoints.len(), queue.last_turn));
+            self.senders.iter_mut().max_by_key(|queue| (queue.checkpoints.len(), queue.get_rank()));
         match last.and_then(|sender| sender.checkpoints.pop_back()) {
             Some(evicted) if evicted.id != id => Ok(Some(evicted.id)),
             _ => Err(AdmissionError::QuotaExceeded),
@@ -83,7 +119,7 @@ impl CheckpointLane {
         let (mut free_bytes, mut free_work) = (CHECKPOINT_LANE_BYTES, CHECKPOINT_LANE_WORK);
         for _ in 0..QUEUED_CHECKPOINTS_PER_MEMBER {
             let mut senders: Vec<_> = self.senders.iter_mut().collect();
-            senders.sort_by_key(|sender| sender.last_turn);
+            senders.sort_by_key(|sender| sender.get_rank());
             for sender in senders {
                 let Some(checkpoint) = sender.checkpoints.front() else { continue };
                 let work = estimate_work(checkpoint, view);
@@ -92,8 +128,7 @@ impl CheckpointLane {
                 if byte_count <= free_bytes && work <= free_work {
                     (free_bytes, free_work) = (free_bytes - byte_count, free_work - work);
                     self.served_count += 1;
-                    sender.last_turn = self.served_count;
-                    selection.extend(sender.checkpoints.pop_front());
+                    selection.extend(sender.take_turn(self.served_count, self.locks_per_turn));
                 }
             }
         }
