@@ -16,7 +16,7 @@ the backup lacked one failover of a pair. There was no way back without the very
 | Each ledger process has a random run id, and the view lists where each run began | Chosen, after PostgreSQL's timelines. 16 bytes per start, checked by the node alone |
 
 A resumed memory snapshot repeats heights within one run. A node that connects before the fork passes its height still proves it.
-After that only the comparison of counters notices, so that comparison stays.
+After that only the comparison of counters notices, so that comparison stays. [Further runs](bug-resumed-ledger-forks.md) have since narrowed that case.
 
 ## The way back
 

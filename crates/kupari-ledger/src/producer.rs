@@ -13,7 +13,7 @@ use kupari_types::ledger::api::AccountList;
 use kupari_types::ledger::{
     AcceptedHeads, BlockId, LedgerSigned, LedgerView, SignedView, UpdateAnswer, UpdateQuery,
 };
-use kupari_types::{Committee, Cut};
+use kupari_types::{Committee, Cut, MemberId, MemberSet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -85,6 +85,8 @@ pub(crate) struct Shared {
     pub(crate) rollback: RollbackDetector,
     /// By run, the latest discarded view that was presented since the previous block.
     discarded_views: Mutex<BTreeMap<u64, LedgerView>>,
+    /// The members that have asked for an update since the previous block started.
+    followers: Mutex<MemberSet>,
     mempool: Mutex<Mempool>,
     clock: Mutex<BlockClock>,
 }
@@ -112,6 +114,15 @@ impl Shared {
         self.discarded_views.lock().expect("no holder of the views panics")
     }
 
+    /// Notes that `member` has named a block that this ledger has not lost.
+    pub(crate) fn add_follower(&self, member: MemberId) {
+        self.lock_followers().insert(member);
+    }
+
+    fn lock_followers(&self) -> MutexGuard<'_, MemberSet> {
+        self.followers.lock().expect("no holder of the followers panics")
+    }
+
     pub(crate) fn lock_clock(&self) -> MutexGuard<'_, BlockClock> {
         self.clock.lock().expect("no holder of the clock panics")
     }
@@ -121,6 +132,8 @@ pub(crate) struct Producer {
     shared: Arc<Shared>,
     contract: Contract,
     storage: Storage,
+    /// Whether more than f members had asked for the previous block, if this process produced it.
+    was_followed: Option<bool>,
 }
 
 impl Producer {
@@ -144,11 +157,12 @@ impl Producer {
             blocks: storage.blocks.clone(),
             publication: watch::Sender::new(publication),
             discarded_views: Mutex::default(),
+            followers: Mutex::default(),
             mempool: Mutex::new(Mempool::new(committee.clone(), view)),
             clock: Mutex::new(clock),
             committee,
         };
-        Ok(Self { shared: Arc::new(shared), contract, storage })
+        Ok(Self { shared: Arc::new(shared), contract, storage, was_followed: None })
     }
 
     pub(crate) fn get_shared(&self) -> Arc<Shared> {
@@ -175,7 +189,24 @@ impl Producer {
         }
     }
 
+    /// Starts a new run if the members have stopped or resumed following the ledger.
+    ///
+    /// A process that is resumed from a memory snapshot repeats heights. A member that connects proves
+    /// that, but only until the process passes its height. So the blocks that are produced without
+    /// the members need another run than those that they may have fetched.
+    fn update_run(&mut self, time_ms: u64) {
+        let follower_count = std::mem::take(&mut *self.shared.lock_followers()).len();
+        let is_followed = follower_count > self.shared.committee.fault_tolerance();
+        if self.was_followed.replace(is_followed) == Some(!is_followed) {
+            // The snapshot includes the state of the random number generator.
+            let run_id = (rand::random::<u64>() ^ time_ms).clamp(1, u64::MAX - 1);
+            let height = self.shared.get_publication().view.height + 1;
+            self.contract.lineage_mut().start_run(BlockId { run_id, height });
+        }
+    }
+
     pub(crate) fn produce_block(mut self, time_ms: u64) -> Result<Self> {
+        self.update_run(time_ms);
         let Shared { committee, keys, settlements, .. } = &*self.shared;
         let start = Instant::now();
         let forks = std::mem::take(&mut *self.shared.lock_discarded_views());
@@ -207,3 +238,6 @@ impl Producer {
         Ok(self)
     }
 }
+
+#[cfg(test)]
+mod tests;

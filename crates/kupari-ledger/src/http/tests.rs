@@ -11,10 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
-use crate::Config;
 use crate::producer::Producer;
-use crate::rollback::RollbackDetector;
-use crate::storage::Storage;
 
 const HONEST: MemberId = MemberId(0);
 /// An outsider, and a member.
@@ -29,20 +26,13 @@ struct Ledger {
 
 impl Ledger {
     async fn start(max_connections: usize) -> Self {
-        let (network, directory) = (TestNetwork::new(4, 100), tempfile::tempdir().unwrap());
-        let config = serde_json::json!({
-            "genesis_file": "", "key_file": "", "listen_address": "127.0.0.1:0",
-            "data_directory": directory.path(),
-        });
-        let config: Config = serde_json::from_value(config).unwrap();
+        let network = TestNetwork::new(4, 100);
         let (committee, keys) = (&network.committee, &network.ledger_keys);
         let contract = Contract::new(committee.clone(), keys.clone());
-        let storage = Storage::from_config(&config, committee).unwrap();
-        let rollback = RollbackDetector::new(&config);
-        let producer = Producer::new(committee.clone(), keys.clone(), contract, storage, rollback);
+        let (producer, directory) = Producer::from_contract(&network, contract);
         let access = AccessControl::new(committee.clone(), false).into();
-        let router = create_router(access, producer.unwrap().get_shared());
-        let listener = TcpListener::bind(config.listen_address).await.unwrap();
+        let router = create_router(access, producer.get_shared());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, tls) = (listener.local_addr().unwrap(), create_tls_acceptor(keys).unwrap());
         tokio::spawn(accept_connections(listener, tls, router, max_connections));
         Self { network, address, _directory: directory }

@@ -48,6 +48,7 @@ pub(super) async fn get_update(
         }
         return Err(ApiError::LostBlock(query.after.height));
     }
+    shared.add_follower(member);
     let mut publications = shared.publication.subscribe();
     let next = publications.wait_for(|latest| latest.view.height > query.after.height);
     let wait = Duration::from_millis(query.wait_ms.min(MAX_WAIT_MS));
