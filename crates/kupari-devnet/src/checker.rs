@@ -44,6 +44,8 @@ pub enum ViolationKind {
     WrongBalance,
     /// A settled balance on the ledger differs from the clients' sums.
     WrongSettledBalance,
+    /// A settled balance differs, but the ledger produced too few blocks for a checkpoint to mature.
+    LedgerStalled,
     /// The ledger created or destroyed funds.
     FundsNotConserved,
     /// An honest member was slashed.
@@ -276,12 +278,14 @@ impl Checker<'_> {
             let is_closed = new.status == ledger::Status::Closed;
             let released = if is_closed { new.withdrawn_minor - old.withdrawn_minor } else { 0 };
             let settled = new.settled_minor + released;
-            require!(
-                self,
-                !self.history.is_settled || is_expected(settled),
-                WrongSettledBalance,
-                "the ledger reports {settled} for member {index}, expected {expected:?}"
-            );
+            let is_correct = !self.history.is_settled || is_expected(settled);
+            let detail =
+                format!("the ledger reports {settled} for member {index}, expected {expected:?}");
+            if self.history.has_ledger_stalled {
+                require!(self, is_correct, LedgerStalled, "after too few blocks, {detail}");
+            } else {
+                require!(self, is_correct, WrongSettledBalance, "{detail}");
+            }
         }
     }
 

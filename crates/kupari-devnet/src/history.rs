@@ -29,6 +29,8 @@ pub struct History {
     pub final_accounts: AccountList,
     /// Whether a settlement was requested after the last payment, and had the time to mature.
     pub is_settled: bool,
+    /// Whether the ledger produced too few blocks in that time, so that its balances show nothing.
+    pub has_ledger_stalled: bool,
 }
 
 /// What the client of one member saw.

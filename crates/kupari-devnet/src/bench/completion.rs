@@ -167,6 +167,7 @@ async fn settle_payments(session: &Session, members: &[u16]) {
     tracing::info!("settling, which takes about {:?}", window + block_interval);
     let timeout = (block_interval * MAX_INCLUSION_BLOCKS).max(MIN_SETTLEMENT_TIMEOUT) + window;
     let (start, mut settlers, mut request_height) = (Instant::now(), members.iter().cycle(), 0);
+    let due_height = accounts.height + parameters.challenge_window_blocks + SETTLEMENT_RETRY_BLOCKS;
     while start.elapsed() < timeout {
         let mut balances = accounts.data.iter().zip(&expected_balances);
         if balances.all(|(account, expected)| {
@@ -191,5 +192,6 @@ async fn settle_payments(session: &Session, members: &[u16]) {
         accounts = ledger.get_accounts().await.unwrap_or(accounts);
     }
     let mut history = session.lock_history();
+    history.has_ledger_stalled = start.elapsed() >= timeout && accounts.height < due_height;
     (history.final_accounts, history.is_settled) = (accounts, true);
 }

@@ -54,6 +54,7 @@ impl Session {
             initial_accounts: AccountList::default(),
             final_accounts: AccountList::default(),
             is_settled: false,
+            has_ledger_stalled: false,
         };
         Self {
             devnet: devnet.clone(),

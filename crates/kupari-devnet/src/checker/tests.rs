@@ -45,6 +45,7 @@ fn create_history() -> History {
         initial_accounts,
         final_accounts,
         is_settled: true,
+        has_ledger_stalled: false,
     };
     for ((payee, amount, sequence), index) in rows.into_iter().zip(0..) {
         history.members[0].observations.push(create_observation(index, Status::Queued, 0, 0));
@@ -203,6 +204,10 @@ fn wrong_answers_and_balances_are_found() {
     assert_violations(&[WrongSettledBalance], |history| {
         history.final_accounts = history.initial_accounts.clone()
     });
+    assert_violations(&[LedgerStalled], |history| {
+        history.final_accounts = history.initial_accounts.clone();
+        history.has_ledger_stalled = true;
+    });
 }
 
 #[test]
@@ -313,8 +318,14 @@ fn history_of_an_hour_at_peak_load_is_checked() {
         (member.initial_balance, member.is_available) = (Some(HOUR_DEPOSIT.into()), true);
         (member.final_balance, account.settled_minor) = (Some(balance), balance);
     }
-    let mut history =
-        History { workload, members, initial_accounts, final_accounts, is_settled: true };
+    let mut history = History {
+        workload,
+        members,
+        initial_accounts,
+        final_accounts,
+        is_settled: true,
+        has_ledger_stalled: false,
+    };
     let start = Instant::now();
     let report = Report::new(&history, Resources::default());
     println!("{report}checked and summarized in {:.1?}", start.elapsed());

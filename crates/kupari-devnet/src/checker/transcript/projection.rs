@@ -51,6 +51,7 @@ pub(super) fn project_history(transcript: &Transcript) -> History {
         final_accounts: transcript.ledger_reads.last().unwrap_or(&initial_accounts).clone(),
         initial_accounts,
         is_settled: is_complete,
+        has_ledger_stalled: false,
     }
 }
 
