@@ -13,6 +13,8 @@ because requests that were queued while the ledger was paused have old readings.
 **Cost.** A majority of members with wrong clocks now decides the time against a correct ledger. That takes more than f members.
 
 **Limits.** While no majority has reached the ledger for 120 s, the median applies alone. A date that a settlement already has remains the lower bound of later ones,
-because statements never change and each day's are consecutive.
+because statements never change and each day's are consecutive. `--without-members` shows that as an expected failure: the clock is a day ahead from the first block,
+a deposit settles before any node starts, and a later statement was 86,393 s ahead. An earlier attempt failed to show it, because it changed the clock only at a restart,
+where the previous block's time outvotes it. A ledger with no other source cannot know that its clock is wrong, and waiting for a majority would end settlement by one member.
 
 **Tests.** Those of `clock.rs`, and the scenario `ledger_clock_dates_statements`.

@@ -2,8 +2,10 @@
 
 Cases: the clock is one day ahead from the first block; it drifts ahead by under 2 s per block; it is one day behind
 when the ledger returns from a 20 s outage. With --control, the offset stays 0 in all three.
+With --without-members, the clock is ahead from the first block, and a deposit settles before any node has started.
 """
 
+import contextlib
 import datetime
 
 from ledger_network import *
@@ -72,4 +74,23 @@ def reproduce_fault():
     return wrong_cases and f"the ledger's clock alone dated statements, in seconds: {wrong_cases}"
 
 
-run_reproduction(reproduce_fault)
+def reproduce_future_lower_bound():
+    network = ClockedNetwork(86_400)
+    with contextlib.ExitStack() as stack:
+        stack.push(network)
+        network.ledger.start()
+        require_value(network.credit_wallet(1, 7, "credit").returncode == 0, "the credit succeeds")
+        require_value(network.deposit_funds(1, 7, "deposit").returncode == 0, "the deposit succeeds")
+        network.wait_for_blocks(6)
+        network.set_clock_offset(0)
+        for node in network.nodes:
+            node.start()
+        require_value(network.wait_until_ready(network.nodes, 90), "every node is ready")
+        require_value(wait_until(lambda: list_statements(network.members[0][0]), 20), "the deposit has a statement")
+        network.wait_for_blocks(6)
+        error = network.measure_statement_error("later")
+        if abs(error) > MAX_ERROR_SECONDS:
+            return f"every clock is correct again, but settled_at of a new statement is off by {error} s"
+
+
+run_reproduction(reproduce_future_lower_bound if "--without-members" in sys.argv else reproduce_fault)

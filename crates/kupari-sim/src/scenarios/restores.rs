@@ -247,3 +247,39 @@ fn old_disk_and_lagging_node_do_not_erase_a_committed_write() -> Outcome {
     assert_eq!(simulation.find_leader(PAYER), None);
     simulation.finish()
 }
+
+/// Has the only node of [`PAYER`] pay, reverts it to its state before that, and has it pay another payee.
+fn revert_to_snapshot(includes_memory: bool) -> Outcome {
+    let mut config = create_config(7, 0);
+    config.members[PAYER.index()].node_count = 1;
+    // The simulation is deterministic, so the second run is a copy of the first.
+    let (mut simulation, mut snapshot) = (start_network(config.clone())?, start_network(config)?);
+    let host = simulation.get_hosts(PAYER)[0];
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    assert!(simulation.checker.permit_rollback(PAYER));
+    if includes_memory {
+        std::mem::swap(&mut simulation.hosts[host], &mut snapshot.hosts[host]);
+        // Its connections are broken, and it opens new ones.
+        simulation.hosts[host].process.as_mut().unwrap().links = Default::default();
+        simulation.schedule_link_refresh();
+        simulation.set_paused(host, false);
+    } else {
+        simulation.replace_disk(host, snapshot.hosts[host].disk.durable.clone());
+        simulation.start_process(host)?;
+    }
+    let index = simulation.groups[PAYER.index()].client.add_payment(MemberId(3), 1);
+    simulation.submit_payments(PAYER.index(), &[index]);
+    simulation.run_for(10_000)
+}
+
+#[test]
+fn node_reverted_to_a_disk_snapshot_signs_no_conflicting_header() -> Outcome {
+    revert_to_snapshot(false)
+}
+
+/// A known issue: the snapshot includes the open session.
+#[test]
+#[should_panic(expected = "ConflictingSignatures")]
+fn node_reverted_to_a_memory_snapshot_signs_no_conflicting_header() {
+    revert_to_snapshot(true).unwrap();
+}
