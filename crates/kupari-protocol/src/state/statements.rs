@@ -46,10 +46,14 @@ impl Statements {
         self.latest.as_deref().filter(|latest| latest.block.height > self.settled_view.height)
     }
 
-    /// Returns the sequence number below which the payments of `payer` are settled.
+    /// Returns the sequence number below which the payments of `payer` are settled. Those of a
+    /// settlement that the ledger has lost are not, until the next statement has them.
     pub fn get_settled_next_sequence(&self, payer: MemberId) -> u64 {
         match self.get_settlement_after_view() {
             Some(latest) => latest.pairs[payer.index()].next_sequence,
+            None if self.get_latest_number() < self.count => {
+                self.latest.as_ref().map_or(1, |latest| latest.pairs[payer.index()].next_sequence)
+            }
             None => self.settled_view.get_account(payer).settled_next_sequence,
         }
     }
