@@ -20,8 +20,8 @@ use std::time::Instant;
 use kupari_protocol::history::{DamagedEntryError, HistoryEntry, HistoryPosition, HistoryStore};
 use kupari_types::encoding::encode;
 
-use super::directory::{HISTORY_FILE, INDEX_DIRECTORY, LockedDirectory};
-use super::file::{create_corruption_error, is_corruption};
+use super::directory::{CATALOG_FILE, HISTORY_FILE, INDEX_DIRECTORY, LockedDirectory};
+use super::file::{create_corruption_error, is_corruption, is_existing_path};
 pub use archiver::ArchiveConfig;
 use archiver::{ArchiveTask, Archiver};
 use cache::EntryCache;
@@ -71,6 +71,15 @@ pub struct DiskHistory {
 pub(super) fn verify_history(data_directory: &Path, end: HistoryPosition) -> io::Result<()> {
     let file = HistoryFile::open(&data_directory.join(HISTORY_FILE), end)?;
     file.verify_frames(HistoryPosition::default(), end, u64::MAX).map(drop)
+}
+
+/// Frees the archived bytes of the history in `data_directory`, which a copy may have filled in.
+pub(super) fn release_archived_bytes(data_directory: &Path) -> io::Result<()> {
+    if is_existing_path(&data_directory.join(CATALOG_FILE))? {
+        HistoryFile::open(&data_directory.join(HISTORY_FILE), file::UNKNOWN_END)?
+            .release_archived_bytes()?;
+    }
+    Ok(())
 }
 
 impl DiskHistory {

@@ -14,7 +14,9 @@ use kupari_replication::StoredLog;
 
 use super::directory::{self, HISTORY_FILE, LOG_FILES, LockedDirectory};
 use super::file::{DataFile, create_staging_directory, is_corruption, rename_path};
-use super::history::{DiskHistory, EntrySource, IndexOptions, refill_history, verify_history};
+use super::history::{
+    DiskHistory, EntrySource, IndexOptions, refill_history, release_archived_bytes, verify_history,
+};
 use super::index_location::relocate_index;
 use super::log::{EndRecordFile, Generation, LogEnd, LogFiles, LogScan, LogWriter};
 use super::quarantine::Quarantine;
@@ -45,6 +47,10 @@ pub(super) fn recover_storage(
     // Nothing has been written up to here, so a refusal leaves the directory as it was.
     directory::write_format_version(path)?;
     remove_abandoned_files(path);
+    // The writes below may need that space.
+    if let Err(error) = release_archived_bytes(path) {
+        tracing::warn!(%error, "cannot free the archived part of the history");
+    }
     relocate_index(&directory, || {
         let newest = generations.iter().find_map(|generation| generation.stored.as_ref());
         let end = newest.map(get_history_position).transpose()?.unwrap_or_default();
