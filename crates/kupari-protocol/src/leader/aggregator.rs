@@ -207,7 +207,10 @@ impl Aggregator {
     /// that one down, and so make more payers late. A censored payer loses only the timeout.
     fn defer_to_selected(&mut self, context: &mut Context, ranking: &Ranking) -> bool {
         let selected = ranking.select_aggregator(context);
-        if selected == context.member || context.poll_deadline(context.cadence.get_busy_until_ms())
+        // Payers may have left the first choice without this member having to time out on it.
+        let target = ranking.find_busy_aggregator(context).unwrap_or(selected);
+        if [selected, target].contains(&context.member)
+            || context.poll_deadline(context.cadence.get_busy_until_ms())
         {
             return false;
         }
@@ -221,7 +224,7 @@ impl Aggregator {
                 )
             {
                 queued.may_forward = false;
-                context.send(selected, PeerMessage::Submit(queued.batch.clone()));
+                context.send(target, PeerMessage::Submit(queued.batch.clone()));
             }
         }
         let oldest_ms = self.queue.values().map(|queued| queued.received_ms).min();

@@ -49,6 +49,8 @@ struct Outstanding {
     /// How often the present aggregator has earned more time.
     extension_count: u32,
     has_seen_certificate: bool,
+    /// Only one retry goes to a busy aggregator, because Byzantine members can keep each other busy.
+    has_tried_busy_aggregator: bool,
     /// Since when the batch has been out while a quorum could have endorsed it.
     waiting_since_ms: u64,
 }
@@ -163,6 +165,7 @@ impl Payer {
             unextended_retry_ms: retry_ms,
             extension_count: 0,
             has_seen_certificate: false,
+            has_tried_busy_aggregator: false,
             waiting_since_ms: context.now_ms(),
         });
     }
@@ -277,23 +280,31 @@ impl Payer {
             outstanding.retry_ms = context.now_ms() + context.tuning.min_hedge_ms;
             return;
         }
-        if outstanding.aggregator == context.member
-            || ranking.is_usable(context, outstanding.aggregator)
-        {
+        let is_late = outstanding.aggregator == context.member
+            || ranking.is_usable(context, outstanding.aggregator);
+        if is_late {
             if !context.poll_deadline(outstanding.retry_ms) {
                 return;
             }
             ranking.mark_late(context, outstanding.aggregator);
+        }
+        let busy_aggregator = ranking.find_busy_aggregator(context).filter(|&busy| {
+            !outstanding.has_tried_busy_aggregator && busy != outstanding.aggregator
+        });
+        outstanding.has_tried_busy_aggregator |= busy_aggregator.is_some();
+        // A busy aggregator does not replace an attempt to collect the quorum, but only precedes it.
+        if is_late && (busy_aggregator.is_none() || outstanding.attempt_count == 1) {
             outstanding.attempt_count += 1;
         }
         let period = match outstanding.has_seen_certificate {
             true => SELF_ATTEMPT_PERIOD_IF_CENSORED,
             false => SELF_ATTEMPT_PERIOD,
         };
-        outstanding.aggregator = match outstanding.attempt_count % period {
-            0 => context.member,
-            _ => ranking.select_aggregator(context),
-        };
+        outstanding.aggregator =
+            busy_aggregator.unwrap_or_else(|| match outstanding.attempt_count % period {
+                0 => context.member,
+                _ => ranking.select_aggregator(context),
+            });
         outstanding.extension_count = 0;
         let backoff_ms = timeout_ms << (outstanding.attempt_count / 3).min(4);
         outstanding.retry_ms = context.schedule(backoff_ms.min(MAX_HEDGE_MS));

@@ -291,3 +291,56 @@ fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {
     assert_eq!(ignored_count.get(), 3);
     simulation.finish()
 }
+
+/// The next four members in the ranking are offline, and the one after them is silent. So that one is the
+/// first choice for five turns in a row.
+#[test]
+fn silent_aggregator_is_not_retried_in_every_turn() -> Outcome {
+    let mut simulation = start_single_node_network(20, 1_000)?;
+    let ranking = rank_aggregators(&simulation.committee);
+    let turn = ((START_UNIX_MS + simulation.queue.now_ms()) / 1_000) as usize;
+    let next_members = Vec::from_iter(ranking.iter().copied().cycle().skip(turn % 20).take(7));
+    let (silent, payer) = (next_members[5], next_members[6]);
+    next_members[1..5].iter().for_each(|&member| simulation.crash_member(member));
+    let ignored_count = Rc::new(Cell::new(0));
+    let count = ignored_count.clone();
+    simulation.set_filter(move |from, to, message| {
+        let is_ignored = to == silent && matches!(message, PeerMessage::Submit(_));
+        count.update(|count| count + usize::from(is_ignored && from == payer));
+        !is_ignored
+    });
+    for _ in 0..140 {
+        simulation.submit_payment_from_each(&[payer, next_members[0]]);
+        simulation.run_for(50)?;
+    }
+    assert_eq!(ignored_count.get(), 1);
+    Ok(())
+}
+
+/// The first three aggregators are silent. Most payers have found the fourth when the others start.
+#[test]
+fn late_payers_join_the_busy_aggregator_instead_of_collecting_their_own_quorums() -> Outcome {
+    let mut simulation = start_single_node_network(40, 2 * START_UNIX_MS)?;
+    let ranking = rank_aggregators(&simulation.committee);
+    let (silent_members, aggregators) = (ranking[..3].to_vec(), Rc::new(RefCell::new(Vec::new())));
+    let senders = aggregators.clone();
+    simulation.set_filter(move |from, to, message| {
+        if matches!(message, PeerMessage::Certificate { .. }) {
+            senders.borrow_mut().push(from);
+        }
+        !(silent_members.contains(&to) && matches!(message, PeerMessage::Submit(_)))
+    });
+    // The fourth aggregator does not pay, so no timeout tells it that the first three are silent.
+    for payers in [&ranking[4..30], &ranking[4..]] {
+        aggregators.take();
+        for _ in 0..80 {
+            simulation.submit_payment_from_each(payers);
+            simulation.run_for(50)?;
+        }
+    }
+    let mut aggregators = aggregators.take();
+    assert!(aggregators.len() / 39 > 20, "only {} certificates in 4 s", aggregators.len() / 39);
+    aggregators.dedup();
+    assert_eq!(aggregators, [ranking[3]]);
+    simulation.finish()
+}
