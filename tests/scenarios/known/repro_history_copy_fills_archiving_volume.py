@@ -8,7 +8,6 @@ With `--control`, the volume has room for the whole history.
 import re
 
 from operator_support import *
-from storage_support import submit_bulk
 
 MANUAL_FILE = pathlib.Path(__file__).resolve().parents[3] / "docs" / "storage.md"
 NAMESPACE_VARIABLE = "KUPARI_HAS_MOUNT_NAMESPACE"
@@ -25,11 +24,23 @@ def enter_mount_namespace() -> None:
 
 
 def repair_history(cluster: Cluster, node: Server) -> str | None:
-    for request_index in range(85):
+    for _ in range(50):
         require_value(
             wait_until(lambda: shutil.disk_usage(node.data_directory).free > 3 << 20, 30), "archiving frees space"
         )
-        submit_bulk(node, f"old-{request_index}", 2000)
+        rows = [
+            {
+                "id": os.urandom(8).hex(),
+                "payee": "member-1",
+                "amount_minor": "1",
+                "metadata": {"note": os.urandom(490).hex()},
+            }
+            for _ in range(1000)
+        ]
+        require_value(
+            wait_until(lambda: node.call_api("POST", "/v1/payments/bulk?wait=30s", rows, 40).status == 200, 60),
+            "the rows are accepted",
+        )
     backup_directory = create_backup(cluster, node)
     backup_history, history = (os.path.join(path, "history") for path in (backup_directory, node.data_directory))
     invert_byte(history, os.path.getsize(backup_history) - (2 << 20))
@@ -38,10 +49,11 @@ def repair_history(cluster: Cluster, node: Server) -> str | None:
     )
     submit_saved_payment(node, "before", "member-1", 1)
     if "--whole-file" in sys.argv:
+        # A running archiver may free the range during the copy.
+        stop_server(node)
         command = ["dd", f"if={backup_history}", f"of={history}", "bs=1M", "conv=notrunc,fsync"]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         require_value(IS_CONTROL or "No space left" in result.stderr, f"dd fills the volume, got {result.stderr}")
-        stop_server(node)
         node.start()
         if not cluster.wait_until_ready([node], 30):
             return f"after a restart, the node waits on {node.get_status().get('waiting_on')!r}"
