@@ -5,7 +5,7 @@ mod funds_check;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap};
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, RemittanceSet};
@@ -17,12 +17,14 @@ use super::context::Context;
 use super::failures::{decide_failure, get_decision_capacity};
 use crate::api::{Failure, FundsPolicy, Priority};
 use crate::history::{AcceptedPayment, split_payments};
-use crate::state::{Outbox, PendingBatch, QueueIndex, Record};
+use crate::state::{MemberState, Outbox, PendingBatch, QueueIndex, Record};
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
 /// This long before its expiry, a funded payment stops waiting for the funds check of another.
 const EXPIRY_MARGIN_MS: u64 = 3_000;
+/// Each scan reads all payments that wait for a funds check, so this many delay the next by 1 ms.
+const RESCANNED_PAYMENTS_PER_MS: u64 = 500;
 
 /// An index of the queue, so that scheduled and unfunded payments are not read for every batch. It
 /// is not replicated: a new leader builds it again. A payment that has left the queue stays in it
@@ -35,19 +37,13 @@ pub(super) struct BatchBuilder {
     first_unscanned: QueueIndex,
     /// By `process_after_ms`.
     scheduled: Timers,
-    /// Due, and to be examined by the next scan.
+    /// Due, and to be examined by the next scan. A payment that waits for a funds check, its own or
+    /// another's, stays here, so each scan derives the blockers and reservations from the queue.
     ready: Vec<Candidate>,
-    /// Due, and passed over for lack of funds.
+    next_scan_ms: u64,
+    /// Due, and passed over for lack of funds under [`FundsPolicy::Queue`].
     unfunded: Vec<Candidate>,
     smallest_unfunded: Option<u64>,
-    /// The `ready_ms` of each payment in `funds_check`, which may yet find funds for it. It blocks the
-    /// payments that sort after it and were ready no earlier, so a stream of new ones starves nothing.
-    blockers: BTreeMap<(Priority, QueueIndex), u64>,
-    /// Funded, but only with what one of `blockers` or an earlier one of these may need. Each has
-    /// its amount, which is reserved against the payments that sort after it.
-    blocked: BTreeMap<Candidate, u64>,
-    /// The Unix time from which `blockers` no longer apply to each of `blocked`.
-    block_deadlines: BTreeSet<(u64, Candidate)>,
     /// The payments from this queue index on are not in `expiries` yet. Most never get there.
     first_without_expiry: QueueIndex,
     expiries: Timers,
@@ -71,6 +67,16 @@ struct Candidate {
     required_amount: u64,
     /// The monotonic time of the first scan in which the payment was due.
     ready_ms: u64,
+    claim: Option<Claim>,
+}
+
+/// The result of the previous scan for a payment that waits for a funds check.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// Unfunded under [`FundsPolicy::Refuse`]. Funds that arrive may be from before it was due.
+    Unfunded,
+    /// Funded, but after a payment in the funds check that was ready no later.
+    Reserved,
 }
 
 /// Queue indexes by Unix time.
@@ -108,7 +114,8 @@ impl BatchBuilder {
 
     /// Returns whether a payment is due, and was passed over for lack of funds.
     pub fn has_unfunded_payment(&self, outbox: &Outbox) -> bool {
-        let mut candidates = self.unfunded.iter().rev();
+        let claimants = self.ready.iter().filter(|entry| entry.claim == Some(Claim::Unfunded));
+        let mut candidates = self.unfunded.iter().rev().chain(claimants);
         candidates.any(|candidate| outbox.queue().contains_key(&candidate.queue_index))
     }
 
@@ -119,7 +126,8 @@ impl BatchBuilder {
     pub fn build_batch(&mut self, context: &mut Context) -> bool {
         let (mut queue_indexes, failures) = match self.list_omitted_payments(context) {
             Some(queue_indexes) => (queue_indexes, Vec::new()),
-            None => self.scan_queue(context),
+            None if context.poll_deadline(self.next_scan_ms) => self.scan_queue(context),
+            None => return false,
         };
         self.undecided_failures.extend(failures);
         if queue_indexes.is_empty() {
@@ -168,21 +176,6 @@ impl BatchBuilder {
         }
     }
 
-    fn release_blocked_payments(&mut self) {
-        self.ready.extend(std::mem::take(&mut self.blocked).into_keys());
-        self.block_deadlines.clear();
-    }
-
-    fn release_expiring_payments(&mut self, unix_ms: u64) {
-        while let Some(&(deadline_ms, candidate)) = self.block_deadlines.first()
-            && deadline_ms <= unix_ms
-        {
-            self.block_deadlines.pop_first();
-            self.blocked.remove(&candidate);
-            self.ready.push(candidate);
-        }
-    }
-
     /// Moves every payment that may have become payable to `ready`, and sorts that.
     fn collect_ready(&mut self, outbox: &Outbox, due_by_ms: u64, ready_ms: u64, available: u128) {
         for (&queue_index, payment) in outbox.queue().range(self.first_unscanned..) {
@@ -195,6 +188,7 @@ impl BatchBuilder {
                     queue_index,
                     required_amount: 0,
                     ready_ms,
+                    claim: None,
                 }),
             }
         }
@@ -206,24 +200,45 @@ impl BatchBuilder {
                 queue_index,
                 required_amount: 0,
                 ready_ms,
+                claim: None,
             }));
         }
         if self.smallest_unfunded.take_if(|amount| u128::from(*amount) <= available).is_some() {
             self.ready.append(&mut self.unfunded);
-            self.release_blocked_payments();
-            // The scan adds those that are still unfunded again.
-            self.blockers.clear();
         }
         // The list consists of a few sorted runs, which the stable sort merges in linear time.
         self.ready.sort();
+    }
+
+    /// Returns the sum of the reservations that remain, and removes the others. `available` goes to
+    /// the claims in the order in which they were ready, so only an earlier payment displaces one.
+    fn renew_reservations(&mut self, state: &MemberState, mut available: u128) -> u128 {
+        let mut claimants =
+            Vec::from_iter(self.ready.iter_mut().filter(|candidate| candidate.claim.is_some()));
+        claimants.sort_by_key(|candidate| candidate.ready_ms);
+        let mut reserved = 0;
+        for candidate in claimants {
+            let queue_index = candidate.queue_index;
+            let has_failed = state.decided_failures().contains_key(&queue_index)
+                || self.undecided_failures.contains_key(&queue_index);
+            let amount = (state.outbox().queue().get(&queue_index))
+                .map(|payment| u128::from(payment.request.amount))
+                .filter(|&amount| !has_failed && amount <= available);
+            available -= amount.unwrap_or(0);
+            if candidate.claim == Some(Claim::Reserved) {
+                reserved += amount.unwrap_or(0);
+                candidate.claim = amount.and(candidate.claim);
+            }
+        }
+        reserved
     }
 
     fn scan_queue(&mut self, context: &Context) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
         let (state, time) = (context.state(), context.clock.get_bounds(context.now));
         let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
         self.had_forgotten_ids |= holds.has_forgotten_ids;
-        self.release_expiring_payments(time.latest_ms);
         self.collect_ready(state.outbox(), time.earliest_ms, context.now_ms(), available);
+        let mut reserved = self.renew_reservations(state, available);
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
         let mut totals = BTreeMap::<MemberId, u64>::new();
         let (mut remittance_bytes, mut examined_count) = (0, self.ready.len());
@@ -231,17 +246,10 @@ impl BatchBuilder {
             self.smallest_unfunded = Some(self.smallest_unfunded.unwrap_or(amount).min(amount));
             self.unfunded.push(candidate);
         };
-        let (mut blockers, mut new_blockers) = (self.blockers.iter().peekable(), Vec::new());
-        let (mut blocked, mut newly_blocked) = (self.blocked.iter().peekable(), Vec::new());
-        let (mut blocked_since_ms, mut unreserved) = (u64::MAX, available);
-        let mut reserve_amount = |amount: u64| {
-            unreserved.checked_sub(amount.into()).map(|rest| unreserved = rest).is_some()
-        };
+        // A payment in the funds check blocks those that sort after it and were ready no earlier,
+        // so a stream of new ones starves nothing.
+        let (mut blocked_since_ms, mut waiting) = (u64::MAX, Vec::new());
         for (index, &candidate) in self.ready.iter().enumerate() {
-            let sort_key = (candidate.priority, candidate.queue_index);
-            while let Some((_, &ready_ms)) = blockers.next_if(|&(&key, _)| key < sort_key) {
-                blocked_since_ms = blocked_since_ms.min(ready_ms);
-            }
             if u128::from(candidate.required_amount) > available {
                 pass_over(candidate, candidate.required_amount);
                 continue;
@@ -260,7 +268,15 @@ impl BatchBuilder {
             let total =
                 totals.entry(payee).or_insert(state.cut().get_totals(context.member).get(payee));
             let block_deadline_ms = payment.get_expiry_ms().saturating_sub(EXPIRY_MARGIN_MS);
-            if state.decided_failures().contains_key(&queue_index) {
+            let is_refusable = request.options.on_insufficient_funds == FundsPolicy::Refuse;
+            let mut keep_waiting =
+                |claim| waiting.push(Candidate { required_amount: 0, claim, ..candidate });
+            if candidate.claim == Some(Claim::Reserved) {
+                reserved -= u128::from(amount);
+            }
+            if state.decided_failures().contains_key(&queue_index)
+                || self.undecided_failures.contains_key(&queue_index)
+            {
                 continue;
             } else if let Some(failure) = find_failure(context, time.earliest_ms, payment) {
                 failures.push((queue_index, failure));
@@ -272,30 +288,21 @@ impl BatchBuilder {
             } else if payment.get_expiry_ms() <= time.latest_ms {
                 // The clocks disagree on whether it has expired.
                 self.scheduled.push(0, queue_index);
+            } else if u128::from(amount) > available && !is_refusable {
+                pass_over(Candidate { required_amount: amount, claim: None, ..candidate }, amount);
             } else if u128::from(amount) > available {
-                match request.options.on_insufficient_funds {
-                    FundsPolicy::Refuse => {
-                        self.funds_check.request_round(queue_index);
-                        new_blockers.push((sort_key, candidate.ready_ms));
-                        blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
-                        pass_over(candidate, amount);
-                    }
-                    FundsPolicy::Queue => {
-                        pass_over(Candidate { required_amount: amount, ..candidate }, amount)
-                    }
+                if !self.funds_check.contains(queue_index) {
+                    self.funds_check.request_round(queue_index);
                 }
+                blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
+                keep_waiting(Some(Claim::Unfunded));
+            } else if u128::from(amount) > available - reserved {
+                // It blocks nothing, because two such payments could wait for each other.
+                keep_waiting(is_refusable.then_some(Claim::Unfunded));
             } else if candidate.ready_ms >= blocked_since_ms && time.latest_ms < block_deadline_ms {
-                reserve_amount(amount);
-                self.block_deadlines.insert((block_deadline_ms, candidate));
-                newly_blocked.push((candidate, amount));
+                reserved += u128::from(amount);
+                keep_waiting(Some(Claim::Reserved));
             } else if let Some(new_total) = total.checked_add(amount) {
-                while let Some((_, &amount)) = blocked.next_if(|&(&other, _)| other < candidate) {
-                    reserve_amount(amount);
-                }
-                if !reserve_amount(amount) {
-                    newly_blocked.push((candidate, amount));
-                    continue;
-                }
                 (*total, available) = (new_total, available - u128::from(amount));
                 remittance_bytes = new_remittance_bytes;
                 queue_indexes.push(queue_index);
@@ -303,9 +310,9 @@ impl BatchBuilder {
                 failures.push((queue_index, Failure::TotalOverflow));
             }
         }
-        self.ready.drain(..examined_count);
-        self.blockers.extend(new_blockers);
-        self.blocked.extend(newly_blocked);
+        let delay_ms = waiting.len() as u64 / RESCANNED_PAYMENTS_PER_MS;
+        self.next_scan_ms = context.now_ms() + delay_ms.min(EXPIRY_CHECK_INTERVAL_MS);
+        self.ready.splice(..examined_count, waiting);
         (queue_indexes, failures)
     }
 
@@ -316,8 +323,7 @@ impl BatchBuilder {
             for queue_index in unfunded_indexes {
                 self.undecided_failures.entry(queue_index).or_insert(Failure::InsufficientFunds);
             }
-            self.blockers.retain(|&(_, queue_index), _| self.funds_check.contains(queue_index));
-            self.release_blocked_payments();
+            self.next_scan_ms = 0;
             context.wake_at(0);
         }
         if self.undecided_failures.is_empty() {

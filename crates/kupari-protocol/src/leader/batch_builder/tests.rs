@@ -1,3 +1,5 @@
+mod model;
+
 use std::sync::Arc;
 
 use kupari_types::testing::TestNetwork;
@@ -140,4 +142,19 @@ fn omitted_payment_is_not_batched_after_a_rollback_a_closing_or_the_loss_of_its_
         assert!(!builder.build_batch(&mut context));
         assert_eq!(context.state().get_pending_amount(), 0);
     }
+}
+
+#[test]
+fn deposit_goes_to_a_refusable_payment_before_the_later_reservations() {
+    let (mut builder, mut context) = create_builder();
+    for (id, amount) in [("unfunded", 10 * BALANCE), ("rent", 90), ("toll", 50), ("fee", 10)] {
+        accept_payment(&mut context, id, amount, Priority::Normal);
+        assert!(builder.scan_queue(&context).0.is_empty());
+        context.now.monotonic_ms += 1;
+    }
+    let mut view = context.state().ledger().as_ref().clone();
+    view.accounts[0].deposited += 40;
+    context.record(Record::ObserveView(view.into()));
+    run_round(&mut builder, &mut context, 0);
+    assert_eq!(builder.scan_queue(&context).0, [1, 2]);
 }
