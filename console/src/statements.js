@@ -157,8 +157,10 @@ export function createStatementsPage(client) {
     createDayTable.bind(null, client),
     DAYS_PER_PAGE,
   );
+  let hadBadInput = false;
   const loadLists = async () => {
-    if (dateInput.value && !dateInput.validity.valid) {
+    hadBadInput = dateInput.validity.badInput;
+    if (!dateInput.validity.valid) {
       days.showInvalidQuery(INVALID_DATE_TEXT);
       list.showInvalidQuery(INVALID_DATE_TEXT);
       return;
@@ -177,5 +179,13 @@ export function createStatementsPage(client) {
     });
   };
   dateInput.addEventListener("change", loadLists);
+  // An empty field and a date that does not exist have the same `value`, so no `change` separates them.
+  for (const type of ["keyup", "blur"]) {
+    dateInput.addEventListener(type, () => {
+      if (dateInput.validity.badInput !== hadBadInput) {
+        void loadLists();
+      }
+    });
+  }
   return loadLists;
 }
