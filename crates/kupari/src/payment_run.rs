@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use encoding_rs::{Encoding, UTF_8};
+use jiff::tz::TimeZone;
 use jiff::{Timestamp, ZonedDateTime};
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{NewPayment, PaymentCheck, Status};
@@ -26,6 +27,7 @@ use kupari_files::table::{decode_text, read_bytes};
 use self::preview::Preview;
 use self::results::{ResultFile, Summary, read_unpaid_ids};
 pub use self::submit::{Accepted, interpret_replayed};
+pub use self::time_zone::find_offset_zone;
 use self::validate::Validator;
 
 /// The number of errors or warnings that are printed in full.
@@ -76,11 +78,13 @@ struct Row {
 }
 
 /// Validates the file and, unless that fails, pays its rows. Fails unless every row is saved or
-/// scheduled, or `wait` is zero and every row is accepted.
+/// scheduled, or `wait` is zero and every row is accepted. `schedule_zone` is the offset of
+/// the template's `process_after`.
 pub async fn execute_run(
     args: &RunArgs,
     client: &MemberClient,
     template: NewPayment,
+    schedule_zone: Option<TimeZone>,
     wait: Duration,
     is_json: bool,
 ) -> Result<()> {
@@ -95,6 +99,7 @@ pub async fn execute_run(
     }
     let mut validator =
         Validator::new(&payer, currency, client.call(NodeClient::list_members).await?, template);
+    validator.schedule_zone = schedule_zone;
     let is_xml = pain_file::is_xml(&text);
     let zone = time_zone::find_system_zone();
     let result = if is_xml {

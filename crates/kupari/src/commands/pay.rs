@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use jiff::tz::TimeZone;
 use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{
     Currency, FundsPolicy, NewPayment, Payment, Priority, RefusalReason, Submission, Timestamp,
@@ -12,7 +13,7 @@ use kupari_client::time::parse_timestamp;
 use kupari_client::{EarlierAttempts, MemberClient};
 
 use crate::connection::ConnectionArgs;
-use crate::payment_run::{Accepted, RunArgs, execute_run, interpret_replayed};
+use crate::payment_run::{Accepted, RunArgs, execute_run, find_offset_zone, interpret_replayed};
 
 /// The longest `wait` of one request, so that a node that stops responding is noticed.
 const POLL_WAIT: Duration = Duration::from_secs(2);
@@ -74,8 +75,8 @@ pub struct SubmitOptions {
     #[arg(long, default_value = "normal")]
     priority: Priority,
     /// Keep the payment queued until this time, in RFC 3339. Acceptance then counts as success.
-    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
-    process_after: Option<Timestamp>,
+    #[arg(long, value_name = "TIME", value_parser = parse_time_and_zone)]
+    process_after: Option<(Timestamp, Option<TimeZone>)>,
     /// A string that never leaves the member. Repeat the option for several.
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_metadata_entry)]
     metadata: Vec<(String, String)>,
@@ -105,12 +106,16 @@ impl SubmitOptions {
             currency: self.currency,
             on_insufficient_funds,
             priority: self.priority,
-            process_after: self.process_after,
+            process_after: self.process_after.as_ref().map(|(time, _)| *time),
             expires_at: self.expires_at,
             metadata: self.metadata.iter().cloned().collect(),
             ..NewPayment::default()
         }
     }
+}
+
+fn parse_time_and_zone(text: &str) -> Result<(Timestamp, Option<TimeZone>)> {
+    Ok((parse_timestamp(text)?, find_offset_zone(text)))
 }
 
 fn parse_metadata_entry(text: &str) -> Result<(String, String)> {
@@ -125,7 +130,9 @@ pub async fn run(args: Args) -> Result<()> {
         return submit_single_payment(payee, amount, details, &options).await;
     }
     let client = options.connection.create_client()?;
-    execute_run(&payment_run, &client, options.create_template(), options.wait, options.json).await
+    let template = options.create_template();
+    let schedule_zone = options.process_after.and_then(|(_, zone)| zone);
+    execute_run(&payment_run, &client, template, schedule_zone, options.wait, options.json).await
 }
 
 /// Submits one payment, waits for it and prints it. Fails unless it is saved or scheduled.

@@ -17,7 +17,9 @@ use kupari_files::table::{
 
 use self::ambiguity::check_id;
 use self::constraints::Constraints;
-use self::currencies::{check_caption, check_currency_field, find_currency_columns};
+use self::currencies::{
+    check_caption, check_currency_field, check_title_scale, find_currency_columns,
+};
 use self::readings::Layout;
 use self::titles::{check_title_payer, find_title_date};
 use super::validate::{Cells, Validator};
@@ -29,7 +31,7 @@ const MAX_COLUMN_COUNT: usize = 1_024;
 const MAX_METADATA_COLUMNS: usize = 64;
 
 /// The columns that are read. Names are compared in lower case, without punctuation or spaces.
-const COLUMNS: [&[&str]; 12] = [
+const COLUMNS: [&[&str]; 13] = [
     &["id", "key", "paymentid"],
     &["payee"],
     &["amount"],
@@ -37,15 +39,17 @@ const COLUMNS: [&[&str]; 12] = [
     &["priority"],
     &["processafter"],
     &["expiresat"],
+    &["oninsufficientfunds"],
     &["reference"],
     &["memo"],
     &["invoice", "invoicenumber", "invoiceno"],
     &["shipment", "shipmentid"],
     &["leg"],
 ];
-/// Without one of these columns, a row would be paid at another time or in another currency. So a
-/// name that is at most [`MAX_TYPO_COUNT`] edits from an absent one is an error.
-const CRITICAL_COLUMNS: [&str; 3] = ["currency", "process_after", "expires_at"];
+/// Without one of these columns, a row would be paid at another time, in another currency or instead
+/// of being refused. So a name that is at most [`MAX_TYPO_COUNT`] edits from an absent one is an error.
+const CRITICAL_COLUMNS: [&str; 4] =
+    ["currency", "process_after", "expires_at", "on_insufficient_funds"];
 const MAX_TYPO_COUNT: usize = 2;
 /// A column named `metadata.KEY` holds the metadata value of `KEY` in lower case.
 const METADATA_PREFIX: &str = "metadata.";
@@ -53,7 +57,7 @@ const REQUIRED_COLUMN_COUNT: usize = 3;
 const PAYEE_COLUMN: usize = 1;
 const AMOUNT_COLUMN: usize = 2;
 const CURRENCY_COLUMN: usize = 3;
-const FIRST_TEXT_COLUMN: usize = 7;
+const FIRST_TEXT_COLUMN: usize = 8;
 
 /// The field index of each of [`COLUMNS`].
 type ColumnIndexes = [Option<usize>; COLUMNS.len()];
@@ -92,7 +96,9 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
         .iter()
         .find_map(|title| check_caption(title.source.trim_end(), validator.currency).err());
     for title in &titles {
-        check_title_payer(title, validator).with_context(|| format!("line {}", title.line))?;
+        check_title_payer(title, validator)
+            .and_then(|()| check_title_scale(title.source.trim_end()))
+            .with_context(|| format!("line {}", title.line))?;
     }
     let title_date = find_title_date(&titles, now)?;
     let constraints =
@@ -110,7 +116,7 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
             validator.add_error(record.line, error);
             continue;
         }
-        let [id, payee, amount, currency, priority, process_after, expires_at, texts @ ..] =
+        let [id, payee, amount, currency, priority, process_after, expires_at, policy, texts @ ..] =
             indexes.map(|index| index.map_or("", |index| record.get_field(index)));
         let check_other_currencies = || {
             title_error.iter().try_for_each(|error| bail!("the title {error}"))?;
@@ -143,6 +149,7 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
             priority,
             process_after,
             expires_at,
+            on_insufficient_funds: policy,
             metadata,
         };
         validator.add_row(record.line, &cells);
@@ -270,16 +277,22 @@ fn check_enclosed_rows(record: &Record, payee_index: usize, validator: &Validato
 
 #[cfg(test)]
 mod tests {
-    use kupari_client::api::{Currency, Member, NewPayment, Priority};
+    use kupari_client::api::{Currency, FundsPolicy, Member, NewPayment, Priority};
 
     use super::*;
 
     const HEADER: &str = "id,payee,amount,reference\n";
 
-    pub(super) fn validate_text(text: &str) -> Result<Validator> {
+    pub(super) fn create_validator(template: NewPayment) -> Validator {
         let members = ["payer", "Acme", "beta"].map(|name| Member { name: name.to_owned() });
-        let mut validator =
-            Validator::new("payer", Currency::DEFAULT, members.into(), NewPayment::default());
+        Validator::new("payer", Currency::DEFAULT, members.into(), template)
+    }
+
+    pub(super) fn validate_text(text: &str) -> Result<Validator> {
+        validate_with(text, create_validator(NewPayment::default()))
+    }
+
+    pub(super) fn validate_with(text: &str, mut validator: Validator) -> Result<Validator> {
         read_rows(text, &mut validator, &"2027-03-05T12:00Z[UTC]".parse()?).map(|()| validator)
     }
 
@@ -469,6 +482,20 @@ mod tests {
         ] {
             let errors = validate_text(&format!("{header}a,Acme,1,,,,,{cells},\n")).unwrap().errors;
             assert!(errors.len() == 1 && errors[0].contains(expected), "{errors:?}");
+        }
+    }
+
+    #[test]
+    fn funds_policy_column_overrides_the_option() {
+        let text = "id,payee,amount,On insufficient funds\n\
+                    a,Acme,1.00,Queue\nb,Acme,2.00,\nc,Acme,3.00,refuse\nd,Acme,4.00,fail\n";
+        for on_insufficient_funds in [FundsPolicy::Queue, FundsPolicy::Refuse] {
+            let template = NewPayment { on_insufficient_funds, ..NewPayment::default() };
+            let file = validate_with(text, create_validator(template)).unwrap();
+            let policies = file.rows.iter().map(|row| row.payment.on_insufficient_funds);
+            assert!(policies.eq([FundsPolicy::Queue, on_insufficient_funds, FundsPolicy::Refuse]));
+            let expected = "line 5: on_insufficient_funds \"fail\" is not queue or refuse";
+            assert_eq!(file.errors, [expected]);
         }
     }
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use jiff::civil::DateTime;
+use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 
 /// Returns the machine's time zone. It is UTC if none is configured, and unknown if the configured
@@ -12,6 +13,11 @@ use jiff::tz::TimeZone;
 pub fn find_system_zone() -> TimeZone {
     let is_configured = std::env::var_os("TZ").is_some() || Path::new("/etc/localtime").exists();
     if is_configured { TimeZone::system() } else { TimeZone::UTC }
+}
+
+/// Returns the UTC offset of the time `text` as a zone.
+pub fn find_offset_zone(text: &str) -> Option<TimeZone> {
+    Pieces::parse(text).ok()?.to_numeric_offset().map(TimeZone::fixed)
 }
 
 /// Fails if `zone` is unknown. The last day of the year 9999 becomes [`Timestamp::MAX`].

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
-use kupari_client::api::{Currency, Member, NewPayment, Timestamp};
+use jiff::tz::TimeZone;
+use kupari_client::api::{Currency, FundsPolicy, Member, NewPayment, Timestamp};
 use kupari_client::time::parse_timestamp;
 use kupari_node::clock::to_unix_ms;
 use kupari_protocol::api::{PaymentOptions, is_path_safe};
@@ -26,6 +27,7 @@ pub struct Cells<'a> {
     pub priority: &'a str,
     pub process_after: &'a str,
     pub expires_at: &'a str,
+    pub on_insufficient_funds: &'a str,
     pub metadata: Vec<(&'a str, &'a str)>,
 }
 
@@ -44,6 +46,8 @@ pub struct Validator {
     pub currency: Currency,
     /// The command's options, for the fields that a file does not have.
     pub template: NewPayment,
+    /// The UTC offset with which `--process-after` was written.
+    pub schedule_zone: Option<TimeZone>,
     /// Names are unique in lower case, so a file may spell them in any case.
     names_by_lowercase: HashMap<String, String>,
     lines_by_id: HashMap<String, u64>,
@@ -69,6 +73,7 @@ impl Validator {
             currency,
             names_by_lowercase: names.collect(),
             template,
+            schedule_zone: None,
             lines_by_id: HashMap::new(),
             rows_by_purpose: HashMap::new(),
         }
@@ -207,6 +212,12 @@ fn read_optional_fields(cells: &Cells, mut payment: NewPayment) -> Result<NewPay
             format!("priority {} is not high, normal or low", quote(cells.priority))
         })?;
     }
+    payment.on_insufficient_funds = match &*cells.on_insufficient_funds.to_lowercase() {
+        "" => payment.on_insufficient_funds,
+        "queue" => FundsPolicy::Queue,
+        "refuse" => FundsPolicy::Refuse,
+        policy => bail!("on_insufficient_funds {} is not queue or refuse", quote(policy)),
+    };
     payment.process_after =
         parse_time("process_after", cells.process_after)?.or(payment.process_after);
     payment.expires_at = parse_time("expires_at", cells.expires_at)?.or(payment.expires_at);

@@ -2,7 +2,6 @@
 
 use anyhow::{Result, ensure};
 use jiff::civil::DateTime;
-use jiff::fmt::temporal::Pieces;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ZonedDateTime};
 use kupari_client::time::parse_timestamp;
@@ -12,10 +11,13 @@ use super::dates::{
     SHORT_YEAR_FIRST_MASK, list_date_readings, parse_serial_date, parse_short_year_first_date,
     split_zone,
 };
-use crate::payment_run::time_zone::convert_local_time;
+use crate::payment_run::time_zone::{convert_local_time, find_offset_zone};
 use crate::payment_run::validate::Validator;
 
 const PAYER_COLUMNS: [&str; 3] = ["payer", "debtor", "from"];
+/// A column whose name starts with one of these, such as `payer name`, may also name the payer.
+const PAYER_NAME_PREFIXES: [&str; 8] =
+    ["payer", "debtor", "paying", "remitter", "paidby", "payfrom", "frommember", "fromaccount"];
 /// Each value of these columns must be a date.
 pub const DATE_COLUMNS: [&str; 5] =
     ["executiondate", "requestedexecutiondate", "paymentdate", "paydate", "valuedate"];
@@ -28,6 +30,9 @@ const UNRELATED_NAME_PARTS: [&str; 21] = [
 ];
 /// After one of these words, `order` means the payment itself.
 const PAYMENT_ORDER_WORDS: [&str; 4] = ["pay", "payment", "transfer", "standing"];
+/// Before one of [`TIME_WORDS`], one of these names the time of payment, whatever the other words are.
+const PAYMENT_WORDS: [&str; 6] = ["pay", "payment", "paid", "execution", "execute", "value"];
+const TIME_WORDS: [&str; 5] = ["date", "day", "time", "on", "after"];
 /// A column whose name ends with one of these has dates.
 const DATE_NAME_SUFFIXES: [&str; 6] = ["date", "datum", "dato", "päivä", "pvm", "day"];
 
@@ -113,18 +118,17 @@ impl<'a> Constraints<'a> {
             if PAYER_COLUMNS.contains(&&*name) {
                 payer_indexes.push(index);
                 continue;
+            } else if PAYER_NAME_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
+                payer_indexes.push(index);
             } else if !is_required {
                 validator.warnings.push(format!("column {:?} is ignored", header.get_field(index)));
             }
             let lowercase_name = separate_words(header.get_field(index)).to_lowercase();
-            let mut words: Vec<_> = lowercase_name
+            let words: Vec<_> = lowercase_name
                 .split(|character: char| !character.is_alphabetic())
                 .filter(|word| !word.is_empty())
                 .collect();
-            words.dedup_by(|word, previous| {
-                *word == "order" && PAYMENT_ORDER_WORDS.contains(previous)
-            });
-            if !words.iter().copied().any(is_unrelated_word) {
+            if !is_unrelated_name(&words) {
                 let is_rate = matches!(words[..], [.., "per" | "a", "day"])
                     || lowercase_name.replace(' ', "").contains("/day");
                 let has_date_name = !is_rate
@@ -167,10 +171,18 @@ impl<'a> Constraints<'a> {
         let due_time = parse_timestamp(process_after).ok().or(validator.template.process_after);
         let payment_time = due_time.unwrap_or(Timestamp::MIN).max(self.now.timestamp());
         // The row's dates are in the time zone in which it is scheduled.
-        let offset =
-            Pieces::parse(process_after).ok().and_then(|pieces| pieces.to_numeric_offset());
-        let zone = offset.map_or_else(|| self.now.time_zone().clone(), TimeZone::fixed);
-        let title_time = self.title_date.local_time.map(|time| convert_local_time(time, &zone));
+        let (check_in_zone, local_zone) =
+            (|zone: &TimeZone| self.check_dates(record, payment_time, zone), self.now.time_zone());
+        match (find_offset_zone(process_after), &validator.schedule_zone) {
+            (Some(zone), _) => check_in_zone(&zone),
+            // A script may pass the start of the local day in UTC.
+            (None, Some(zone)) => check_in_zone(zone).or_else(|_| check_in_zone(local_zone)),
+            (None, None) => check_in_zone(local_zone),
+        }
+    }
+
+    fn check_dates(&self, record: &Record, payment_time: Timestamp, zone: &TimeZone) -> Result<()> {
+        let title_time = self.title_date.local_time.map(|time| convert_local_time(time, zone));
         if let Some(time) = title_time.transpose()?.max(self.title_date.timestamp) {
             ensure!(
                 time <= payment_time,
@@ -184,7 +196,7 @@ impl<'a> Constraints<'a> {
                 (self.header.get_field(column.index), record.get_field(column.index));
             ensure!(
                 text.is_empty()
-                    || self.find_latest_reading(column, text, &zone)? <= Some(payment_time),
+                    || self.find_latest_reading(column, text, zone)? <= Some(payment_time),
                 "the date {text:?} in the column {name:?} may be later than the row would be paid; schedule the row \
                  with a process_after column or --process-after, write the date like 2027-01-08, or delete it"
             );
@@ -211,7 +223,20 @@ impl<'a> Constraints<'a> {
     }
 }
 
-/// Returns whether the lower-case `word` shows that a date is not that of the payment.
+/// Returns whether the lower-case `words` of a name show that its date is not that of the payment.
+pub fn is_unrelated_name(words: &[&str]) -> bool {
+    let mut words = words.to_vec();
+    words.retain(|&word| word != "of");
+    words.dedup_by(|word, previous| *word == "order" && PAYMENT_ORDER_WORDS.contains(previous));
+    let names_payment_time = words.array_windows().any(|[left, right]| {
+        PAYMENT_WORDS.contains(left) && TIME_WORDS.contains(right)
+            || *left == "date" && matches!(*right, "payment" | "execution")
+            || DATE_COLUMNS.contains(left)
+            || DATE_COLUMNS.contains(right)
+    });
+    !names_payment_time && words.into_iter().any(is_unrelated_word)
+}
+
 pub fn is_unrelated_word(word: &str) -> bool {
     UNRELATED_NAME_PARTS.iter().any(|part| word.starts_with(part))
 }
@@ -229,13 +254,36 @@ fn separate_words(name: &str) -> String {
 
 #[cfg(test)]
 mod tests {
-    use super::super::tests::validate_text;
+    use kupari_client::api::NewPayment;
+
+    use super::super::tests::{create_validator, validate_text, validate_with};
+    use super::*;
+
+    #[test]
+    fn date_may_be_in_the_offset_of_the_option() {
+        for (time, is_valid) in [
+            ("2027-03-15T00:00+02:00", true),
+            ("2027-03-14T23:00-02:00", true),
+            ("2027-03-14T23:59+02:00", false),
+        ] {
+            let template = NewPayment { process_after: time.parse().ok(), ..NewPayment::default() };
+            let mut validator = create_validator(template);
+            validator.schedule_zone = find_offset_zone(time);
+            let text = "Pay on 15.3.2027\nid,payee,amount,pay date\na,Acme,1.00,2027-03-15\n";
+            let file = validate_with(text, validator).unwrap();
+            assert_eq!(file.errors.is_empty(), is_valid, "{time}");
+        }
+    }
 
     #[test]
     fn row_of_another_payer_is_rejected() {
-        let text = "id,Debtor,payee,amount\na,PAYER,Acme,1\nb,Firm Ltd,Acme,1\nc,Beta,Acme,1\n";
-        let expected = "line 4: the payer is \"beta\", but the paying member is \"payer\"";
-        assert_eq!(validate_text(text).unwrap().errors, [expected]);
+        for name in ["Debtor", "payer name", "Paying member", "Paid by"] {
+            let text = &format!(
+                "id,{name},payee,amount\na,PAYER,Acme,1\nb,Firm Ltd,Acme,1\nc,Beta,Acme,1\n"
+            );
+            let expected = "line 4: the payer is \"beta\", but the paying member is \"payer\"";
+            assert_eq!(validate_text(text).unwrap().errors, [expected]);
+        }
     }
 
     #[test]
@@ -297,6 +345,11 @@ mod tests {
             ("Pay on", "15.03.31,", false),
             ("Date of payment", "15.03.31,", false),
             ("Payment order date", "2031-03-15,", false),
+            ("Invoice payment date", "2031-03-15,", false),
+            ("Order execution date", "2031-03-15,", false),
+            ("Date of payment (invoice)", "2031-03-15,", false),
+            ("Payment due date", "2031-03-15,", true),
+            ("Delivery schedule", "2031-03-15,", true),
             ("Purchase order date", "2031-03-15,", true),
             ("pay date", "2027-03-05 13:00:00 UTC,", false),
             ("pay date", "2027-03-05 11:00:00 UTC,", true),

@@ -1,4 +1,4 @@
-//! Currencies that a file states outside its currency column.
+//! Currencies and units that a file states outside its currency column.
 
 use std::collections::HashSet;
 use std::sync::LazyLock;
@@ -10,6 +10,9 @@ use kupari_files::find_currency_symbol;
 use kupari_files::table::{Record, Records};
 
 const MAGNITUDES: [&str; 8] = ["k", "m", "mn", "mio", "bn", "thousand", "million", "billion"];
+/// In the singular: the fractions of a currency's unit.
+const MINOR_UNITS: [&str; 9] =
+    ["cent", "eurocent", "centime", "centavo", "pence", "pennie", "öre", "øre", "rappen"];
 
 /// Codes that are more often a word, a name or a unit. They count only where a currency is expected.
 const WORD_CODES: [&str; 4] = ["ALL", "BOB", "KGS", "TOP"];
@@ -148,6 +151,38 @@ pub fn check_caption(text: &str, currency: Currency) -> Result<()> {
     Ok(())
 }
 
+/// Returns whether the last of the lower-case `words` is a multiple or a fraction of a currency's unit.
+fn ends_with_scale(words: &[&str]) -> bool {
+    let is_code = |word: &str| is_unmistakable_code(&word.to_ascii_uppercase());
+    let [earlier @ .., word] = words else { return false };
+    let (previous, singular) = (earlier.last().copied().unwrap_or(""), word.trim_end_matches('s'));
+    // `50 cents`, `per cent` and `rounded to cents` are not the unit of the amounts.
+    let is_quantity = previous.starts_with(|character: char| character.is_ascii_digit())
+        || ["per", "to", "and", "nearest"].contains(&previous);
+    let is_magnitude = MAGNITUDES.contains(&singular) || ["000", "1000"].contains(&singular);
+    let is_unit_position = previous == "in" && singular.len() > 1 || previous == "x";
+    let is_prefixed_code = (word.strip_prefix(['k', 'm', 't']))
+        .is_some_and(|code| MAJOR_CODES.contains(&&*code.to_ascii_uppercase()));
+    is_prefixed_code
+        || *word == "x1000"
+        || matches!(previous, "minor" | "smallest") && matches!(singular, "unit" | "currency")
+        || !is_quantity && MINOR_UNITS.contains(&singular)
+        || !is_quantity && is_magnitude && singular.len() > 2 && *word != singular
+        || is_magnitude && (is_unit_position || is_code(previous) && singular != "1000")
+}
+
+/// Fails if `title` gives the amounts in another unit, as in `Amounts in cents` or `EUR '000`.
+pub fn check_title_scale(title: &str) -> Result<()> {
+    let text = title.to_lowercase();
+    let words: Vec<_> = iter_words(&text).collect();
+    ensure!(
+        !(1..=words.len()).any(|word_count| ends_with_scale(&words[..word_count])),
+        "the title {title:?} may give the amounts in another unit; write them like 1250.00 in the \
+         network's currency, and delete the title"
+    );
+    Ok(())
+}
+
 /// The kinds of a column's non-empty fields.
 #[derive(Clone, Default)]
 struct FieldCounts {
@@ -207,6 +242,25 @@ pub fn check_currency_field(name: &str, field: &str, currency: Currency) -> Resu
 #[cfg(test)]
 mod tests {
     use super::super::tests::validate_text;
+
+    #[test]
+    fn title_with_another_unit_is_rejected() {
+        for (title, is_valid) in [
+            ("Amounts in cents", false),
+            ("Unit: EUR cents", false),
+            ("All values in minor units", false),
+            ("Amounts (thousands)", false),
+            ("EUR '000", false),
+            ("in TEUR", false),
+            ("Amounts x 1000", false),
+            ("VAT 24 per cent, rounded to cents", true),
+            ("Total EUR 1 000, limit 2 million", true),
+            ("Total EUR 1000, lengths in m", true),
+        ] {
+            let text = format!("{title}\nid,payee,amount,currency\na,Acme,100,EUR\n");
+            assert_eq!(validate_text(&text).is_ok(), is_valid, "{title}");
+        }
+    }
 
     #[test]
     fn other_currency_is_rejected_wherever_the_file_states_it() {

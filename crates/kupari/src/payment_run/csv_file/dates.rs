@@ -49,13 +49,28 @@ const MIN_SERIAL_YEAR: i16 = 2020;
 /// `%Y` also reads a short year, as one of the first century.
 const MIN_YEAR: i16 = 1900;
 
+/// Removes what [`DATE_FORMATS`] lack, as in `15th of Sept. 2027`.
+fn simplify_date_word(word: &str) -> &str {
+    let (number, suffix) = word.split_at(word.bytes().take_while(u8::is_ascii_digit).count());
+    let name = suffix.trim_end_matches('.');
+    match &*name.to_ascii_lowercase() {
+        "st" | "nd" | "rd" | "th" | "of" => number,
+        "sept" if number.is_empty() => "Sep",
+        _ if number.is_empty() => name,
+        _ => word,
+    }
+}
+
 /// Returns each reading of a date with an optional weekday before it and time of day after it, with
 /// a bit that identifies its format.
 pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
     if text.bytes().filter(u8::is_ascii_digit).count() < 3 {
         return Vec::new();
     }
-    let text = text.replace(',', " ");
+    let mut text = text.replace(',', " ");
+    if text.contains(' ') {
+        text = Vec::from_iter(text.split(' ').map(simplify_date_word)).join(" ");
+    }
     let weekday =
         ["%A ", "%a "].iter().find_map(|format| BrokenDownTime::parse_prefix(format, &text).ok());
     let text = &text[weekday.map_or(0, |(_, length)| length)..];
@@ -145,6 +160,9 @@ mod tests {
             "15 March 2027",
             "15MAR2027",
             "Mar 15, 2027",
+            "Mar. 15, 2027",
+            "March 15th, 2027",
+            "Mon. 15th of March 2027",
             "Monday, March 15, 2027",
             "3/15/2027 12:00:00 AM",
             "2027-03-15T00:00:00.000",

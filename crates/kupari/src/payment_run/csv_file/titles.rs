@@ -1,35 +1,83 @@
 //! The payer and the date of payment that a row above the header may state.
+//!
+//! As in a column, every date counts as that of the payment, unless its label shows otherwise. So
+//! an unknown wording refuses the file, and never pays it early.
 
-use anyhow::{Result, ensure};
-use jiff::ZonedDateTime;
+use anyhow::{Context, Result, ensure};
+use jiff::civil::{DateTime, Time};
+use jiff::{ToSpan, ZonedDateTime};
 use kupari_client::time::parse_timestamp;
 use kupari_files::table::{Record, normalize_column_name};
 
-use super::constraints::{DATE_COLUMNS, TitleDate, is_unrelated_word, list_cell_readings};
+use super::constraints::{
+    DATE_COLUMNS, TitleDate, is_unrelated_name, is_unrelated_word, list_cell_readings,
+};
 use super::dates::split_zone;
 use crate::payment_run::time_zone::convert_local_time;
 use crate::payment_run::validate::Validator;
 
 /// Bounds the work per title.
 const MAX_WORD_COUNT: usize = 256;
-/// The length of a date such as `March 15, 2027`.
-const MAX_DATE_WORD_COUNT: usize = 3;
-/// The length of a time such as `1:00 PM EST`.
-const MAX_TIME_WORD_COUNT: usize = 3;
+/// The length of a date such as `Monday, 15th of March 2027`.
+const MAX_DATE_WORD_COUNT: usize = 5;
+/// The length of a time such as `at 1:00 PM EST`.
+const MAX_TIME_WORD_COUNT: usize = 4;
 const PAYMENT_WORD_PREFIXES: [&str; 5] = ["pay", "paid", "execut", "transfer", "schedul"];
-/// A date after one of these ends a period or is a deadline.
-const END_WORDS: [&str; 6] = ["to", "until", "through", "ending", "by", "before"];
+/// With [`DATE_COLUMNS`], the ends of the labels that give the date of payment.
+const DATE_LABELS: [&str; 4] = ["processafter", "payafter", "payon", "paidon"];
+/// The words that may stand between a date and the word that says what it is.
+const FILLER_WORDS: [&str; 10] = ["", "date", "dated", "day", "on", "at", "of", "the", "is", "up"];
+/// A date after one of these is a deadline, the end of a period or the time of an export.
+const OTHER_DATE_WORDS: [&str; 16] = [
+    "due",
+    "deadline",
+    "by",
+    "before",
+    "latest",
+    "period",
+    "end",
+    "ends",
+    "ended",
+    "ending",
+    "as",
+    "created",
+    "printed",
+    "exported",
+    "generated",
+    "number",
+];
+/// One of these joins the two ends of a period. A dash has no alphanumeric character.
+const RANGE_WORDS: [&str; 8] = ["", "to", "until", "till", "through", "thru", "bis", "and"];
+/// With one of these, a deadline or the end of a period may be the earliest date of payment.
+const NEGATIONS: [&str; 6] = ["not", "never", "dont", "cannot", "nothing", "none"];
+const DEFERRAL_PREFIXES: [&str; 14] = [
+    "hold",
+    "held",
+    "withh",
+    "wait",
+    "defer",
+    "delay",
+    "postpon",
+    "suspend",
+    "block",
+    "freez",
+    "frozen",
+    "stop",
+    "move",
+    "reschedul",
+];
 
-/// Splits `word` at each colon that is not part of a time of day.
+/// Splits `word` after each colon that is not part of a time of day.
 fn split_labels(word: &str) -> impl Iterator<Item = &str> {
     let mut previous = ' ';
-    word.trim_end_matches(':').split(move |character| {
+    word.split_inclusive(move |character| {
         !std::mem::replace(&mut previous, character).is_ascii_digit() && character == ':'
     })
 }
 
 fn list_words<'a>(title: &'a Record) -> Vec<&'a str> {
-    let is_separator = |character: char| character.is_whitespace() || "=,;()".contains(character);
+    let is_separator =
+        |character: char| character.is_whitespace() || "=,;()[]\"!*".contains(character);
     let words = title.iter_fields().flat_map(|field| field.split(is_separator));
     words.flat_map(split_labels).filter(|word| !word.is_empty()).take(MAX_WORD_COUNT).collect()
 }
@@ -51,7 +99,7 @@ pub fn check_title_payer(title: &Record, validator: &Validator) -> Result<()> {
             [.., previous, "from" | "by"] => is_payment_word(previous),
             _ => false,
         };
-        let name = validator.find_member(word.trim_end_matches('.')).unwrap_or(payer);
+        let name = validator.find_member(word.trim_end_matches(['.', ':'])).unwrap_or(payer);
         ensure!(
             !is_payer || name == payer,
             "the payer is {name:?}, but the paying member is {payer:?}"
@@ -60,33 +108,47 @@ pub fn check_title_payer(title: &Record, validator: &Validator) -> Result<()> {
     Ok(())
 }
 
-/// Returns the latest date in `titles` that the words before it give as a date of payment. After a
-/// label such as `Execution date` its latest reading counts, and otherwise the day of its earliest.
+/// Returns the latest date in `titles` that may be a date of payment. After a label such as
+/// `Execution date` its latest reading counts, and otherwise the day of its earliest.
 pub fn find_title_date(titles: &[Record], now: &ZonedDateTime) -> Result<TitleDate> {
-    let mut latest_date = TitleDate::default();
+    let (mut latest_date, mut carried_label) = (TitleDate::default(), Vec::new());
     for title in titles {
-        add_title_dates(&list_words(title), now, &mut latest_date)?;
+        let words = list_words(title);
+        // A label may have its value in the next row.
+        let has_value = find_date(&words, true, now).is_some();
+        carried_label.retain(|_| has_value);
+        carried_label = add_title_dates(carried_label, &words, now, &mut latest_date)
+            .with_context(|| format!("line {}", title.line))?;
     }
     Ok(latest_date)
 }
 
-fn add_title_dates(mut rest: &[&str], now: &ZonedDateTime, latest: &mut TitleDate) -> Result<()> {
-    let mut label = Vec::<String>::new();
-    while let Some(word) = rest.first() {
-        let label_text = label.concat();
-        let has_date_label = DATE_COLUMNS.iter().any(|name| label_text.ends_with(name));
-        let list_readings = |text: &str| list_cell_readings(text, has_date_label, now).into_iter();
-        let date = (1..=rest.len().min(MAX_DATE_WORD_COUNT))
-            .map(|word_count| (word_count, rest[..word_count].join(" ")))
-            .find(|(_, text)| list_readings(text).next().is_some())
-            .filter(|(_, text)| has_date_label || !is_month_and_year(text));
-        let Some((word_count, mut text)) = date else {
-            label.push(normalize_column_name(word));
-            rest = &rest[1..];
+/// Returns the words after the last date. `label` precedes `words`.
+fn add_title_dates<'a>(
+    mut label: Vec<&'a str>,
+    words: &[&'a str],
+    now: &ZonedDateTime,
+    latest: &mut TitleDate,
+) -> Result<Vec<&'a str>> {
+    let is_deferral = has_deferral(&[&label, words].concat());
+    let (mut rest, mut is_after_date) = (words, false);
+    while let [word, later_words @ ..] = rest {
+        let names = Vec::from_iter(label.iter().map(|word| normalize_column_name(word)));
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        let has_date_label = is_date_label(&names);
+        let Some((word_count, mut text)) = find_date(rest, has_date_label, now) else {
+            ensure!(
+                !has_date_label || !is_unreadable_date(&label, rest, now),
+                "the date {:?} in the title is unreadable; write it like 2027-01-08, or delete it",
+                rest.join(" ")
+            );
+            label.push(word);
+            rest = later_words;
             continue;
         };
         rest = &rest[word_count..];
-        if has_date_label {
+        let list_readings = |text: &str| list_cell_readings(text, has_date_label, now).into_iter();
+        if has_date_label || is_deferral && matches!(names[..], [.., "before" | "until"]) {
             append_time_of_day(&mut text, rest);
             if let Ok(timestamp) = parse_timestamp(&text) {
                 latest.timestamp = latest.timestamp.max(Some(timestamp));
@@ -97,16 +159,132 @@ fn add_title_dates(mut rest: &[&str], now: &ZonedDateTime, latest: &mut TitleDat
             } else {
                 latest.local_time = latest.local_time.max(list_readings(&text).max());
             }
-        } else if let Some(index) = label.iter().rposition(|word| is_payment_word(word))
-            && !label[index..].iter().any(|word| is_unrelated_word(word))
-            && !label.last().is_some_and(|word| END_WORDS.contains(&word.as_str()))
-        {
-            let day = list_readings(&text).min().map(|reading| reading.start_of_day());
-            latest.local_time = latest.local_time.max(day);
+        } else if let Some(day) = list_readings(&text).min().map(|time| time.start_of_day()) {
+            let is_range_end =
+                is_after_date && matches!(names[..], [name] if RANGE_WORDS.contains(&name));
+            let payment_day = if is_deferral && !names.contains(&"due") {
+                Some(day)
+            } else if is_range_end {
+                None
+            } else if let Some((word_count, start)) = find_short_start(&label, &names, day, now) {
+                names[..names.len() - word_count]
+                    .iter()
+                    .any(|name| is_payment_word(name))
+                    .then_some(start)
+            } else {
+                let is_range_start = rest.split_first().is_some_and(|(word, end_words)| {
+                    RANGE_WORDS.contains(&&*normalize_column_name(word))
+                        && find_date(end_words, false, now).is_some()
+                });
+                (!is_other_date(&names, is_range_start)).then_some(day)
+            };
+            latest.local_time = latest.local_time.max(payment_day);
         }
         label.clear();
+        is_after_date = true;
     }
-    Ok(())
+    Ok(label)
+}
+
+/// Returns the word count and the text of the date with which `words` start.
+fn find_date(words: &[&str], has_date_label: bool, now: &ZonedDateTime) -> Option<(usize, String)> {
+    (1..=words.len().min(MAX_DATE_WORD_COUNT))
+        .map(|word_count| (word_count, words[..word_count].join(" ").trim_end_matches(':').into()))
+        .find(|(_, text): &(_, String)| !list_cell_readings(text, has_date_label, now).is_empty())
+        .filter(|(_, text)| has_date_label || !is_month_and_year(text))
+}
+
+fn has_deferral(words: &[&str]) -> bool {
+    let names = Vec::from_iter(words.iter().map(|word| normalize_column_name(word)));
+    let is_deferral_word = |name: &String| {
+        let is_prefix = |prefix: &&str| name.starts_with(prefix) && !name.starts_with("holding");
+        NEGATIONS.contains(&name.as_str()) || DEFERRAL_PREFIXES.iter().any(is_prefix)
+    };
+    // `no` is also short for `number`.
+    let is_negated = |[left, right]: &[String; 2]| {
+        left == "no"
+            && right != "later"
+            && right.len() > 2
+            && right.chars().all(char::is_alphabetic)
+    };
+    names.iter().any(is_deferral_word) || names.array_windows().any(is_negated)
+}
+
+/// Returns whether the normalized words `names` end like `Value date (dd.mm.yyyy):`.
+fn is_date_label(names: &[&str]) -> bool {
+    let is_format = |name: &&str| name.len() >= 4 && name.chars().all(|c| "dmyhs".contains(c));
+    let text = String::from_iter(names.iter().copied().filter(|name| !is_format(name)));
+    DATE_COLUMNS.iter().chain(&DATE_LABELS).any(|name| text.ends_with(name))
+}
+
+/// Returns whether `words`, which follow the date label `label`, are its value and have no date.
+fn is_unreadable_date(label: &[&str], words: &[&str], now: &ZonedDateTime) -> bool {
+    let has_digit = |word: &&str| word.contains(|character: char| character.is_ascii_digit());
+    let with_year = format!("{} {}", words[..words.len().min(2)].join(" "), now.year());
+    let is_value = label.last().is_some_and(|word| word.ends_with(':'))
+        && words[0].contains(char::is_alphanumeric)
+        || has_digit(&words[0])
+        || words.iter().take(2).any(has_digit) && find_date(&[&with_year], false, now).is_some();
+    // Another label follows an empty value.
+    let is_empty = words.iter().take(2).any(|word| word.ends_with(':')) && !has_digit(&words[0]);
+    is_value
+        && !is_empty
+        && (0..words.len()).all(|index| find_date(&words[index..], true, now).is_none())
+}
+
+/// Returns whether the normalized words `names` show that the date after them is not that of the payment.
+fn is_other_date(names: &[&str], is_range_start: bool) -> bool {
+    let has_payment_word = names.iter().any(|name| is_payment_word(name));
+    let mut words = names.iter().copied().rev().filter(|name| !FILLER_WORDS.contains(name));
+    match words.next() {
+        _ if is_range_start && !has_payment_word => true,
+        Some("than") => words.next() == Some("later"),
+        Some(word) if OTHER_DATE_WORDS.contains(&word) => word != "as" || !has_payment_word,
+        Some("to" | "until" | "till" | "through" | "thru") => {
+            words.next().is_some_and(may_precede_period)
+        }
+        Some(word) => !has_payment_word && is_unrelated_word(word) && is_unrelated_name(names),
+        None => false,
+    }
+}
+
+/// Returns whether a period may follow `name`, as in `Payments 1 - 28 February 2027`. After
+/// `Payment run`, the first number is that of the run.
+fn may_precede_period(name: &str) -> bool {
+    name.ends_with('s')
+        || ["payroll", "period", "valid", "due", "for", "from", "between", "month"].contains(&name)
+}
+
+/// If `label` ends with the start of a period that omits the year or month of `end`, as `1.1. -` does,
+/// returns the count of those words and the start. `names` are the normalized words of `label`.
+fn find_short_start(
+    label: &[&str],
+    names: &[&str],
+    end: DateTime,
+    now: &ZonedDateTime,
+) -> Option<(usize, DateTime)> {
+    names.last().filter(|name| RANGE_WORDS.contains(name))?;
+    let words = &label[..label.len() - 1];
+    let find_start = |word_count: usize| {
+        let index = words.len().checked_sub(word_count)?;
+        let text = words[index..].join(" ");
+        let start = match text.trim_end_matches('.').parse() {
+            Ok(day)
+                if text.ends_with('.')
+                    || names[..index].last().is_none_or(|name| may_precede_period(name)) =>
+            {
+                end.with().day(day).build().ok()?
+            }
+            Ok(_) => return None,
+            Err(_) => ([" ", "/", ". "].iter())
+                .map(|separator| format!("{text}{separator}{}", end.year()))
+                .filter(|text| !is_month_and_year(text))
+                .flat_map(|text| list_cell_readings(&text, false, now))
+                .min()?,
+        };
+        Some((word_count + 1, if start <= end { start } else { start.saturating_sub(1.year()) }))
+    };
+    find_start(2).or_else(|| find_start(1))
 }
 
 /// Returns whether the only number in the date `text` is a year. `March 2027` also parses as `March 20 27`.
@@ -117,7 +295,13 @@ fn is_month_and_year(text: &str) -> bool {
 
 /// Appends the leading `words` that are a time of day and its zone to the date `text`.
 fn append_time_of_day(text: &mut String, words: &[&str]) {
-    for word in words.iter().take(MAX_TIME_WORD_COUNT) {
+    let words = words.iter().take(MAX_TIME_WORD_COUNT);
+    for word in words.skip_while(|word| ["at", "klo", "um", "-"].contains(word)) {
+        let word = match Time::strptime("%H.%M", word).or_else(|_| Time::strptime("%H.%M.%S", word))
+        {
+            Ok(_) => word.replace('.', ":"),
+            Err(_) => word.trim_end_matches(':').to_owned(),
+        };
         let longer_text = format!("{text} {word}");
         let is_meridiem = ["am", "pm"].iter().any(|name| word.eq_ignore_ascii_case(name));
         let is_suffix = text.contains(':') && (is_meridiem || split_zone(&longer_text).is_some());
@@ -154,6 +338,54 @@ mod tests {
             ("Payments March 2027, paid on 15 Mar 27", false),
             ("Payment batch 45010123", true),
             ("Payer:beta", false),
+            ("Do not pay before 15.3.2027", false),
+            ("Do not pay before 5.3.2027 15:00", false),
+            ("Not to be paid until 2027-03-15", false),
+            ("No payments until 15.3.2027", false),
+            ("Hold invoices until 15.3.2027", false),
+            ("Embargoed until 15.3.2027", false),
+            ("Postponed from 1.3.2027 to 15.3.2027", false),
+            ("Value date: Monday, March 15, 2027", false),
+            ("Value date (dd.mm.yyyy): 15.3.2027", false),
+            ("Payment order date: 2027-03-15", false),
+            ("Invoice payment date: 2027-03-15", false),
+            ("Pay invoices on 15.3.2027", false),
+            ("Invoices, release on 15.3.2027", false),
+            ("Process after: 2027-03-05T13:00Z", false),
+            ("Execution date: 15th March 2027", false),
+            ("Execution date: Mar. 15, 2027", false),
+            ("Execution date: 5.3.2027 23.00", false),
+            ("Execution date: 5.3.2027 at 13:00", false),
+            ("Execution date: next Monday", false),
+            ("Execution date,15.3.", false),
+            ("Pay on March 15", false),
+            ("Execution date\n04/03/2027", false),
+            ("Payer,Date\npayer,15.3.2027", false),
+            ("Maksupäivä 15.3.2027", false),
+            ("Zahlung am 15. March 2027", false),
+            ("Payment run 3 - 15.3.2027", false),
+            ("Payments 15 - 28 March 2027", false),
+            ("Payments 15.3.2027 - 28.3.2027", false),
+            ("Payments 1.1. - 28.03.2027", true),
+            ("Payments 1 - 28 March 2027", true),
+            ("Payments 1. - 28.3.2027", true),
+            ("Payments from March 1 to March 28, 2027", true),
+            ("Payments 1 Dec - 28 March 2027", true),
+            ("Payments 1/3 - 28/3/2027", true),
+            ("Payments up to 31.3.2027", true),
+            ("Payroll for the month ended 28 March 2027", true),
+            ("Rent 1.4.2027 - 30.4.2027", true),
+            ("Open items as of 31.3.2027", true),
+            ("Invoices not yet paid, due 31.3.2027", true),
+            ("Acme Holdings, run no 5, invoices through 31.3.2027", true),
+            ("Delivery date: 31.3.2027", true),
+            ("Due date\n31.3.2027", true),
+            ("Pay no later than 31.3.2027", true),
+            ("Sorted by payment date ascending", true),
+            ("Execution date:,,Prepared by:,Ann", true),
+            ("Value date (dd.mm.yyyy): 1.3.2027", true),
+            ("Execution date: Friday, 5th of March 2027", true),
+            ("Payment on account 12345", true),
             ("Execution date: 46461", false),
             ("Execution date: 27/03/15", false),
             ("Execution date: 31/12/26", true),
