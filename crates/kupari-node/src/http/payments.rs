@@ -253,7 +253,7 @@ pub(super) async fn get_payment_named_bulk(
 /// Fails with `not_cancellable` if the payment has any status but `queued` or `cancelled`.
 /// After `not_found`, a payment with this id is cancelled as it arrives, so it is never paid either.
 /// `id_conflict` replaces `not_found` if the id of a payment that may be paid differs only in outer
-/// slashes or quotes. That payment is not cancelled.
+/// slashes or quotes, or has a space for each `+`. That payment is not cancelled.
 /// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope, or
 /// `admin` for the payee `ledger`.
 #[utoipa::path(
@@ -275,7 +275,7 @@ pub(super) async fn cancel_payment(
     if !is_equivalent(&payment.id, &id) {
         let detail = format!(
             "no payment has the id {id:?}; the payment {:?}, whose id differs only in outer slashes \
-             or quotes, was not cancelled",
+             or quotes or has spaces for plus signs, was not cancelled",
             payment.id
         );
         let ApiError(problem) = ApiError::new(ErrorCode::IdConflict, "id", detail);
