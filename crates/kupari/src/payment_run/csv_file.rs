@@ -332,6 +332,8 @@ mod tests {
             ("1.23457E+15,Acme,1,", "scientific notation"),
             ("1001.0,Acme,1,", "that a spreadsheet has formatted"),
             ("\"1,001\",Acme,1,", "that a spreadsheet has formatted"),
+            ("Jan-27,Acme,1,", "a date that a spreadsheet has formatted"),
+            ("2-Jan,Acme,1,", "a date that a spreadsheet has formatted"),
             ("j,Acme,$1.00,", "another currency"),
             (&long_reference, "reference has 141 characters"),
             ("i,Acme,1,\"leg\nj,Acme,1,", "a quoted field is not closed"),

@@ -1,6 +1,7 @@
 //! Cells that are valid, but may not be what their writer meant.
 
 use anyhow::{Result, ensure};
+use jiff::fmt::strtime::BrokenDownTime;
 use kupari_client::spreadsheet::FORMULA_PREFIXES;
 
 use crate::payment_run::amount::GROUP_SEPARATORS;
@@ -16,7 +17,24 @@ pub fn check_id(id: &str) -> Result<()> {
         !is_formatted_number(id),
         "id {id:?} looks like a number that a spreadsheet has formatted; format the column as text, or start each id with a letter"
     );
+    ensure!(
+        !is_formatted_date(id),
+        "id {id:?} looks like a date that a spreadsheet has formatted; format the column as text, and export the original ids"
+    );
     Ok(())
+}
+
+/// Returns whether `text` is like `Jan-27` or `2-Jan`, which a spreadsheet makes of `2027-01` and `1-2`.
+fn is_formatted_date(text: &str) -> bool {
+    let is_number = |part: &str| part.len() <= 2 && part.parse::<u8>().is_ok();
+    let is_month = |part: &str| {
+        part.ends_with(char::is_lowercase)
+            && part.starts_with(char::is_uppercase)
+            && BrokenDownTime::parse("%b", part).is_ok()
+    };
+    text.split_once('-').is_some_and(|(left, right)| {
+        is_month(left) && is_number(right) || is_number(left) && is_month(right)
+    })
 }
 
 /// Returns whether `text` is an integer with thousands separators or a zero fraction.

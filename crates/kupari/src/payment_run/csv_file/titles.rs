@@ -28,18 +28,16 @@ const DATE_LABELS: [&str; 4] = ["processafter", "payafter", "payon", "paidon"];
 /// The words that may stand between a date and the word that says what it is.
 const FILLER_WORDS: [&str; 10] = ["", "date", "dated", "day", "on", "at", "of", "the", "is", "up"];
 /// A date after one of these is a deadline, the end of a period or the time of an export.
-const OTHER_DATE_WORDS: [&str; 16] = [
+const OTHER_DATE_WORDS: [&str; 14] = [
     "due",
     "deadline",
     "by",
     "before",
     "latest",
     "period",
-    "end",
     "ends",
     "ended",
     "ending",
-    "as",
     "created",
     "printed",
     "exported",
@@ -47,7 +45,7 @@ const OTHER_DATE_WORDS: [&str; 16] = [
     "number",
 ];
 /// One of these joins the two ends of a period. A dash has no alphanumeric character.
-const RANGE_WORDS: [&str; 8] = ["", "to", "until", "till", "through", "thru", "bis", "and"];
+const RANGE_WORDS: [&str; 7] = ["", "to", "until", "till", "through", "thru", "bis"];
 /// With one of these, a deadline or the end of a period may be the earliest date of payment.
 const NEGATIONS: [&str; 6] = ["not", "never", "dont", "cannot", "nothing", "none"];
 const DEFERRAL_PREFIXES: [&str; 14] = [
@@ -63,7 +61,7 @@ const DEFERRAL_PREFIXES: [&str; 14] = [
     "freez",
     "frozen",
     "stop",
-    "move",
+    "moved",
     "reschedul",
 ];
 
@@ -130,7 +128,10 @@ fn add_title_dates<'a>(
     now: &ZonedDateTime,
     latest: &mut TitleDate,
 ) -> Result<Vec<&'a str>> {
-    let is_deferral = has_deferral(&[&label, words].concat());
+    let all_names =
+        Vec::from_iter(label.iter().chain(words).map(|word| normalize_column_name(word)));
+    let is_deferral = has_deferral(&all_names);
+    let is_between = all_names.iter().any(|name| name == "between");
     let (mut rest, mut is_after_date) = (words, false);
     while let [word, later_words @ ..] = rest {
         let names = Vec::from_iter(label.iter().map(|word| normalize_column_name(word)));
@@ -160,20 +161,20 @@ fn add_title_dates<'a>(
                 latest.local_time = latest.local_time.max(list_readings(&text).max());
             }
         } else if let Some(day) = list_readings(&text).min().map(|time| time.start_of_day()) {
-            let is_range_end =
-                is_after_date && matches!(names[..], [name] if RANGE_WORDS.contains(&name));
-            let payment_day = if is_deferral && !names.contains(&"due") {
+            let is_range_word =
+                |name: &str| RANGE_WORDS.contains(&name) || name == "and" && is_between;
+            let follows_range_word = names.last().is_some_and(|name| is_range_word(name));
+            let short_start =
+                follows_range_word.then(|| find_short_start(&label, &names, day, now));
+            let payment_day = if is_deferral && iter_label_words(&names).next() != Some("due") {
                 Some(day)
-            } else if is_range_end {
+            } else if is_after_date && follows_range_word && names.len() == 1 {
                 None
-            } else if let Some((word_count, start)) = find_short_start(&label, &names, day, now) {
-                names[..names.len() - word_count]
-                    .iter()
-                    .any(|name| is_payment_word(name))
-                    .then_some(start)
+            } else if let Some((word_count, start)) = short_start.flatten() {
+                (!is_other_date(&names[..names.len() - word_count], true)).then_some(start)
             } else {
                 let is_range_start = rest.split_first().is_some_and(|(word, end_words)| {
-                    RANGE_WORDS.contains(&&*normalize_column_name(word))
+                    is_range_word(&normalize_column_name(word))
                         && find_date(end_words, false, now).is_some()
                 });
                 (!is_other_date(&names, is_range_start)).then_some(day)
@@ -194,20 +195,17 @@ fn find_date(words: &[&str], has_date_label: bool, now: &ZonedDateTime) -> Optio
         .filter(|(_, text)| has_date_label || !is_month_and_year(text))
 }
 
-fn has_deferral(words: &[&str]) -> bool {
-    let names = Vec::from_iter(words.iter().map(|word| normalize_column_name(word)));
-    let is_deferral_word = |name: &String| {
-        let is_prefix = |prefix: &&str| name.starts_with(prefix) && !name.starts_with("holding");
-        NEGATIONS.contains(&name.as_str()) || DEFERRAL_PREFIXES.iter().any(is_prefix)
-    };
-    // `no` is also short for `number`.
-    let is_negated = |[left, right]: &[String; 2]| {
-        left == "no"
-            && right != "later"
-            && right.len() > 2
-            && right.chars().all(char::is_alphabetic)
-    };
-    names.iter().any(is_deferral_word) || names.array_windows().any(is_negated)
+fn has_deferral(names: &[String]) -> bool {
+    names.array_windows().any(|[name, next]| match name.as_str() {
+        "no" | "not" if next == "later" => false,
+        // It is also short for `number`.
+        "no" => next.len() > 2 && next.chars().all(char::is_alphabetic),
+        "holding" | "holdings" => false,
+        name => {
+            NEGATIONS.contains(&name)
+                || DEFERRAL_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+        }
+    })
 }
 
 /// Returns whether the normalized words `names` end like `Value date (dd.mm.yyyy):`.
@@ -232,19 +230,31 @@ fn is_unreadable_date(label: &[&str], words: &[&str], now: &ZonedDateTime) -> bo
         && (0..words.len()).all(|index| find_date(&words[index..], true, now).is_none())
 }
 
+/// Iterates backwards over the normalized words `names`, without [`FILLER_WORDS`].
+fn iter_label_words<'a>(names: &[&'a str]) -> impl Iterator<Item = &'a str> {
+    names.iter().copied().rev().filter(|name| !FILLER_WORDS.contains(name))
+}
+
 /// Returns whether the normalized words `names` show that the date after them is not that of the payment.
 fn is_other_date(names: &[&str], is_range_start: bool) -> bool {
-    let has_payment_word = names.iter().any(|name| is_payment_word(name));
-    let mut words = names.iter().copied().rev().filter(|name| !FILLER_WORDS.contains(name));
-    match words.next() {
-        _ if is_range_start && !has_payment_word => true,
-        Some("than") => words.next() == Some("later"),
-        Some(word) if OTHER_DATE_WORDS.contains(&word) => word != "as" || !has_payment_word,
-        Some("to" | "until" | "till" | "through" | "thru") => {
-            words.next().is_some_and(may_precede_period)
+    let payment_index = names.iter().rposition(|name| is_payment_word(name));
+    let mut words = iter_label_words(names);
+    match (words.next(), words.next()) {
+        _ if is_range_start && payment_index.is_none() => true,
+        (Some("than"), Some("later"))
+        | (Some("from" | "after" | "between" | "end"), Some("due" | "period")) => true,
+        (Some("as" | "end"), _) => payment_index.is_none(),
+        (Some("to" | "until" | "till" | "through" | "thru"), Some(word)) => {
+            may_precede_period(word)
         }
-        Some(word) => !has_payment_word && is_unrelated_word(word) && is_unrelated_name(names),
-        None => false,
+        (Some(word), _) if OTHER_DATE_WORDS.contains(&word) => true,
+        // `Pay invoices on` gives the date of payment, but `Payments, invoice date` does not.
+        (Some(word), _) => {
+            (payment_index.is_none() || matches!(names, [.., "date" | "dated"]))
+                && is_unrelated_word(word)
+                && is_unrelated_name(&names[payment_index.unwrap_or(0)..])
+        }
+        (None, _) => false,
     }
 }
 
@@ -263,8 +273,7 @@ fn find_short_start(
     end: DateTime,
     now: &ZonedDateTime,
 ) -> Option<(usize, DateTime)> {
-    names.last().filter(|name| RANGE_WORDS.contains(name))?;
-    let words = &label[..label.len() - 1];
+    let (_, words) = label.split_last()?;
     let find_start = |word_count: usize| {
         let index = words.len().checked_sub(word_count)?;
         let text = words[index..].join(" ");
@@ -338,6 +347,12 @@ mod tests {
             ("Payments March 2027, paid on 15 Mar 27", false),
             ("Payment batch 45010123", true),
             ("Payer:beta", false),
+            ("Payments 1 and 15 March 2027", false),
+            ("Pay at month end 31.3.2027", false),
+            ("Due invoices: hold payments through 15.3.2027", false),
+            ("Payments between 1.3. and 31.3.2027", true),
+            ("Payments due from 1.4. to 30.4.2027", true),
+            ("Payment run, delivery date 31.3.2027", true),
             ("Do not pay before 15.3.2027", false),
             ("Do not pay before 5.3.2027 15:00", false),
             ("Not to be paid until 2027-03-15", false),
