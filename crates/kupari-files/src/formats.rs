@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{PRIVATE_MODE, PUBLIC_MODE, replace_file};
+use crate::{PRIVATE_MODE, PUBLIC_MODE, replace_file, rewrite_file};
 
 /// Parses the JSON file at `path`.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
@@ -22,6 +22,12 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// Replaces the file at `path` with `value` as JSON. A reader never sees a partial file.
 pub fn write_json<T: Serialize + ?Sized>(path: &Path, value: &T) -> Result<()> {
     write_text(path, &format_json(value)?, PUBLIC_MODE)
+}
+
+/// Like [`write_json`], for an existing file, whose owner and mode are kept.
+pub fn rewrite_json<T: Serialize + ?Sized>(path: &Path, value: &T) -> Result<()> {
+    rewrite_file(path, format_json(value)?.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Like [`write_json`], for a file that only its owner may read.

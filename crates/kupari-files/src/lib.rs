@@ -19,7 +19,9 @@ pub use config_file::read_config;
 pub use deny_list::{DenyList, DenyRule};
 pub use durability::sync_parent;
 pub use format_version::{FORMAT_FILE, declare_format_version, read_format_version};
-pub use formats::{read_json, read_text, read_toml, write_json, write_private_json, write_toml};
+pub use formats::{
+    read_json, read_text, read_toml, rewrite_json, write_json, write_private_json, write_toml,
+};
 pub use key_file::{create_key_file, read_key_file};
 pub use open_file_limit::raise_open_file_limit;
 pub use registration::{
@@ -27,6 +29,7 @@ pub use registration::{
 };
 pub use staging::{
     PRIVATE_MODE, PUBLIC_MODE, StagedFile, StagingDirectory, remove_abandoned_files, replace_file,
+    rewrite_file,
 };
 
 /// The files that a running node reloads: where nodes are, and which of them to avoid.

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{self, Path, PathBuf};
 
 use tempfile::{Builder, NamedTempFile, TempDir};
@@ -55,6 +55,16 @@ impl StagedFile {
 /// Replaces the file at `path` with `contents` and the permissions `mode`, atomically and durably.
 pub fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let staged = StagedFile::create(path, mode)?;
+    staged.as_file().write_all(contents)?;
+    staged.commit()
+}
+
+/// Like [`replace_file`], for an existing file. Keeps its owner and mode, so that a service can still read it.
+pub fn rewrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    let (metadata, staged) = (path.metadata()?, StagedFile::create(&path, PRIVATE_MODE)?);
+    fchown(staged.as_file(), Some(metadata.uid()), Some(metadata.gid()))?;
+    staged.as_file().set_permissions(metadata.permissions())?;
     staged.as_file().write_all(contents)?;
     staged.commit()
 }

@@ -9,7 +9,7 @@ use hex::FromHex;
 use humantime::parse_duration;
 use kupari_files::{
     Address, MAX_REPLICA_COUNT, NetworkTerms, Registration, assemble_network, parse_currency,
-    read_json, read_key_file, write_json,
+    read_json, read_key_file, rewrite_json, write_json,
 };
 use kupari_types::crypto::PublicKey;
 use kupari_types::{Currency, Genesis, MemberRecord, Parameters};
@@ -142,9 +142,15 @@ fn assemble_genesis(args: AssembleArgs) -> Result<()> {
             .with_context(|| format!("{} defines a different network", genesis_file.display()))?;
     } else if committee.genesis().is_devnet() {
         bail!("--network {:?} is reserved for kupari devnet", Genesis::DEVNET_NAME);
+    } else {
+        write_json(&genesis_file, committee.genesis())?;
     }
-    write_json(&genesis_file, committee.genesis())?;
-    write_json(&directory.join("addresses.json"), &address_book)?;
+    let addresses_file = directory.join("addresses.json");
+    if is_existing_path(&addresses_file)? {
+        rewrite_json(&addresses_file, &address_book)?;
+    } else {
+        write_json(&addresses_file, &address_book)?;
+    }
 
     let (network_id, member_count) = (committee.network_id(), committee.member_count());
     if args.json {

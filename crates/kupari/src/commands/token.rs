@@ -1,13 +1,12 @@
 //! `kupari token`: edits `[[api.tokens]]` in node configuration files, and keeps their comments.
 
 use std::fs;
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
-use kupari_files::{PRIVATE_MODE, StagedFile};
+use kupari_files::rewrite_file;
 use kupari_node::http::{Scope, TokenRecord, TokenSettings, create_token};
 use serde_json::json;
 use toml_edit::{DocumentMut, Item};
@@ -142,7 +141,7 @@ fn edit_records(path: &Path, edit: impl FnOnce(&mut Vec<TokenRecord>)) -> Result
     let mut section = section.unwrap_or_default();
     section.insert("tokens", tables);
     document.insert("api", section.into());
-    rewrite_config_file(path, &document.to_string())
+    rewrite_file(path, document.to_string().as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -156,14 +155,4 @@ fn lock_config_file(path: &Path) -> Result<fs::File> {
             return Ok(file);
         }
     }
-}
-
-/// Replaces the file atomically and durably. Keeps its owner and mode, so the node can read it.
-fn rewrite_config_file(path: &Path, text: &str) -> Result<()> {
-    let path = path.canonicalize()?;
-    let (metadata, staged) = (path.metadata()?, StagedFile::create(&path, PRIVATE_MODE)?);
-    fchown(staged.as_file(), Some(metadata.uid()), Some(metadata.gid()))?;
-    staged.as_file().set_permissions(metadata.permissions())?;
-    staged.as_file().write_all(text.as_bytes())?;
-    Ok(staged.commit()?)
 }
