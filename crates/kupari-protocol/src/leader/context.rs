@@ -1,6 +1,6 @@
 //! What all roles of the leader share.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kupari_types::{Batch, CertificateVerifier, Committee, MemberId, Time};
@@ -63,6 +63,8 @@ pub(super) struct Context {
     pub merged_payers: Vec<MemberId>,
     /// A payer with a certified header that is not on the chain of its head, until the head gossip takes it.
     pub diverged_payer: Option<MemberId>,
+    /// By payer, the highest index of a verified head that lacks a payment of the cut, and so is never merged.
+    pub refused_indexes: BTreeMap<MemberId, u64>,
     /// Set when recovery releases queued payments that it held, until the batch builder takes note.
     pub is_queue_unblocked: bool,
     /// Grows whenever the cut or the ledger view changes.
@@ -94,6 +96,7 @@ impl Context {
             incoming_batches: Vec::new(),
             merged_payers: Vec::new(),
             diverged_payer: None,
+            refused_indexes: BTreeMap::new(),
             is_queue_unblocked: false,
             cut_version: 0,
             deadline_ms: 0,

@@ -67,6 +67,8 @@ impl Context {
         };
         self.record_evidence(FraudProof::ShrunkTotals(Box::new([own_entry, entry.clone()])));
         self.diverged_payer = Some(entry.payer());
+        let refused_index = self.refused_indexes.entry(entry.payer()).or_default();
+        *refused_index = entry.head.header().index.max(*refused_index);
         true
     }
 

@@ -9,6 +9,8 @@
 //! the query matters, so heads that it reports later do not raise that target: they may advance faster
 //! than the member follows. The member's own chain is the exception, because the reported lock must
 //! follow its head. That chain advances only by the few headers that the member signed before.
+//! Another payer's head also counts as reached once the member has refused it for good, as it does with a
+//! seal that omits a payment of its cut. It endorses nothing on that branch.
 //!
 //! A forgotten header that others have locked is finished before the next skip, which would
 //! otherwise split the locks and need a seal.
@@ -113,7 +115,11 @@ impl LockRecovery {
         from: MemberId,
         mut report: PendingReport,
     ) -> Result<(), InvalidData> {
-        report.heads.retain(|&(payer, index)| index > context.state().cut().get_index(payer));
+        report.heads.retain(|&(payer, index)| {
+            let is_refused = payer != context.member
+                && context.refused_indexes.get(&payer).is_some_and(|&refused| index <= refused);
+            index > context.state().cut().get_index(payer) && !is_refused
+        });
         // If the cut has passed the lock since the query, the sender may hold another one above it.
         let is_lock_applied = report.lock.as_ref().is_some_and(|batch| context.is_applied(batch));
         if !report.heads.is_empty() || is_lock_applied {
@@ -159,7 +165,12 @@ impl LockRecovery {
 
     fn advance_pending_reports(&mut self, context: &mut Context) {
         let cut_version = context.cut_version();
-        if std::mem::replace(&mut self.checked_cut_version, cut_version) != cut_version {
+        // A refusal does not change the cut's version.
+        let is_refusal_check_due =
+            !context.refused_indexes.is_empty() && context.now_ms() >= self.next_fetch_ms;
+        if std::mem::replace(&mut self.checked_cut_version, cut_version) != cut_version
+            || is_refusal_check_due
+        {
             for (peer, report) in std::mem::take(&mut self.pending_reports) {
                 if let Err(InvalidData(reason)) = self.count_report(context, peer, report) {
                     context.ban(peer, reason);
