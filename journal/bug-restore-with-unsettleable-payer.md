@@ -10,6 +10,6 @@
 unsettleable payers, use them while the ledger lacks one that it needs. The ledger's rules are unchanged.
 
 **Cost.** One record and one field in data version 5, with at most one head per payer that was ever unsettleable. The stall remains if the ledger is lost before any
-leader has stored the head, which takes about two blocks after the payer becomes unsettleable, and no backup has it. A deposit of the difference ends it.
+leader has stored the head, which takes about two blocks after the payer becomes unsettleable, and no backup has it. A [stored cut](bug-restore-lacks-settled-head.md) has since closed that gap.
 
 **Tests.** The scenario `restore_with_unsettleable_payer`, with and without `--backup`.

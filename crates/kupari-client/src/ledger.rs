@@ -16,8 +16,9 @@ use kupari_types::ledger::api::{
     AccountList, Outcome, Problem, SettlementQuery, TransactionStatus,
 };
 use kupari_types::ledger::{
-    Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView, Settlement,
-    SettlementList, SignedTransaction, StatusAnswer, Transaction, UpdateAnswer, UpdateQuery,
+    Block, BlockId, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView,
+    Settlement, SettlementList, SignedCut, SignedTransaction, StatusAnswer, Transaction,
+    UpdateAnswer, UpdateQuery,
 };
 use kupari_types::{Committee, Digest, MemberId};
 use reqwest::{RequestBuilder, StatusCode};
@@ -197,6 +198,19 @@ impl LedgerClient {
     /// Tells a restore of the ledger that the member has acted on `view`, whose signature it lacks.
     pub async fn attest_view(&self, view: &LedgerView) -> Result<(), LedgerError> {
         let request = self.connection.create_post_request("view/attest", encode(view));
+        self.connection.send_request(request).await.map(drop)
+    }
+
+    /// Asks a restore of the ledger whether it has the accepted cut of `block`. It refuses the call with
+    /// [`Problem::UNKNOWN_BLOCK`] if it does not.
+    pub async fn check_cut(&self, block: BlockId) -> Result<(), LedgerError> {
+        let path = format!("cuts/{}/{}", block.run_id, block.height);
+        self.connection.send_request(self.connection.create_get_request(&path)).await.map(drop)
+    }
+
+    /// Gives `cut` to a restore of the ledger.
+    pub async fn present_cut(&self, cut: &SignedCut) -> Result<(), LedgerError> {
+        let request = self.connection.create_post_request("cuts", encode(cut));
         self.connection.send_request(request).await.map(drop)
     }
 

@@ -167,9 +167,9 @@ impl Account {
     }
 
     /// Restarts a seal that is under way, with its candidates, in a new generation for the reasons
-    /// in [`Account::from_view`]. Returns whether there is one.
-    pub(crate) fn restart_seal(&mut self, height: u64, closing_height: u64) -> bool {
-        let Some(seal) = &mut self.seal else { return false };
+    /// in [`Account::from_view`].
+    pub(crate) fn restart_seal(&mut self, height: u64, closing_height: u64) {
+        let Some(seal) = &mut self.seal else { return };
         let candidates = std::mem::take(&mut seal.candidates);
         *seal = Seal::new(height);
         seal.candidates = candidates;
@@ -177,7 +177,6 @@ impl Account {
         if self.status == AccountStatus::Closing {
             self.closing_height = Some(closing_height);
         }
-        true
     }
 
     /// Moves the window of a seal that is under way by `block_count` blocks.

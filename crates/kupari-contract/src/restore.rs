@@ -69,6 +69,17 @@ impl RestoreState {
             || self.sealed_outflows.get(&payer).is_some_and(|&sealed| outflow < sealed)
     }
 
+    /// Returns the outflow of the last of the `candidates` of `payer` that the backup has too.
+    pub(crate) fn find_backup_outflow(
+        &self,
+        payer: MemberId,
+        candidates: &[Arc<Batch>],
+    ) -> Option<u128> {
+        let backup = self.backup_candidates.get(&payer)?;
+        let is_known = |batch: &&Arc<Batch>| backup.iter().any(|it| it.digest() == batch.digest());
+        candidates.iter().rfind(is_known).map(|batch| batch.header().outflow)
+    }
+
     /// Removes what was kept for the seal of `payer`, which has ended.
     pub(crate) fn remove_seal(&mut self, payer: MemberId) {
         self.interrupted_payers.retain(|&other| other != payer);
@@ -126,16 +137,29 @@ impl Contract {
         }
     }
 
+    /// Adds `entries`, the accepted cut of an earlier block of this chain, to the heads of the backup.
+    pub fn add_backup_heads(&mut self, entries: &[CutEntry]) {
+        let backup_entries = &mut self.state.restore.backup_entries;
+        *backup_entries = select_latest_entries(backup_entries, entries);
+        self.prune_backup_heads();
+    }
+
     /// Restarts the seals that are under way in a stored contract that a restore continues. The
     /// contract may be a backup, so a lost block may have ended them.
     pub fn restart_seals(&mut self) {
-        let closing_height = compute_closing_height(&self.committee, self.state.height);
-        let state = &mut self.state;
-        state.restore.interrupted_payers.clear();
-        for (payer, account) in self.committee.members().zip(&mut state.accounts) {
-            if account.restart_seal(state.height, closing_height) {
-                state.restore.interrupted_payers.push(payer);
-            }
+        let accounts = self.committee.members().zip(&self.state.accounts);
+        let sealed = accounts.filter(|(_, account)| account.seal.is_some());
+        self.state.restore.interrupted_payers = sealed.map(|(payer, _)| payer).collect();
+        self.restart_unfinished_seals();
+    }
+
+    /// Like [`Contract::restart_seals`], if no lost block can have ended one. No seal then needs more
+    /// reports than before.
+    pub fn restart_unfinished_seals(&mut self) {
+        let height = self.state.height;
+        let closing_height = compute_closing_height(&self.committee, height);
+        for account in &mut self.state.accounts {
+            account.restart_seal(height, closing_height);
         }
     }
 
@@ -311,9 +335,7 @@ impl Contract {
         if backup_entries.is_empty() || entries.is_empty() {
             return false;
         }
-        let mut merged = [entries, backup_entries].concat();
-        merged.sort_by_key(|entry| (entry.payer(), u64::MAX - entry.head.header().index));
-        merged.dedup_by_key(|entry| entry.payer());
+        let merged = select_latest_entries(entries, backup_entries);
         self.merge_entries(&merged).is_ok_and(|has_advanced| has_advanced)
     }
 
@@ -337,4 +359,12 @@ impl Contract {
     pub(crate) fn is_behind_matured_cut(&self, payer: MemberId) -> bool {
         !self.state.accounts[payer.index()].matured.is_covered(&self.state.accepted, payer)
     }
+}
+
+/// Returns the later entry of each payer, in payer order.
+fn select_latest_entries(entries: &[CutEntry], other_entries: &[CutEntry]) -> Vec<CutEntry> {
+    let mut merged = [entries, other_entries].concat();
+    merged.sort_by_key(|entry| (entry.payer(), u64::MAX - entry.head.header().index));
+    merged.dedup_by_key(|entry| entry.payer());
+    merged
 }

@@ -165,8 +165,9 @@ impl Contract {
                 account.postpone_seal((seal.start_height < height).into());
                 continue;
             }
-            let outflow = (seal.candidates.last())
-                .map_or(self.state.accepted.get_outflow(payer), |batch| batch.header().outflow);
+            // Any other candidate may differ from the one that a lost seal has executed.
+            let outflow = (self.state.restore.find_backup_outflow(payer, &seal.candidates))
+                .unwrap_or(self.state.accepted.get_outflow(payer));
             let required_count = match self.state.restore.may_omit_saved_payment(payer, outflow) {
                 true => committee.member_count(),
                 false => committee.quorum_size(),

@@ -46,6 +46,13 @@ pub async fn run_ledger(config: &Config) -> Result<()> {
             tracing::info!(?summary, "restored data_directory because of ignore_views_until_ms");
         }
     }
+    let summary = restore::repeat_restore(config).await.context(
+        "data_directory lacks a block that this ledger published. Put the latest directory back or, \
+         if it is lost, stop the ledger's service and run kupari ledger restore",
+    )?;
+    if let Some(summary) = summary {
+        tracing::warn!(?summary, "restored data_directory again, because a node had a later block");
+    }
     let mut storage = Storage::from_config(config, &committee)?;
     let (contract, rollback) =
         (storage.read_contract(&committee, &keys)?, RollbackDetector::new(config));

@@ -5,6 +5,7 @@ mod election;
 mod tests;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kupari_contract::Contract;
@@ -13,13 +14,16 @@ use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::{BlockId, LedgerView};
 use serde::Serialize;
 use tokio::sync::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 pub(crate) use self::election::ChainElection;
 use crate::producer::{Producer, RECONNECT_TIME};
-use crate::rollback::RollbackDetector;
+use crate::rollback::{RollbackDetector, is_block_lost};
 use crate::storage::Storage;
 use crate::{Config, Endpoint, http};
+
+/// How long [`repeat_restore`] waits for a quorum.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the operator accepts in a restore.
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,8 +61,35 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
     );
     let restore = Restore::open(config, committee.into(), keys)?;
     let election = Arc::new(Mutex::new(restore.create_election()));
-    run_election(config, &restore, &election, required_count).await?;
+    let count_members = |election: &ChainElection| election.find_winner().map_or(0, |(_, n)| n);
+    run_election(config, &restore, &election, required_count, count_members).await?;
     restore.commit_winner(&*election.lock().await, options.may_forget_ids)
+}
+
+/// Restores the `data_directory` of `config` again, if a block that its latest restore has missed
+/// stopped the ledger. Returns `None` otherwise. Any member may withhold such a block, so this needs
+/// no operator while a quorum follows the directory's chain, which shows that it is no stale copy.
+pub(crate) async fn repeat_restore(config: &Config) -> Result<Option<RestoreSummary>> {
+    let Some(lost_view) = RollbackDetector::new(config).read_lost_view() else { return Ok(None) };
+    let (committee, keys) = config.load_identity()?;
+    let restore = Restore::open(config, committee.into(), keys)?;
+    let view = restore.stored.as_ref().map(Contract::create_view);
+    let Some(view) = view.filter(|view| is_missed_by_restore(view, &lost_view)) else {
+        return Ok(None);
+    };
+    let election = Arc::new(Mutex::new(restore.create_election()));
+    let count_members = |election: &ChainElection| election.count_supporters(&view);
+    let votes =
+        run_election(config, &restore, &election, restore.committee.quorum_size(), count_members);
+    timeout(REPEAT_TIMEOUT, votes).await.context("no quorum follows data_directory")??;
+    restore.commit_winner(&*election.lock().await, false).map(Some)
+}
+
+/// Returns whether the chain of `view` lacks `lost_view` because of its latest restore.
+fn is_missed_by_restore(view: &LedgerView, lost_view: &LedgerView) -> bool {
+    is_block_lost(view, lost_view.get_block_id())
+        && view.lineage.find_restore_height() >= Some(find_fork_height(view, lost_view))
+        && !lost_view.has_discarded_block(view.get_block_id())
 }
 
 /// A locked data directory that is being restored.
@@ -110,11 +141,15 @@ impl Restore {
             stored.is_some() || unsigned_blocks().any(|block| block == view.get_block_id());
         let mut contract = match stored {
             Some(mut contract) => {
-                contract.restart_seals();
+                match election.is_restore_unseen(&self.committee, &view) {
+                    true => contract.restart_unfinished_seals(),
+                    false => contract.restart_seals(),
+                }
                 contract
             }
             None => self.rebuild_contract(&view, may_forget_ids)?,
         };
+        contract.add_backup_heads(election.find_cut(&view));
         contract.lineage_mut().mark_restore(view.height + 1);
         let (mut discarded_block_count, mut max_height) = (0, view.height);
         for (fork, _) in &forks {
@@ -200,13 +235,14 @@ impl Restore {
     }
 }
 
-/// Collects votes until every running node has had time to vote, and `required_count` members
-/// follow one chain.
+/// Collects votes until every running node has had time to vote, and `count_members` returns at least
+/// `required_count`.
 async fn run_election(
     config: &Config,
     restore: &Restore,
     election: &Arc<Mutex<ChainElection>>,
     required_count: usize,
+    count_members: impl Fn(&ChainElection) -> usize,
 ) -> Result<()> {
     let endpoint = Endpoint::bind(config, &restore.committee, &restore.keys)?;
     let router = http::create_restore_router(endpoint.access.clone(), election.clone());
@@ -215,7 +251,7 @@ async fn run_election(
         loop {
             // The node that has the latest block may connect after those that make up the count.
             sleep(if had_enough_votes { RECONNECT_TIME } else { RECONNECT_TIME / 5 }).await;
-            let member_count = election.lock().await.find_winner().map_or(0, |(_, count)| count);
+            let member_count = count_members(&*election.lock().await);
             tracing::info!(member_count, required_count, "collecting the members' latest blocks");
             let has_enough_votes = member_count >= required_count;
             if std::mem::replace(&mut had_enough_votes, has_enough_votes) && has_enough_votes {

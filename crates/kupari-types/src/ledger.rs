@@ -28,7 +28,7 @@ pub use self::signed::{
     Block, HeightAnswer, LedgerSigned, LedgerStatement, SignedTransaction, StatusAnswer,
 };
 pub use self::update::{
-    AcceptedHeads, LedgerUpdate, ObservedView, SignedView, UpdateAnswer, UpdateQuery,
+    AcceptedHeads, LedgerUpdate, ObservedView, SignedCut, SignedView, UpdateAnswer, UpdateQuery,
 };
 pub use self::view::{BlockStamp, LedgerView};
 pub use self::writer_record::{ClaimKind, WriterRecord};

@@ -30,7 +30,8 @@ def reproduce_bug():
         submit_saved_payment(leaders[0], "spends-deposit", 3, OPENING_DEPOSIT)
         with ThreadPoolExecutor(32) as executor:
             results = executor.map(lambda index: network.credit_wallet(1, 1, f"credit-{index}"), range(CREDIT_COUNT))
-            require_value(all(result.returncode == 0 for result in results), "every credit succeeds")
+            errors = [result.stderr for result in results if result.returncode != 0]
+            require_value(not errors, f"every credit succeeds, got {errors[:1]}")
         for member in range(3):
             kill_member(network, member)
         network.ledger.replace_disk()

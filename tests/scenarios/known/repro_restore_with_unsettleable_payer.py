@@ -3,6 +3,7 @@
 Member 1 pays, and that settles. A seal of member 0 then times out without a payment that member 1 has spent, as docs/ledger.md
 allows. Payments between members 2 and 3 still settle. After a restore of the ledger, they do not.
 With --backup, the restore has a backup from before the first settlement. With --control, the ledger only restarts.
+With --at-once, the ledger is lost as soon as a node has fetched the first block after the seal.
 """
 
 from support import *
@@ -31,9 +32,17 @@ def reproduce_bug():
         submit_saved_payment(nodes[1], "onward", "member-3", DEPOSIT + 10000)
         close_account(cluster, 0)
         require_value(wait_until(lambda: cluster.get_account(0)["status"] == "closed", 30), "the seal times out")
+        closed_height = get_ledger_state(cluster)["height"]
         proxy.mode = "forward"
-        require_value(cluster.wait_until_ready(nodes[1:], 30), "members 1 to 3 are ready")
-        require_value(settle_payment(3, "before-restore", 15), "an unrelated payment settles before the restore")
+        if "--at-once" in sys.argv:
+
+            def has_fetched_seal() -> bool:
+                return any(node.get_node_status().get("ledger_height", 0) >= closed_height for node in nodes)
+
+            require_value(wait_until(has_fetched_seal, 15, 0.005), "a node fetches a block after the seal")
+        else:
+            require_value(cluster.wait_until_ready(nodes[1:], 30), "members 1 to 3 are ready")
+            require_value(settle_payment(3, "before-restore", 15), "an unrelated payment settles before the restore")
         ledger.kill()
         if not IS_CONTROL:
             ledger.replace_disk(backup_directory)

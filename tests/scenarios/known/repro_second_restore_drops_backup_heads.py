@@ -4,7 +4,8 @@ Of members 0 to 2 only one node runs. Member 3 closes with a pending payment, th
 shuts down for good. The ledger is backed up, loses its disk, and is restored from the backup. It loses its disk again after
 the nodes have fetched its first block and before a checkpoint, and is restored from the same backup.
 With --control, there is only one restore.
-With --early-backup, there is one restore from a backup that precedes the seal, so nobody has its batch.
+With --early-backup, there is one restore from a backup that precedes the seal, so no member's log has its batch.
+With --restart, the one node that has seen the seal is restarted before that restore.
 """
 
 import os
@@ -32,6 +33,8 @@ def reproduce_bug():
         backup_directory = early_backup_directory or network.back_up_ledger()
         network.wait_for_blocks(8)
         network.ledger.replace_disk(backup_directory)
+        if "--restart" in sys.argv:
+            survivor.kill()
         for node in network.nodes:
             if node.member != 3:
                 node.start()

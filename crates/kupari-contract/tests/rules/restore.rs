@@ -210,6 +210,7 @@ fn repeated_seal_replaces_a_settled_header_that_no_member_holds() {
     fixture.produce_blocks(CLOSING_WINDOW);
     assert_eq!(fixture.get_account(PAYEE).settled, 1_150);
     fixture.assert_applied(PAYER, locks);
+    submit_reports(&mut fixture, 2, &[PAYER]);
     fixture.produce_blocks(CHALLENGE_WINDOW);
     assert_eq!(fixture.get_account(PAYEE).settled, 1_155);
     assert_eq!(fixture.get_account(PAYER).released, 850);
@@ -308,17 +309,23 @@ fn seal_of_a_continued_backup_gets_a_new_window_and_needs_every_report() {
 }
 
 #[test]
-fn quorum_ends_a_repeated_seal_only_with_the_accepted_outflow() {
+fn quorum_ends_a_repeated_seal_only_with_the_accepted_payments() {
     let mut fixture = Fixture::new(4);
     let (cut, locks) = start_seal_with_lock(&mut fixture);
-    fixture.assert_applied(PAYER, locks.clone());
-    report_seal(&mut fixture, 1);
-    rebuild_from_latest_view(&mut fixture);
-    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
-    report_seal(&mut fixture, 2);
     fixture.assert_applied(PAYER, locks);
+    report_seal(&mut fixture, 1);
+    let checkpoint = fixture.create_checkpoint(fixture.ledger.contract().accepted_cut());
+    rebuild_from_latest_view(&mut fixture);
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
+    submit_reports(&mut fixture, 2, &[PAYER, ACCOMPLICE, ENDORSER]);
+    let replacement = fixture.network.create_batch(&cut, PAYER, &[(ACCOMPLICE, 50)]);
+    fixture.assert_applied(PAYER, create_locks(&[replacement]));
+    assert!(fixture.get_account(PAYER).seal.is_some());
+    fixture.assert_applied(PAYEE, checkpoint);
     assert!(fixture.get_account(PAYER).seal.is_none());
     assert_eq!(fixture.get_account(PAYER).accepted_outflow, 150);
+    fixture.produce_blocks(CHALLENGE_WINDOW);
+    assert_eq!(fixture.get_account(PAYEE).settled, 1_150);
 }
 
 #[test]

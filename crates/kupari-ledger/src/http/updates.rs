@@ -4,16 +4,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Extension, Router};
+use kupari_contract::Limits;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::MAX_WAIT_MS;
-use kupari_types::ledger::{LedgerSigned, LedgerView, UpdateQuery};
+use kupari_types::ledger::{BlockId, LedgerSigned, LedgerView, SignedCut, UpdateQuery};
 use kupari_types::{Committee, MAX_MEMBER_COUNT};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -96,6 +98,8 @@ pub(crate) fn create_restore_router(
     Router::new()
         .route("/v1/updates", post(add_vote))
         .route("/v1/view/attest", post(add_attestation))
+        .route("/v1/cuts", post(add_cut))
+        .route("/v1/cuts/{run_id}/{height}", get(check_cut))
         .route_layer(authorization)
         .route("/v1/view/confirm", post(add_candidate).route_layer(identification))
         .fallback(async || ApiError::Restoring)
@@ -111,7 +115,9 @@ async fn add_vote(
         read_query(&server.access.committee, Upload::new(&server.upload_memory, reader), body)
             .await?;
     let member = server.access.require_member(reader)?;
-    let is_known = server.election.lock().await.add_vote(member, query.after, !query.has_view);
+    let mut election = server.election.lock().await;
+    election.record_time(member, query.time_ms);
+    let is_known = election.add_vote(member, query.after, !query.has_view);
     Err(if is_known { ApiError::Restoring } else { ApiError::LostBlock(query.after.height) })
 }
 
@@ -135,6 +141,31 @@ async fn add_attestation(
     let member = server.access.require_member(reader)?;
     let view = read_unsigned_view(Upload::new(&server.upload_memory, reader), body).await?;
     server.election.lock().await.add_attestation(&server.access.committee, member, view);
+    Err(ApiError::Restoring)
+}
+
+async fn check_cut(
+    State(server): State<Arc<RestoreServer>>,
+    block: Result<Path<(u64, u64)>, PathRejection>,
+) -> Result<(), ApiError> {
+    let Path((run_id, height)) = block?;
+    let has_cut = server.election.lock().await.has_cut(BlockId { run_id, height });
+    Err(if has_cut { ApiError::Restoring } else { ApiError::LostBlock(height) })
+}
+
+async fn add_cut(
+    State(server): State<Arc<RestoreServer>>,
+    Extension(reader): Extension<Reader>,
+    body: Body,
+) -> Result<(), ApiError> {
+    let committee = &server.access.committee;
+    let max_bytes = MAX_VIEW_BYTES + Limits::from_committee(committee).max_transaction_bytes;
+    let bytes = Upload::new(&server.upload_memory, reader).read_body(body, max_bytes).await?;
+    let cut = decode::<SignedCut>(&bytes).ok().and_then(|cut| cut.verify(committee));
+    let (view, entries) = cut.ok_or_else(|| {
+        ApiError::InvalidRequest("body is not a whole cut that this ledger signed".to_owned())
+    })?;
+    server.election.lock().await.add_cut(view, entries);
     Err(ApiError::Restoring)
 }
 

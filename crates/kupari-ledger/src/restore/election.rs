@@ -1,9 +1,10 @@
 //! Chooses the chain that a restored ledger continues.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::{BlockId, LedgerView};
-use kupari_types::{Committee, MemberId};
+use kupari_types::{Committee, CutEntry, MemberId};
 
 use crate::attestations::Attestations;
 
@@ -17,6 +18,8 @@ pub(crate) struct ChainElection {
     /// By member.
     votes: Vec<Vote>,
     pub(crate) attestations: Attestations,
+    /// By run, the latest block whose accepted cut a node has presented, and that cut.
+    cuts: BTreeMap<u64, (BlockId, Vec<CutEntry>)>,
 }
 
 /// The highest blocks that the nodes of one member have named.
@@ -26,6 +29,8 @@ struct Vote {
     observed: BlockId,
     /// One that a node has fetched itself. A node without its siblings may have followed a fork.
     fetched: BlockId,
+    /// The latest Unix time that a node has reported, or 0.
+    time_ms: u64,
 }
 
 impl Vote {
@@ -40,15 +45,43 @@ impl ChainElection {
             candidates: Vec::new(),
             votes: vec![Vote::default(); member_count],
             attestations: Attestations::new(member_count),
+            cuts: BTreeMap::new(),
         }
     }
 
     /// Returns whether a candidate contains `block`. If not, the node must present its view.
     pub(crate) fn add_vote(&mut self, member: MemberId, block: BlockId, is_observed: bool) -> bool {
-        let Vote { observed, fetched } = &mut self.votes[member.index()];
+        let Vote { observed, fetched, .. } = &mut self.votes[member.index()];
         let vote = if is_observed { observed } else { fetched };
         *vote = std::cmp::max_by_key(block, *vote, |block| block.height);
         self.contains_block(block)
+    }
+
+    /// Takes the Unix time `time_ms` of a node of `member`.
+    pub(crate) fn record_time(&mut self, member: MemberId, time_ms: u64) {
+        let vote = &mut self.votes[member.index()];
+        vote.time_ms = vote.time_ms.max(time_ms);
+    }
+
+    /// Returns whether no lost block after `view` can have ended a seal that a restore has started.
+    ///
+    /// A quorum has then seen no block since the latest restore, so no quorum has reported. By their
+    /// clocks, less than half of the closing window can have passed.
+    pub(crate) fn is_restore_unseen(&self, committee: &Committee, view: &LedgerView) -> bool {
+        let Some(restore_height) = view.lineage.find_restore_height() else { return false };
+        let parameters = committee.genesis().parameters;
+        let block_count =
+            (parameters.closing_window_blocks / 2).saturating_sub(view.height - restore_height);
+        let end_ms =
+            view.time_ms.saturating_add(block_count.saturating_mul(parameters.block_interval_ms));
+        let is_earlier =
+            |block: &BlockId| block.height < restore_height && view.contains_block(*block);
+        let votes = self.votes.iter().filter(|vote| {
+            vote.get_block().is_some()
+                && [vote.observed, vote.fetched].iter().all(is_earlier)
+                && (1..end_ms).contains(&vote.time_ms)
+        });
+        block_count > 0 && votes.count() >= committee.quorum_size()
     }
 
     /// Takes a verified `view`.
@@ -57,6 +90,26 @@ impl ChainElection {
             self.candidates.retain(|candidate| !view.contains_block(candidate.get_block_id()));
             self.candidates.push(view.into());
         }
+    }
+
+    /// Returns whether this election has the accepted cut of `block`, or of a later block of its run.
+    pub(crate) fn has_cut(&self, block: BlockId) -> bool {
+        self.cuts.get(&block.run_id).is_some_and(|(known, _)| known.height >= block.height)
+    }
+
+    /// Takes a verified `view`, and all `entries` of its accepted cut.
+    pub(crate) fn add_cut(&mut self, view: LedgerView, entries: Vec<CutEntry>) {
+        let block = view.get_block_id();
+        if view.has_settled_payments() && !self.has_cut(block) {
+            self.cuts.insert(block.run_id, (block, entries));
+        }
+        self.add_candidate(view);
+    }
+
+    /// Returns the latest presented cut of the chain of `view`, or no entries.
+    pub(crate) fn find_cut(&self, view: &LedgerView) -> &[CutEntry] {
+        let cuts = self.cuts.values().filter(|(block, _)| view.contains_block(*block));
+        cuts.max_by_key(|(block, _)| block.height).map_or(&[], |(_, entries)| entries)
     }
 
     /// Takes a `view` without a signature, on which `member` says that it has acted.
@@ -73,15 +126,15 @@ impl ChainElection {
 
     /// Returns the candidate that most members follow, and their number. A tie goes to the longest.
     pub(crate) fn find_winner(&self) -> Option<(Arc<LedgerView>, usize)> {
-        let count_supporters = |view: &LedgerView| {
-            self.votes
-                .iter()
-                .filter_map(Vote::get_block)
-                .filter(|&block| view.contains_block(block))
-                .count()
-        };
-        let results = self.candidates.iter().map(|view| (view.clone(), count_supporters(view)));
+        let results =
+            self.candidates.iter().map(|view| (view.clone(), self.count_supporters(view)));
         results.max_by_key(|(view, supporter_count)| (*supporter_count, view.height))
+    }
+
+    /// Returns the number of members that follow the chain of `view`.
+    pub(crate) fn count_supporters(&self, view: &LedgerView) -> usize {
+        let blocks = self.votes.iter().filter_map(Vote::get_block);
+        blocks.filter(|&block| view.contains_block(block)).count()
     }
 
     pub(crate) fn candidates(&self) -> &[Arc<LedgerView>] {

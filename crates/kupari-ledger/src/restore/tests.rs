@@ -222,6 +222,45 @@ fn forgotten_ids_hide_only_the_transfers_of_a_late_view_that_they_may_duplicate(
 }
 
 #[test]
+fn restore_is_unseen_only_if_a_quorum_names_earlier_blocks_within_half_the_closing_window() {
+    let directory = Directory::new();
+    let earlier_view = directory.execute_credits(0..1);
+    directory.restore([&earlier_view; 4], false).unwrap();
+    let view = directory.open().stored.unwrap().create_view();
+    let parameters = directory.committee.genesis().parameters;
+    let end_ms = view.time_ms + parameters.closing_window_blocks / 2 * parameters.block_interval_ms;
+    let is_unseen = |votes: &[(&LedgerView, u64)]| {
+        let mut election = directory.open().create_election();
+        for (member, &(vote, time_ms)) in directory.committee.members().zip(votes) {
+            election.add_vote(member, earlier_view.get_block_id(), true);
+            election.add_vote(member, vote.get_block_id(), false);
+            election.record_time(member, time_ms);
+        }
+        election.is_restore_unseen(&directory.committee, &view)
+    };
+    let vote = (&*earlier_view, end_ms - 1);
+    assert!(is_unseen(&[vote; 3]));
+    assert!(!is_unseen(&[vote; 2]));
+    assert!(!is_unseen(&[vote, vote, (&view, end_ms - 1)]));
+    assert!(!is_unseen(&[vote, vote, (&earlier_view, end_ms)]));
+}
+
+#[test]
+fn only_a_block_that_forks_at_or_before_the_latest_restore_repeats_it() {
+    let [original, restored, backup] = [(); 3].map(|()| Directory::new());
+    let common_view = original.execute_credits(0..1);
+    let withheld_view = original.execute_credits(1..2);
+    assert!(!is_missed_by_restore(&common_view, &withheld_view));
+    restored.restore([&common_view; 4], false).unwrap();
+    backup.copy_files(&restored, &["state", "transfers/0"]);
+    let view = restored.execute_credits(0..0);
+    assert!(is_missed_by_restore(&view, &withheld_view));
+    assert!(!is_missed_by_restore(&backup.execute_credits(0..0), &view));
+    original.restore([&withheld_view, &withheld_view, &withheld_view, &view], false).unwrap();
+    assert!(!is_missed_by_restore(&view, &original.execute_credits(0..0)));
+}
+
+#[test]
 fn longer_fork_that_one_node_fetched_does_not_outvote_its_member() {
     let (directory, fork_directory) = (Directory::new(), Directory::new());
     let view = directory.execute_credits(0..1);

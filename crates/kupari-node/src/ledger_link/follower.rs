@@ -3,6 +3,9 @@
 //! A view is durable before the core sees it. So the node never acts on a ledger that has lost a
 //! block that the node has acted on, and can always prove that loss to the ledger. The same holds
 //! for a block that only its member has acted on, whose signature is in the replicated state.
+//!
+//! A restore from a view needs a settled head of every payer. After a seal the member's cut may lack
+//! one, so the node stores the accepted cut before the first view that shows the end of that seal.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +16,9 @@ use kupari_protocol::Input;
 use kupari_protocol::watcher::{LedgerLinkEvent, SettlementStall};
 use kupari_types::Committee;
 use kupari_types::ledger::api::Problem;
-use kupari_types::ledger::{LedgerUpdate, LedgerView, ObservedView, UpdateAnswer, UpdateQuery};
+use kupari_types::ledger::{
+    LedgerUpdate, LedgerView, ObservedView, SignedCut, UpdateAnswer, UpdateQuery,
+};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 use tracing::{debug, info, warn};
@@ -33,6 +38,8 @@ pub(super) struct Follower {
     store: ViewStore,
     /// The latest view in `store`, or genesis.
     stored: ObservedView,
+    /// The view of the cut in `store`, or genesis.
+    cut_view: LedgerView,
     observed_views: watch::Receiver<Option<ObservedView>>,
 }
 
@@ -48,7 +55,9 @@ impl Follower {
             None => (LedgerView::from_genesis(&committee), None),
         };
         let stored = ObservedView { view: view.into(), signature };
-        Self { client, committee, store, stored, observed_views }
+        let cut = store.read_cut().and_then(|cut| cut.verify(&committee));
+        let cut_view = cut.map_or_else(|| LedgerView::from_genesis(&committee), |(view, _)| view);
+        Self { client, committee, store, stored, cut_view, observed_views }
     }
 
     /// Runs until the receiver of `inputs` is dropped.
@@ -136,10 +145,55 @@ impl Follower {
         if has_problem_code(&result, Problem::UNKNOWN_BLOCK) {
             result = self.present_view(latest).await.and(result);
         }
-        if has_problem_code(&result, Problem::RESTORING) && query.has_view {
-            self.send_observed_vote(query).await;
+        if has_problem_code(&result, Problem::RESTORING) {
+            if query.has_view {
+                self.send_observed_vote(query).await;
+            }
+            self.present_cut().await;
         }
         result
+    }
+
+    /// Gives the stored cut to a restore that lacks it.
+    async fn present_cut(&self) {
+        let (block, store) = (self.cut_view.get_block_id(), self.store.clone());
+        if block.height > 0
+            && has_problem_code(&self.client.check_cut(block).await, Problem::UNKNOWN_BLOCK)
+            && let Ok(Some(cut)) = spawn_blocking(move || store.read_cut()).await
+        {
+            // A restore answers with an error, and the next attempt repeats the check.
+            drop(self.client.present_cut(&cut).await);
+        }
+    }
+
+    /// Stores the accepted cut of `view` or a later block, if a restore from `view` could need it.
+    async fn store_cut(&mut self, view: &LedgerView) -> Result<()> {
+        // A seal that follows no new payment has no effect that its repeat would lack.
+        let is_current = self.cut_view.contains_block(view.get_block_id())
+            || view.contains_block(self.cut_view.get_block_id())
+                && (view.count_ended_seals() == self.cut_view.count_ended_seals()
+                    || view.checkpoint_height == self.cut_view.checkpoint_height);
+        if is_current || !view.has_settled_payments() {
+            return Ok(());
+        }
+        let answer = self.fetch_answer(0, vec![0; self.committee.member_count()]).await?;
+        let cut = answer.and_then(|UpdateAnswer { view, heads }| {
+            Some(SignedCut { view: view.expand(Some(&self.stored.view))?, heads: heads? })
+        });
+        let cut = cut.ok_or(LedgerError::InvalidSignature)?;
+        let (cut_view, _) =
+            cut.clone().verify(&self.committee).ok_or(LedgerError::InvalidSignature)?;
+        ensure!(
+            cut_view.contains_block(view.get_block_id()) && cut_view.has_settled_payments(),
+            "the accepted cut of block {} does not follow block {}",
+            cut_view.height,
+            view.height
+        );
+        let store = self.store.clone();
+        let result = spawn_blocking(move || store.write_cut(&cut)).await?;
+        result.context("cannot store the accepted cut in data_directory")?;
+        self.cut_view = cut_view;
+        Ok(())
     }
 
     /// Tells a restore up to which block the member has acted on the stored view's chain.
@@ -192,6 +246,7 @@ impl Follower {
             entries =
                 heads.verify_entries(committee, &view).ok_or(LedgerError::InvalidSignature)?;
         }
+        self.store_cut(&view).await?;
         let store = self.store.clone();
         let result = spawn_blocking(move || store.write_view(&answer.view)).await?;
         result.with_context(|| format!("cannot store block {height} in data_directory"))?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use kupari_files::{PRIVATE_MODE, replace_file};
 use kupari_types::Committee;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::{LedgerSigned, LedgerView, SignedView};
+use kupari_types::ledger::{LedgerSigned, LedgerView, SignedCut, SignedView};
 
 use crate::Setup;
 
@@ -17,8 +17,10 @@ use crate::Setup;
 const VIEW_FILE: &str = "ledger-view";
 /// Holds the latest [`SignedView::Unchanged`], which applies if its signature is valid.
 const STAMP_FILE: &str = "ledger-stamp";
+/// Holds a [`SignedCut`] from the end of the latest seal or later.
+const CUT_FILE: &str = "ledger-cut";
 
-/// Two files in the data directory. The ledger's signature serves as their checksum.
+/// Three files in the data directory. The ledger's signature serves as their checksum.
 #[derive(Clone)]
 pub struct ViewStore {
     committee: Arc<Committee>,
@@ -41,6 +43,16 @@ impl ViewStore {
         let whole = read_file(VIEW_FILE, None)?;
         let stamped = read_file(STAMP_FILE, Some(&whole.0));
         stamped.into_iter().chain([whole]).max_by_key(|(view, _)| view.height)
+    }
+
+    /// Returns the stored cut, which is not verified.
+    pub(super) fn read_cut(&self) -> Option<SignedCut> {
+        decode(&fs::read(self.directory.join(CUT_FILE)).ok()?).ok()
+    }
+
+    /// Makes the verified `cut` durable.
+    pub(super) fn write_cut(&self, cut: &SignedCut) -> io::Result<()> {
+        replace_file(&self.directory.join(CUT_FILE), &encode(cut), PRIVATE_MODE)
     }
 
     /// Makes the verified `view` durable.

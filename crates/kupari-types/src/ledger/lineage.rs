@@ -52,6 +52,12 @@ impl Lineage {
             .any(|first| first.run_id == RESTORE_RUN_ID && first.height <= height)
     }
 
+    /// Returns the first block of the latest marked restore.
+    pub fn find_restore_height(&self) -> Option<u64> {
+        let marker = self.first_blocks.iter().rfind(|first| first.run_id == RESTORE_RUN_ID);
+        marker.map(|marker| marker.height)
+    }
+
     /// Returns the id of the chain's block at `height`, if the chain is that long.
     pub fn get_block_id(&self, height: u64) -> BlockId {
         let first_block = self.first_blocks.iter().rfind(|first| first.height <= height);

@@ -91,6 +91,25 @@ impl LedgerStatement for AcceptedHeads {
     const DOMAIN: Domain = Domain::LedgerHeads;
 }
 
+/// The whole accepted cut of one block, as the ledger signed it. Nodes keep one for a restore.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedCut {
+    /// The view of the block, which shows that `heads` omits nothing.
+    pub view: LedgerSigned<LedgerView>,
+    /// The heads.
+    pub heads: LedgerSigned<AcceptedHeads>,
+}
+
+impl SignedCut {
+    /// Returns the view and the entries, if the ledger signed both and no accepted head is missing.
+    pub fn verify(self, committee: &Committee) -> Option<(LedgerView, Vec<CutEntry>)> {
+        let view = self.view.verify(committee)?;
+        let entries = self.heads.verify_entries(committee, &view)?;
+        let head_count = view.accounts.iter().filter(|account| account.accepted_index > 0).count();
+        (entries.len() == head_count).then_some((view, entries))
+    }
+}
+
 /// A view that a node or a member has acted on.
 #[derive(Clone, Debug)]
 pub struct ObservedView {

@@ -215,6 +215,20 @@ impl LedgerView {
         counters.zip(other_counters).any(|(counter, other_counter)| counter < other_counter)
     }
 
+    /// Returns whether the accepted cut has every settled payment, as it does except after a restore.
+    pub fn has_settled_payments(&self) -> bool {
+        !self.has_lost_cut()
+            && self.accounts.iter().all(|it| it.accepted_outflow >= it.settled_outflow)
+    }
+
+    /// Returns the number of seals that have ended, or that a restore has replaced.
+    pub fn count_ended_seals(&self) -> u64 {
+        let count_seals = |account: &AccountView| {
+            u64::from(account.generation).saturating_sub(account.seal.is_some().into())
+        };
+        self.accounts.iter().map(count_seals).sum()
+    }
+
     /// Returns whether the ledger was rebuilt from a view, and has accepted no checkpoint since.
     pub fn has_lost_cut(&self) -> bool {
         self.checkpoint_height > 0
