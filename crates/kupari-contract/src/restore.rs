@@ -9,7 +9,7 @@ use kupari_types::encoding::decode;
 use kupari_types::ledger::{
     AccountStatus, DiscardedFunds, LedgerView, TransferKind, WalletTransfer,
 };
-use kupari_types::{Batch, Cut, CutEntry, MemberId};
+use kupari_types::{Batch, Cut, CutEntry, Digest, Domain, MemberId};
 
 use crate::account::Flows;
 use crate::contract::compute_closing_height;
@@ -93,11 +93,9 @@ impl RestoreState {
         self.pending_transfers.iter().find(|pending| get_key(pending) == get_key(transfer))
     }
 
-    fn add_pending_transfers<'a>(&mut self, transfers: impl Iterator<Item = &'a WalletTransfer>) {
-        for transfer in transfers {
-            if self.find_pending_transfer(transfer).is_none() {
-                self.pending_transfers.push(*transfer);
-            }
+    fn add_pending_transfer(&mut self, transfer: WalletTransfer) {
+        if self.find_pending_transfer(&transfer).is_none() {
+            self.pending_transfers.push(transfer);
         }
     }
 }
@@ -123,7 +121,9 @@ impl Contract {
         // A view of data version 5 does not list pending transfers. One whose id is forgotten would be
         // executed twice.
         if self.count_forgotten_ids() == 0 {
-            self.state.restore.add_pending_transfers(backup.state.restore.pending_transfers.iter());
+            for &transfer in &backup.state.restore.pending_transfers {
+                self.state.restore.add_pending_transfer(transfer);
+            }
         }
         if is_ancestor {
             let candidates = &mut self.state.restore.backup_candidates;
@@ -191,7 +191,21 @@ impl Contract {
         if !(is_repeat && self.transfers.may_have_forgotten_since(fork_height)) {
             let executed = fork.recent_transfers.iter().filter(|it| it.height >= fork_height);
             let pending = &fork.discarded_funds.pending_deposits;
-            state.restore.add_pending_transfers(executed.chain(pending));
+            for mut transfer in executed.chain(pending).copied() {
+                let has_conflict = |transfer: &WalletTransfer| {
+                    let pending = state.restore.find_pending_transfer(transfer);
+                    let result = self.transfers.validate_transfer(transfer);
+                    pending.is_some_and(|pending| pending.amount != transfer.amount)
+                        || matches!(result, Err(ExecutionError::IdConflict { .. }))
+                };
+                // Both deposits were confirmed, and a saved payment may have spent either. The member
+                // may have used derived ids too.
+                while transfer.kind == TransferKind::Deposit && has_conflict(&transfer) {
+                    transfer.id =
+                        Digest::compute(Domain::DepositId, &(transfer.id, transfer.amount));
+                }
+                state.restore.add_pending_transfer(transfer);
+            }
         }
         let mut slashed_amount = 0;
         for (payer, account) in self.committee.members().zip(&mut state.accounts) {
@@ -285,7 +299,11 @@ impl Contract {
         let mut transfers = std::mem::take(&mut self.state.restore.pending_transfers);
         transfers.retain(|&WalletTransfer { kind, member, id, amount, .. }| {
             let result = self.execute_transfer(kind, member, id, amount);
-            matches!(result, Err(ExecutionError::InsufficientWallet { .. }))
+            matches!(
+                result,
+                Err(ExecutionError::InsufficientWallet { .. }
+                    | ExecutionError::DepositQuotaExceeded { .. })
+            )
         });
         self.state.restore.pending_transfers = transfers;
     }

@@ -476,3 +476,21 @@ fn repeated_deposits_wait_for_discarded_withdrawals_up_to_their_amount() {
     fixture.assert_redundant(PAYER, create_deposit(1, 600));
     fixture.assert_rejected(PAYER, create_deposit(3, 1), "wallet has only 0");
 }
+
+#[test]
+fn discarded_deposit_is_executed_once_although_its_id_is_reused() {
+    let mut fixture = Fixture::new(4);
+    fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 500));
+    let view = fixture.ledger.view().clone();
+    fixture.assert_applied(PAYER, create_deposit(1, 70));
+    let fork = fixture.ledger.view().clone();
+    rebuild_from_view(&mut fixture, &view);
+    fixture.assert_applied(PAYER, create_deposit(1, 1));
+    for _ in 0..2 {
+        let mut contract = copy_contract(&fixture);
+        contract.discard_fork(&fork, view.height + 1);
+        fixture.ledger = MemoryLedger::from_contract(fixture.network.committee.clone(), contract);
+        fixture.produce_block();
+        assert_eq!(fixture.get_account(PAYER).deposited, 1_071);
+    }
+}
