@@ -16,7 +16,8 @@ from filling the state for free.
 ## What remains
 
 If the payee is down or cut off from the moment of signing until the payer loses its disks, no copy of the ids exists. The payer could
-wait for the payee before it signs, but then an absent payee could not be paid. Remittances that arrive while the payee lacks an earlier
+wait for the payee before it signs, but then an absent payee could not be paid. Other members could keep an encrypted copy, but they would need
+every batch since the payee left, which has no bound. Remittances that arrive while the payee lacks an earlier
 batch of that payer stay in memory until it has that batch. In both cases the payer refuses a retry, so nothing is paid twice.
 
 ## Cost

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use kupari_types::crypto::{SecretKeys, Signer};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{
-    AccountList, Outcome, Problem, SettlementQuery, TransactionStatus,
+    AccountList, DepositList, DepositQuery, Outcome, Problem, SettlementQuery, TransactionStatus,
 };
 use kupari_types::ledger::{
     Block, BlockId, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView,
@@ -218,6 +218,12 @@ impl LedgerClient {
     pub async fn get_block(&self, height: u64) -> Result<Block, LedgerError> {
         let request = self.connection.create_get_request(&format!("blocks/{height}"));
         self.fetch_statement(request, |block: &Block| block.height == height).await
+    }
+
+    /// Returns the verified deposits that `query` selects.
+    pub async fn list_deposits(&self, query: &DepositQuery) -> Result<DepositList, LedgerError> {
+        let request = self.connection.create_get_request("deposits").query(query);
+        self.fetch_statement(request, |answer: &DepositList| answer.query == *query).await
     }
 
     /// Returns the verified settlements that `query` selects, newest first.

@@ -8,6 +8,7 @@
 mod account;
 mod checkpoint;
 mod contract;
+mod deposit_index;
 mod limits;
 mod memory_ledger;
 mod mempool;
@@ -19,6 +20,7 @@ mod transfers;
 pub mod v1;
 
 pub use contract::{Contract, ContractState, ExecutedBlock, ExecutionError};
+pub use deposit_index::DepositIndex;
 pub use limits::{Limits, MAX_BLOCK_BYTES};
 pub use memory_ledger::MemoryLedger;
 pub use mempool::Mempool;

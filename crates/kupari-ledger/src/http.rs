@@ -27,7 +27,7 @@ use kupari_contract::{AuthenticatedTransaction, Limits};
 use kupari_pool::Pool;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
-use kupari_types::ledger::api::{MAX_WAIT_MS, Outcome, SettlementQuery};
+use kupari_types::ledger::api::{DepositQuery, MAX_WAIT_MS, Outcome, SettlementQuery};
 use kupari_types::ledger::{BlockId, HeightAnswer, LedgerSigned, LedgerStatement, StatusAnswer};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -98,6 +98,7 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         .route("/v1/view", get(get_view))
         .route("/v1/updates", post(updates::get_update))
         .route("/v1/blocks/{height}", get(get_block))
+        .route("/v1/deposits", get(list_deposits))
         .route("/v1/settlements", get(list_settlements))
         .route("/v1/transactions/{id}", get(get_transaction))
         .route_layer(from_fn_with_state(response_pools, limit_unread_responses))
@@ -173,6 +174,23 @@ async fn get_block(
     Ok(([(CONTENT_TYPE, BINARY)], stream_block(server, height).await?))
 }
 
+async fn list_deposits(
+    State(server): ServerState,
+    query: Result<Query<DepositQuery>, QueryRejection>,
+) -> Result<Response, ApiError> {
+    let (Query(query), publication) = (query?, server.shared.get_publication());
+    if !publication.view.contains_block(query.get_block_id()) {
+        return Err(ApiError::LostBlock(query.block_height));
+    }
+    let list = (publication.deposits.list_deposits(query))
+        .ok_or_else(|| create_member_error(server.shared.committee.member_count()))?;
+    Ok(create_signed_response(&server.shared, list))
+}
+
+fn create_member_error(member_count: usize) -> ApiError {
+    ApiError::InvalidRequest(format!("member must be below {member_count}"))
+}
+
 async fn list_settlements(
     State(server): ServerState,
     query: Result<Query<SettlementQuery>, QueryRejection>,
@@ -180,7 +198,7 @@ async fn list_settlements(
     let Query(query) = query?;
     let member_count = server.shared.committee.member_count();
     if usize::from(query.member) >= member_count {
-        return Err(ApiError::InvalidRequest(format!("member must be below {member_count}")));
+        return Err(create_member_error(member_count));
     }
     let read_signed_list = move |shared: &Shared| {
         let view = shared.get_publication().view.clone();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use axum::body::Bytes;
-use kupari_contract::{Contract, Mempool};
+use kupari_contract::{Contract, DepositIndex, Mempool};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::AccountList;
@@ -31,6 +31,7 @@ pub(crate) struct Publication {
     pub(crate) view: Arc<LedgerView>,
     pub(crate) encoded_view: Bytes,
     pub(crate) accounts_json: Bytes,
+    pub(crate) deposits: DepositIndex,
     signed_view: Arc<LedgerSigned<LedgerView>>,
     accepted: Cut,
     /// The views from this height on differ only in their stamps.
@@ -47,7 +48,10 @@ impl Publication {
         let view = contract.create_view();
         let signed_view = Arc::new(LedgerSigned::sign(committee, keys, view.clone()));
         let unchanged = previous.filter(|previous| previous.view.has_same_state(&view));
+        let mut deposits = previous.map(|previous| previous.deposits.clone()).unwrap_or_default();
+        deposits.extend(committee, &view, contract.transfers());
         Ok(Arc::new(Self {
+            deposits,
             encoded_view: encode(&signed_view).into(),
             accounts_json: serde_json::to_vec(&AccountList::from_view(committee, &view))?.into(),
             signed_view,

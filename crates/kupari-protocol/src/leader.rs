@@ -64,6 +64,7 @@ use std::sync::Arc;
 
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
+use kupari_types::ledger::api::DepositList;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
 use kupari_types::{Committee, CutEntry, Digest, MemberId, Time};
 use rand::rngs::StdRng;
@@ -267,6 +268,10 @@ impl Leader {
     /// Sets what the member's status says. It is this node that submits a client's checkpoint.
     pub fn set_settlement_stall(&mut self, stall: Option<SettlementStall>) {
         self.settlement_stall = stall;
+    }
+
+    pub fn handle_deposits(&mut self, list: DepositList) {
+        self.statements.handle_deposits(&mut self.context, list);
     }
 
     pub fn handle_settlements(&mut self, list: SettlementList) {

@@ -267,6 +267,11 @@ impl<H: HistoryStore> Node<H> {
                 self.handle_stored_height(height, age_ms)
             }
             Input::LedgerLink(event) => self.handle_ledger_link_event(event),
+            Input::Deposits(list) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_deposits(list);
+                }
+            }
             Input::Settlements(list) => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_settlements(list);

@@ -5,6 +5,7 @@ mod balance;
 mod chain;
 mod coverage;
 mod delivery;
+mod deposits;
 mod evidence;
 mod failures;
 mod history_sink;
@@ -35,6 +36,8 @@ use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
 use kupari_types::{Committee, Cut, CutEntry, MemberId, RemittanceProof};
 
 pub(crate) use coverage::Coverage;
+use deposits::Deposits;
+pub(crate) use deposits::UsedTotals;
 use failures::Failures;
 pub(crate) use history_sink::HistorySink;
 pub(crate) use holds::Holds;
@@ -125,6 +128,7 @@ pub struct MemberState {
     /// Whether the history has a correction for each amount that 0.1.0 left without an event.
     is_feed_corrected: bool,
     omitted_payments: OmittedPayments,
+    deposits: Deposits,
 }
 
 impl MemberState {
@@ -167,6 +171,7 @@ impl MemberState {
             unreported_outgoing: BTreeMap::new(),
             is_feed_corrected: false,
             omitted_payments: OmittedPayments::default(),
+            deposits: Deposits::default(),
         }
     }
 

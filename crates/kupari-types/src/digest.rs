@@ -36,6 +36,7 @@ pub enum Domain {
     LedgerHeads = 22,
     LedgerChallenge = 23,
     LedgerCredential = 24,
+    LedgerDeposits = 25,
     LedgerCertificate = 29,
     Registration = 30,
     Bundle = 40,

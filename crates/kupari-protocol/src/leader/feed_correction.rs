@@ -14,7 +14,7 @@ use kupari_types::ledger::Lineage;
 
 use super::Committed;
 use super::context::Context;
-use super::statements::{CHANGE_KINDS, list_reported_totals};
+use super::statements::{CHANGE_KINDS, list_history_totals};
 use crate::api::{Cursor, EventBody, FeedCorrection, FeedSum, PaymentStatus};
 use crate::history::catch_damage;
 use crate::history::query::read_events;
@@ -71,7 +71,7 @@ impl FeedCorrector {
             (FeedSum::Outgoing(payee), committed.get_coverage(Outgoing, payee).total.into())
         });
         let account_totals = (CHANGE_KINDS.iter().map(|&(kind, _)| FeedSum::Account(kind)))
-            .zip(list_reported_totals(context, committed.ledger()));
+            .zip(list_history_totals(context, committed, committed.ledger()));
         let find_correction = |(sum, total): (FeedSum, u128)| {
             let amount = total.cast_signed() - self.sums.get(&sum).unwrap_or(&0);
             (amount > 0).then_some(FeedCorrection { sum, amount: amount.unsigned_abs() })

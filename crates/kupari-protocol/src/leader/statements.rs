@@ -1,21 +1,23 @@
 //! Copies into the history what the ledger did to the member's account: each change of its funds
 //! without a payment, and its part of each settlement. Reverts both if the ledger discards their blocks.
 
+mod deposits;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-use kupari_types::ledger::api::SettlementQuery;
-use kupari_types::ledger::{
-    LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, Settlement, SettlementList, TransferKind,
-};
+use kupari_types::ledger::api::{DepositList, DepositQuery, SettlementQuery};
+use kupari_types::ledger::{LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, Settlement, SettlementList};
 
+use self::deposits::{
+    list_used_totals, record_fetched_deposits, split_deposits, sum_listed_deposits,
+};
 use super::context::Context;
 use crate::Effect;
 use crate::api::{AccountChange, AccountChangeKind, DiscardedStatements};
 use crate::history::HistoryBody;
-use crate::state::Record;
+use crate::state::{MemberState, Record};
 
 const FETCH_TIMEOUT_MS: u64 = 1_000;
 /// For each of an account's sums, the kind of an increase and of a decrease.
@@ -39,10 +41,14 @@ impl StatementKeeper {
     }
 
     pub fn handle_settlements(&mut self, context: &mut Context, list: SettlementList) {
+        self.follow_view(context);
         let (SettlementList { query, mut settlements }, latest_number) =
             (list, get_latest_number(context));
         let covered_numbers = query.last.saturating_sub(query.limit)..query.last;
-        if covered_numbers.contains(&context.state().statements().count) {
+        // A statement follows the events of its deposits.
+        if covered_numbers.contains(&context.state().statements().count)
+            && context.state().get_deposit_backlog().is_none()
+        {
             settlements.retain(|settlement| settlement.block.number > latest_number);
             settlements.reverse();
             let state = context.state();
@@ -61,17 +67,44 @@ impl StatementKeeper {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn handle_deposits(&mut self, context: &mut Context, list: DepositList) {
+        self.follow_view(context);
+        let view = &self.reported_view;
+        if context.state().get_deposit_backlog() == Some(list.query.after_total)
+            && view.contains_block(list.query.get_block_id())
+        {
+            let is_complete = record_fetched_deposits(context, view, list);
+            record_changes(context, list_account_changes(context, view, view), is_complete);
+            self.next_fetch_ms = 0;
+        }
+    }
+
+    fn follow_view(&mut self, context: &mut Context) {
         if self.reported_view.height != context.state().ledger().height {
             self.report_account_changes(context);
         }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        self.follow_view(context);
         let (count, settlement_count) =
             (context.state().statements().count, self.reported_view.settlement_count);
-        if count < settlement_count
-            && !context.is_backlogged()
-            && context.poll_deadline(self.next_fetch_ms)
+        let deposit_backlog = context.state().get_deposit_backlog();
+        if count >= settlement_count && deposit_backlog.is_none()
+            || context.is_backlogged()
+            || !context.poll_deadline(self.next_fetch_ms)
         {
-            self.next_fetch_ms = context.schedule(FETCH_TIMEOUT_MS);
+            return;
+        }
+        self.next_fetch_ms = context.schedule(FETCH_TIMEOUT_MS);
+        if let Some(after_total) = deposit_backlog {
+            context.effects.push(Effect::FetchDeposits(DepositQuery {
+                member: context.member.0,
+                after_total,
+                block_run_id: self.reported_view.get_block_id().run_id,
+                block_height: self.reported_view.height,
+            }));
+        } else {
             let last = settlement_count.min(count + MAX_PAIRED_SETTLEMENT_LIMIT);
             context.effects.push(Effect::FetchSettlements(SettlementQuery {
                 member: context.member.0,
@@ -99,6 +132,7 @@ impl StatementKeeper {
             // A revision changes the ids of later events, so it starts only if an event is reverted.
             let has_reverted_event =
                 latest_number < get_latest_number(context) || changes.iter().any(is_reversal);
+            let used_totals = list_used_totals(context, &earlier_view);
             context.record_lazily(match has_reverted_event {
                 true => Record::StartRevision(latest),
                 // This chain may have the settlements that the discarded one had lost.
@@ -106,14 +140,43 @@ impl StatementKeeper {
                     Record::AddStatements { settlements: Vec::new(), last_number: latest_number }
                 }
             });
+            if let Some(mut used) = used_totals {
+                used.revision = context.state().get_revision();
+                context.record_lazily(Record::SetUsedTotals(used));
+            }
         }
-        for change in changes {
-            context.record_lazily(Record::AppendHistory(match context.state().get_revision() {
-                0 => HistoryBody::Account(change),
-                revision => HistoryBody::RevisedAccount(change, revision),
-            }));
-        }
+        record_changes(context, changes, false);
     }
+}
+
+/// Records the `changes` up to the observed view. If that does not list each of their deposits, the
+/// deposits wait until the ledger has, unless `may_sum_deposits`.
+fn record_changes(context: &mut Context, mut changes: Vec<AccountChange>, may_sum_deposits: bool) {
+    let (view, is_deposit) = (context.state().ledger(), |change: &AccountChange| {
+        change.kind == AccountChangeKind::Deposit
+    });
+    let reported_total =
+        changes.iter().find(|change| is_deposit(change)).map(|first| first.total - first.amount);
+    let backlog = reported_total.filter(|total| {
+        !may_sum_deposits
+            && total + sum_listed_deposits(context, view) < list_totals(context, view)[0]
+    });
+    changes.retain(|change| backlog.is_none() || !is_deposit(change));
+    changes.into_iter().for_each(|change| record_change(context, change));
+    if backlog != context.state().get_deposit_backlog() {
+        context.record_lazily(Record::SetDepositBacklog(backlog));
+    }
+}
+
+fn record_change(context: &mut Context, change: AccountChange) {
+    let revision = match change.kind {
+        AccountChangeKind::Deposit => context.state().get_deposit_revision(change.total),
+        _ => context.state().get_revision(),
+    };
+    context.record_lazily(Record::AppendHistory(match revision {
+        0 => HistoryBody::Account(change),
+        revision => HistoryBody::RevisedAccount(change, revision),
+    }));
 }
 
 /// Reports that statement numbers may be reused, if `settlements` has the first one after a restore
@@ -137,9 +200,20 @@ fn report_reused_numbers(context: &mut Context, settlements: &[Settlement]) {
     }
 }
 
-/// Returns the sums of `CHANGE_KINDS` that the history has once the member has observed `view`.
+/// Returns the sums of `CHANGE_KINDS` in the history of `state`, which has reported `view`.
+pub(super) fn list_history_totals(
+    context: &Context,
+    state: &MemberState,
+    view: &LedgerView,
+) -> [u128; 4] {
+    let mut totals = list_reported_totals(context, view);
+    totals[0] = state.get_deposit_backlog().unwrap_or(totals[0]);
+    totals
+}
+
+/// Returns the sums of `CHANGE_KINDS` that the history must have once the member has observed `view`.
 /// Release 0.1.0 had no account events, so its changes are reported with the first later block.
-pub(super) fn list_reported_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
+fn list_reported_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
     if view.is_migrated() { [0; 4] } else { list_totals(context, view) }
 }
 
@@ -151,11 +225,12 @@ fn list_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
     [deposited, account.released, slashed.into(), account.rewarded]
 }
 
-/// Returns the deposits less the releases that the observed `view` has and the history lacks.
-pub(super) fn sum_unreported_changes(context: &Context, view: &LedgerView) -> i128 {
+/// Returns the deposits less the releases that the view of `state` has and its history lacks.
+pub(super) fn sum_unreported_changes(context: &Context, state: &MemberState) -> i128 {
+    let view = state.ledger();
     let sum_changes =
         |[deposited, released, ..]: [u128; 4]| deposited.cast_signed() - released.cast_signed();
-    sum_changes(list_totals(context, view)) - sum_changes(list_reported_totals(context, view))
+    sum_changes(list_totals(context, view)) - sum_changes(list_history_totals(context, state, view))
 }
 
 fn list_account_changes(
@@ -163,8 +238,8 @@ fn list_account_changes(
     earlier_view: &LedgerView,
     view: &LedgerView,
 ) -> Vec<AccountChange> {
-    let [earlier_totals, totals] =
-        [earlier_view, view].map(|view| list_reported_totals(context, view));
+    let earlier_totals = list_history_totals(context, context.state(), earlier_view);
+    let totals = list_reported_totals(context, view);
     let changes = CHANGE_KINDS.into_iter().enumerate().map(|(index, (kind, reversal_kind))| {
         let (earlier_total, total) = (earlier_totals[index], totals[index]);
         AccountChange {
@@ -179,34 +254,6 @@ fn list_account_changes(
         _ => vec![change],
     };
     changes.flat_map(split_change).filter(|change| change.amount > 0).collect()
-}
-
-/// Splits `sum` into one change per deposit, oldest first, so that the events do not depend on which
-/// blocks the member has observed. The first is the sum of those that `view` no longer lists.
-fn split_deposits(
-    context: &Context,
-    view: &LedgerView,
-    mut sum: AccountChange,
-) -> Vec<AccountChange> {
-    let mut changes = Vec::new();
-    let deposits = view.recent_transfers.iter().rev().filter(|transfer| {
-        transfer.member == context.member && transfer.kind == TransferKind::Deposit
-    });
-    for deposit in deposits {
-        if sum.amount == 0 {
-            break;
-        }
-        // A transfer of format version 1 has no height.
-        if deposit.height > 0 {
-            sum.ledger_height = deposit.height;
-        }
-        let amount = sum.amount.min(deposit.amount.into());
-        changes.push(AccountChange { amount, ..sum });
-        (sum.amount, sum.total) = (sum.amount - amount, sum.total - amount);
-    }
-    changes.push(sum);
-    changes.reverse();
-    changes
 }
 
 fn get_latest_number(context: &Context) -> u64 {

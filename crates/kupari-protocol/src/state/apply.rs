@@ -88,6 +88,8 @@ impl MemberState {
                 self.add_statements(settlements, *last_number, history);
             }
             Record::StartRevision(latest) => self.start_revision(latest.clone(), history),
+            &Record::SetDepositBacklog(total) => self.deposits.reported_total = total,
+            Record::SetUsedTotals(used) => self.deposits.used_totals = used.clone(),
             Record::ImportDetails(receipt) => {
                 self.import_count += 1;
                 history.push(self.time_ms, || HistoryBody::DetailsReceived(receipt.clone()));

@@ -11,7 +11,7 @@ use kupari_types::{
 };
 
 use super::logged_batch::LoggedBatch;
-use super::{MemberState, QueueIndex};
+use super::{MemberState, QueueIndex, UsedTotals};
 use crate::api::{BalanceAlert, Failure, FeedCorrection, MissingRange};
 use crate::history::{AcceptedPayment, HistoryBody};
 use crate::message::{Direction, FailedId, FailureLog};
@@ -140,6 +140,10 @@ pub(crate) enum Record {
     EnableOmittedPayments,
     /// Makes those payments queued ones, because they cannot be batched again.
     RequeueOmittedPayments,
+    /// Sets the sum of the history's deposits while the next ones are fetched, or ends that.
+    SetDepositBacklog(Option<u128>),
+    /// Replaces the totals of the deposits in discarded blocks.
+    SetUsedTotals(UsedTotals),
 }
 
 impl Record {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{AccountStatus, AccountView, LedgerView};
-use crate::{Committee, Digest};
+use super::{AccountStatus, AccountView, BlockId, LedgerStatement, LedgerView};
+use crate::{Committee, Digest, Domain};
 
 /// The longest time for which the ledger holds a long poll.
 pub const MAX_WAIT_MS: u64 = 60_000;
@@ -154,6 +154,55 @@ pub struct SettlementQuery {
     /// The height of that block.
     #[borsh(skip)]
     pub block_height: Option<u64>,
+}
+
+/// The largest number of deposits in one [`DepositList`].
+pub const MAX_DEPOSIT_LIMIT: usize = 1_024;
+
+/// The query of `GET /v1/deposits`.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct DepositQuery {
+    /// The index of the member.
+    pub member: u16,
+    /// Selects the deposits with a greater [`DepositTotal::total`].
+    #[serde(with = "decimal")]
+    pub after_total: u128,
+    /// With `block_height`, the last block to include. The ledger's chain must contain it.
+    pub block_run_id: u64,
+    /// The height of that block.
+    pub block_height: u64,
+}
+
+impl DepositQuery {
+    /// Returns the last block to include.
+    pub fn get_block_id(&self) -> BlockId {
+        BlockId { run_id: self.block_run_id, height: self.block_height }
+    }
+}
+
+/// One deposit of a member, or all whose ids a restore has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DepositTotal {
+    /// The sum of the member's deposits up to this one, without the opening one.
+    pub total: u128,
+    /// The block that executed it, or 0 if that is unknown.
+    pub height: u64,
+}
+
+/// The answer to `GET /v1/deposits`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DepositList {
+    /// The request.
+    pub query: DepositQuery,
+    /// The first [`MAX_DEPOSIT_LIMIT`] deposits that it selects, oldest first.
+    pub deposits: Vec<DepositTotal>,
+}
+
+impl LedgerStatement for DepositList {
+    const DOMAIN: Domain = Domain::LedgerDeposits;
 }
 
 /// A transaction and its outcome.

@@ -48,7 +48,7 @@ pub(super) fn get_balance(
         withdrawable: if can_withdraw { available.saturating_sub(queued) } else { 0 },
         unreported: state.sum_uncovered(Direction::Incoming)
             - state.sum_uncovered(Direction::Outgoing)
-            + sum_unreported_changes(context, ledger),
+            + sum_unreported_changes(context, state),
         ledger_height,
         cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
         time_ms: context.get_timestamp_ms(),

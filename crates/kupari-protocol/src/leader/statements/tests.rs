@@ -1,7 +1,8 @@
 //! A member that has acted on blocks which a restore of the ledger discards.
 
+use kupari_types::ledger::api::{DepositTotal, MAX_DEPOSIT_LIMIT};
 use kupari_types::ledger::{
-    BlockId, SettledAccount, SettledPair, Settlement, SettlementBlock, WalletTransfer,
+    BlockId, SettledAccount, SettledPair, Settlement, SettlementBlock, TransferKind, WalletTransfer,
 };
 use kupari_types::testing::TestNetwork;
 
@@ -119,4 +120,69 @@ fn payment_is_not_found_in_a_discarded_statement() {
     let numbers = [1, 2, 3, 4, 5]
         .map(|sequence| find_statement(&mut history, sequence).unwrap().map(|(id, _)| id.number));
     assert_eq!(numbers, [Some(1), Some(2), Some(3), Some(3), None]);
+}
+
+#[test]
+fn unlisted_deposits_are_fetched_in_pages_before_any_statement() {
+    let mut context = create_context();
+    let (mut keeper, page_size) = (StatementKeeper::new(&context), MAX_DEPOSIT_LIMIT as u128);
+    let mut view = LedgerView {
+        height: 50,
+        settlement_count: 4,
+        ..LedgerView::clone(context.state().ledger())
+    };
+    view.accounts[0].deposited += page_size + 5;
+    context.record(Record::ObserveView(view.into()));
+    // The last page lacks 3, which become one sum.
+    for (after_total, deposit_count, expected_unreported) in
+        [(70, page_size, 5), (70 + page_size, 2, 0)]
+    {
+        context.effects.clear();
+        keeper.advance(&mut context);
+        let [Effect::FetchDeposits(query)] = context.effects[..] else {
+            panic!("no query for deposits")
+        };
+        assert_eq!(query.after_total, after_total);
+        let settlement_query = SettlementQuery { last: 4, limit: 1, ..Default::default() };
+        let settlements = vec![create_settlement(4, 8)];
+        keeper.handle_settlements(
+            &mut context,
+            SettlementList { query: settlement_query, settlements },
+        );
+        assert_eq!(get_latest_number(&context), 3);
+        let create_deposit = |number| DepositTotal { total: after_total + number, height: 40 };
+        let list =
+            DepositList { query, deposits: (1..=deposit_count).map(create_deposit).collect() };
+        for _ in 0..2 {
+            keeper.handle_deposits(&mut context, list.clone());
+            assert_eq!(sum_unreported_changes(&context, context.state()), expected_unreported);
+        }
+    }
+    context.effects.clear();
+    keeper.advance(&mut context);
+    assert!(matches!(context.effects[..], [Effect::FetchSettlements(_)]));
+}
+
+#[test]
+fn only_a_deposit_that_may_repeat_a_discarded_total_has_a_revision() {
+    let mut context = create_context();
+    let mut fork = LedgerView { height: 36, ..LedgerView::clone(context.state().ledger()) };
+    let mut view = LedgerView { height: 40, ..fork.clone() };
+    let (member, kind, id) = (context.member, TransferKind::Deposit, Default::default());
+    fork.accounts[0].deposited += 30;
+    fork.recent_transfers.push(WalletTransfer { height: 36, member, kind, id, amount: 30 });
+    view.lineage.start_run(BlockId { run_id: 2, height: 36 });
+    view.lineage.discard_fork(&fork.lineage, 36);
+    let mut keeper = StatementKeeper::new(&context);
+    for view in [fork, view] {
+        context.record(Record::ObserveView(view.into()));
+        keeper.advance(&mut context);
+    }
+    let list_revisions = |context: &Context| {
+        [60, 80, 100, 101].map(|total| context.state().get_deposit_revision(total))
+    };
+    assert_eq!(list_revisions(&context), [1, 0, 1, 0]);
+    // An earlier version starts a revision without its totals.
+    context.record(Record::StartRevision(None));
+    assert_eq!(list_revisions(&context), [2; 4]);
 }

@@ -1,0 +1,44 @@
+"""After a restore, two releases of a closed account return as one event, whose id is that of the second.
+
+The member is backed up and closes. It is then paid 5 while it is down, which the ledger releases too.
+`--control` keeps it running meanwhile.
+"""
+
+from support import *
+
+
+def reproduce_bug():
+    with create_cluster() as cluster:
+        node, payer = cluster.nodes[:2]
+
+        def read_releases(expected_total):
+            def list_releases():
+                events = [event for event in node.read_feed() or [] if event["type"] == "account.released"]
+                amounts = {event["id"]: int(event["data"]["amount_minor"]) for event in events}
+                return sum(amounts.values()) == expected_total and amounts
+
+            return require_value(wait_until(list_releases, 60, 0.5), f"the feed's releases sum to {expected_total}")
+
+        backup_directory = create_backup(cluster, node)
+        close_account(cluster, 0)
+        known_amounts = read_releases(DEPOSIT)
+        if not IS_CONTROL:
+            node.kill()
+        submit_saved_payment(payer, "late", "member-0", 5)
+        require_value(
+            wait_for_settlement(
+                [payer], lambda: int(get_ledger_state(cluster)["data"][0]["withdrawn_minor"]) == DEPOSIT + 5, 60
+            ),
+            "the ledger releases the payment",
+        )
+        if IS_CONTROL:
+            known_amounts = read_releases(DEPOSIT + 5)
+        node.kill()
+        restore_node(cluster, node, backup_directory)
+        node.start()
+        total = sum({**read_releases(DEPOSIT + 5), **known_amounts}.values())
+        if total != DEPOSIT + 5:
+            return f"a client that skips known event ids debits {total} for releases of {DEPOSIT + 5}"
+
+
+run_reproduction(reproduce_bug)
