@@ -1,9 +1,19 @@
 """A disk copy that starts while a pair's sole writer is paused displaces it, and its queue is lost.
 
 `--control` pauses the original without starting a copy.
+`--overloaded` delays the original's timers, as a starved machine does, until its sibling returns.
 """
 
 from support import *
+
+
+def delay_timers(node, duration_seconds):
+    deadline = time.monotonic() + duration_seconds
+    while time.monotonic() < deadline:
+        node.pause()
+        time.sleep(0.7)
+        node.resume()
+        time.sleep(0.03)
 
 
 def reproduce_bug():
@@ -23,6 +33,8 @@ def reproduce_bug():
         print_log("the copy is ready:", bool(cluster.wait_until_ready([clone], 10 if IS_CONTROL else 70)))
         original.resume()
         time.sleep(12)
+        if "--overloaded" in sys.argv:
+            delay_timers(original, 5)
         sibling.start()
         require_value(cluster.wait_until_ready([sibling], 60), "the sibling rejoins")
         status = sibling.get_payment_status("scheduled")

@@ -93,12 +93,15 @@ impl Connector {
             } else {
                 debug!(member, replica = remote.replica, %address, %error, "cannot connect");
             }
-            if remote.member != self.handshaker.local.member && is_inactive_node(&error) {
+            let is_sibling = remote.member == self.handshaker.local.member;
+            if !is_sibling && is_inactive_node(&error) {
                 backoff.skip_to_max();
             } else if is_connection_refused(&error) {
                 self.handshaker.lock_policy().stopped_siblings.insert(remote.replica);
             }
-            start += backoff.take_delay() * self.handshaker.lock_policy().slowdown;
+            // An overloaded node too must reach a returning sibling before a copy of it does.
+            let slowdown = if is_sibling { 1 } else { self.handshaker.lock_policy().slowdown };
+            start += backoff.take_delay() * slowdown;
         }
     }
 

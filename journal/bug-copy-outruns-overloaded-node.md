@@ -1,0 +1,13 @@
+# A copy displaced an overloaded sole writer
+
+**Found by** a model that ran `known/copy_displaces_sole_writer` on a starved machine.
+
+**Symptom.** A sole writer and a copy of its disk both ran when the sibling returned. The copy connected first, the original exited as a duplicate, and a payment that only it had was lost. The rollback was reported.
+
+**Cause.** A copy delays its hello by 750 ms, which is three times the original's longest delay between dials. But a process whose timers run late lengthens that delay up to nine times.
+
+**Fix.** The delay between dials of a sibling is never lengthened. That backoff is meant for the handshakes with hundreds of members.
+
+**Cost.** An overloaded node dials a stopped sibling four times per second. An original that does not run at all for most of the 750 ms still cannot be told from a dead one.
+
+**Tests.** The scenario `known/copy_displaces_sole_writer --overloaded`, which failed in two of four runs without the fix.
