@@ -2,6 +2,7 @@
 
 Each node has one corrupt history entry, at different offsets, and both indexes are lost with their shared volume.
 With `--control`, node 1 keeps its index.
+With `--trio`, node 0 lacks its index and both entries, and each of its two siblings lacks one of the entries.
 """
 
 from operator_support import *
@@ -17,7 +18,8 @@ def has_snapshot_after_corruption(cluster: Cluster, node: Server) -> bool:
 
 
 def reproduce_bug() -> str | None:
-    cluster = create_cluster(replica_count=2)
+    is_trio = "--trio" in sys.argv
+    cluster = create_cluster(replica_count=3 if is_trio else 2)
     nodes = cluster.members[0]
     archive_directory = os.path.join(cluster.root_directory, "archive")
     for node in nodes:
@@ -43,9 +45,11 @@ def reproduce_bug() -> str | None:
         )
         for node in nodes:
             stop_server(node)
-        for node, offset in zip(nodes, CORRUPT_OFFSETS):
+        corruptions = list(zip(nodes[-2:], CORRUPT_OFFSETS))
+        corruptions += [(nodes[0], offset) for offset in CORRUPT_OFFSETS if is_trio]
+        for node, offset in corruptions:
             invert_byte(os.path.join(node.data_directory, "history"), offset)
-        for node in nodes[:1] if IS_CONTROL else nodes:
+        for node in nodes[:1] if IS_CONTROL or is_trio else nodes:
             shutil.rmtree(os.path.join(archive_directory, f"indexes-0-{node.replica}"))
         start_member(cluster, 0)
         status = wait_until(lambda: get_payment(nodes[0], "scheduled").get("status") in ("queued", 404), 60)
@@ -53,6 +57,8 @@ def reproduce_bug() -> str | None:
         if nodes[0].get_payment_status("scheduled") != "queued" or list_events(nodes[0], "member.rolled_back"):
             print("rollbacks:", list_events(nodes[0], "member.rolled_back"))
             return "the member has given up its log, although both logs and one copy of every history entry were intact"
+        if is_trio and os.path.exists(os.path.join(nodes[0].data_directory, "damaged")):
+            return "node 0 has given up its log, although a sibling had each entry that it lacked"
 
 
 run_reproduction(lambda: retry_setup(reproduce_bug))

@@ -126,7 +126,16 @@ impl EntryFetcher {
     ) -> io::Result<Option<Arc<HistoryEntry>>> {
         let mut queried_siblings = BTreeSet::new();
         let (mut idle_poll_count, mut poll_time) = (0, Instant::now() + POLL_INTERVAL);
-        while idle_poll_count < MAX_IDLE_POLL_COUNT {
+        loop {
+            if idle_poll_count == MAX_IDLE_POLL_COUNT {
+                if self.busy_siblings.is_subset(&queried_siblings) {
+                    return Ok(None);
+                }
+                // A sibling that lacked an earlier entry may have this one. Should it answer the earlier
+                // request after all, the checksum refuses that entry.
+                self.busy_siblings.retain(|replica| queried_siblings.contains(replica));
+                idle_poll_count = 0;
+            }
             self.transport.check_identity().map_err(io::Error::other)?;
             for &replica in &self.connected_siblings {
                 if self.busy_siblings.insert(replica) {
@@ -164,6 +173,5 @@ impl EntryFetcher {
                 Some(_) = host.backend.calls.recv() => {}
             }
         }
-        Ok(None)
     }
 }
