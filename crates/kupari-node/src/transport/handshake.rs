@@ -172,9 +172,6 @@ impl Handshaker {
     ) -> Result<Connection, HandshakeError> {
         let handshake = async {
             let mut tcp_stream = self.connect_tcp(address).await?;
-            if remote.member == self.local.member && self.lock_policy().is_restored {
-                tokio::time::sleep(RESTORED_HELLO_DELAY).await;
-            }
             self.lock_policy().dialed_nodes.insert(remote, Instant::now());
             let _guard = DialGuard(self, remote);
             let hello = Hello {
@@ -185,6 +182,11 @@ impl Handshaker {
                 process: self.lock_policy().get_process(),
             };
             let welcome = self.limit_time(HELLO_TIMEOUT, hello.send(&mut tcp_stream)).await??;
+            // Only the welcome shows that the sibling runs: the kernel accepts connections before that.
+            if remote.member == self.local.member && self.lock_policy().is_restored {
+                let slowdown = self.lock_policy().slowdown;
+                tokio::time::sleep(RESTORED_HELLO_DELAY * slowdown).await;
+            }
             let socket = configure_socket(tcp_stream, self.get_limits(remote))?;
             let mut stream = self.tls.connect(socket, self.get_key(remote)).await?;
             stream.write_all(&encode(&(hello, welcome))).await?;
