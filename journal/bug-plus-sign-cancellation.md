@@ -8,6 +8,6 @@
 
 **Fix.** The id with spaces is an alias, like one with outer slashes: the answer is 409 `id_conflict` with its `payment_id`.
 
-**Cost.** One more lookup for an unknown id with `+`. A submission of `a b` that arrives after that 404 is still paid, and an id with both a space and `+` is not found.
+**Cost.** One more lookup for an unknown id with `+`. A submission of `a b` that arrives after that 404 is still paid, and an id with both a space and `+` is not found. [A later fix](bug-plus-sign-cancellation-paid-later.md) closed both.
 
 **Tests.** `known/plus_sign_cancellation_not_found`.

@@ -5,7 +5,7 @@ use std::time::Instant;
 use axum::Json;
 use axum::body::Body;
 use axum::http::header::LOCATION;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{
     self as json, Acknowledgement, BulkRequest, BulkResponse, BulkResult, ErrorCode, NewPayment,
@@ -253,7 +253,7 @@ pub(super) async fn get_payment_named_bulk(
 /// Fails with `not_cancellable` if the payment has any status but `queued` or `cancelled`.
 /// After `not_found`, a payment with this id is cancelled as it arrives, so it is never paid either.
 /// `id_conflict` replaces `not_found` if the id of a payment that may be paid differs only in outer
-/// slashes or quotes, or has a space for each `+`. That payment is not cancelled.
+/// slashes or quotes, or has a space for each unescaped `+`. That payment is not cancelled.
 /// A payment that stays `queued` gets the retryable `not_ready`. Requires the `pay` scope, or
 /// `admin` for the payee `ledger`.
 #[utoipa::path(
@@ -266,12 +266,19 @@ pub(super) async fn cancel_payment(
     caller: Caller,
     _: Query<NoParameters>,
     Path(id): Path<String>,
+    uri: Uri,
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_scope(Scope::Pay)?;
     // The leader applies the permission, because the id may become a withdrawal's at any moment.
     let may_cancel_withdrawal = authorize_payee(&caller, Genesis::LEDGER_NAME).is_ok();
     let request = Request::Cancel { id: id.clone(), may_cancel_withdrawal };
-    let payment = call_for_payment(&api, request).await?;
+    let mut result = call_for_payment(&api, request).await;
+    if is_not_found(&result)
+        && let Some(form_id) = decode_form_id(&uri)
+    {
+        result = cancel_unused_alias(&api, form_id, may_cancel_withdrawal).await;
+    }
+    let payment = result?;
     if !is_equivalent(&payment.id, &id) {
         let detail = format!(
             "no payment has the id {id:?}; the payment {:?}, whose id differs only in outer slashes \
@@ -304,6 +311,38 @@ pub(super) async fn cancel_payment(
     }
 }
 
+/// Returns the id that `uri` cancels if its client encodes like a form, with `+` for a space.
+fn decode_form_id(uri: &Uri) -> Option<String> {
+    let segment = uri.path().rsplit('/').nth(1).filter(|segment| segment.contains('+'))?;
+    // Such a client escapes these, so a padded Base64 id has no alias.
+    let is_form_encoded = !segment.contains(['&', '=']);
+    form_urlencoded::parse(segment.as_bytes()).find(|_| is_form_encoded).map(|(id, _)| id.into())
+}
+
+/// Returns the payment `id` if it may be paid. Otherwise cancels `id`, and fails with `not_found`.
+async fn cancel_unused_alias(
+    api: &Api,
+    id: String,
+    may_cancel_withdrawal: bool,
+) -> Result<Payment, ApiError> {
+    let mut result = call_for_payment(api, Request::GetPayment { id: id.clone() }).await;
+    if is_not_found(&result) {
+        result = call_for_payment(api, Request::Cancel { id, may_cancel_withdrawal }).await;
+    }
+    let payment = result?;
+    let may_be_paid = !payment.status.is_failed()
+        || payment.refusal_reason == Some(json::RefusalReason::PossibleDuplicate);
+    if may_be_paid { Ok(payment) } else { Err(create_not_found_error()) }
+}
+
+fn create_not_found_error() -> ApiError {
+    ApiError::new(ErrorCode::NotFound, "id", "this member has no payment with this id")
+}
+
+fn is_not_found(result: &Result<Payment, ApiError>) -> bool {
+    result.as_ref().is_err_and(|ApiError(problem)| problem.code == ErrorCode::NotFound)
+}
+
 /// Confirm a held payment
 ///
 /// States that the payment was neither cancelled nor paid before a rollback, and so releases it if it
@@ -330,9 +369,7 @@ async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiErr
     match api.call(request).await {
         Ok(Response::Payment(view)) => Ok(convert_payment(&api.node, view)),
         Ok(_) => Err(ApiError::unexpected_response()),
-        Err(RequestError::NotFound) => {
-            Err(ApiError::new(ErrorCode::NotFound, "id", "this member has no payment with this id"))
-        }
+        Err(RequestError::NotFound) => Err(create_not_found_error()),
         Err(error) => Err(error.into()),
     }
 }

@@ -23,10 +23,7 @@ pub(super) fn find_alias_payment(
 ) -> io::Result<Result<PaymentView, RequestError>> {
     // Before data version 4, the quotes of an `Idempotency-Key` became part of the id.
     let quoted_id = format!("\"{}\"", id.replace('\\', r"\\").replace('"', r#"\""#));
-    // A client may encode a path like a form, which has `+` for a space.
-    let spaced_id = id.contains('+').then(|| id.replace('+', " "));
-    let aliases = iter_path_aliases(id).chain(parse_quoted_key(id)).chain(spaced_id);
-    for mut alias in aliases.chain([quoted_id]) {
+    for mut alias in iter_path_aliases(id).chain(parse_quoted_key(id)).chain([quoted_id]) {
         if context.ids.resolve_id(committed.history, &mut alias)? == IdState::Used
             && let Ok(payment) = get_payment(context, committed, &alias, HashMap::new())?
             && !matches!(payment.status, PaymentStatus::Failed(failure) if failure != Failure::PossibleDuplicate)
