@@ -1,6 +1,8 @@
 //! Payment runs: the validation of a whole file, its submission and its result file.
 
 mod amount;
+mod calendar_names;
+mod converted_ids;
 mod csv_file;
 mod duplicates;
 mod pain_file;
@@ -121,6 +123,9 @@ pub async fn execute_run(
     let mut checks = preview::check_rows(client, &rows).await?;
     if is_xml && preview::restore_submitted_options(&mut rows, &checks, &template) {
         checks = preview::check_rows(client, &rows).await?;
+    }
+    if !is_xml {
+        converted_ids::mark_converted_rows(client, &rows, &mut checks).await?;
     }
     print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
     print_messages("warning", &preview::describe_duplicate_rows(&rows, &checks));

@@ -8,8 +8,8 @@ use kupari_client::time::parse_timestamp;
 use kupari_files::table::{Record, Records, normalize_column_name};
 
 use super::dates::{
-    SHORT_YEAR_FIRST_MASK, list_date_readings, parse_serial_date, parse_short_year_first_date,
-    split_zone,
+    SHORT_YEAR_FIRST_MASK, is_month_and_year, list_date_readings, parse_serial_date,
+    parse_short_year_first_date, split_zone,
 };
 use crate::payment_run::time_zone::{convert_local_time, find_offset_zone};
 use crate::payment_run::validate::Validator;
@@ -49,6 +49,9 @@ struct DateColumn {
 
 impl DateColumn {
     fn list_readings(&self, text: &str, now: &ZonedDateTime) -> Vec<DateTime> {
+        if self.is_required && is_month_and_year(text) {
+            return Vec::new();
+        }
         // A text such as `20-11-45` or `40671015` is an identifier, unless its day is near.
         let is_plausible = |reading: &DateTime| {
             let mut numbers = text.split(|character: char| !character.is_ascii_digit());
@@ -175,9 +178,11 @@ impl<'a> Constraints<'a> {
             (|zone: &TimeZone| self.check_dates(record, payment_time, zone), self.now.time_zone());
         match (find_offset_zone(process_after), &validator.schedule_zone) {
             (Some(zone), _) => check_in_zone(&zone),
-            // A script may pass the start of the local day in UTC.
-            (None, Some(zone)) => check_in_zone(zone).or_else(|_| check_in_zone(local_zone)),
-            (None, None) => check_in_zone(local_zone),
+            // A script may pass any instant in UTC, so that offset says nothing about the file.
+            (None, Some(zone)) if zone.to_offset(payment_time).seconds() != 0 => {
+                check_in_zone(zone).or_else(|_| check_in_zone(local_zone))
+            }
+            (None, _) => check_in_zone(local_zone),
         }
     }
 
@@ -228,6 +233,9 @@ pub fn is_unrelated_name(words: &[&str]) -> bool {
     let mut words = words.to_vec();
     words.retain(|&word| word != "of");
     words.dedup_by(|word, previous| *word == "order" && PAYMENT_ORDER_WORDS.contains(previous));
+    if matches!(words[..], ["due", "date", ..] | ["discount", ..]) {
+        return true;
+    }
     let names_payment_time = words.array_windows().any(|[left, right]| {
         PAYMENT_WORDS.contains(left) && TIME_WORDS.contains(right)
             || *left == "date" && matches!(*right, "payment" | "execution")
@@ -273,6 +281,17 @@ mod tests {
             let file = validate_with(text, validator).unwrap();
             assert_eq!(file.errors.is_empty(), is_valid, "{time}");
         }
+    }
+
+    #[test]
+    fn option_in_utc_does_not_start_the_local_day() {
+        let (time, now) = ("2027-03-15T01:00Z", "2027-03-05T12:00-05:00[-05:00]".parse().unwrap());
+        let template = NewPayment { process_after: time.parse().ok(), ..NewPayment::default() };
+        let mut validator = create_validator(template);
+        validator.schedule_zone = find_offset_zone(time);
+        let text = "id,payee,amount,pay date\na,Acme,1.00,2027-03-15\n";
+        super::super::read_rows(text, &mut validator, &now).unwrap();
+        assert!(validator.errors[0].contains("may be later"));
     }
 
     #[test]
@@ -349,6 +368,11 @@ mod tests {
             ("Order execution date", "2031-03-15,", false),
             ("Date of payment (invoice)", "2031-03-15,", false),
             ("Payment due date", "2031-03-15,", true),
+            ("Due date of payment", "2031-03-15,", true),
+            ("Monat", "März 2027,", true),
+            ("pay date", "March 2027,", false),
+            ("Ausführung", "15. März 2027,", false),
+            ("Ausführung", "1. März 2027,", true),
             ("Delivery schedule", "2031-03-15,", true),
             ("Purchase order date", "2031-03-15,", true),
             ("pay date", "2027-03-05 13:00:00 UTC,", false),

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use iso_currency::{Currency as IsoCurrency, IntoEnumIterator};
 use kupari_client::api::Currency;
 use kupari_files::find_currency_symbol;
-use kupari_files::table::{Record, Records};
+use kupari_files::table::{DELIMITERS, Record, Records};
 
 const MAGNITUDES: [&str; 8] = ["k", "m", "mn", "mio", "bn", "thousand", "million", "billion"];
 /// In the singular: the fractions of a currency's unit.
@@ -171,9 +171,22 @@ fn ends_with_scale(words: &[&str]) -> bool {
         || is_magnitude && (is_unit_position || is_code(previous) && singular != "1000")
 }
 
+/// Removes the initial from a `cell` such as `M. Virtanen`.
+fn strip_initial(cell: &str) -> &str {
+    match cell.trim_start_matches([' ', '"']).split_once('.') {
+        Some((initial, name))
+            if initial.len() == 1 && name.trim_start().starts_with(char::is_uppercase) =>
+        {
+            name
+        }
+        _ => cell,
+    }
+}
+
 /// Fails if `title` gives the amounts in another unit, as in `Amounts in cents` or `EUR '000`.
 pub fn check_title_scale(title: &str) -> Result<()> {
-    let text = title.to_lowercase();
+    let cells = title.split(DELIMITERS.map(char::from)).map(strip_initial);
+    let text = Vec::from_iter(cells).join(" ").to_lowercase();
     let words: Vec<_> = iter_words(&text).collect();
     ensure!(
         !(1..=words.len()).any(|word_count| ends_with_scale(&words[..word_count])),

@@ -5,6 +5,10 @@ use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::{TimeZone, offset};
 use jiff::{Span, ToSpan};
 
+use crate::payment_run::calendar_names::{
+    get_month_abbreviation, is_weekday_name, parse_month_name,
+};
+
 const DATE_FORMATS: [&str; 18] = [
     "%Y-%m-%d",
     "%Y/%m/%d",
@@ -19,11 +23,11 @@ const DATE_FORMATS: [&str; 18] = [
     "%d-%b-%Y",
     "%d/%b/%Y",
     "%d %b %Y",
-    "%d %B %Y",
     "%d. %b %Y",
-    "%d. %B %Y",
     "%b %d %Y",
-    "%B %d %Y",
+    "%Y. %b %d",
+    "%Y-%b-%d",
+    "%Y m %b %d",
 ];
 /// The bit of `%y-%m-%d` in [`DATE_FORMATS`].
 pub const SHORT_YEAR_FIRST_MASK: u32 = 1 << 3;
@@ -54,11 +58,35 @@ fn simplify_date_word(word: &str) -> &str {
     let (number, suffix) = word.split_at(word.bytes().take_while(u8::is_ascii_digit).count());
     let name = suffix.trim_end_matches('.');
     match &*name.to_ascii_lowercase() {
-        "st" | "nd" | "rd" | "th" | "of" => number,
-        "sept" if number.is_empty() => "Sep",
+        "st" | "nd" | "rd" | "th" | "er" | "of" | "de" => number,
+        _ if is_weekday_name(word) => "",
         _ if number.is_empty() => name,
         _ => word,
     }
+}
+
+/// Replaces each month's name in `text` by its English abbreviation, and East Asian units by separators.
+fn translate_names(text: &str) -> String {
+    let (mut translation, mut rest) = (String::new(), text);
+    while let Some(start) = rest.find(char::is_alphabetic) {
+        translation += &rest[..start];
+        let suffix = rest[start..].trim_start_matches(char::is_alphabetic);
+        let word = &rest[start..rest.len() - suffix.len()];
+        let month = parse_month_name(word).and_then(get_month_abbreviation);
+        translation += month.unwrap_or(match word {
+            "年" | "月" | "년" | "월" => ".",
+            "日" | "일" => " ",
+            _ => word,
+        });
+        rest = suffix.strip_prefix('.').filter(|_| month.is_some()).unwrap_or(suffix);
+    }
+    translation + rest
+}
+
+/// Returns whether `text` is like `March 2027`, which would also parse as `March 20 27`.
+pub fn is_month_and_year(text: &str) -> bool {
+    let number = text.trim_matches(|character: char| !character.is_ascii_digit());
+    number.len() == 4 && number.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// Returns each reading of a date with an optional weekday before it and time of day after it, with
@@ -67,13 +95,15 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
     if text.bytes().filter(u8::is_ascii_digit).count() < 3 {
         return Vec::new();
     }
-    let mut text = text.replace(',', " ");
+    let mut text = translate_names(text).replace(',', " ");
     if text.contains(' ') {
         text = Vec::from_iter(text.split(' ').map(simplify_date_word)).join(" ");
     }
-    let weekday =
-        ["%A ", "%a "].iter().find_map(|format| BrokenDownTime::parse_prefix(format, &text).ok());
-    let text = &text[weekday.map_or(0, |(_, length)| length)..];
+    if text.starts_with(char::is_alphabetic) && is_month_and_year(&text) {
+        text.insert_str(0, "1 ");
+    }
+    let weekday = BrokenDownTime::parse_prefix("%a ", &text);
+    let text = text[weekday.map_or(0, |(_, length)| length)..].trim_start();
     let parse_as = |format: &str| {
         let (fields, length) = BrokenDownTime::parse_prefix(format, text).ok()?;
         let rest = &text[length..];
@@ -159,6 +189,14 @@ mod tests {
             "15-Mar-27",
             "15 March 2027",
             "15MAR2027",
+            "Montag, 15. März 2027",
+            "15. maaliskuuta 2027",
+            "15 de marzo de 2027",
+            "15-mrt.-27",
+            "15 марта 2027 г.",
+            "2027. március 15.",
+            "2027 m. kovo 15 d.",
+            "2027年3月15日",
             "Mar 15, 2027",
             "Mar. 15, 2027",
             "March 15th, 2027",

@@ -1,7 +1,8 @@
 //! The payer and the date of payment that a row above the header may state.
 //!
-//! As in a column, every date counts as that of the payment, unless its label shows otherwise. So
-//! an unknown wording refuses the file, and never pays it early.
+//! As in a column, every reading of every date counts as the date of payment, unless the date's own
+//! label shows otherwise or it ends a period that starts in the same notation. So an unknown wording
+//! refuses the file, and never pays it early.
 
 use anyhow::{Context, Result, ensure};
 use jiff::civil::{DateTime, Time};
@@ -12,7 +13,7 @@ use kupari_files::table::{Record, normalize_column_name};
 use super::constraints::{
     DATE_COLUMNS, TitleDate, is_unrelated_name, is_unrelated_word, list_cell_readings,
 };
-use super::dates::split_zone;
+use super::dates::{is_month_and_year, list_date_readings, split_zone};
 use crate::payment_run::time_zone::convert_local_time;
 use crate::payment_run::validate::Validator;
 
@@ -22,6 +23,12 @@ const MAX_WORD_COUNT: usize = 256;
 const MAX_DATE_WORD_COUNT: usize = 5;
 /// The length of a time such as `at 1:00 PM EST`.
 const MAX_TIME_WORD_COUNT: usize = 4;
+const TIME_PREPOSITIONS: [&str; 3] = ["at", "klo", "um"];
+/// The greatest age of a reading that is taken for the file's own date.
+const MAX_FILE_AGE_DAYS: i8 = 3;
+/// The singular words by which a title names the file.
+const FILE_NAMES: [&str; 8] =
+    ["payment", "payroll", "run", "batch", "report", "list", "file", "export"];
 const PAYMENT_WORD_PREFIXES: [&str; 5] = ["pay", "paid", "execut", "transfer", "schedul"];
 /// With [`DATE_COLUMNS`], the ends of the labels that give the date of payment.
 const DATE_LABELS: [&str; 4] = ["processafter", "payafter", "payon", "paidon"];
@@ -73,11 +80,70 @@ fn split_labels(word: &str) -> impl Iterator<Item = &str> {
     })
 }
 
-fn list_words<'a>(title: &'a Record) -> Vec<&'a str> {
-    let is_separator =
-        |character: char| character.is_whitespace() || "=,;()[]\"!*".contains(character);
-    let words = title.iter_fields().flat_map(|field| field.split(is_separator));
-    words.flat_map(split_labels).filter(|word| !word.is_empty()).take(MAX_WORD_COUNT).collect()
+/// Splits a period without spaces, such as `1.1.-31.3.2027` or `1-28`, around its dash.
+fn split_period(word: &str) -> [&str; 3] {
+    let is_period = |(start, end): &(&str, &str)| {
+        [start, end]
+            .iter()
+            .all(|text| text.starts_with(|character: char| character.is_ascii_digit()))
+            && !end.contains(['-', ':'])
+            && (end.contains(['.', '/']) || start.len() <= 3 && end.len() <= 2)
+    };
+    let ends = word.split_once(['–', '—']).or(word.split_once('-').filter(is_period));
+    ends.map_or([word, "", ""], |(start, end)| [start, "-", end])
+}
+
+/// The words of one title.
+#[derive(Default)]
+struct TitleWords<'a> {
+    words: Vec<&'a str>,
+    /// By word index.
+    field_indexes: Vec<usize>,
+}
+
+impl<'a> TitleWords<'a> {
+    fn new(title: &'a Record) -> Self {
+        let is_separator =
+            |character: char| character.is_whitespace() || "=,;()[]\"!*".contains(character);
+        let words = title.iter_fields().enumerate().flat_map(|(field_index, field)| {
+            let words = field.split(is_separator).flat_map(split_labels).flat_map(split_period);
+            words.filter(|word| !word.is_empty()).map(move |word| (word, field_index))
+        });
+        let (words, field_indexes) = words.take(MAX_WORD_COUNT).unzip();
+        Self { words, field_indexes }
+    }
+
+    fn is_field_start(&self, word_index: usize) -> bool {
+        word_index == 0 || self.field_indexes[word_index - 1] != self.field_indexes[word_index]
+    }
+
+    fn get_field_words(&self, field_index: usize) -> &[&'a str] {
+        let count_words = |end| self.field_indexes.partition_point(|&index| index < end);
+        &self.words[count_words(field_index)..count_words(field_index + 1)]
+    }
+
+    /// Returns whether a deferral is about the payments or a date, unlike those in `VAT not included`
+    /// and `Frozen Foods Ltd`. A phrase ends at a field's end, a colon or a number.
+    fn has_period_deferral(&self) -> bool {
+        let mut names = Vec::new();
+        (0..self.words.len()).any(|index| {
+            let (word, next_word) = (self.words[index], self.words.get(index + 1));
+            let precedes_number = next_word.is_some_and(has_digit);
+            names.push(normalize_column_name(word));
+            let is_inside_field = next_word.is_some() && !self.is_field_start(index + 1);
+            if is_inside_field && !precedes_number && !word.ends_with(':') {
+                return false;
+            }
+            let names = std::mem::take(&mut names);
+            names.last().is_some_and(|name| is_deferral_word(name))
+                || has_deferral(&names)
+                    && (precedes_number || names.iter().any(|name| is_payment_word(name)))
+        })
+    }
+}
+
+fn has_digit(word: &&str) -> bool {
+    word.contains(|character: char| character.is_ascii_digit())
 }
 
 fn is_payment_word(word: &str) -> bool {
@@ -86,7 +152,7 @@ fn is_payment_word(word: &str) -> bool {
 
 /// Fails if `title` names another member as the payer, as in `Payer: NAME` or `Payments from NAME`.
 pub fn check_title_payer(title: &Record, validator: &Validator) -> Result<()> {
-    let (words, payer) = (list_words(title), &validator.payer);
+    let (words, payer) = (TitleWords::new(title).words, &validator.payer);
     let names: Vec<_> = words.iter().map(|word| normalize_column_name(word)).collect();
     let names: Vec<_> = names.iter().map(String::as_str).collect();
     for (index, word) in words.iter().enumerate() {
@@ -106,85 +172,171 @@ pub fn check_title_payer(title: &Record, validator: &Validator) -> Result<()> {
     Ok(())
 }
 
-/// Returns the latest date in `titles` that may be a date of payment. After a label such as
-/// `Execution date` its latest reading counts, and otherwise the day of its earliest.
+/// Returns the latest date in `titles` that may be a date of payment. Its time of day counts only
+/// after a label such as `Execution date`.
 pub fn find_title_date(titles: &[Record], now: &ZonedDateTime) -> Result<TitleDate> {
-    let (mut latest_date, mut carried_label) = (TitleDate::default(), Vec::new());
+    let mut reader = DateReader::default();
     for title in titles {
-        let words = list_words(title);
-        // A label may have its value in the next row.
-        let has_value = find_date(&words, true, now).is_some();
-        carried_label.retain(|_| has_value);
-        carried_label = add_title_dates(carried_label, &words, now, &mut latest_date)
-            .with_context(|| format!("line {}", title.line))?;
+        let words = TitleWords::new(title);
+        reader.read_title(&words, now).with_context(|| format!("line {}", title.line))?;
+        reader.previous_title = words;
     }
-    Ok(latest_date)
+    Ok(reader.latest)
 }
 
-/// Returns the words after the last date. `label` precedes `words`.
-fn add_title_dates<'a>(
-    mut label: Vec<&'a str>,
-    words: &[&'a str],
-    now: &ZonedDateTime,
-    latest: &mut TitleDate,
-) -> Result<Vec<&'a str>> {
-    let all_names =
-        Vec::from_iter(label.iter().chain(words).map(|word| normalize_column_name(word)));
-    let is_deferral = has_deferral(&all_names);
-    let is_between = all_names.iter().any(|name| name == "between");
-    let (mut rest, mut is_after_date) = (words, false);
-    while let [word, later_words @ ..] = rest {
-        let names = Vec::from_iter(label.iter().map(|word| normalize_column_name(word)));
-        let names = Vec::from_iter(names.iter().map(String::as_str));
-        let has_date_label = is_date_label(&names);
-        let Some((word_count, mut text)) = find_date(rest, has_date_label, now) else {
-            ensure!(
-                !has_date_label || !is_unreadable_date(&label, rest, now),
-                "the date {:?} in the title is unreadable; write it like 2027-01-08, or delete it",
-                rest.join(" ")
-            );
-            label.push(word);
-            rest = later_words;
-            continue;
-        };
-        rest = &rest[word_count..];
-        let list_readings = |text: &str| list_cell_readings(text, has_date_label, now).into_iter();
-        if has_date_label || is_deferral && matches!(names[..], [.., "before" | "until"]) {
-            append_time_of_day(&mut text, rest);
-            if let Ok(timestamp) = parse_timestamp(&text) {
-                latest.timestamp = latest.timestamp.max(Some(timestamp));
-            } else if let Some((text, zone)) = split_zone(&text)
-                && let Some(reading) = list_readings(text).max()
+#[derive(Default)]
+struct DateReader<'a> {
+    latest: TitleDate,
+    previous_title: TitleWords<'a>,
+    /// The formats that read the previous date.
+    previous_format_mask: u32,
+}
+
+impl<'a> DateReader<'a> {
+    fn read_title(&mut self, title: &TitleWords<'a>, now: &ZonedDateTime) -> Result<()> {
+        let all_words = self.previous_title.words.iter().chain(&title.words);
+        let all_names = Vec::from_iter(all_words.map(|word| normalize_column_name(word)));
+        let is_deferral = has_deferral(&all_names);
+        let is_period_deferral =
+            self.previous_title.has_period_deferral() || title.has_period_deferral();
+        let is_between = all_names.iter().any(|name| name == "between");
+        let is_range_word = |name: &str| RANGE_WORDS.contains(&name) || name == "and" && is_between;
+        let (mut label, mut rest, mut previous_date) =
+            (Vec::new(), &title.words[..], String::new());
+        while let [word, later_words @ ..] = rest {
+            let word_index = title.words.len() - rest.len();
+            let is_field_start = title.is_field_start(word_index);
+            if label.iter().all(|word| TIME_PREPOSITIONS.contains(word))
+                && is_time_word(word, &previous_date, is_field_start)
             {
-                latest.timestamp = latest.timestamp.max(Some(convert_local_time(reading, &zone)?));
-            } else {
-                latest.local_time = latest.local_time.max(list_readings(&text).max());
+                (label, rest) = (Vec::new(), later_words);
+                continue;
             }
-        } else if let Some(day) = list_readings(&text).min().map(|time| time.start_of_day()) {
-            let is_range_word =
-                |name: &str| RANGE_WORDS.contains(&name) || name == "and" && is_between;
-            let follows_range_word = names.last().is_some_and(|name| is_range_word(name));
-            let short_start =
-                follows_range_word.then(|| find_short_start(&label, &names, day, now));
-            let payment_day = if is_deferral && iter_label_words(&names).next() != Some("due") {
-                Some(day)
-            } else if is_after_date && follows_range_word && names.len() == 1 {
-                None
-            } else if let Some((word_count, start)) = short_start.flatten() {
-                (!is_other_date(&names[..names.len() - word_count], true)).then_some(start)
-            } else {
-                let is_range_start = rest.split_first().is_some_and(|(word, end_words)| {
-                    is_range_word(&normalize_column_name(word))
-                        && find_date(end_words, false, now).is_some()
-                });
-                (!is_other_date(&names, is_range_start)).then_some(day)
+            if is_field_start && find_date(rest, true, now).is_some() {
+                let upper_label =
+                    self.previous_title.get_field_words(title.field_indexes[word_index]);
+                label = select_label(&label, upper_label).to_vec();
+            }
+            let has_date_label = is_date_label(&label);
+            let Some((word_count, text)) = find_date(rest, has_date_label, now) else {
+                ensure!(
+                    !has_date_label || !is_unreadable_date(&label, rest, now),
+                    "the date {:?} in the title is unreadable; write it like 2027-01-08, or delete it",
+                    rest.join(" ")
+                );
+                label.push(word);
+                rest = later_words;
+                continue;
             };
-            latest.local_time = latest.local_time.max(payment_day);
+            rest = &rest[word_count..];
+            let names = Vec::from_iter(label.iter().map(|word| normalize_column_name(word)));
+            let names = Vec::from_iter(names.iter().map(String::as_str));
+            let format_mask =
+                list_date_readings(&text).iter().fold(0, |mask, reading| mask | reading.0);
+            if has_date_label || is_deferral && matches!(names[..], [.., "before" | "until"]) {
+                self.add_payment_time(text.clone(), rest, has_date_label, now)?;
+            } else if let Some(day) = select_day(&text, &names, now) {
+                let is_range_end = self.previous_format_mask & format_mask != 0
+                    && match Vec::from_iter(iter_label_words(&names))[..] {
+                        [] => names == [""] && !previous_date.is_empty(),
+                        [name] => is_range_word(name),
+                        _ => false,
+                    };
+                let short_start = (names.last().filter(|name| is_range_word(name)))
+                    .and_then(|_| find_short_start(&label, &names, &text));
+                let payment_day = if is_range_end {
+                    is_period_deferral.then_some(day)
+                } else if let Some((word_count, start)) = short_start {
+                    let is_payment_period =
+                        !is_other_date(&names[..names.len() - word_count], true);
+                    is_period_deferral.then_some(day).or(is_payment_period.then_some(start))
+                } else if is_deferral && iter_label_words(&names).next() != Some("due") {
+                    Some(day)
+                } else {
+                    let is_range_start = rest.split_first().is_some_and(|(word, end_words)| {
+                        is_range_word(&normalize_column_name(word))
+                            && find_date(end_words, false, now).is_some()
+                    });
+                    let day = if is_range_start {
+                        find_full_start(&text, &rest[1..], now).unwrap_or(day)
+                    } else {
+                        day
+                    };
+                    (!is_other_date(&names, is_range_start)).then_some(day)
+                };
+                self.latest.local_time = self.latest.local_time.max(payment_day);
+            }
+            (label, previous_date, self.previous_format_mask) = (Vec::new(), text, format_mask);
         }
-        label.clear();
-        is_after_date = true;
+        Ok(())
     }
-    Ok(label)
+
+    /// Adds the latest reading of the date `text`, with the time of day at the start of `later_words`.
+    fn add_payment_time(
+        &mut self,
+        mut text: String,
+        later_words: &[&str],
+        has_date_label: bool,
+        now: &ZonedDateTime,
+    ) -> Result<()> {
+        let latest = &mut self.latest;
+        let find_reading =
+            |text: &str| list_cell_readings(text, has_date_label, now).into_iter().max();
+        append_time_of_day(&mut text, later_words);
+        if let Ok(timestamp) = parse_timestamp(&text) {
+            latest.timestamp = latest.timestamp.max(Some(timestamp));
+        } else if let Some((text, zone)) = split_zone(&text)
+            && let Some(reading) = find_reading(text)
+        {
+            latest.timestamp = latest.timestamp.max(Some(convert_local_time(reading, &zone)?));
+        } else {
+            latest.local_time = latest.local_time.max(find_reading(&text));
+        }
+        Ok(())
+    }
+}
+
+/// Returns the label of a date at the start of a field. In a row of values, it is the field above.
+fn select_label<'a, 'b>(left_label: &'b [&'a str], upper_label: &'b [&'a str]) -> &'b [&'a str] {
+    let is_label_end = |word: &&str| {
+        let name = &&*normalize_column_name(word);
+        word.ends_with(':')
+            || [&FILLER_WORDS[..], &OTHER_DATE_WORDS, &RANGE_WORDS]
+                .iter()
+                .any(|names| names.contains(name))
+    };
+    let is_left_label = upper_label.is_empty()
+        || is_date_label(left_label)
+        || !is_date_label(upper_label) && left_label.last().is_some_and(is_label_end);
+    if is_left_label { left_label } else { upper_label }
+}
+
+/// Returns whether `word`, which follows `date`, is a part of its time of day.
+fn is_time_word(word: &str, date: &str, is_field_start: bool) -> bool {
+    // Otherwise `15.03.27` may be another date.
+    let may_have_seconds = !is_field_start && date.split('.').any(|number| number.len() == 4);
+    let formats =
+        ["%H:%M", "%H:%M:%S", "%H.%M"].into_iter().chain(may_have_seconds.then_some("%H.%M.%S"));
+    !date.is_empty()
+        && (formats.into_iter().any(|format| Time::strptime(format, word).is_ok())
+            || is_meridiem(word)
+            || split_zone(&format!("00:00 {word}")).is_some())
+}
+
+fn is_meridiem(word: &str) -> bool {
+    ["am", "pm"].iter().any(|name| word.eq_ignore_ascii_case(name))
+}
+
+/// Returns the latest day that `text` may mean. If the normalized words `names` before it only name
+/// the file, as `Payment run` does, a reading in the last [`MAX_FILE_AGE_DAYS`] days is the file's own date.
+fn select_day(text: &str, names: &[&str], now: &ZonedDateTime) -> Option<DateTime> {
+    let days =
+        Vec::from_iter(list_cell_readings(text, false, now).iter().map(DateTime::start_of_day));
+    let names_file = (iter_label_words(names).find(|name| !has_digit(name)))
+        .is_none_or(|name| FILE_NAMES.contains(&name.trim_end_matches('s')));
+    let recent_days = now.date().saturating_sub(MAX_FILE_AGE_DAYS.days())..=now.date();
+    let file_day = days.iter().find(|day| names_file && recent_days.contains(&day.date()));
+    file_day.or(days.iter().max()).copied()
 }
 
 /// Returns the word count and the text of the date with which `words` start.
@@ -192,7 +344,12 @@ fn find_date(words: &[&str], has_date_label: bool, now: &ZonedDateTime) -> Optio
     (1..=words.len().min(MAX_DATE_WORD_COUNT))
         .map(|word_count| (word_count, words[..word_count].join(" ").trim_end_matches(':').into()))
         .find(|(_, text): &(_, String)| !list_cell_readings(text, has_date_label, now).is_empty())
-        .filter(|(_, text)| has_date_label || !is_month_and_year(text))
+        .filter(|(_, text)| !is_month_and_year(text))
+}
+
+fn is_deferral_word(name: &str) -> bool {
+    !matches!(name, "holding" | "holdings" | "withholding")
+        && DEFERRAL_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
 
 fn has_deferral(names: &[String]) -> bool {
@@ -200,24 +357,20 @@ fn has_deferral(names: &[String]) -> bool {
         "no" | "not" if next == "later" => false,
         // It is also short for `number`.
         "no" => next.len() > 2 && next.chars().all(char::is_alphabetic),
-        "holding" | "holdings" => false,
-        name => {
-            NEGATIONS.contains(&name)
-                || DEFERRAL_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-        }
+        name => NEGATIONS.contains(&name) || is_deferral_word(name),
     })
 }
 
-/// Returns whether the normalized words `names` end like `Value date (dd.mm.yyyy):`.
-fn is_date_label(names: &[&str]) -> bool {
-    let is_format = |name: &&str| name.len() >= 4 && name.chars().all(|c| "dmyhs".contains(c));
-    let text = String::from_iter(names.iter().copied().filter(|name| !is_format(name)));
+/// Returns whether `words` end like `Value date (dd.mm.yyyy):`.
+fn is_date_label(words: &[&str]) -> bool {
+    let is_format = |name: &str| name.len() >= 4 && name.chars().all(|c| "dmyhs".contains(c));
+    let names = words.iter().map(|word| normalize_column_name(word));
+    let text = String::from_iter(names.filter(|name| !is_format(name)));
     DATE_COLUMNS.iter().chain(&DATE_LABELS).any(|name| text.ends_with(name))
 }
 
 /// Returns whether `words`, which follow the date label `label`, are its value and have no date.
 fn is_unreadable_date(label: &[&str], words: &[&str], now: &ZonedDateTime) -> bool {
-    let has_digit = |word: &&str| word.contains(|character: char| character.is_ascii_digit());
     let with_year = format!("{} {}", words[..words.len().min(2)].join(" "), now.year());
     let is_value = label.last().is_some_and(|word| word.ends_with(':'))
         && words[0].contains(char::is_alphanumeric)
@@ -241,6 +394,7 @@ fn is_other_date(names: &[&str], is_range_start: bool) -> bool {
     let mut words = iter_label_words(names);
     match (words.next(), words.next()) {
         _ if is_range_start && payment_index.is_none() => true,
+        (Some("payment"), Some("due")) => names.contains(&"of"),
         (Some("than"), Some("later"))
         | (Some("from" | "after" | "between" | "end"), Some("due" | "period")) => true,
         (Some("as" | "end"), _) => payment_index.is_none(),
@@ -265,55 +419,59 @@ fn may_precede_period(name: &str) -> bool {
         || ["payroll", "period", "valid", "due", "for", "from", "between", "month"].contains(&name)
 }
 
-/// If `label` ends with the start of a period that omits the year or month of `end`, as `1.1. -` does,
-/// returns the count of those words and the start. `names` are the normalized words of `label`.
-fn find_short_start(
-    label: &[&str],
-    names: &[&str],
-    end: DateTime,
-    now: &ZonedDateTime,
-) -> Option<(usize, DateTime)> {
+/// Returns the earliest day that `text` means in a format of the date at the start of `end_words`.
+fn find_full_start(text: &str, end_words: &[&str], now: &ZonedDateTime) -> Option<DateTime> {
+    let ends = list_date_readings(&find_date(end_words, false, now)?.1);
+    ends.into_iter().filter_map(|(mask, _)| parse_day(text, mask)).min()
+}
+
+/// Returns the day that `text` means in the format `format_mask`.
+fn parse_day(text: &str, format_mask: u32) -> Option<DateTime> {
+    let reading = list_date_readings(text).into_iter().find(|&(mask, _)| mask == format_mask)?;
+    Some(reading.1.start_of_day())
+}
+
+/// If `label` ends with the start of a period that omits the year or month of `end_text`, as `1.1. -` does,
+/// returns the count of those words and the earliest start. `names` are the normalized words of `label`.
+fn find_short_start(label: &[&str], names: &[&str], end_text: &str) -> Option<(usize, DateTime)> {
     let (_, words) = label.split_last()?;
     let find_start = |word_count: usize| {
         let index = words.len().checked_sub(word_count)?;
         let text = words[index..].join(" ");
-        let start = match text.trim_end_matches('.').parse() {
-            Ok(day)
-                if text.ends_with('.')
-                    || names[..index].last().is_none_or(|name| may_precede_period(name)) =>
-            {
-                end.with().day(day).build().ok()?
-            }
-            Ok(_) => return None,
-            Err(_) => ([" ", "/", ". "].iter())
-                .map(|separator| format!("{text}{separator}{}", end.year()))
-                .filter(|text| !is_month_and_year(text))
-                .flat_map(|text| list_cell_readings(&text, false, now))
-                .min()?,
-        };
-        Some((word_count + 1, if start <= end { start } else { start.saturating_sub(1.year()) }))
+        let may_be_run_number = !text.ends_with('.') && !text.contains(char::is_alphabetic);
+        if may_be_run_number && !names[..index].last().is_none_or(|name| may_precede_period(name)) {
+            return None;
+        }
+        let starts = list_date_readings(end_text).into_iter().filter_map(|(mask, end)| {
+            let start = match text.trim_end_matches('.').parse() {
+                Ok(day) => end.start_of_day().with().day(day).build().ok()?,
+                Err(_) => ([" ", "/", ". "].iter())
+                    .map(|separator| format!("{text}{separator}{}", end.year()))
+                    .filter(|text| !is_month_and_year(text))
+                    .find_map(|text| parse_day(&text, mask))?,
+            };
+            // A period that crosses the end of a year without naming both years is short.
+            let earlier_start = Some(start.saturating_sub(1.year()))
+                .filter(|start| start.saturating_add(6.months()) >= end);
+            if start <= end { Some(start) } else { earlier_start }
+        });
+        Some((word_count + 1, starts.min()?))
     };
     find_start(2).or_else(|| find_start(1))
-}
-
-/// Returns whether the only number in the date `text` is a year. `March 2027` also parses as `March 20 27`.
-fn is_month_and_year(text: &str) -> bool {
-    let number = text.trim_matches(|character: char| !character.is_ascii_digit());
-    number.len() == 4 && number.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// Appends the leading `words` that are a time of day and its zone to the date `text`.
 fn append_time_of_day(text: &mut String, words: &[&str]) {
     let words = words.iter().take(MAX_TIME_WORD_COUNT);
-    for word in words.skip_while(|word| ["at", "klo", "um", "-"].contains(word)) {
+    for word in words.skip_while(|word| TIME_PREPOSITIONS.contains(word) || **word == "-") {
         let word = match Time::strptime("%H.%M", word).or_else(|_| Time::strptime("%H.%M.%S", word))
         {
             Ok(_) => word.replace('.', ":"),
             Err(_) => word.trim_end_matches(':').to_owned(),
         };
         let longer_text = format!("{text} {word}");
-        let is_meridiem = ["am", "pm"].iter().any(|name| word.eq_ignore_ascii_case(name));
-        let is_suffix = text.contains(':') && (is_meridiem || split_zone(&longer_text).is_some());
+        let is_suffix =
+            text.contains(':') && (is_meridiem(&word) || split_zone(&longer_text).is_some());
         if !word.contains(':') && !is_suffix {
             break;
         }
@@ -401,6 +559,31 @@ mod tests {
             ("Value date (dd.mm.yyyy): 1.3.2027", true),
             ("Execution date: Friday, 5th of March 2027", true),
             ("Payment on account 12345", true),
+            ("Execution date,Prepared by\n15.3.2027,Ann", false),
+            ("Prepared by,Maksupäivä\nAccounts,15.3.2027", false),
+            ("Created,Maksupäivä\n1.3.2027,15.03.27", false),
+            ("Status,Execution date\nDue,15.3.2027", false),
+            ("Due date,Execution date\n31.3.2027,1.3.2027", true),
+            ("Company,Acme\nDue date,31.3.2027", true),
+            ("From,To\n1.3.2027,31.3.2027", true),
+            ("Payment run 03/27 - 15.3.2027", false),
+            ("Payments 03/27 - 03/15/2027", false),
+            ("Batch 1/1 - 15/3/2027", false),
+            ("Batch 20270301 - 15.3.2027", false),
+            ("Payments 15-28 March 2027", false),
+            ("Payments 1.3.–31.3.2027", true),
+            ("Payments 1.3.2027-31.3.2027", true),
+            ("Payments 12/02/2027 - 11/03/2027", true),
+            ("Payments 1.3.2027 - 31.3.2027 on hold", false),
+            ("No payments: 1.3. - 31.3.2027", false),
+            ("Filter: none\nPeriod 1.3.2027 - 31.3.2027", true),
+            ("Scheduled for 04/03/2027", false),
+            ("Payment run 01/04/2027", false),
+            ("Date: 05/03/2027", true),
+            ("Zahlung am 15. März 2027", false),
+            ("Erstellt am 1. März 2027", true),
+            ("Fecha: 15 de marzo de 2027", false),
+            ("Palkat maaliskuu 2027", true),
             ("Execution date: 46461", false),
             ("Execution date: 27/03/15", false),
             ("Execution date: 31/12/26", true),
