@@ -23,8 +23,8 @@ That cannot happen with at most f faulty witnesses.
 
 **Cost.** A field in the reply, in wire version 6.
 
-**Limits.** If the witnesses that reply have lost that header too, more than f members have been rolled back, and nothing shows that the node is stale. A claim that is relayed through the sibling's uplink
-gets no header. A stalled table is harmless: a witness replies only once its table is durable, which `reply_is_complete_only_once_a_majority_of_disks_have_the_request` checks.
+**Limits.** If the witnesses that reply have lost that header too, more than f members have been rolled back, and nothing shows that the node is stale. That case is [open](bug-witnesses-lose-tables-and-logs.md).
+Both exemptions, and relayed claims, had gaps that a [later fix](bug-stale-node-passes-header-check.md) closed. A stalled table is harmless: a witness replies only once its table is durable, which `reply_is_complete_only_once_a_majority_of_disks_have_the_request` checks.
 
 **Tests.** `stale_node_waits_for_the_sole_writer_although_no_witness_has_its_record` in the simulator, `node_whose_log_lacks_a_header_continues_only_with_its_sibling`,
 `sole_writer_resumes_without_its_record_only_if_its_disk_names_it`, and the scenario `known/lost_witness_tables` with `--all`, `--old` and `--stale-leader`.

@@ -12,5 +12,6 @@ them after an interrupted start.
 
 **Cost.** That first start needs the witnesses. The `witness` file is written beside the log, so it can be one sync late. A former sole writer that crashes within that sync of following its successor, and is then
 the one that is kept, takes the successor's record for its own. Only the chain then reveals the rollback, which it does for every change that a client was shown.
+A [later fix](bug-reduced-survivor-reports-rollback.md) replaced that flag by the node's former index, which a takeover does not change.
 
 **Tests.** `removal_of_an_address_is_a_rollback_exactly_if_the_removed_node_wrote_alone`, and the scenario `known/reduced_pair_reports_rollback`, also with `--sole-writer` and `--keep-second`.

@@ -4,6 +4,7 @@
 //! None of this uses the member's log, so it works while no member has a leader.
 
 mod caller;
+mod session_tag;
 #[cfg(test)]
 mod tests;
 mod uplink;
@@ -11,6 +12,7 @@ mod witness;
 
 pub(crate) use caller::WitnessCaller;
 use kupari_types::MemberId;
+pub(crate) use session_tag::SessionTag;
 pub(crate) use uplink::UplinkMonitor;
 pub(crate) use witness::Witness;
 pub use witness::WitnessTable;

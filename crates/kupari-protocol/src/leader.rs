@@ -99,6 +99,7 @@ use topology::LinkReporter;
 pub(crate) use view_age::HeightBound;
 
 use crate::api::Request;
+use crate::failover::SessionTag;
 use crate::history::{HistoryEntry, HistoryStore};
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
@@ -212,6 +213,10 @@ impl Leader {
 
     pub fn find_relayed_bundle(&self, digest: &Digest) -> Option<&Arc<Bundle>> {
         self.relay.find_served(digest)
+    }
+
+    pub fn set_session_tag(&mut self, session_tag: SessionTag) {
+        self.context.session_tag = session_tag;
     }
 
     pub fn set_time(&mut self, now: Time) {

@@ -25,7 +25,7 @@ use transfer::Transfer;
 
 use crate::Tuning;
 use crate::api::{Request, RequestError};
-use crate::failover::{UplinkMonitor, Witness, WitnessCaller};
+use crate::failover::{SessionTag, UplinkMonitor, Witness, WitnessCaller};
 use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::{Committed, IdRegistry, Leader, LeaderOptions, LedgerClock};
 use crate::message::{Bundle, PeerMessage};
@@ -507,6 +507,7 @@ impl<H: HistoryStore> Node<H> {
         };
         let leader =
             self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
+        leader.set_session_tag(SessionTag::new(&self.options));
         leader.set_height_bound(self.height_poller.bound);
         if let Some(update) = &self.ledger_update {
             leader.handle_ledger_update(update, &self.ledger_clock);

@@ -2,6 +2,7 @@
 
 `--control` pauses the original without starting a copy.
 `--overloaded` delays the original's timers, as a starved machine does, until its sibling returns.
+`--paused` keeps the original paused while its sibling returns.
 """
 
 from support import *
@@ -30,6 +31,8 @@ def reproduce_bug():
         original.pause()
         if not IS_CONTROL:
             clone.start()
+        if "--paused" in sys.argv:
+            sibling.start()
         print_log("the copy is ready:", bool(cluster.wait_until_ready([clone], 10 if IS_CONTROL else 70)))
         original.resume()
         time.sleep(12)

@@ -3,6 +3,7 @@
 One of the three witnesses loses the table on both of its nodes, and another is down. `--old` reverts the table instead.
 With `--all`, every witness loses it, so only the pair's latest header in their logs shows that the node is stale.
 `--stale-leader` pauses the leader instead of the follower. It sends its obsolete record to the witnesses when it resumes.
+`--volume-snapshots` also reverts the witnesses' logs, so that none has that header.
 """
 
 from storage_support import *
@@ -19,6 +20,7 @@ def reproduce_bug():
         members = (1, 2, 3) if "--all" in sys.argv else (1,)
         paths = [pathlib.Path(node.data_directory, "witness") for member in members for node in cluster.members[member]]
         old_tables = {path: path.read_bytes() for path in paths if "--old" in sys.argv}
+        snapshots = {member: cluster.copy_disks(member) for member in members if "--volume-snapshots" in sys.argv}
         stale_node.pause()
         for proxy in proxies:
             proxy.mode = "close"
@@ -35,6 +37,9 @@ def reproduce_bug():
             path.unlink()
         for path, table in old_tables.items():
             path.write_bytes(table)
+        for member, directories in snapshots.items():
+            for node, directory in zip(cluster.members[member], directories, strict=True):
+                node.replace_disk(directory)
         restarted_nodes = [node for member in members for node in cluster.members[member]]
         for node in restarted_nodes:
             node.start()

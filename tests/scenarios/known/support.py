@@ -96,6 +96,11 @@ def get_ledger_state(cluster):
     return cluster.ledger.call_api("GET", "/v1/accounts").body
 
 
+def wait_for_next_block(cluster):
+    height = get_ledger_state(cluster)["height"]
+    require_value(wait_until(lambda: get_ledger_state(cluster)["height"] > height, 30), "the ledger adds a block")
+
+
 def get_settled_balances(cluster):
     return [int(account["settled_minor"]) for account in get_ledger_state(cluster).get("data", [])]
 

@@ -30,7 +30,8 @@ pub fn read_witness_table(data_directory: &Path) -> io::Result<WitnessTable> {
     };
     match bytes.split_first_chunk() {
         Some((checksum, table)) if *checksum == crc32fast::hash(table).to_le_bytes() => {
-            decode(table)
+            // Up to data version 5, the table ended before the optional index of its node.
+            decode(table).or_else(|_| decode(&[table, &[0]].concat()))
         }
         _ => {
             tracing::warn!(path = %path.display(), "ignoring a witness file with a wrong checksum");
@@ -56,4 +57,17 @@ pub fn write_witness_table(data_directory: &Path, table: &WitnessTable) -> io::R
     let bytes = [&crc32fast::hash(&table).to_le_bytes()[..], &table].concat();
     let path = data_directory.join(WITNESS_FILE);
     replace_file(&path, &bytes, 0o600).map_err(describe_error("replace", &path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_of_data_version_5_keeps_its_sole_writer_flag() {
+        let (directory, table) = (tempfile::tempdir().unwrap(), [0, 0, 0, 0, 1]);
+        let bytes = [&crc32fast::hash(&table).to_le_bytes()[..], &table].concat();
+        fs::write(directory.path().join(WITNESS_FILE), bytes).unwrap();
+        assert_eq!(encode(&read_witness_table(directory.path()).unwrap()), [0, 0, 0, 0, 1, 0]);
+    }
 }

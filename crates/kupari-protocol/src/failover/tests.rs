@@ -147,8 +147,9 @@ fn sole_writer_without_a_stored_table_gives_partial_replies() {
     let mut member = WitnessMember::start(2);
     member.nodes[1] = None;
     member.restart_node(0);
-    member.nodes[0].as_mut().unwrap().set_sole_writer(true);
+    member.nodes[0].as_mut().unwrap().note_registered_writer();
     assert_eq!(member.call_node(0, create_store(5)), [(false, 5)]);
+    assert!(!member.disks[0].is_sole_writer);
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub struct WitnessTable {
     registers: BTreeMap<MemberId, Register>,
     /// This node wrote its own member's log alone.
     pub(crate) is_sole_writer: bool,
+    /// This node's index when it last had a leader, if its member used the register.
+    pub(crate) replica: Option<ReplicaId>,
 }
 
 impl WitnessTable {
@@ -53,6 +55,8 @@ pub(crate) struct Witness {
     unmerged_siblings: Vec<ReplicaId>,
     /// The table has every request that an earlier run of this node confirmed.
     is_merged: bool,
+    /// A record has named this node as the sole writer since it last had a leader.
+    is_registered_writer: bool,
     exclusion: Option<Exclusion>,
     next_fetch_ms: u64,
     /// The number of changes to `table`, and how many of them are durable or being written.
@@ -75,6 +79,7 @@ impl Witness {
             boot_id,
             unmerged_siblings: siblings.clone(),
             is_merged: siblings.is_empty(),
+            is_registered_writer: false,
             exclusion: None,
             siblings,
             next_fetch_ms: 0,
@@ -92,10 +97,22 @@ impl Witness {
 
     /// Records whether this node writes its member's log alone.
     pub fn set_sole_writer(&mut self, is_sole_writer: bool) {
+        self.is_registered_writer = false;
         if self.table.is_sole_writer != is_sole_writer {
             self.table.is_sole_writer = is_sole_writer;
             self.version += 1;
         }
+    }
+
+    /// Lets this process reply like a sole writer, because a record names it. That record may be
+    /// obsolete, so the table does not store it.
+    pub fn note_registered_writer(&mut self) {
+        self.is_registered_writer = true;
+    }
+
+    /// Records the index under which its member's register may name this node.
+    pub fn set_replica(&mut self, replica: Option<ReplicaId>) {
+        self.version += u64::from(std::mem::replace(&mut self.table.replica, replica) != replica);
     }
 
     /// Takes the present exclusion of this node's replica.
@@ -132,7 +149,8 @@ impl Witness {
             return;
         }
         let (request, register) = (signed.request, self.merge_requests(member, [signed]));
-        if self.siblings.len() <= 1 && (self.is_merged || self.table.is_sole_writer) {
+        let is_sole_writer = self.table.is_sole_writer || self.is_registered_writer;
+        if self.siblings.len() <= 1 && (self.is_merged || is_sole_writer) {
             let (is_complete, latest_header) =
                 (self.siblings.is_empty(), latest_header.map(Box::new));
             let reply = FailoverMessage::Reply { request, is_complete, register, latest_header };

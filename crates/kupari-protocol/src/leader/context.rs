@@ -20,6 +20,7 @@ use super::topology::Topology;
 use super::view_age::ViewAge;
 use super::wall_clock::WallClock;
 use crate::api::{RequestError, Response};
+use crate::failover::SessionTag;
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
 use crate::safety::Voter;
@@ -52,6 +53,7 @@ pub(super) struct Context {
     pub fetch_queue: FetchQueue,
     pub verifier: CertificateVerifier,
     pub rng: StdRng,
+    pub session_tag: SessionTag,
     pub effects: Vec<Effect>,
     /// Messages from this member to itself. They take the same path as any peer's.
     pub loopback: VecDeque<PeerMessage>,
@@ -90,6 +92,7 @@ impl Context {
             ids,
             failure_backup: FailureBackup::new(&committee, state.get_failure_log(member)),
             failure_key: FailureKey(gate.derive_secret()),
+            session_tag: SessionTag::default(),
             effects: Vec::new(),
             loopback: VecDeque::new(),
             outgoing_bundles: Vec::new(),

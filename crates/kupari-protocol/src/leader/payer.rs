@@ -324,7 +324,7 @@ fn is_header_required(context: &Context) -> bool {
 }
 
 fn build_skip(context: &mut Context) {
-    let nonce = context.rng.random();
+    let nonce = context.session_tag.tag_nonce(context.rng.random());
     let state = context.state();
     // Only a skip can start a chain or follow a seal.
     let may_have_forgotten = state.recovery().is_some()

@@ -50,14 +50,21 @@ impl<H: HistoryStore> Node<H> {
     }
 
     /// Returns the state after the last entry of the log, whether or not it is committed.
-    pub(super) fn replay_unapplied_entries(
+    pub(super) fn replay_unapplied_entries(&self, history: HistorySink<'_>) -> Result<MemberState> {
+        self.inspect_unapplied_entries(history, |_| {})
+    }
+
+    /// Replays the unapplied entries, and calls `inspect_state` with the state after each.
+    pub(super) fn inspect_unapplied_entries(
         &self,
         mut history: HistorySink<'_>,
+        mut inspect_state: impl FnMut(&MemberState),
     ) -> Result<MemberState> {
         let mut state = self.committed.clone();
         for index in self.applied_index + 1..=self.replica.get_last_index() {
             let entry = self.replica.get_entry(index).expect("unapplied entries are retained");
             state.apply_payload(&entry.payload, &mut history)?;
+            inspect_state(&state);
         }
         Ok(state)
     }

@@ -5,6 +5,7 @@ use kupari_types::ledger::ReplicaId;
 use kupari_types::{MemberId, SignedHeader};
 
 use super::{Node, Result};
+use crate::failover::SessionTag;
 use crate::history::HistoryStore;
 use crate::message::{FailoverMessage, WitnessMessage};
 use crate::state::HistorySink;
@@ -20,6 +21,7 @@ impl<H: HistoryStore> Node<H> {
         if table.is_sole_writer {
             self.replica.note_former_sole_writer();
         }
+        self.replica.note_former_replica(table.replica);
         self.witness.load_table(table);
     }
 
@@ -83,11 +85,21 @@ impl<H: HistoryStore> Node<H> {
     /// Tells the replica if its log lacks the header that `witness` has of this member.
     fn check_own_header(&mut self, witness: MemberId, signed: &SignedHeader) -> Result {
         let index = signed.header.index;
-        if index > self.committed.cut().get_index(self.options.member)
-            && self.witness_caller.check_new_header(witness, signed)
-            && self.replay_unapplied_entries(HistorySink::Discard)?.lacks_own_header(index)
-            && self.replica.note_incomplete_log()
+        if !self.committed.lacks_own_header(index)
+            || !self.witness_caller.check_new_header(witness, signed)
         {
+            return Ok(());
+        }
+        // A stale leader may have fetched the header from a peer, in an entry that cannot commit.
+        let mut has_built_header = false;
+        let state = self.inspect_unapplied_entries(HistorySink::Discard, |state| {
+            let pending = state.outbox().pending();
+            has_built_header |= pending.is_some_and(|pending| pending.header == signed.header);
+        })?;
+        // A recovery expects forgotten headers. But once the sibling could have taken over, it may have signed this one.
+        let is_expected = state.recovery().is_some() && self.replica.is_sole_writer();
+        let is_own_entry = SessionTag::new(&self.options).matches_header(&signed.header);
+        if !is_expected && !has_built_header && self.replica.note_incomplete_log(is_own_entry) {
             tracing::warn!(%witness, index, "waiting for the sibling: the log lacks a signed header");
         }
         Ok(())
@@ -103,9 +115,10 @@ impl<H: HistoryStore> Node<H> {
         }
         if self.replica.get_leader().is_some() {
             self.witness.set_sole_writer(self.replica.is_sole_writer());
+            self.witness.set_replica(self.replica.get_log_replica());
         } else if self.replica.is_registered_writer() {
             // A sole writer of release 0.1.0 has no table that says so.
-            self.witness.set_sole_writer(true);
+            self.witness.note_registered_writer();
         }
         self.witness.set_exclusion(self.replica.get_exclusion());
         self.witness.advance(now_ms, effects);

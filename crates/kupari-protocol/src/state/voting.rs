@@ -44,13 +44,11 @@ impl MemberState {
     }
 
     /// Returns whether a header of the member at `index` shows that this state lacks committed entries.
-    /// A header is committed before it is signed, but a recovery expects to find forgotten ones.
+    /// A header is committed before it is signed.
     pub(crate) fn lacks_own_header(&self, index: u64) -> bool {
         let locks = self.locks[self.member.index()].batches.iter().map(|lock| lock.header());
         let mut headers = locks.chain(self.outbox.pending().map(|pending| &pending.header));
-        self.recovery.is_none()
-            && self.cut.get_index(self.member) < index
-            && headers.all(|header| header.index < index)
+        self.cut.get_index(self.member) < index && headers.all(|header| header.index < index)
     }
 
     pub(super) fn get_locked_tip(&self, payer: MemberId) -> ChainTip<'_> {

@@ -15,6 +15,21 @@ impl Replica {
         self.register.was_sole_writer = true;
     }
 
+    /// Notes, before the first input, the last stored result of [`get_log_replica`](Self::get_log_replica).
+    pub fn note_former_replica(&mut self, replica: Option<ReplicaId>) {
+        self.register.former_replica = replica;
+    }
+
+    /// Returns the index under which records and terms may name this log's node, if it uses the register.
+    /// A node with one address keeps its former index until it has committed a term of its own.
+    pub fn get_log_replica(&self) -> Option<ReplicaId> {
+        if self.config.count_configured_nodes() > 1 {
+            return self.uses_register().then_some(self.config.replica);
+        }
+        let committed_term = self.log.get_committed_position().term;
+        self.register.former_replica.filter(|_| self.get_leading_term() != Some(committed_term))
+    }
+
     /// Returns the owner of the records that this node proposes.
     pub(super) fn get_record_owner(&self) -> ReplicaId {
         match self.config.count_configured_nodes() {
@@ -30,9 +45,10 @@ impl Replica {
             WriterRecord { ballot: record.position.term.ballot, is_shared: true, ..record }
         } else if record.owner == SINGLE_ADDRESS_OWNER {
             WriterRecord { owner: 0, ..record }
-        } else if self.config.count_configured_nodes() == 1 && self.register.has_pair_log {
-            let is_own = self.register.was_sole_writer
-                && record.ballot == self.log.get_last_position().term.ballot;
+        } else if self.config.count_configured_nodes() == 1
+            && (self.register.has_pair_log || self.register.former_replica.is_some())
+        {
+            let is_own = self.register.former_replica == Some(record.owner);
             WriterRecord { owner: if is_own { 0 } else { 1 }, ..record }
         } else {
             record

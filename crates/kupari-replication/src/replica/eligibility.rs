@@ -13,7 +13,7 @@
 //!
 //! Witnesses that have lost their tables report an obsolete record. Their logs still have the member's
 //! latest header, so a node whose log lacks that header does not continue alone, unless its own disk says
-//! that it was the sole writer.
+//! that it was the sole writer, and it built that header itself. A sibling's log of a later ballot shows the same.
 //!
 //! A node whose siblings are all declared lost recovers from whatever log it has. It claims the register
 //! too: the record that it finds shows whether a lost node wrote alone, and its own deposes any that runs.
@@ -38,14 +38,28 @@ fn rank_claimant(replica: ReplicaId, state: &NodeState) -> impl Ord + use<> {
 impl Replica {
     /// Notes that the member has committed an entry which this node's log lacks. A node of a pair
     /// then continues only with its sibling. Returns whether the register had not shown that yet.
-    pub fn note_incomplete_log(&mut self) -> bool {
+    ///
+    /// `is_own_entry` says that a run of this node, and not of its sibling, created the entry.
+    pub fn note_incomplete_log(&mut self, is_own_entry: bool) -> bool {
         let was_eligible = self.is_pair() && self.check_eligibility().is_some();
         // A sole writer's old disk resumes, and its recovery reports the rollback. No sibling has more.
-        self.is_log_incomplete = !self.register.was_sole_writer;
+        self.is_log_incomplete |= !(self.register.was_sole_writer && is_own_entry);
         if was_eligible && self.is_log_incomplete {
             self.restart_as_learner();
         }
         was_eligible && self.is_log_incomplete
+    }
+
+    /// Demotes a pair's voter whose `sibling` has a log of a later ballot. That ballot began with a record,
+    /// which the witnesses may have lost, and a claim that the sibling relays gets no header from them.
+    pub(super) fn check_sibling_ballot(&mut self, sibling: &NodeState) {
+        if self.is_pair()
+            && self.is_current_voter()
+            && !sibling.is_restored
+            && sibling.last.term.ballot > self.log.get_last_position().term.ballot
+        {
+            self.note_incomplete_log(false);
+        }
     }
 
     /// Returns whether this process is a voter that no known record has excluded.

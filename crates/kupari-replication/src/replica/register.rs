@@ -5,7 +5,7 @@
 //! so it counts only together with the ledger, which orders the partial ones by compare-and-swap.
 
 use kupari_types::Time;
-use kupari_types::ledger::WriterRecord;
+use kupari_types::ledger::{ReplicaId, WriterRecord};
 
 use super::rollback::decode_node_list;
 use super::{LedgerRelay, Output, Replica, Role};
@@ -27,6 +27,8 @@ pub(super) struct Register {
     pub has_pair_log: bool,
     /// Its disk said that it wrote alone, and it has not been a voter since.
     pub was_sole_writer: bool,
+    /// The index of the node that last used its disk, which a node with one address no longer has.
+    pub former_replica: Option<ReplicaId>,
 }
 
 impl Register {

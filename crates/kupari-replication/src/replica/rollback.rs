@@ -123,14 +123,18 @@ impl Replica {
             self.log.get_committed_index() == 0 && votes.values().all(|state| !state.is_restored);
         let intact = select_intact(&votes, is_first_start);
 
-        let (record, last_ballot) =
-            (&self.get_effective_record(), self.log.get_last_position().term.ballot);
+        let last_term = self.log.get_last_position().term;
+        let (record, last_ballot) = (&self.get_effective_record(), last_term.ballot);
         let is_record_current = record.ballot >= last_ballot
             && (record.ballot > 0 || self.config.count_configured_nodes() == 2);
         let is_unlogged = record.kind == ClaimKind::Rollback && record.ballot > last_ballot;
         let satisfies_record = !is_record_current || intersects_record_quorum(&intact, record);
+        // A sole survivor's terms keep its former index after the other addresses are removed.
+        let is_own_term = (self.get_log_replica())
+            .is_some_and(|replica| decode_node_list(last_term) == Some(vec![replica]));
         // Three nodes do not read the register, so it may have a higher record than they know.
         let satisfies_terms = is_record_current && self.uses_register()
+            || is_own_term && self.siblings.is_empty() && !intact.is_empty()
             || intersects_term_quorums(&intact, &votes, &self.config);
         if satisfies_record && satisfies_terms && !is_unlogged {
             ClaimKind::Recovery

@@ -48,6 +48,7 @@ impl Replica {
         // The body is validated under the sender's record or a higher one.
         self.learn_record(record);
         self.handle_ledger_relay(from, message.ledger_relay);
+        self.check_sibling_ballot(&sender);
         self.observe_term(sender.promised);
         if is_new_boot {
             self.restart_progress(from);

@@ -188,7 +188,7 @@ fn node_whose_log_lacks_a_header_continues_only_with_its_sibling() {
         cluster.isolate(sole_writer);
         cluster.witnesses = Default::default();
         cluster.nodes[stale_node].is_paused = false;
-        assert!(cluster.get_process(stale_node).replica.note_incomplete_log());
+        assert!(cluster.get_process(stale_node).replica.note_incomplete_log(false));
         assert_stays_leaderless(&mut cluster);
 
         cluster.cut_links.clear();
@@ -200,17 +200,33 @@ fn node_whose_log_lacks_a_header_continues_only_with_its_sibling() {
 }
 
 #[test]
+fn stale_voter_does_not_take_over_through_the_uplink_of_the_restarted_sole_writer() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[1].is_paused = true;
+    cluster.wait_until(10_000, |cluster| cluster.get_replica(0).is_sole_writer());
+    let position = cluster.commit(0, 1);
+    cluster.witnesses = Default::default();
+    cluster.restart(0);
+    (cluster.nodes[1].is_paused, cluster.nodes[1].is_uplink_cut) = (false, true);
+    cluster.isolate(1);
+    cluster.run_for(100);
+    cluster.cut_links.clear();
+    cluster.wait_for_sync(60_000);
+    assert!(cluster.checker.is_committed(position) && cluster.checker.lost_count == 0);
+}
+
+#[test]
 fn named_node_whose_log_lacks_a_header_resumes_only_if_its_disk_names_it_too() {
-    for was_sole_writer in [false, true] {
+    for (was_sole_writer, is_own_entry) in [(false, true), (true, false), (true, true)] {
         let mut cluster = start_after_takeover();
         cluster.restart(1);
         let replica = &mut cluster.get_process(1).replica;
         if was_sole_writer {
             replica.note_former_sole_writer();
         }
-        replica.note_incomplete_log();
+        replica.note_incomplete_log(is_own_entry);
         cluster.run_for(10_000);
-        assert_eq!(cluster.iter_leaders().count(), usize::from(was_sole_writer));
+        assert_eq!(cluster.iter_leaders().count(), usize::from(was_sole_writer && is_own_entry));
     }
 }
 

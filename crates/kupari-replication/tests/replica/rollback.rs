@@ -228,14 +228,12 @@ fn sole_survivor_deposes_running_nodes_that_are_declared_lost() {
 }
 
 /// Starts the only node of a member with one address from `disk`.
-fn start_single_address(cluster: &mut Cluster, disk: StoredLog, was_sole_writer: bool) {
+fn start_single_address(cluster: &mut Cluster, disk: StoredLog, former_replica: usize) {
     cluster.replicas = vec![0];
     cluster.restart_with_disk(0, disk);
     let replica = &mut cluster.get_process(0).replica;
     replica.set_lost_replica_count(0);
-    if was_sole_writer {
-        replica.note_former_sole_writer();
-    }
+    replica.note_former_replica(Some(former_replica as u8));
 }
 
 #[test]
@@ -252,16 +250,15 @@ fn removal_of_an_address_is_a_rollback_exactly_if_the_removed_node_wrote_alone()
                 cluster.commit(node, 1);
             }
             (0..2).for_each(|node| cluster.crash(node));
-            let (disk, was_sole_writer) =
-                (cluster.nodes[kept_node].disk.clone(), sole_writer == Some(kept_node));
+            let disk = cluster.nodes[kept_node].disk.clone();
             cluster.checker.record_disk_replacement(1, &StoredLog::default());
             if is_interrupted {
                 let record = cluster.witnesses.get_highest_record();
-                start_single_address(&mut cluster, disk.clone(), was_sole_writer);
+                start_single_address(&mut cluster, disk.clone(), kept_node);
                 cluster
                     .wait_until(1_000, |cluster| cluster.witnesses.get_highest_record() > record);
             }
-            start_single_address(&mut cluster, disk, was_sole_writer);
+            start_single_address(&mut cluster, disk, kept_node);
             cluster.wait_for_leader(0, 1_000);
             let expected = sole_writer == Some(1 - kept_node);
             let case = format!("{sole_writer:?}, {kept_node}, is_interrupted: {is_interrupted}");
@@ -271,5 +268,19 @@ fn removal_of_an_address_is_a_rollback_exactly_if_the_removed_node_wrote_alone()
             let leader = recover_member(&mut cluster, &[Intact, Empty], &StoredLog::default());
             assert_eq!(has_reported_rollback(&cluster, leader), expected, "{case}");
         }
+    }
+}
+
+#[test]
+fn sole_survivors_log_is_no_rollback_for_the_only_address_unless_another_node_copied_it() {
+    for former_replica in [0, 1] {
+        let (mut cluster, backup) = start_with_backup(2);
+        recover_member(&mut cluster, &[DeclaredLost, Intact], &backup);
+        cluster.commit(1, 1);
+        cluster.crash(1);
+        let disk = cluster.nodes[1].disk.clone();
+        start_single_address(&mut cluster, disk, former_replica);
+        cluster.wait_for_leader(0, 1_000);
+        assert_eq!(has_reported_rollback(&cluster, 0), former_replica == 0);
     }
 }

@@ -1,5 +1,6 @@
 //! Nodes that fail, wholly or partly, while their members keep paying.
 
+use kupari_protocol::PeerMessage;
 use kupari_types::MemberId;
 
 use super::{TIMEOUT_MS, create_config, start_network};
@@ -168,13 +169,39 @@ fn sole_writer_refills_the_registers_of_witnesses_that_lost_them() -> Outcome {
     simulation.finish()
 }
 
-/// Every witness loses its table, or gets an old one, while the sole writer is down.
 #[test]
 fn stale_node_waits_for_the_sole_writer_although_no_witness_has_its_record() -> Outcome {
+    check_stale_node_waits(false)
+}
+
+#[test]
+fn recovering_stale_node_waits_although_no_witness_has_a_record() -> Outcome {
+    check_stale_node_waits(true)
+}
+
+/// Restarts `pair`, and returns when both nodes are voters whose logs end in its recovery.
+fn begin_recovery(simulation: &mut Simulation, pair: MemberId) -> Outcome {
+    simulation.crash_member(pair);
+    simulation.set_filter(|_, _, message| !matches!(message, PeerMessage::LockReport(_)));
+    simulation.start_member(pair)?;
+    simulation.wait_for("two voters", |simulation| {
+        simulation.get_hosts(pair).into_iter().all(|host| {
+            simulation.hosts[host].process.as_ref().unwrap().node.get_status().replication.is_voter
+        })
+    })?;
+    simulation.network.filter = None;
+    Ok(())
+}
+
+/// Every witness loses its table, or gets an old one, while the sole writer is down.
+fn check_stale_node_waits(is_recovering: bool) -> Outcome {
     for (is_stale_leader, has_old_tables) in
         [(false, false), (false, true), (true, false), (true, true)]
     {
         let (mut simulation, pair) = (start_mixed_network(4)?, MemberId(1));
+        if is_recovering {
+            begin_recovery(&mut simulation, pair)?;
+        }
         let witnesses = [0, 2, 3].map(MemberId);
         let hosts = witnesses.map(|witness| simulation.get_hosts(witness)).concat();
         let get_table = |&host: &usize| simulation.hosts[host].disk.durable.witness_table.clone();
@@ -184,6 +211,15 @@ fn stale_node_waits_for_the_sole_writer_although_no_witness_has_its_record() -> 
         nodes.sort_by_key(|&host| (Some(host) == leader) != is_stale_leader);
         let (stale_node, sole_writer) = (nodes[0], nodes[1]);
         simulation.set_paused(stale_node, true);
+        // The paused node's inbox would otherwise get the sole writer's record.
+        let partition = Partition {
+            is_inside: (0..simulation.hosts.len()).map(|host| host == stale_node).collect(),
+            exempt_hosts: Vec::new(),
+            blocks_inbound: true,
+            blocks_outbound: true,
+            is_detected: false,
+        };
+        simulation.network.partitions.insert(0, partition);
         simulation.pay_and_wait(pair, MemberId(0))?;
         simulation.crash_process(sole_writer);
         witnesses.iter().for_each(|&witness| simulation.crash_member(witness));
@@ -192,6 +228,7 @@ fn stale_node_waits_for_the_sole_writer_although_no_witness_has_its_record() -> 
                 if has_old_tables { table } else { Default::default() };
         }
         witnesses.iter().try_for_each(|&witness| simulation.start_member(witness))?;
+        simulation.network.partitions.clear();
         simulation.set_paused(stale_node, false);
         simulation.run_for(30_000)?;
         assert_eq!(simulation.find_leader(pair), None);
