@@ -12,7 +12,7 @@ frame or to the snapshot. It waits for a sibling without a timeout, because it c
 **Cost.** One round trip per entry, and room for a second copy of the missing range, even on a follower whose log is not needed. Ten seconds more if no connected sibling has an entry.
 
 **What remains.** If the lost entries were on no other node, the log is still given up, as a reported rollback. Those entries were the only record of their ids, so continuing the log would pay a repeated id
-again without any report.
+again without any report. Its queue [is kept](bug-discarded-log-loses-queue.md).
 
-**Tests.** The scenario `known/lost_history_and_index_discard_log`, also with `--late-sibling`; `--unshared-history` is an expected failure.
+**Tests.** The scenario `known/lost_history_and_index_discard_log`, also with `--late-sibling`.
 `history_without_an_index_is_refilled_from_a_sibling_even_after_an_interruption` and `diverged_history_of_a_sibling_is_not_copied`.

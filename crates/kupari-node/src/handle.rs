@@ -37,6 +37,8 @@ pub struct LocalStatus {
     pub needs_history_repair: bool,
     /// Whether no sibling has supplied the damaged entry within the repair's timeout.
     pub is_history_repair_stalled: bool,
+    /// Whether the member's queue may still lack the payments of a log that this node has given up.
+    pub is_requeueing: bool,
     /// The core's own status, while there is a core.
     pub node: Option<NodeStatus>,
     /// Whether there is a link to each of the member's other nodes that are not declared lost.

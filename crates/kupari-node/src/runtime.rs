@@ -2,6 +2,7 @@
 
 mod driver;
 mod entry_fetcher;
+mod requeue;
 
 use std::num::NonZeroUsize;
 use std::path::Path;
@@ -91,7 +92,11 @@ async fn serve_until_signal(
     let (handle, backend) = NodeHandle::new(committee.clone(), *member, config.replica);
     let shutdown = CancellationToken::new();
     let environment = Environment { volumes: list_volumes(config), shutdown: shutdown.clone() };
-    let api = http::serve(ApiConfig { max_connections, ..config.api.clone() }, handle, environment);
+    let api = http::serve(
+        ApiConfig { max_connections, ..config.api.clone() },
+        handle.clone(),
+        environment,
+    );
     let api = AbortOnDropHandle::new(api_runtime.spawn(api));
     let reloader = reload_routes(setup.clone(), hangups, route_sender);
     let _reloader = AbortOnDropHandle::new(tokio::spawn(reloader));
@@ -109,6 +114,7 @@ async fn serve_until_signal(
         listener: listener.into(),
         ledger,
         routes,
+        handle,
         backend,
         check_runtime,
         directory_lock: None,
@@ -141,6 +147,7 @@ struct Host {
     listener: Arc<TcpListener>,
     ledger: LedgerClient,
     routes: watch::Receiver<Routes>,
+    handle: NodeHandle,
     backend: HandleBackend,
     /// Runs the core's page checks.
     check_runtime: Handle,
@@ -201,8 +208,8 @@ impl Host {
             let refuse_calls = async { while self.backend.calls.recv().await.is_some() {} };
             tokio::select! {
                 _ = pause => {}
-                // The API has stopped, and its result ends the process.
-                () = refuse_calls => std::future::pending().await,
+                // `self.handle` keeps the channel open.
+                () = refuse_calls => {}
             }
         }
     }

@@ -137,6 +137,10 @@ pub enum Request {
         /// How long to wait for a final status.
         wait_ms: u32,
     },
+    /// A [`Request::Submit`] of the unfinished payments of a log that a node has given up. Each one
+    /// with a new id gets [`HoldReason::Confirmation`], like a payment of a restored queue. Those to a
+    /// reconciled payee or with a backed-up failure are dropped, and have no result.
+    Requeue(Vec<PaymentRequest>),
 }
 
 impl Request {

@@ -17,6 +17,7 @@ use crate::handle::LocalStatus;
 
 /// Why a leader with damaged history is unready while no sibling repairs it.
 const UNREPAIRABLE_REASON: &str = "an intact copy of this node's damaged history";
+const REQUEUE_REASON: &str = "this node to requeue the payments of the log that it has given up";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -105,12 +106,13 @@ pub(super) fn run_checks(
     let has_quorum =
         member.is_some_and(|member| usize::from(member.connected_member_count) >= quorum_size);
     let hold = member.filter(|member| member.holding_payments).map(|_| Status::HOLD_REASON);
+    let requeue = local.is_requeueing.then_some(REQUEUE_REASON);
     let checks = [
         (CheckName::Storage, storage),
         (CheckName::Replication, replication),
         (CheckName::Leader, member_waiting_on.filter(|_| member.is_none())),
         (CheckName::Quorum, member_waiting_on.filter(|_| !has_quorum)),
-        (CheckName::Payments, member_waiting_on.or(hold)),
+        (CheckName::Payments, member_waiting_on.or(requeue).or(hold)),
     ];
     let create_check = |(name, waiting_on): (_, Option<&str>)| ReadinessCheck {
         name,

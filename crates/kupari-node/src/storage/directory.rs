@@ -23,6 +23,7 @@ pub(super) const HISTORY_FILE: &str = "history";
 pub(super) const CATALOG_FILE: &str = "archive.json";
 pub(super) const RESTORE_MARKER_FILE: &str = "restored";
 pub(super) const REPAIR_MARKER_FILE: &str = "history-damaged";
+pub(super) const DISCARDED_LOG_DIRECTORY: &str = "discarded-log";
 pub(super) const INDEX_DIRECTORY: &str = "index";
 pub(super) const INDEX_LOCATION_FILE: &str = "index-location";
 /// The name of the search index, which is beside the history's index.

@@ -13,6 +13,7 @@ use kupari_protocol::history::{DamagedEntryError, HistoryPosition, HistoryStore}
 use kupari_replication::StoredLog;
 
 use super::directory::{self, HISTORY_FILE, LOG_FILES, LockedDirectory};
+use super::discarded_log::save_discarded_log;
 use super::file::{DataFile, create_staging_directory, is_corruption, rename_path};
 use super::history::{
     DiskHistory, EntrySource, IndexOptions, refill_history, release_archived_bytes, verify_history,
@@ -74,6 +75,11 @@ pub(super) fn recover_storage(
     let mut losses = Vec::new();
     let Selection { stored, mut history, mut source_index, mut source_end } =
         select_generation(&directory, &generations, options, fetch_entry, &mut losses)?;
+    if let Some(newest) = generations.iter().find(|generation| generation.stored.is_some())
+        && let Some(discarded) = newest.stored.as_ref().filter(|_| newest.end != source_end)
+    {
+        save_discarded_log(path, identity, discarded)?;
+    }
     losses.extend(end_error.map(|error| error.to_string()));
     if is_copy {
         tracing::warn!("{} is a copy, so it may lack committed writes", path.display());

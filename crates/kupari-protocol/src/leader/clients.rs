@@ -133,6 +133,7 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
         Request::Submit { .. }
         | Request::SubmitWithQuotedKey { .. }
         | Request::SubmitChecked { .. }
+        | Request::Requeue(_)
         | Request::GetPayment { .. }
         | Request::Cancel { .. }
         | Request::Confirm { .. }
@@ -158,7 +159,7 @@ fn check_spellings(
         Ok(())
     };
     match request {
-        Request::Submit { payments, .. } => {
+        Request::Submit { payments, .. } | Request::Requeue(payments) => {
             payments.iter().try_for_each(|payment| check_id(&payment.remittance.id))
         }
         Request::SubmitChecked { payment, .. } => check_id(&payment.remittance.id),
@@ -234,6 +235,25 @@ impl Clients {
                 &mut self.reserved_funds,
                 payments,
             )?),
+            Request::Requeue(mut payments) => {
+                // A reconciliation removes the range that would identify a paid one as a duplicate.
+                payments.retain(|payment| !context.state().was_reconciled(payment.payee));
+                // Failing it again while ids are forgotten would make it a possible duplicate.
+                payments.retain(|payment| {
+                    context
+                        .failure_key
+                        .find_failure(context.state(), &payment.remittance.id)
+                        .is_none()
+                });
+                let (funds, create_record) = (&mut self.reserved_funds, Record::AcceptUnconfirmed);
+                Work::Submit(Submit::accept_with(
+                    context,
+                    committed,
+                    funds,
+                    payments,
+                    create_record,
+                )?)
+            }
             Request::SubmitWithQuotedKey { mut payment, quoted_key, .. } => {
                 resolve_quoted_key(context, committed, &mut payment.remittance.id, quoted_key)?;
                 let funds = &mut self.reserved_funds;

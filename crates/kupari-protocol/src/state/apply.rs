@@ -12,6 +12,9 @@ impl MemberState {
             Record::Accept(payments) => {
                 payments.iter().for_each(|payment| self.outbox.accept(payment.clone()));
             }
+            Record::AcceptUnconfirmed(payments) => {
+                payments.iter().for_each(|payment| self.outbox.accept_unconfirmed(payment.clone()));
+            }
             Record::Fail(queue_index, failure) => {
                 self.fail_payment(*queue_index, *failure, history)
             }

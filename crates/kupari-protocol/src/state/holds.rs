@@ -61,6 +61,15 @@ impl Holds<'_> {
 }
 
 impl MemberState {
+    /// Returns the queued and pending payments in their order, except those that are about to fail.
+    pub fn list_unfinished_payments(&self) -> Vec<PaymentRequest> {
+        let payments = self.outbox.list_payments(0, false, usize::MAX).into_iter();
+        payments
+            .filter(|(queue_index, _)| !self.decided_failures.contains_key(queue_index))
+            .map(|(_, payment)| payment.request.clone())
+            .collect()
+    }
+
     pub(crate) fn get_holds(&self) -> Holds<'_> {
         Holds { state: self, has_forgotten_ids: self.has_forgotten_ids() }
     }
@@ -69,6 +78,11 @@ impl MemberState {
     /// that an operator has reconciled.
     pub(crate) fn has_forgotten_ids(&self) -> bool {
         self.iter_unrecovered_payees().any(|payee| !self.reconciled_payees.contains(&payee))
+    }
+
+    /// Returns whether an operator has reconciled `payee`, even before the latest rollback.
+    pub(crate) fn was_reconciled(&self, payee: MemberId) -> bool {
+        self.reconciled_payees.contains(&payee) || self.reconciliation_indexes.contains_key(&payee)
     }
 
     fn iter_payees(&self) -> impl Iterator<Item = MemberId> {

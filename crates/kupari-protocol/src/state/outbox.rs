@@ -141,6 +141,11 @@ impl Outbox {
         self.has_unanchored_change = true;
     }
 
+    pub(super) fn accept_unconfirmed(&mut self, payment: Arc<AcceptedPayment>) {
+        self.unconfirmed.insert(self.next_queue_index);
+        self.accept(payment);
+    }
+
     /// Notes a change that clients see, although the queue stays the same.
     pub(super) fn note_change(&mut self) {
         self.has_unanchored_change = true;

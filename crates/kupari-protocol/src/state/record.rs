@@ -144,6 +144,8 @@ pub(crate) enum Record {
     SetDepositBacklog(Option<u128>),
     /// Replaces the totals of the deposits in discarded blocks.
     SetUsedTotals(UsedTotals),
+    /// An `Accept` of payments that each need a confirmation.
+    AcceptUnconfirmed(Vec<Arc<AcceptedPayment>>),
 }
 
 impl Record {

@@ -8,9 +8,9 @@ use kupari_replication::{StoredLog, Term};
 
 use super::corruption::{NEWEST_LOG, create_files, damage_file};
 use super::disk::{TestDisk, overwrite_file};
-use super::model::{Model, TestNode, create_batch_entry, create_random, read_entries};
+use super::model::{IDENTITY, Model, TestNode, create_batch_entry, create_random, read_entries};
 use crate::storage::directory::{END_RECORD_FILE, LockedDirectory};
-use crate::storage::{DiskHistory, get_history_position};
+use crate::storage::{DiskHistory, get_history_position, has_discarded_log, read_discarded_log};
 
 fn assert_no_loss(disk: &TestDisk, model: &Model) {
     let (mut node, mut model) = (TestNode::open(disk.get_path()).unwrap(), model.clone());
@@ -291,6 +291,7 @@ fn history_without_an_index_is_refilled_from_a_sibling_even_after_an_interruptio
         let fetch_entry = &mut |start| Ok(Some(model.history.read(start)?.0));
         let node = TestNode::open_with_sibling(lock_directory(), fetch_entry).unwrap();
         assert!(!node.is_restored && node.repair.is_none());
+        assert!(!has_discarded_log(disk.get_path()).unwrap());
         assert_eq!(get_last_index(&node.stored), get_last_index(model.get_log()));
         node.history.verify_from(Default::default()).unwrap();
     }
@@ -306,5 +307,22 @@ fn diverged_history_of_a_sibling_is_not_copied() {
         assert!(node.is_restored);
         let quarantine_directory = node.repair.unwrap().quarantine_directory;
         assert!(fs::read(quarantine_directory.join("history")).unwrap() == expected);
+    }
+}
+
+#[test]
+fn log_that_is_given_up_is_kept_even_after_an_interruption() {
+    let ((disks, model), random) = (create_unindexed_damage(), &mut create_random(0));
+    for disk in disks {
+        let recover_after_failure = |failing_operation| {
+            disk.lose_power(random);
+            disk.fail_after(failing_operation);
+            TestNode::open(disk.get_path()).ok()
+        };
+        let node = (0..200).find_map(recover_after_failure).unwrap();
+        disk.clear_failure();
+        assert_ne!(&node.stored, model.get_log());
+        let discarded = read_discarded_log(disk.get_path(), IDENTITY).unwrap();
+        assert_eq!(discarded.as_ref(), Some(model.get_log()));
     }
 }

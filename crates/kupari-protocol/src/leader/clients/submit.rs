@@ -35,6 +35,17 @@ impl Submit {
         reserved_funds: &mut ReservedFunds,
         payments: Vec<PaymentRequest>,
     ) -> io::Result<Self> {
+        Self::accept_with(context, committed, reserved_funds, payments, Record::Accept)
+    }
+
+    /// Like [`Self::accept`], with the record that `create_record` returns for the new payments.
+    pub fn accept_with(
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        reserved_funds: &mut ReservedFunds,
+        payments: Vec<PaymentRequest>,
+        create_record: fn(Vec<Arc<AcceptedPayment>>) -> Record,
+    ) -> io::Result<Self> {
         let accepted_at_ms = context.get_timestamp_ms();
         let mut queue_size = QueueSize::new(context);
         let mut accepted = Vec::new();
@@ -79,8 +90,8 @@ impl Submit {
         }
         match accepted.len() {
             0 => {}
-            1..MIN_EAGER_PAYMENT_COUNT => context.record_lazily(Record::Accept(accepted)),
-            _ => context.record(Record::Accept(accepted)),
+            1..MIN_EAGER_PAYMENT_COUNT => context.record_lazily(create_record(accepted)),
+            _ => context.record(create_record(accepted)),
         }
         Ok(Self { rows, finished_count: 0 })
     }

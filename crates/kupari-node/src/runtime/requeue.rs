@@ -1,0 +1,56 @@
+//! Returns the unfinished payments of a discarded log to the member's queue.
+//!
+//! That log cannot be continued, because only its history had the ids that it has used. Its queue is as
+//! safe as a backup's: each payment waits for a confirmation, and an id that the member knows changes nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use kupari_protocol::MemberState;
+use kupari_protocol::api::{PaymentError, PaymentRequest, Request, Response};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use tracing::{debug, error, info};
+
+use crate::Setup;
+use crate::handle::NodeHandle;
+use crate::storage::{read_discarded_log, remove_discarded_log};
+
+const CHUNK_PAYMENT_COUNT: usize = 1_000;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Ends once the leader has answered for every payment. After an error, the next core tries again.
+pub(super) async fn requeue_discarded_log(setup: Arc<Setup>, node: NodeHandle) {
+    if let Err(error) = requeue_payments(setup, node).await {
+        error!(error = format!("{error:#}"), "cannot requeue the payments of the discarded log");
+    }
+}
+
+async fn requeue_payments(setup: Arc<Setup>, node: NodeHandle) -> Result<()> {
+    let data_directory = setup.config.data_directory.clone();
+    let payments = spawn_blocking(move || read_unfinished_payments(&setup)).await??;
+    let mut rejected_count = 0;
+    for chunk in payments.chunks(CHUNK_PAYMENT_COUNT) {
+        let results = loop {
+            match node.call(Request::Requeue(chunk.to_vec())).await {
+                Ok(Response::Submitted(results)) => break results,
+                result => debug!(error = ?result.err(), "cannot requeue payments yet"),
+            }
+            sleep(RETRY_DELAY).await;
+        };
+        rejected_count +=
+            results.iter().filter(|row| **row == Err(PaymentError::QueueFull)).count();
+    }
+    anyhow::ensure!(rejected_count == 0, "the queue has no capacity for {rejected_count} of them");
+    info!(payment_count = payments.len(), "requeued the payments of the discarded log");
+    Ok(spawn_blocking(move || remove_discarded_log(&data_directory)).await??)
+}
+
+fn read_unfinished_payments(setup: &Setup) -> Result<Vec<PaymentRequest>> {
+    let Some(stored) = read_discarded_log(&setup.config.data_directory, setup.into())? else {
+        return Ok(Vec::new());
+    };
+    let state = MemberState::from_stored_log(&setup.committee, setup.member, &stored)?;
+    Ok(state.list_unfinished_payments())
+}
