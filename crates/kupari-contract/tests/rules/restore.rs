@@ -202,18 +202,24 @@ fn settle_unseen_seal(fixture: &mut Fixture) -> (Cut, Transaction) {
 
 #[test]
 fn repeated_seal_replaces_a_settled_header_that_no_member_holds() {
-    let mut fixture = Fixture::new(4);
-    let (cut, locks) = settle_unseen_seal(&mut fixture);
-    rebuild_from_latest_view(&mut fixture);
-    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
-    report_seal(&mut fixture, 2);
-    fixture.produce_blocks(CLOSING_WINDOW);
-    assert_eq!(fixture.get_account(PAYEE).settled, 1_150);
-    fixture.assert_applied(PAYER, locks);
-    submit_reports(&mut fixture, 2, &[PAYER]);
-    fixture.produce_blocks(CHALLENGE_WINDOW);
-    assert_eq!(fixture.get_account(PAYEE).settled, 1_155);
-    assert_eq!(fixture.get_account(PAYER).released, 850);
+    for has_every_report in [true, false] {
+        let mut fixture = Fixture::new(4);
+        let (cut, locks) = settle_unseen_seal(&mut fixture);
+        rebuild_from_latest_view(&mut fixture);
+        fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
+        report_seal(&mut fixture, 2);
+        fixture.produce_blocks(CLOSING_WINDOW);
+        assert_eq!(fixture.get_account(PAYEE).settled, 1_150);
+        fixture.assert_applied(PAYER, locks);
+        if has_every_report {
+            submit_reports(&mut fixture, 2, &[PAYER]);
+        } else {
+            fixture.produce_blocks(CLOSING_WINDOW);
+        }
+        fixture.produce_blocks(CHALLENGE_WINDOW);
+        assert_eq!(fixture.get_account(PAYEE).settled, 1_155);
+        assert_eq!(fixture.get_account(PAYER).released, 850);
+    }
 }
 
 #[test]
