@@ -62,11 +62,35 @@ impl Catalog {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
             result => {
                 let bytes = result.map_err(describe_error("read", path));
-                serde_json::from_slice(&bytes.map_err(create_archive_error)?).map_err(|error| {
+                let catalog: Self = serde_json::from_slice(&bytes.map_err(create_archive_error)?)
+                    .map_err(|error| {
                     create_archive_error(format_args!("cannot parse {}: {error}", path.display()))
-                })
+                })?;
+                catalog.check_offsets(path).map(|()| catalog)
             }
         }
+    }
+
+    /// The file at `path` has no checksum, but its offsets decide which local bytes are freed. So each
+    /// segment's name must confirm them, or its length if an operator has renamed it.
+    fn check_offsets(&self, path: &Path) -> io::Result<()> {
+        let mut expected_start = 0;
+        for segment in &self.0 {
+            let &Segment { start_offset, end_offset, .. } = segment;
+            let name = segment.path.file_name().unwrap_or_default().to_string_lossy();
+            let is_valid = start_offset == expected_start
+                && start_offset < end_offset
+                && (name.starts_with(&format_name_prefix(start_offset, end_offset))
+                    || segment.read_with(DataFile::get_length)? == end_offset - start_offset);
+            if !is_valid {
+                let (path, segment_path) = (path.display(), segment.path.display());
+                return Err(create_archive_error(format_args!(
+                    "{path} has wrong offsets for {segment_path}"
+                )));
+            }
+            expected_start = end_offset;
+        }
+        Ok(())
     }
 
     /// Replaces the file at `path`, atomically and durably.
@@ -84,6 +108,11 @@ impl Catalog {
         let segment = self.0.get(self.0.partition_point(|segment| segment.end_offset <= offset));
         segment.filter(|segment| segment.start_offset <= offset)
     }
+}
+
+/// Returns a segment's file name without its checksum.
+pub(super) fn format_name_prefix(start_offset: u64, end_offset: u64) -> String {
+    format!("history-{start_offset:016}-{end_offset:016}-")
 }
 
 /// Returns an error that does not count as corruption. A fallback would discard the node's state,

@@ -12,7 +12,7 @@ use kupari_protocol::history::HistoryPosition;
 use serde::{Deserialize, Serialize};
 
 use super::HistoryFile;
-use super::archive::Segment;
+use super::archive::{Segment, format_name_prefix};
 use super::file::write_frame;
 use super::job::Job;
 use crate::storage::file::{DataFile, describe_error, rename_path};
@@ -176,7 +176,7 @@ impl ArchiveTask {
         // by a different one, not even after a restore made the history diverge.
         let (start_offset, end_offset) = (start.offset, position.offset);
         let name =
-            format!("history-{start_offset:016}-{end_offset:016}-{:016x}", position.checksum);
+            format!("{}{:016x}", format_name_prefix(start_offset, end_offset), position.checksum);
         let path = self.directory.join(name);
         rename_path(temporary.path(), &path)?;
         Ok(Some(Segment { path, start_offset, end_offset }))

@@ -251,3 +251,36 @@ fn backup_includes_the_archived_history() {
     restore_backup(&backup_path, IDENTITY, &data_path, ExistingData::MoveAside).unwrap();
     disks.assert_intact(&mut model);
 }
+
+#[test]
+fn wrong_offset_in_the_catalog_erases_no_history() {
+    let disks = Disks::new();
+    let mut model = disks.create_archived_history();
+    let [catalog_path, history_path] =
+        ["archive.json", "history"].map(|name| disks.get_data_path().join(name));
+    let history = fs::read(&history_path).unwrap();
+    let mut catalog: Vec<serde_json::Value> =
+        serde_json::from_slice(&fs::read(&catalog_path).unwrap()).unwrap();
+    // An operator may have renamed a segment.
+    let renamed_path = disks.get_archive_path().join("renamed");
+    fs::rename(catalog[0]["path"].as_str().unwrap(), &renamed_path).unwrap();
+    catalog[0]["path"] = renamed_path.to_str().into();
+    for index in [catalog.len() - 1, 0] {
+        for field in ["end_offset", "start_offset"] {
+            for bit in (0..20).rev() {
+                let mut damaged = catalog.clone();
+                damaged[index][field] =
+                    (catalog[index][field].as_u64().unwrap() ^ (1 << bit)).into();
+                fs::write(&catalog_path, serde_json::to_vec(&damaged).unwrap()).unwrap();
+                let error = TestNode::open(&disks.get_data_path()).err();
+                assert!(
+                    fs::read(&history_path).unwrap() == history,
+                    "bit {bit} of {field} {index}"
+                );
+                assert!(error.unwrap().to_string().contains("wrong offsets"));
+            }
+        }
+    }
+    fs::write(&catalog_path, serde_json::to_vec(&catalog).unwrap()).unwrap();
+    disks.assert_intact(&mut model);
+}
