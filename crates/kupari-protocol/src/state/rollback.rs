@@ -11,8 +11,13 @@ use crate::safety::Abstention;
 
 impl MemberState {
     pub(super) fn begin_recovery(&mut self) {
-        self.is_rollback_interrupted = self.recovery == Some(Recovery::Locks)
-            && (self.is_rollback_reported || self.is_rollback_interrupted);
+        // The member builds no header of its own before the forgotten one that it has adopted is certified.
+        let has_forgotten_header = self.get_lock(self.member).is_some_and(|lock| {
+            self.outbox.pending().is_none_or(|pending| pending.header != *lock.header())
+        });
+        self.is_rollback_interrupted =
+            self.recovery.is_some_and(|stage| stage == Recovery::Locks || has_forgotten_header)
+                && (self.is_rollback_reported || self.is_rollback_interrupted);
         (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
         self.repeatable_totals.clear();
     }
