@@ -95,6 +95,15 @@ pub trait HistoryStore {
     /// position after it.
     fn read(&mut self, start: HistoryPosition) -> io::Result<(Arc<HistoryEntry>, HistoryPosition)>;
 
+    /// Like `read`, for a sequential scan that can wait. Returns `None` instead of blocking on an
+    /// archive or failing with it. The caller repeats the call later.
+    fn poll_entry(
+        &mut self,
+        start: HistoryPosition,
+    ) -> io::Result<Option<(Arc<HistoryEntry>, HistoryPosition)>> {
+        self.read(start).map(Some)
+    }
+
     /// Returns the start of the latest entry with this `key`.
     fn find(&mut self, key: &[u8]) -> io::Result<Option<HistoryPosition>>;
 

@@ -7,6 +7,7 @@ mod damage;
 mod file;
 mod index;
 mod job;
+mod prefetcher;
 mod reader;
 mod refill;
 mod scrub;
@@ -28,6 +29,7 @@ use cache::EntryCache;
 pub(super) use file::HistoryFile;
 use index::Index;
 pub(super) use index::IndexOptions;
+use prefetcher::Prefetcher;
 pub use reader::{EntryScanner, HistoryReader};
 pub(super) use refill::refill_history;
 pub(crate) use refill::{EntrySource, read_unindexed_entry};
@@ -47,6 +49,7 @@ pub struct DiskHistory {
     /// Covers a history of which this one is a prefix.
     index: Index,
     cache: EntryCache,
+    prefetcher: Prefetcher,
     /// The end of the entry that was last read from the file. It is a boundary, so a reader that
     /// continues there needs no index lookup.
     last_read_end: HistoryPosition,
@@ -103,6 +106,7 @@ impl DiskHistory {
             file,
             index,
             cache: EntryCache::default(),
+            prefetcher: Prefetcher::default(),
             last_read_end: HistoryPosition::default(),
             end,
             scrub: None,
@@ -290,6 +294,18 @@ impl HistoryStore for DiskHistory {
         self.cache.insert(start, entry.clone(), next);
         self.last_read_end = next;
         Ok((entry, next))
+    }
+
+    fn poll_entry(
+        &mut self,
+        start: HistoryPosition,
+    ) -> io::Result<Option<(Arc<HistoryEntry>, HistoryPosition)>> {
+        let archived_bytes = self.get_archived_bytes();
+        if start.offset < archived_bytes {
+            self.prefetcher.poll_entry(self.create_reader(), start, archived_bytes)
+        } else {
+            self.read(start).map(Some)
+        }
     }
 
     fn find(&mut self, key: &[u8]) -> io::Result<Option<HistoryPosition>> {

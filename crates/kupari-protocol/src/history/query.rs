@@ -83,7 +83,7 @@ fn iter_own_payments<'a>(
     }
 }
 
-fn iter_events(
+pub(crate) fn iter_events(
     entry: &HistoryEntry,
     skip_count: usize,
 ) -> Box<dyn Iterator<Item = EventBody> + '_> {

@@ -15,9 +15,9 @@ use kupari_types::ledger::Lineage;
 use super::Committed;
 use super::context::Context;
 use super::statements::{CHANGE_KINDS, list_history_totals};
-use crate::api::{Cursor, EventBody, FeedCorrection, FeedSum, PaymentStatus};
-use crate::history::catch_damage;
-use crate::history::query::read_events;
+use crate::api::{EventBody, FeedCorrection, FeedSum, PaymentStatus};
+use crate::history::query::iter_events;
+use crate::history::{HistoryPosition, HistoryStore, catch_damage};
 use crate::message::Direction::Outgoing;
 use crate::state::{MemberState, Record};
 
@@ -28,8 +28,8 @@ const RETRY_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct FeedCorrector {
-    cursor: Cursor,
-    /// The sums of the events before `cursor`.
+    position: HistoryPosition,
+    /// The sums of the events before `position`.
     sums: BTreeMap<FeedSum, i128>,
     next_page_ms: u64,
 }
@@ -49,22 +49,32 @@ impl FeedCorrector {
         {
             return Ok(());
         }
-        let page = read_events(committed.history, self.cursor, PAGE_EVENT_LIMIT);
-        let Ok((events, cursor)) = catch_damage(page)? else {
-            self.next_page_ms = context.schedule(RETRY_MS);
-            return Ok(());
-        };
-        for (sum, amount) in events.iter().filter_map(|event| find_summand(&event.body)) {
-            *self.sums.entry(sum).or_default() += amount;
-        }
-        (self.cursor, self.next_page_ms) = (cursor, context.schedule(PAGE_INTERVAL_MS));
-        if cursor.position == committed.history.get_end() {
+        let result = catch_damage(self.sum_page(committed.history))?;
+        self.next_page_ms =
+            context.schedule(if result.is_ok() { PAGE_INTERVAL_MS } else { RETRY_MS });
+        if self.position == committed.history.get_end() {
             context.record(Record::CorrectFeed(self.list_corrections(context, committed.state)));
         }
         Ok(())
     }
 
-    /// Compares `sums` with the `committed` state, whose history ends at `cursor`.
+    fn sum_page(&mut self, history: &mut dyn HistoryStore) -> io::Result<()> {
+        let mut page_size = 0;
+        while page_size < PAGE_EVENT_LIMIT
+            && self.position != history.get_end()
+            && let Some((entry, next_position)) = history.poll_entry(self.position)?
+        {
+            let mut event_count = 0;
+            let events = iter_events(&entry, 0).inspect(|_| event_count += 1);
+            for (sum, amount) in events.filter_map(|event| find_summand(&event)) {
+                *self.sums.entry(sum).or_default() += amount;
+            }
+            (self.position, page_size) = (next_position, page_size + event_count.max(1));
+        }
+        Ok(())
+    }
+
+    /// Compares `sums` with the `committed` state, whose history ends at `position`.
     fn list_corrections(&self, context: &Context, committed: &MemberState) -> Vec<FeedCorrection> {
         let payees = context.committee.members().chain([context.committee.ledger_payee()]);
         let outgoing_totals = payees.map(|payee| {

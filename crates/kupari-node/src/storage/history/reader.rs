@@ -6,6 +6,7 @@ use std::sync::Arc;
 use kupari_protocol::history::{HistoryEntry, HistoryPosition};
 
 use super::file::{HistoryFile, parse_frame, parse_position};
+use crate::storage::file::{is_corruption, is_media_error};
 
 /// Read-only access to the history. It never writes, so it may outlive the storage. Every entry
 /// is verified against the chained checksums, so a concurrent truncation causes only an error.
@@ -44,8 +45,13 @@ impl EntryScanner<'_> {
     pub fn read_entry(&mut self, offset: u64) -> io::Result<(HistoryEntry, HistoryPosition)> {
         let (start, file) = (self.read_position(offset)?, &self.reader.0);
         let read_at = |output: &mut [u8], offset| self.read_at(output, offset);
-        let (encoded, next) = parse_frame(read_at, file.get_path(), start, None)
-            .inspect_err(|_| *file.lock_failed_read() = Some(start))?;
+        let (encoded, next) =
+            parse_frame(read_at, file.get_path(), start, None).inspect_err(|error| {
+                // The core repeats the read, so it must not be one of an unreachable archive.
+                if is_corruption(error) || is_media_error(error) {
+                    *file.lock_failed_read() = Some(start);
+                }
+            })?;
         Ok((self.reader.0.decode_entry(&encoded, offset)?, next))
     }
 
