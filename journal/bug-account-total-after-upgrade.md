@@ -10,5 +10,6 @@
 deposits and releases are in `unreported_minor`. That depends only on the stored view, so a change of leader neither repeats nor omits the events.
 
 **Limit.** A member that has already run 7c15b4f after 0.1.0 has no migrated view any more, and gets a [`feed.corrected`](bug-upgrade-debits-range-twice.md) instead.
+That has since [replaced this fix](bug-upgrade-credits-deposit-twice.md).
 
 **Tests.** The scenario `account_total_after_upgrade`.

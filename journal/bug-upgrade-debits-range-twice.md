@@ -17,8 +17,8 @@ feed that clients have read. Undoing the commit would leave the feed wrong.
 records each difference once as `feed.corrected`. Programs skip unknown types, so those that follow a balance are right without a change.
 
 **Cost.** A new event type, which a client that sums the whole feed must handle. One read of the history at up to 2,000 events per 10 ms, which a
-change of leader starts again. The feed of a member that ran version 5 keeps its `payment.unrecovered_range`. Deposits under 0.1.0 still get
-`account.deposited` at a direct upgrade: that release told its clients to book deposits themselves, and `total_minor` identifies them.
+change of leader starts again. The feed of a member that ran version 5 keeps its `payment.unrecovered_range`.
+Deposits at a direct upgrade [followed later](bug-upgrade-credits-deposit-twice.md).
 
 **Tests.** `only_amounts_without_an_event_are_corrected`, and the scenarios `known/upgrade_debits_range_twice` and `known/upgrade_omits_unrecovered_range`.
 Both take `--via BINARY` for an intermediate release.

@@ -200,21 +200,16 @@ fn report_reused_numbers(context: &mut Context, settlements: &[Settlement]) {
     }
 }
 
-/// Returns the sums of `CHANGE_KINDS` in the history of `state`, which has reported `view`.
+/// Returns the sums of `CHANGE_KINDS` in the history of `state`, which has reported `view`. They
+/// include the changes that release 0.1.0 observed, which get a correction instead of an event.
 pub(super) fn list_history_totals(
     context: &Context,
     state: &MemberState,
     view: &LedgerView,
 ) -> [u128; 4] {
-    let mut totals = list_reported_totals(context, view);
+    let mut totals = list_totals(context, view);
     totals[0] = state.get_deposit_backlog().unwrap_or(totals[0]);
     totals
-}
-
-/// Returns the sums of `CHANGE_KINDS` that the history must have once the member has observed `view`.
-/// Release 0.1.0 had no account events, so its changes are reported with the first later block.
-fn list_reported_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
-    if view.is_migrated() { [0; 4] } else { list_totals(context, view) }
 }
 
 fn list_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
@@ -239,7 +234,7 @@ fn list_account_changes(
     view: &LedgerView,
 ) -> Vec<AccountChange> {
     let earlier_totals = list_history_totals(context, context.state(), earlier_view);
-    let totals = list_reported_totals(context, view);
+    let totals = list_totals(context, view);
     let changes = CHANGE_KINDS.into_iter().enumerate().map(|(index, (kind, reversal_kind))| {
         let (earlier_total, total) = (earlier_totals[index], totals[index]);
         AccountChange {
