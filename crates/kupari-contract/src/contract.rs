@@ -181,6 +181,12 @@ impl Contract {
         &mut self.state.lineage
     }
 
+    /// Makes the accepted cut settle once more, unless a later settlement is pending already.
+    pub fn repeat_settlement(&mut self) {
+        let settlements = &mut self.state.settlements;
+        settlements.is_window_due |= settlements.pending.is_empty();
+    }
+
     /// Returns the public state after the latest block.
     pub fn create_view(&self) -> LedgerView {
         let state = &self.state;

@@ -212,6 +212,10 @@ async fn list_settlements(
             tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
             ApiError::UnreadableSettlement
         })?;
+        let latest_number = list.settlements.first().map_or(0, |latest| latest.block.number);
+        if latest_number < view.settlement_count && view.settlement_count <= query.last {
+            shared.request_settlement_check();
+        }
         Ok(create_signed_response(shared, list))
     };
     server.run_blocking(&server.file_threads, read_signed_list).await

@@ -1,6 +1,7 @@
 //! The block loop: select, execute, commit, and only then publish.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -91,6 +92,8 @@ pub(crate) struct Shared {
     discarded_views: Mutex<BTreeMap<u64, LedgerView>>,
     /// The members that have asked for an update since the previous block started.
     followers: Mutex<MemberSet>,
+    /// Whether a member may have missed the latest settlement, from this process or an earlier one.
+    is_settlement_check_due: AtomicBool,
     mempool: Mutex<Mempool>,
     clock: Mutex<BlockClock>,
 }
@@ -125,6 +128,11 @@ impl Shared {
 
     fn lock_followers(&self) -> MutexGuard<'_, MemberSet> {
         self.followers.lock().expect("no holder of the followers panics")
+    }
+
+    /// Makes the next block check the files of the latest settlement.
+    pub(crate) fn request_settlement_check(&self) {
+        self.is_settlement_check_due.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn lock_clock(&self) -> MutexGuard<'_, BlockClock> {
@@ -162,6 +170,7 @@ impl Producer {
             publication: watch::Sender::new(publication),
             discarded_views: Mutex::default(),
             followers: Mutex::default(),
+            is_settlement_check_due: true.into(),
             mempool: Mutex::new(Mempool::new(committee.clone(), view)),
             clock: Mutex::new(clock),
             committee,
@@ -209,8 +218,20 @@ impl Producer {
         }
     }
 
+    /// Settles again if the latest settlement is lost, so that its payments get a statement.
+    fn repeat_lost_settlement(&mut self) {
+        if self.shared.is_settlement_check_due.swap(false, Ordering::Relaxed) {
+            match self.shared.settlements.is_latest_lost(&self.shared.get_publication().view) {
+                Ok(true) => self.contract.repeat_settlement(),
+                Ok(false) => {}
+                Err(_) => self.shared.request_settlement_check(),
+            }
+        }
+    }
+
     pub(crate) fn produce_block(mut self, time_ms: u64) -> Result<Self> {
         self.update_run(time_ms);
+        self.repeat_lost_settlement();
         let Shared { committee, keys, settlements, .. } = &*self.shared;
         let start = Instant::now();
         let forks = std::mem::take(&mut *self.shared.lock_discarded_views());

@@ -4,7 +4,8 @@
 //! that contains that block.
 //!
 //! A settlement with a missing or damaged file is left out of every answer. The sums are
-//! cumulative, so a member that has no copy of it gets one statement for it and the next.
+//! cumulative, so a member that has no copy of it gets one statement for it and the next. If it is the
+//! latest, the ledger settles again, because an idle network has no next one.
 
 use std::path::{Path, PathBuf};
 
@@ -79,14 +80,28 @@ impl SettlementDirectory {
             number = block.number - 1;
             let mut pairs = Vec::new();
             if query.with_pairs {
-                let name = format!("{}.cut", block.checkpoint_height);
-                let Some(chains) = self.0.read_file::<CutTotals>(&name, view)? else { continue };
+                let Some(chains) = self.read_cut_totals(view, block.checkpoint_height)? else {
+                    continue;
+                };
                 pairs = SettledPair::list_from_chains(&chains, member);
             }
             settlements.push(Settlement { block, account: accounts[member.index()], pairs });
             before_ms = query.is_daily.then(|| block.get_day_start_ms());
         }
         Ok(SettlementList { query: *query, settlements })
+    }
+
+    /// Returns whether a file of the latest settlement of `view` is missing or damaged.
+    pub(crate) fn is_latest_lost(&self, view: &LedgerView) -> Result<bool> {
+        let name = format!("{}.settlement", view.settlement_count);
+        match self.0.read_file::<MaturedCut>(&name, view)? {
+            Some(cut) => Ok(self.read_cut_totals(view, cut.block.checkpoint_height)?.is_none()),
+            None => Ok(view.settlement_count > 0),
+        }
+    }
+
+    fn read_cut_totals(&self, view: &LedgerView, height: u64) -> Result<Option<CutTotals>> {
+        self.0.read_file(&format!("{height}.cut"), view)
     }
 
     /// Removes what the blocks of `fork` from `fork_height` on have recorded without a block id.

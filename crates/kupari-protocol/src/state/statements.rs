@@ -40,6 +40,11 @@ impl Statements {
         self.latest.as_ref().map_or(0, |settlement| settlement.block.number)
     }
 
+    /// Returns whether the ledger has lost the settlement with the number `count`.
+    fn is_latest_lost(&self) -> bool {
+        self.get_latest_number() < self.count
+    }
+
     /// Returns the latest statement's settlement if it follows `settled_view`, as it does while the
     /// member fetches several pages of settlements.
     pub fn get_settlement_after_view(&self) -> Option<&Settlement> {
@@ -47,11 +52,12 @@ impl Statements {
     }
 
     /// Returns the sequence number below which the payments of `payer` are settled. Those of a
-    /// settlement that the ledger has lost are not, until the next statement has them.
+    /// settlement that the ledger has lost are not, until the next statement has them, unless release
+    /// 0.1.0 has reported them as settled.
     pub fn get_settled_next_sequence(&self, payer: MemberId) -> u64 {
         match self.get_settlement_after_view() {
             Some(latest) => latest.pairs[payer.index()].next_sequence,
-            None if self.get_latest_number() < self.count => {
+            None if self.is_latest_lost() && !self.settled_view.is_migrated() => {
                 self.latest.as_ref().map_or(1, |latest| latest.pairs[payer.index()].next_sequence)
             }
             None => self.settled_view.get_account(payer).settled_next_sequence,
@@ -140,8 +146,11 @@ impl MemberState {
     }
 
     pub(super) fn update_settled_view(&mut self) {
-        if self.ledger.settlement_count <= self.statements.count {
-            self.statements.settled_view = self.ledger.clone();
+        let statements = &mut self.statements;
+        // Until a statement has them, only a migrated view shows which payments 0.1.0 has settled.
+        let needs_view = statements.is_latest_lost() && statements.settled_view.is_migrated();
+        if self.ledger.settlement_count <= statements.count && !needs_view {
+            statements.settled_view = self.ledger.clone();
         }
     }
 }

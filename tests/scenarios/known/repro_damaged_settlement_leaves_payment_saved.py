@@ -1,0 +1,64 @@
+"""A payment that the ledger has settled becomes `settled`, also if the ledger's file of that settlement is corrupt.
+
+Member 0 is down while its payment settles. One byte of the settlement's file is inverted, and member 0 returns. Several
+settlement intervals pass. With `--ledger-link`, member 0 only loses its link to the ledger, and every member then requests
+checkpoints. With `--upgrade`, member 0 stays up under 0.1.0 (KUPARI_OLD_BINARY) and reports `settled`, and the network is
+upgraded after the corruption. `--control` leaves the file unchanged.
+"""
+
+from operator_support import *
+
+WINDOW_BLOCK_COUNT = 10
+
+
+def reproduce_bug():
+    options = ["--replicas", "1", "--deposit", str(DEPOSIT), "--block-interval", "500ms"]
+    options += ["--challenge-window", f"{WINDOW_BLOCK_COUNT // 2}s", "--settlement-interval", "10s"]
+    is_link_fault, is_upgrade = "--ledger-link" in sys.argv, "--upgrade" in sys.argv
+    cluster = Cluster(os.environ["KUPARI_OLD_BINARY"] if is_upgrade else None, options=options)
+    payer, payee = cluster.nodes[:2]
+    proxy = create_ledger_proxy(cluster, [payer])
+    with cluster:
+        submit_saved_payment(payer, "invoice", "member-1", 700)
+        require_value(wait_until(lambda: get_saved_balance(payee) == DEPOSIT + 700, 30), "member 1 has the payment")
+        if is_link_fault:
+            proxy.mode = "close"
+        elif not is_upgrade:
+            payer.kill()
+        require_value(
+            wait_for_settlement([payee], lambda: get_settled_balances(cluster)[1:2] == [DEPOSIT + 700], 60),
+            "the ledger settles the payment",
+        )
+        if is_upgrade:
+            require_value(wait_until(lambda: payer.get_payment_status("invoice") == "settled", 20), "0.1.0 settles")
+        settlement_files = list(pathlib.Path(cluster.ledger.data_directory).glob("settlements/*.settlement"))
+        require_value(settlement_files, "the ledger has a settlement file")
+        if not IS_CONTROL:
+            for path in settlement_files:
+                invert_byte(path, path.stat().st_size // 2)
+        proxy.mode = "forward"
+        if is_upgrade:
+            upgrade_servers(cluster, [cluster.ledger] + cluster.nodes)
+        start_member(cluster, 0)
+        end_height = get_ledger_state(cluster)["height"] + 8 * WINDOW_BLOCK_COUNT
+        statuses = set()
+
+        def has_final_status():
+            payment = get_payment(payer, "invoice")
+            statuses.add(payment.get("status"))
+            is_overdue = get_ledger_state(cluster).get("height", 0) > end_height
+            return is_overdue or payment.get("statement")
+
+        requesting_nodes = cluster.nodes if is_link_fault else []
+        require_value(wait_for_settlement(requesting_nodes, has_final_status, 100), "the ledger produces blocks")
+        status, balance = payer.get_payment_status("invoice"), payer.call_api("GET", "/v1/balance").body
+        if is_upgrade and "saved" in statuses:
+            return "a settled payment was saved again after the upgrade"
+        if status != "settled":
+            return (
+                f"the payment is {status} after 4 settlement intervals, "
+                f"although settled_minor is {balance['settled_minor']}"
+            )
+
+
+run_reproduction(reproduce_bug)
