@@ -25,7 +25,7 @@ def reproduce_bug() -> str | None:
         ]
         require_value(writer.call_api("POST", "/v1/payments/bulk", rows, 30).status == 200, "the rows are accepted")
         # Fewer requests may cause only one snapshot, and the previous log then recreates the history.
-        fill_history(writer, 14)
+        fill_history(writer, 18)
         require_value(cancel_payment(writer, "queued-1").status == 200, "one row is cancelled")
         writer.kill()
         if not IS_CONTROL:

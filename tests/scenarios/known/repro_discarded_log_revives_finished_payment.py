@@ -17,7 +17,7 @@ def reproduce_bug() -> str | None:
     with create_cluster(replica_count=2 if IS_RECONCILED else 1) as cluster:
         node, payee = cluster.members[0][-1], cluster.members[2][0]
         # Fewer requests may cause only one snapshot, and the previous log then recreates the history.
-        fill_history(node, 14)
+        fill_history(node, 18)
         for payment_id, payee_name in PAYEES.items():
             fields = {"process_after": format_time(time.time() + 3600)} if payment_id == "scheduled" else {}
             require_value(

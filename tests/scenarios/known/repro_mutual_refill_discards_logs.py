@@ -25,7 +25,8 @@ def reproduce_bug() -> str | None:
     for node in nodes:
         enable_archive(node, archive_directory, 1024)
     with cluster:
-        fill_history(nodes[0], 10)
+        # The snapshot threshold is random, and the first snapshot may be too early. This causes a second one.
+        fill_history(nodes[0], 18)
         require_value(
             wait_until(lambda: all(has_snapshot_after_corruption(cluster, node) for node in nodes), 30, 0.5),
             "both nodes have a snapshot after the offsets to corrupt",
