@@ -138,11 +138,15 @@ impl AcceptedPayment {
         &self.request.remittance.id
     }
 
+    /// Returns when the payment is both accepted and due.
+    pub(crate) fn get_due_ms(&self) -> u64 {
+        self.accepted_at_ms.max(self.request.options.process_after_ms.unwrap_or(0))
+    }
+
     /// Returns when the payment expires if it is still queued.
     pub fn get_expiry_ms(&self) -> u64 {
-        let options = &self.request.options;
-        let due_ms = self.accepted_at_ms.max(options.process_after_ms.unwrap_or(0));
-        options.expires_at_ms.unwrap_or(due_ms.saturating_add(DEFAULT_EXPIRY_MS))
+        let default_ms = self.get_due_ms().saturating_add(DEFAULT_EXPIRY_MS);
+        self.request.options.expires_at_ms.unwrap_or(default_ms)
     }
 }
 

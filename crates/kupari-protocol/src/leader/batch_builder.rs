@@ -5,7 +5,7 @@ mod funds_check;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, RemittanceSet};
@@ -35,6 +35,10 @@ const RESCANNED_PAYMENTS_PER_MS: u64 = 500;
 pub(super) struct BatchBuilder {
     /// The payments from this queue index on are in none of the next three collections yet.
     first_unscanned: QueueIndex,
+    /// The exceptions, which are in `ready` with a claim from before a reset or a failover.
+    retained_indexes: BTreeSet<QueueIndex>,
+    /// Exceeds the `ready_ms` of each inherited claim.
+    ready_offset_ms: u64,
     /// By `process_after_ms`.
     scheduled: Timers,
     /// Due, and to be examined by the next scan. A payment that waits for a funds check, its own or
@@ -65,7 +69,8 @@ struct Candidate {
     /// The amount if the payment has been passed over under [`FundsPolicy::Queue`], and otherwise 0.
     /// With less available, a scan passes it over again without reading it.
     required_amount: u64,
-    /// The monotonic time of the first scan in which the payment was due.
+    /// The monotonic time of the first scan in which the payment was due, plus `ready_offset_ms`.
+    /// An inherited claim has the Unix time at which it was due.
     ready_ms: u64,
     claim: Option<Claim>,
 }
@@ -107,9 +112,54 @@ pub(super) fn record_batch(
 }
 
 impl BatchBuilder {
-    /// Makes the next scans read the whole queue.
+    /// Derives the previous leader's claims from `state`. They start with the first unfunded payment
+    /// under [`FundsPolicy::Refuse`]: a later one that a scan has funded, but not batched, was reserved.
+    pub fn new(state: &MemberState) -> Self {
+        let (outbox, holds) = (state.outbox(), state.get_holds());
+        // There is no scan while a batch is pending.
+        let pending_payments = outbox.pending().into_iter().flat_map(|batch| batch.payments.iter());
+        let last_scan_ms = pending_payments.map(|(_, payment)| payment.get_due_ms()).max();
+        let last_scan_ms = last_scan_ms.unwrap_or(state.time_ms());
+        let mut payments = Vec::from_iter(outbox.queue().iter().filter(|&(&index, payment)| {
+            payment.get_due_ms() <= last_scan_ms
+                && holds.find_reason(index, &payment.request).is_none()
+        }));
+        payments
+            .sort_by_key(|(_, payment)| (payment.get_due_ms(), payment.request.options.priority));
+        let mut builder =
+            Self { ready_offset_ms: last_scan_ms.saturating_add(1), ..Self::default() };
+        let mut available = state.get_available_balance();
+        for (&queue_index, payment) in payments {
+            let (amount, options) = (u128::from(payment.request.amount), &payment.request.options);
+            let claim = if amount <= available {
+                if builder.ready.is_empty() || state.decided_failures().contains_key(&queue_index) {
+                    continue;
+                }
+                available -= amount;
+                Claim::Reserved
+            } else if options.on_insufficient_funds == FundsPolicy::Refuse {
+                Claim::Unfunded
+            } else {
+                continue;
+            };
+            builder.retained_indexes.insert(queue_index);
+            builder.ready.push(Candidate {
+                priority: options.priority,
+                queue_index,
+                required_amount: 0,
+                ready_ms: payment.get_due_ms(),
+                claim: Some(claim),
+            });
+        }
+        builder
+    }
+
+    /// Makes the next scans read the whole queue. The claims remain.
     pub fn reset(&mut self) {
-        *self = Self { funds_check: std::mem::take(&mut self.funds_check), ..Self::default() };
+        let Self { mut ready, ready_offset_ms, funds_check, .. } = std::mem::take(self);
+        ready.retain(|candidate| candidate.claim.is_some());
+        let retained_indexes = ready.iter().map(|candidate| candidate.queue_index).collect();
+        *self = Self { ready, retained_indexes, ready_offset_ms, funds_check, ..Self::default() };
     }
 
     /// Returns whether a payment is due, and was passed over for lack of funds.
@@ -180,6 +230,9 @@ impl BatchBuilder {
     fn collect_ready(&mut self, outbox: &Outbox, due_by_ms: u64, ready_ms: u64, available: u128) {
         for (&queue_index, payment) in outbox.queue().range(self.first_unscanned..) {
             self.first_unscanned = queue_index + 1;
+            if self.retained_indexes.remove(&queue_index) {
+                continue;
+            }
             let options = &payment.request.options;
             match options.process_after_ms {
                 Some(due_ms) => self.scheduled.push(due_ms, queue_index),
@@ -237,8 +290,11 @@ impl BatchBuilder {
         let (state, time) = (context.state(), context.clock.get_bounds(context.now));
         let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
         self.had_forgotten_ids |= holds.has_forgotten_ids;
-        self.collect_ready(state.outbox(), time.earliest_ms, context.now_ms(), available);
+        let ready_ms = context.now_ms().saturating_add(self.ready_offset_ms);
+        self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available);
         let mut reserved = self.renew_reservations(state, available);
+        let reservations = self.ready.iter().filter(|entry| entry.claim == Some(Claim::Reserved));
+        let reserved_since_ms = reservations.map(|entry| entry.ready_ms).min().unwrap_or(u64::MAX);
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
         let mut totals = BTreeMap::<MemberId, u64>::new();
         let (mut remittance_bytes, mut examined_count) = (0, self.ready.len());
@@ -288,6 +344,12 @@ impl BatchBuilder {
             } else if payment.get_expiry_ms() <= time.latest_ms {
                 // The clocks disagree on whether it has expired.
                 self.scheduled.push(0, queue_index);
+            } else if request.options.process_after_ms > Some(time.earliest_ms) {
+                // This leader's clock samples do not show yet that an inherited claim is due.
+                if candidate.claim == Some(Claim::Reserved) {
+                    reserved += u128::from(amount);
+                }
+                keep_waiting(candidate.claim);
             } else if u128::from(amount) > available && !is_refusable {
                 pass_over(Candidate { required_amount: amount, claim: None, ..candidate }, amount);
             } else if u128::from(amount) > available {
@@ -297,7 +359,10 @@ impl BatchBuilder {
                 blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
                 keep_waiting(Some(Claim::Unfunded));
             } else if u128::from(amount) > available - reserved {
-                // It blocks nothing, because two such payments could wait for each other.
+                // It never blocks the oldest reservation, so the waits have no cycle.
+                if is_refusable && reserved_since_ms < candidate.ready_ms {
+                    blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
+                }
                 keep_waiting(is_refusable.then_some(Claim::Unfunded));
             } else if candidate.ready_ms >= blocked_since_ms && time.latest_ms < block_deadline_ms {
                 reserved += u128::from(amount);

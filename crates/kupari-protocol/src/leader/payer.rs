@@ -78,7 +78,8 @@ pub(super) struct Payer {
 impl Payer {
     pub fn new(context: &Context) -> Self {
         let inherited = context.state().outbox().pending().map(|pending| &pending.header);
-        Self { session: Session::new(inherited), ..Self::default() }
+        let batch_builder = BatchBuilder::new(context.state());
+        Self { session: Session::new(inherited), batch_builder, ..Self::default() }
     }
 
     /// Returns whether this leader has proved that the chain is where it believes it is.

@@ -25,7 +25,22 @@ fn accept_payment(context: &mut Context, id: &str, amount: u64, priority: Priori
 fn accept_with_options(context: &mut Context, id: &str, amount: u64, options: PaymentOptions) {
     let (remittance, options) = (Remittance::new(id.to_owned(), String::new()), options.into());
     let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
-    context.record(Record::Accept(vec![Arc::new(AcceptedPayment { request, accepted_at_ms: 0 })]));
+    let accepted_at_ms = context.get_timestamp_ms();
+    context.record(Record::Accept(vec![Arc::new(AcceptedPayment { request, accepted_at_ms })]));
+}
+
+/// Accepts and scans each of `payments` in a millisecond of its own, and asserts that none is batched.
+fn accept_waiting_payments(
+    builder: &mut BatchBuilder,
+    context: &mut Context,
+    payments: &[(&str, u64, Priority)],
+) {
+    for &(id, amount, priority) in payments {
+        accept_payment(context, id, amount, priority);
+        assert!(builder.scan_queue(context).0.is_empty(), "{id}");
+        context.now.monotonic_ms += 1;
+        context.now.unix_ms += 1;
+    }
 }
 
 /// Runs a round to its timeout. Every member reports a payment of `missing_amount` that the state lacks.
@@ -157,4 +172,50 @@ fn deposit_goes_to_a_refusable_payment_before_the_later_reservations() {
     context.record(Record::ObserveView(view.into()));
     run_round(&mut builder, &mut context, 0);
     assert_eq!(builder.scan_queue(&context).0, [1, 2]);
+}
+
+#[test]
+fn reservation_survives_a_failover_and_a_reset() {
+    for is_failover in [false, true] {
+        let (mut builder, mut context) = create_builder();
+        let payments = [
+            ("unfunded", BALANCE + 1, Priority::Normal),
+            ("rent", BALANCE, Priority::Normal),
+            ("fee", 1, Priority::High),
+        ];
+        accept_waiting_payments(&mut builder, &mut context, &payments);
+        if is_failover {
+            builder = BatchBuilder::new(context.state());
+        }
+        builder.reset();
+        assert!(builder.scan_queue(&context).0.is_empty());
+        run_round(&mut builder, &mut context, 0);
+        assert_eq!(builder.scan_queue(&context).0, [1]);
+    }
+}
+
+#[test]
+fn inherited_reservation_is_not_batched_before_two_clocks_show_it_due() {
+    let (_, mut context) = create_builder();
+    accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::Low);
+    context.now.unix_ms += 60_000;
+    let options = PaymentOptions { process_after_ms: Some(context.now.unix_ms), ..<_>::default() };
+    accept_with_options(&mut context, "rent", BALANCE, options);
+    let mut builder = BatchBuilder::new(context.state());
+    accept_payment(&mut context, "fee", 1, Priority::High);
+    assert!(builder.scan_queue(&context).0.is_empty());
+}
+
+#[test]
+fn refusable_payment_that_lacks_only_reserved_funds_blocks_later_ones() {
+    let (mut builder, mut context) = create_builder();
+    let payments = [
+        ("unfunded", BALANCE + 1, Priority::Low),
+        ("rent", 60, Priority::Low),
+        ("tax", 50, Priority::High),
+        ("fuel", 30, Priority::Normal),
+    ];
+    accept_waiting_payments(&mut builder, &mut context, &payments);
+    run_round(&mut builder, &mut context, 0);
+    assert_eq!(builder.scan_queue(&context).0, [1]);
 }

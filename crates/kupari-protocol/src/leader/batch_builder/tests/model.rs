@@ -117,6 +117,15 @@ impl Simulation {
 
 #[test]
 fn funds_check_delays_payments_but_changes_no_outcome() {
+    compare_with_model(|_| {});
+}
+
+#[test]
+fn reset_changes_no_outcome() {
+    compare_with_model(BatchBuilder::reset);
+}
+
+fn compare_with_model(change_builder: fn(&mut BatchBuilder)) {
     for seed in 0..300 {
         let (rng, (builder, context)) = (&mut StdRng::seed_from_u64(seed), create_builder());
         let mut simulation = Simulation {
@@ -128,6 +137,7 @@ fn funds_check_delays_payments_but_changes_no_outcome() {
             expiring_indexes: Vec::new(),
         };
         for _ in 0..40 {
+            change_builder(&mut simulation.builder);
             match rng.random_range(0..10) {
                 0 => simulation.finish_round(),
                 1..=3 if !simulation.has_open_refusal() => {
