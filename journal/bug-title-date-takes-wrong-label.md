@@ -12,6 +12,6 @@ selected the earliest reading, and an unknown month name meant no date.
 Month names come from glibc's locale data (`pure-rust-locales`). Refusing every future date in a title would be simpler, but refuses each report of the current month.
 
 **Cost.** One dependency. An ambiguous date such as `Acme Ltd 09/01/2027` is now refused until its later reading; only a label that names the file, with a reading in
-the last three days, excuses it. A future month in another language now refuses a column, as an English one did. Month names outside the 35 locales are still not recognized.
+the last three days, excuses it. `Fällig am 31. Januar 2027` is now refused before that day, as its numeric form was. Month names outside the 35 locales are still not recognized.
 
 **Tests.** `known/title_label_row_hides_date`, `known/title_run_label_read_as_period`, `known/localized_date_paid_now`, `known/clean_report_header_refused` and the test in `titles.rs`.

@@ -52,7 +52,8 @@ const OTHER_DATE_WORDS: [&str; 14] = [
     "number",
 ];
 /// One of these joins the two ends of a period. A dash has no alphanumeric character.
-const RANGE_WORDS: [&str; 7] = ["", "to", "until", "till", "through", "thru", "bis"];
+const RANGE_WORDS: [&str; 13] =
+    ["", "to", "until", "till", "through", "thru", "bis", "au", "al", "hasta", "tot", "til", "do"];
 /// With one of these, a deadline or the end of a period may be the earliest date of payment.
 const NEGATIONS: [&str; 6] = ["not", "never", "dont", "cannot", "nothing", "none"];
 const DEFERRAL_PREFIXES: [&str; 14] = [
@@ -83,11 +84,12 @@ fn split_labels(word: &str) -> impl Iterator<Item = &str> {
 /// Splits a period without spaces, such as `1.1.-31.3.2027` or `1-28`, around its dash.
 fn split_period(word: &str) -> [&str; 3] {
     let is_period = |(start, end): &(&str, &str)| {
-        [start, end]
-            .iter()
-            .all(|text| text.starts_with(|character: char| character.is_ascii_digit()))
+        let starts_with_digit =
+            |text: &str| text.starts_with(|character: char| character.is_ascii_digit());
+        let has_days = starts_with_digit(start) && start.len() <= 3 && end.len() <= 2;
+        starts_with_digit(end)
             && !end.contains(['-', ':'])
-            && (end.contains(['.', '/']) || start.len() <= 3 && end.len() <= 2)
+            && (end.contains(['.', '/']) || has_days)
     };
     let ends = word.split_once(['–', '—']).or(word.split_once('-').filter(is_period));
     ends.map_or([word, "", ""], |(start, end)| [start, "-", end])
@@ -584,6 +586,8 @@ mod tests {
             ("Erstellt am 1. März 2027", true),
             ("Fecha: 15 de marzo de 2027", false),
             ("Palkat maaliskuu 2027", true),
+            ("Run-15.3.2027", false),
+            ("Du 1 mars 2027 au 31 mars 2027", true),
             ("Execution date: 46461", false),
             ("Execution date: 27/03/15", false),
             ("Execution date: 31/12/26", true),
