@@ -59,7 +59,7 @@ impl StatementKeeper {
                 }
                 _ => {
                     report_reused_numbers(context, &settlements);
-                    Record::AddStatements { settlements, last_number: query.last }
+                    Record::CopySettlements { settlements, last_number: query.last }
                 }
             };
             context.record(record);

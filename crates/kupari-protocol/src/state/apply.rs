@@ -88,7 +88,10 @@ impl MemberState {
             Record::ReportRange(direction, range) => self.report_range(*direction, *range, history),
             Record::ConfirmPayment(queue_index) => self.confirm_payment(*queue_index),
             Record::AddStatements { settlements, last_number } => {
-                self.add_statements(settlements, *last_number, history);
+                self.add_statements(settlements, *last_number, false, history);
+            }
+            Record::CopySettlements { settlements, last_number } => {
+                self.add_statements(settlements, *last_number, true, history);
             }
             Record::StartRevision(latest) => self.start_revision(latest.clone(), history),
             &Record::SetDepositBacklog(total) => self.deposits.reported_total = total,

@@ -146,6 +146,8 @@ pub(crate) enum Record {
     SetUsedTotals(UsedTotals),
     /// An `Accept` of payments that each need a confirmation.
     AcceptUnconfirmed(Vec<Arc<AcceptedPayment>>),
+    /// An `AddStatements` that reports each number that it leaves out before a statement as discarded.
+    CopySettlements { settlements: Vec<Settlement>, last_number: u64 },
 }
 
 impl Record {

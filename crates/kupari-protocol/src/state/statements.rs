@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::{LedgerView, Settlement};
-use kupari_types::{Committee, MemberId};
+use kupari_types::{Committee, Digest, Domain, MemberId};
 
 use super::{HistorySink, MemberState};
 use crate::api::{DiscardedStatements, Revision, Statement};
@@ -13,6 +13,8 @@ use crate::history::HistoryBody;
 
 /// The number of statements that can be discarded without discarding all of them.
 const MAX_OPENING_COUNT: usize = 16;
+/// Separates the revisions that are derived from a settlement from those of the counter.
+const DERIVED_REVISION_BIT: Revision = 1 << (Revision::BITS - 1);
 
 /// What the member needs to revert the events of discarded ledger blocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -115,16 +117,28 @@ impl MemberState {
         &mut self,
         settlements: &[Settlement],
         last_number: u64,
+        reports_gaps: bool,
         history: &mut HistorySink<'_>,
     ) {
         for closing in settlements.iter().cloned() {
+            let mut revision = self.get_statement_revision(closing.block.height);
+            let (first_number, number) =
+                (self.statements.get_latest_number() + 1, closing.block.number);
+            // Before a rollback, clients may have read separate statements for these numbers. The ids
+            // of both events depend on the numbers, so that only an equal statement repeats them.
+            if reports_gaps && first_number < number {
+                let digest = Digest::compute(Domain::History, &(revision, first_number, number));
+                revision = Revision::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
+                    | DERIVED_REVISION_BIT;
+                let discarded = DiscardedStatements { first_number, revision };
+                history.push(self.time_ms, || HistoryBody::StatementsDiscarded(discarded));
+            }
             let opening = self.statements.latest.replace(Arc::new(closing.clone()));
             if let Some(opening) = &opening {
                 self.revisions.openings.push_front(opening.clone());
                 self.revisions.openings.truncate(MAX_OPENING_COUNT);
             }
             let opening = opening.map(Arc::unwrap_or_clone);
-            let revision = self.get_statement_revision(closing.block.height);
             let statement = Box::new(Statement { member: self.member, opening, closing });
             history.push(self.time_ms, || match revision {
                 0 => HistoryBody::Statement(statement),
@@ -139,8 +153,7 @@ impl MemberState {
     pub(crate) fn get_statement_revision(&self, height: u64) -> Revision {
         let lineage = &self.ledger.lineage;
         match lineage.follows_restore(height) {
-            // The top bit separates these values from those of the counter.
-            true => lineage.get_block_id(height).run_id as Revision | 1 << (Revision::BITS - 1),
+            true => lineage.get_block_id(height).run_id as Revision | DERIVED_REVISION_BIT,
             false => self.revisions.current,
         }
     }

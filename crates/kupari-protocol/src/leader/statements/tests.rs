@@ -186,3 +186,24 @@ fn only_a_deposit_that_may_repeat_a_discarded_total_has_a_revision() {
     context.record(Record::StartRevision(None));
     assert_eq!(list_revisions(&context), [2; 4]);
 }
+
+#[test]
+fn statement_after_a_gap_has_a_revision_that_depends_on_its_numbers() {
+    let list_revisions = |numbers: &[u64]| {
+        let mut state = Context::from_test_network(&TestNetwork::new(4, 100)).state().clone();
+        let settlements = numbers.iter().map(|&number| create_settlement(number, 1)).collect();
+        let (record, mut entries) =
+            (Record::CopySettlements { settlements, last_number: 4 }, Vec::new());
+        state.apply(&record, &mut HistorySink::Collect(&mut entries));
+        Vec::from_iter(entries.iter().filter_map(|entry| match entry.body {
+            HistoryBody::StatementsDiscarded(DiscardedStatements { revision, .. })
+            | HistoryBody::RevisedStatement(_, revision) => Some(revision),
+            _ => None,
+        }))
+    };
+    assert!(list_revisions(&[1, 2, 3]).is_empty());
+    let revisions = list_revisions(&[3]);
+    assert_eq!(list_revisions(&[3, 4]), [revisions[0]; 2]);
+    assert_ne!(list_revisions(&[1, 3]), revisions);
+    assert_ne!(list_revisions(&[4]), revisions);
+}
