@@ -12,8 +12,8 @@ client that skips known ids credited 2,020.
 The view lists only the network's latest 1,024 transfers, so older deposits still became one sum. The member now notes the total that its history has
 reached, and fetches the next deposits from the ledger's `GET /v1/deposits`. Until then they are in `unreported_minor`, and later deposits and statements wait.
 
-**Still open.** Several releases or rewards become one sum, because the ledger keeps no list of them. Splitting releases by the settlements would be
-wrong whenever one settlement covers two. Deposits whose ids `--forget-ids` dropped are one sum, and sums that an earlier release reported return as single
+**Still open.** [Releases and rewards](bug-releases-debited-twice.md) become one sum if the ledger has lost their
+settlements. Deposits whose ids `--forget-ids` dropped are one sum, and sums that an earlier release reported return as single
 deposits. The documented counting covers all of these.
 
 **Cost.** More events if a member makes several deposits between two observed blocks. The ledger keeps 32 bytes per deposit in memory. A member that is more
@@ -21,4 +21,4 @@ than 1,024 transfers behind reports no deposit while it cannot reach the ledger.
 
 **Tests.** `deposit_events_do_not_depend_on_the_observed_blocks`, `unlisted_deposits_are_fetched_in_pages_before_any_statement`,
 `forgotten_deposits_are_one_sum_between_the_known_ones`, and the scenarios `reread_feed_credits_twice` and `old_deposits_credited_twice`.
-`releases_debited_twice` is an expected failure.
+`releases_debited_twice --lost-settlements` is an expected failure.

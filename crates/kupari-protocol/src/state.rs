@@ -129,6 +129,8 @@ pub struct MemberState {
     is_feed_corrected: bool,
     omitted_payments: OmittedPayments,
     deposits: Deposits,
+    /// The sums of the history's releases and rewards, if later ones wait for a statement.
+    payout_backlog: Option<[u128; 2]>,
 }
 
 impl MemberState {
@@ -172,6 +174,7 @@ impl MemberState {
             is_feed_corrected: false,
             omitted_payments: OmittedPayments::default(),
             deposits: Deposits::default(),
+            payout_backlog: None,
         }
     }
 

@@ -1,7 +1,7 @@
 """After a restore, two releases of a closed account return as one event, whose id is that of the second.
 
 The member is backed up and closes. It is then paid 5 while it is down, which the ledger releases too.
-`--control` keeps it running meanwhile.
+`--control` keeps it running meanwhile. With `--lost-settlements`, the ledger loses its settlement files before the restore.
 """
 
 from support import *
@@ -34,6 +34,9 @@ def reproduce_bug():
         if IS_CONTROL:
             known_amounts = read_releases(DEPOSIT + 5)
         node.kill()
+        if "--lost-settlements" in sys.argv:
+            for path in pathlib.Path(cluster.ledger.data_directory).glob("settlements/*.settlement"):
+                path.unlink()
         restore_node(cluster, node, backup_directory)
         node.start()
         total = sum({**read_releases(DEPOSIT + 5), **known_amounts}.values())

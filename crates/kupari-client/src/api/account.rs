@@ -52,7 +52,7 @@ pub struct Balance {
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
     pub shortfall_minor: u128,
     /// The part of `saved_minor` whose events will follow `cursor`: incoming minus outgoing payments.
-    /// It is negative only after a rollback.
+    /// It is negative only after a rollback, or while a release waits for its statement.
     #[serde(with = "signed_minor_units")]
     #[schema(value_type = String, pattern = "^(0|-?[1-9][0-9]*)$")]
     pub unreported_minor: i128,

@@ -2,6 +2,7 @@
 //! without a payment, and its part of each settlement. Reverts both if the ledger discards their blocks.
 
 mod deposits;
+mod payouts;
 #[cfg(test)]
 mod tests;
 
@@ -13,9 +14,12 @@ use kupari_types::ledger::{LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, Settlement, 
 use self::deposits::{
     list_used_totals, record_fetched_deposits, split_deposits, sum_listed_deposits,
 };
+use self::payouts::{
+    PAYOUT_KINDS, record_final_payouts, record_settled_payouts, update_payout_backlog,
+};
 use super::context::Context;
 use crate::Effect;
-use crate::api::{AccountChange, AccountChangeKind, DiscardedStatements};
+use crate::api::{AccountChange, AccountChangeKind, DiscardedStatements, Revision};
 use crate::history::HistoryBody;
 use crate::state::{MemberState, Record};
 
@@ -58,6 +62,7 @@ impl StatementKeeper {
                     Record::StartRevision(state.find_settlement_before(latest.block.height))
                 }
                 _ => {
+                    settlements.iter().for_each(|it| record_settled_payouts(context, it));
                     report_reused_numbers(context, &settlements);
                     Record::CopySettlements { settlements, last_number: query.last }
                 }
@@ -87,6 +92,7 @@ impl StatementKeeper {
 
     pub fn advance(&mut self, context: &mut Context) {
         self.follow_view(context);
+        record_final_payouts(context);
         let (count, settlement_count) =
             (context.state().statements().count, self.reported_view.settlement_count);
         let deposit_backlog = context.state().get_deposit_backlog();
@@ -122,6 +128,9 @@ impl StatementKeeper {
         let view = context.state().ledger().clone();
         let earlier_view = std::mem::replace(&mut self.reported_view, view.clone());
         let changes = list_account_changes(context, &earlier_view, &view);
+        let [_, released, _, rewarded] =
+            list_history_totals(context, context.state(), &earlier_view);
+        update_payout_backlog(context, [released, rewarded]);
         if view.has_discarded_block(earlier_view.get_block_id()) {
             let fork_height = view.lineage.find_fork_height(&earlier_view.lineage).unwrap_or(0);
             let latest = context.state().find_settlement_before(fork_height);
@@ -150,7 +159,7 @@ impl StatementKeeper {
 }
 
 /// Records the `changes` up to the observed view. If that does not list each of their deposits, the
-/// deposits wait until the ledger has, unless `may_sum_deposits`.
+/// deposits wait until the ledger has, unless `may_sum_deposits`. Payouts wait for their statement.
 fn record_changes(context: &mut Context, mut changes: Vec<AccountChange>, may_sum_deposits: bool) {
     let (view, is_deposit) = (context.state().ledger(), |change: &AccountChange| {
         change.kind == AccountChangeKind::Deposit
@@ -162,6 +171,7 @@ fn record_changes(context: &mut Context, mut changes: Vec<AccountChange>, may_su
             && total + sum_listed_deposits(context, view) < list_totals(context, view)[0]
     });
     changes.retain(|change| backlog.is_none() || !is_deposit(change));
+    changes.retain(|change| !PAYOUT_KINDS.contains(&change.kind));
     changes.into_iter().for_each(|change| record_change(context, change));
     if backlog != context.state().get_deposit_backlog() {
         context.record_lazily(Record::SetDepositBacklog(backlog));
@@ -173,6 +183,10 @@ fn record_change(context: &mut Context, change: AccountChange) {
         AccountChangeKind::Deposit => context.state().get_deposit_revision(change.total),
         _ => context.state().get_revision(),
     };
+    record_revised_change(context, change, revision);
+}
+
+fn record_revised_change(context: &mut Context, change: AccountChange, revision: Revision) {
     context.record_lazily(Record::AppendHistory(match revision {
         0 => HistoryBody::Account(change),
         revision => HistoryBody::RevisedAccount(change, revision),
@@ -209,6 +223,9 @@ pub(super) fn list_history_totals(
 ) -> [u128; 4] {
     let mut totals = list_totals(context, view);
     totals[0] = state.get_deposit_backlog().unwrap_or(totals[0]);
+    if let Some(payout_totals) = state.get_payout_backlog() {
+        [totals[1], totals[3]] = payout_totals;
+    }
     totals
 }
 

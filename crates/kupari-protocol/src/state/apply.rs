@@ -95,6 +95,7 @@ impl MemberState {
             }
             Record::StartRevision(latest) => self.start_revision(latest.clone(), history),
             &Record::SetDepositBacklog(total) => self.deposits.reported_total = total,
+            &Record::SetPayoutBacklog(totals) => self.payout_backlog = totals,
             Record::SetUsedTotals(used) => self.deposits.used_totals = used.clone(),
             Record::ImportDetails(receipt) => {
                 self.import_count += 1;

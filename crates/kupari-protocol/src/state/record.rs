@@ -148,6 +148,8 @@ pub(crate) enum Record {
     AcceptUnconfirmed(Vec<Arc<AcceptedPayment>>),
     /// An `AddStatements` that reports each number that it leaves out before a statement as discarded.
     CopySettlements { settlements: Vec<Settlement>, last_number: u64 },
+    /// Sets the sums of the history's releases and rewards while later ones wait for a statement, or ends that.
+    SetPayoutBacklog(Option<[u128; 2]>),
 }
 
 impl Record {

@@ -85,6 +85,10 @@ impl MemberState {
         &self.statements
     }
 
+    pub(crate) fn get_payout_backlog(&self) -> Option<[u128; 2]> {
+        self.payout_backlog
+    }
+
     pub(crate) fn get_revision(&self) -> Revision {
         self.revisions.current
     }

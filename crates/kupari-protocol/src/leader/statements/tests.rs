@@ -207,3 +207,25 @@ fn statement_after_a_gap_has_a_revision_that_depends_on_its_numbers() {
     assert_ne!(list_revisions(&[1, 3]), revisions);
     assert_ne!(list_revisions(&[4]), revisions);
 }
+
+#[test]
+fn release_is_reported_by_its_settlement_or_by_a_halt() {
+    let mut context = create_context();
+    let mut keeper = StatementKeeper::new(&context);
+    let mut view = LedgerView::clone(context.state().ledger());
+    view.settlement_count = 4;
+    for (height, released, is_halted) in [(40, 100, false), (41, 105, true)] {
+        (view.height, view.accounts[0].released, view.is_halted) = (height, released, is_halted);
+        context.record(Record::ObserveView(view.clone().into()));
+        keeper.advance(&mut context);
+        assert_eq!(sum_unreported_changes(&context, context.state()), -released.cast_signed());
+    }
+    let mut settlement = create_settlement(4, 6);
+    settlement.account.released = 100;
+    let query = SettlementQuery { last: 4, limit: 1, ..Default::default() };
+    keeper
+        .handle_settlements(&mut context, SettlementList { query, settlements: vec![settlement] });
+    assert_eq!(sum_unreported_changes(&context, context.state()), -5);
+    keeper.advance(&mut context);
+    assert_eq!(context.state().get_payout_backlog(), None);
+}
