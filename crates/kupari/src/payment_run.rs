@@ -110,7 +110,8 @@ pub async fn execute_run(
         csv_file::read_rows(&text, &mut validator, &ZonedDateTime::new(Timestamp::now(), zone))
     };
     result.with_context(|| path.display().to_string())?;
-    let Validator { mut rows, errors, warnings, suspect_lines, template, .. } = validator;
+    let Validator { mut rows, invoice_rows, errors, warnings, suspect_lines, template, .. } =
+        validator;
     print_messages("error", &errors);
     ensure!(
         errors.is_empty(),
@@ -124,6 +125,7 @@ pub async fn execute_run(
     if is_xml && preview::restore_submitted_options(&mut rows, &checks, &template) {
         checks = preview::check_rows(client, &rows).await?;
     }
+    duplicates::check_listed_invoices(client, invoice_rows, &mut checks).await?;
     if !is_xml {
         converted_ids::mark_converted_rows(client, &rows, &mut checks).await?;
     }

@@ -28,7 +28,8 @@ pub struct PaymentCheck {
     #[schema(nullable = false)]
     pub existing: Option<Box<ListedPayment>>,
     /// If the id is new or a rollback holds it, the latest other payment to this payee that has not failed and
-    /// seems to pay the same invoice. One with the same shipment and leg takes precedence.
+    /// seems to pay the same invoice. One with the same shipment and leg takes precedence, and then one
+    /// that is not a row of the request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub duplicate_of: Option<Box<ListedPayment>>,

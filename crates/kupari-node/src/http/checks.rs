@@ -64,9 +64,22 @@ pub(super) async fn check_payments(
     let ((fingerprints, held_ids), requests, matches) =
         api.search_threads.acquire_permit().await?.run_blocking(prepare_search).await?;
     let leg_matches = find_matches(&api, fingerprints.into(), held_ids.into()).await?;
+    let prepare_search =
+        move || (list_external_fingerprints(&requests, &leg_matches), requests, leg_matches);
+    let ((fingerprints, request_ids), requests, mut leg_matches) =
+        api.search_threads.acquire_permit().await?.run_blocking(prepare_search).await?;
+    leg_matches.extend(find_matches(&api, fingerprints.into(), request_ids.clone()).await?);
     let (permit, shared_api) = (api.search_threads.acquire_permit().await?, api.0.clone());
     let data = permit.run_blocking(move || {
-        check_rows(&shared_api, requests, id_failures, &listing, &matches, &leg_matches)
+        check_rows(
+            &shared_api,
+            requests,
+            id_failures,
+            &listing,
+            &matches,
+            &leg_matches,
+            &request_ids,
+        )
     });
     api.read_budget.create_json_response(&PaymentCheckList { data: data.await??, check_version })
 }
@@ -108,12 +121,15 @@ fn check_rows(
     listing: &Listing,
     matches: &Matches,
     leg_matches: &Matches,
+    request_ids: &HashSet<String>,
 ) -> Result<Vec<PaymentCheck>, ApiError> {
     let (mut id_failures, mut earlier_rows) = (id_failures.into_iter(), HashMap::new());
     let checks = requests.into_iter().map(|request| match request {
         Ok(request) => {
-            let (mut check, id_failure) =
-                (check_request(api, &request, matches, leg_matches), id_failures.next());
+            let (mut check, id_failure) = (
+                check_request(api, &request, matches, leg_matches, request_ids),
+                id_failures.next(),
+            );
             if check.existing.is_some() {
                 return Ok(check);
             }
@@ -181,7 +197,11 @@ fn list_leg_fingerprints(
     for request in requests.iter().flatten() {
         match list_fingerprints(request).iter().find_map(|key| matches.get_key_value(key)) {
             Some((Fingerprint::Id(_), row)) if is_held(row) => {
-                held_ids.extend(row.remittance.as_ref().map(|remittance| remittance.id.clone()));
+                held_ids.extend(
+                    row.remittance
+                        .as_ref()
+                        .map(|remittance| normalize_text(&remittance.id).into_owned()),
+                );
             }
             None | Some((Fingerprint::Id(_), _)) => continue,
             Some(_) => {}
@@ -189,6 +209,32 @@ fn list_leg_fingerprints(
         fingerprints.extend(iter_duplicate_fingerprints(request));
     }
     (fingerprints.into_iter().collect(), held_ids)
+}
+
+/// Returns the fingerprints for a third search, and the normalized ids of `requests`, which it excludes.
+/// A client expects the other legs in its request, so they must not hide a payment outside it.
+fn list_external_fingerprints(
+    requests: &ParsedRows,
+    leg_matches: &Matches,
+) -> (FingerprintSet, Arc<HashSet<String>>) {
+    let ids = requests
+        .iter()
+        .flatten()
+        .map(|request| normalize_text(&request.remittance.id).into_owned());
+    let ids = HashSet::from_iter(ids);
+    let other_legs = leg_matches.iter().filter(|(key, row)| is_other_leg(key, row, &ids));
+    (other_legs.map(|(key, _)| key.clone()).collect(), ids.into())
+}
+
+/// Returns whether `row` is in the request, and matches by a `fingerprint` that ignores the leg.
+fn is_other_leg(fingerprint: &Fingerprint, row: &Row<'_>, request_ids: &HashSet<String>) -> bool {
+    !matches!(fingerprint, Fingerprint::Leg(..)) && has_any_id(row, request_ids)
+}
+
+fn has_any_id(row: &Row<'_>, normalized_ids: &HashSet<String>) -> bool {
+    row.remittance
+        .as_ref()
+        .is_some_and(|remittance| normalized_ids.contains(&*normalize_text(&remittance.id)))
 }
 
 async fn find_matches(
@@ -205,9 +251,7 @@ async fn find_matches(
         };
         let mut rows;
         (rows, next_cursor) = fetch_page(api, Search::new(filter, cursor, PAGE_LIMIT)).await?;
-        rows.retain(|row| {
-            row.remittance.as_ref().is_none_or(|remittance| !excluded_ids.contains(&remittance.id))
-        });
+        rows.retain(|row| !has_any_id(row, &excluded_ids));
         let process_page = move || {
             let earlier_count = matches.len();
             let matches = add_matches(matches, rows, &fingerprints);
@@ -248,6 +292,7 @@ fn check_request(
     request: &PaymentRequest,
     matches: &Matches,
     leg_matches: &Matches,
+    request_ids: &HashSet<String>,
 ) -> PaymentCheck {
     let mut check = PaymentCheck::default();
     if !is_path_safe(&request.remittance.id) {
@@ -259,8 +304,11 @@ fn check_request(
         return check;
     };
     let convert_match = |row: &Arc<Row<'_>>| Box::new(convert_row(&api.node, Row::clone(row)));
-    let find_duplicate =
-        || iter_duplicate_fingerprints(request).find_map(|key| leg_matches.get(&key));
+    let find_duplicate = || {
+        let duplicates =
+            iter_duplicate_fingerprints(request).filter_map(|key| leg_matches.get_key_value(&key));
+        Some(duplicates.min_by_key(|(key, row)| is_other_leg(key, row, request_ids))?.1)
+    };
     if let Fingerprint::Id(_) = fingerprint {
         check.existing = Some(convert_match(row));
         check.duplicate_of = is_held(row).then(find_duplicate).flatten().map(convert_match);

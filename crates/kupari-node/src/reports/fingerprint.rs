@@ -4,13 +4,13 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use kupari_types::text::{PunctuationMask, normalize_text, separate_numbers, simplify_text};
-use kupari_types::{MemberId, Remittance};
+use kupari_types::{MemberId, REMITTANCE_TEXTS, Remittance};
 
 use super::Row;
 use super::index::Key;
 
-/// The index of the invoice in [`kupari_types::REMITTANCE_TEXTS`].
-const INVOICE_INDEX: usize = 2;
+/// The index of the invoice in [`REMITTANCE_TEXTS`].
+pub(super) const INVOICE_INDEX: usize = 2;
 const SHIPMENT_INDEX: usize = 3;
 
 /// A property that two outgoing payments share if one repeats the other.
@@ -93,12 +93,44 @@ pub(super) fn get_sole_reference(remittance: &Remittance) -> Option<&str> {
     Some(&*remittance.reference).filter(|reference| !has_invoice && !reference.is_empty())
 }
 
+/// Returns what may be the invoice numbers of a payment that lists several in its memo, such as
+/// `A-1 A-2` or `INV 1 INV 2`. A pain.001 run starts a long list in the reference.
+pub(super) fn list_memo_invoices(remittance: &Remittance) -> Vec<String> {
+    let [reference, memo, invoice, ..] = remittance.list_texts();
+    if memo.is_empty() || !invoice.is_empty() {
+        return Vec::new();
+    }
+    let is_reference_full =
+        reference.chars().count() + REMITTANCE_TEXTS[INVOICE_INDEX].1 >= REMITTANCE_TEXTS[0].1;
+    let texts = [if is_reference_full { reference } else { "" }, memo];
+    let words = Vec::from_iter(texts.into_iter().flat_map(str::split_whitespace));
+    let has_digit = |word: &str| word.contains(|character: char| character.is_ascii_digit());
+    let is_list = words.iter().filter(|word| has_digit(word)).count() > 1;
+    let mut invoices = Vec::new();
+    for &[left, right] in words.array_windows().filter(|[_, right]| is_list && has_digit(right)) {
+        if has_digit(left) {
+            invoices.extend([left, right].map(str::to_owned));
+        } else {
+            invoices.push(format!("{left} {right}"));
+        }
+    }
+    invoices.dedup();
+    invoices
+}
+
 impl Row<'_> {
     /// Returns the fingerprints of an outgoing payment.
     pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
         let Some(remittance) = &self.remittance else { return Vec::new() };
         let functions = [Fingerprint::list_all, Fingerprint::list_for_leg];
-        functions.iter().flat_map(|list| list(self.counterparty, self.amount, remittance)).collect()
+        // Only an explicit invoice matches these, because unrelated memos share numbers such as a year.
+        let memo_invoices = list_memo_invoices(remittance);
+        let memo_forms = memo_invoices.iter().flat_map(|invoice| iter_forms(invoice));
+        (functions.iter().flat_map(|list| list(self.counterparty, self.amount, remittance)))
+            .chain(
+                memo_forms.map(|(text, mask)| Fingerprint::Invoice(self.counterparty, text, mask)),
+            )
+            .collect()
     }
 }
 

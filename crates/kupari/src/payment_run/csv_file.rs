@@ -7,7 +7,7 @@ mod dates;
 mod readings;
 mod titles;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::ZonedDateTime;
@@ -16,7 +16,7 @@ use kupari_files::table::{
 };
 
 use self::ambiguity::check_id;
-use self::constraints::Constraints;
+use self::constraints::{Constraints, is_constraint_name};
 use self::currencies::{
     check_caption, check_currency_field, check_title_scale, find_currency_columns,
 };
@@ -69,9 +69,11 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
     let indexes = find_columns(&header)?;
     let (mut metadata_indexes, mut other_indexes) = (BTreeMap::new(), Vec::new());
     for (index, name) in header.iter_fields().enumerate() {
-        if let Some((prefix, key)) = name.split_at_checked(METADATA_PREFIX.len())
-            && prefix.eq_ignore_ascii_case(METADATA_PREFIX)
-        {
+        if let Some(key) = find_metadata_key(name) {
+            // Metadata is free text, unless its key is the name of a checked column.
+            if find_column(key) == Some(CURRENCY_COLUMN) || is_constraint_name(key) {
+                other_indexes.push(index);
+            }
             let is_new = metadata_indexes.insert(key.to_lowercase(), index).is_none();
             ensure!(is_new, "line {}: the column {name:?} occurs twice", header.line);
             ensure!(
@@ -88,6 +90,7 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
         "line {}: there are more than {MAX_COLUMN_COUNT} columns",
         header.line
     );
+    other_indexes.extend(find_unnamed_columns(&header, &records));
     let [payee_index, amount_index] = [PAYEE_COLUMN, AMOUNT_COLUMN]
         .map(|column| indexes[column].expect("find_columns requires the payee and the amount"));
     check_caption(header.get_field(amount_index), validator.currency)
@@ -146,6 +149,7 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
             amount,
             currency,
             texts,
+            listed_invoices: &[],
             priority,
             process_after,
             expires_at,
@@ -156,6 +160,22 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
     }
     ensure!(row_count > 0, "the file has no payment below its header");
     Ok(())
+}
+
+fn find_metadata_key(name: &str) -> Option<&str> {
+    let (prefix, key) = name.split_at_checked(METADATA_PREFIX.len())?;
+    prefix.eq_ignore_ascii_case(METADATA_PREFIX).then_some(key)
+}
+
+/// Returns the indexes of the columns that have a value but no name, as under a merged header cell.
+fn find_unnamed_columns(header: &Record, records: &Records) -> BTreeSet<usize> {
+    let names = header.iter_fields().enumerate().take(MAX_COLUMN_COUNT);
+    let indexes = Vec::from_iter(names.filter(|(_, name)| name.is_empty()).map(|(index, _)| index));
+    let mut used_indexes = BTreeSet::new();
+    for record in records.iter_remaining().take_while(|_| !indexes.is_empty()) {
+        used_indexes.extend(indexes.iter().filter(|&&index| !record.get_field(index).is_empty()));
+    }
+    used_indexes
 }
 
 fn find_column(name: &str) -> Option<usize> {

@@ -2,11 +2,27 @@
 
 use std::collections::HashMap;
 
+use anyhow::Result;
+use kupari_client::MemberClient;
 use kupari_client::api::{NewPayment, PaymentCheck};
 use kupari_types::text::simplify_text;
 
 use super::Row;
+use super::preview::check_rows;
 use super::rollback::is_hold;
+
+/// Sets `duplicate_of` for the rows that pay several invoices. Each of `invoice_rows` has an index into `checks`.
+pub async fn check_listed_invoices(
+    client: &MemberClient,
+    invoice_rows: Vec<(usize, Row)>,
+    checks: &mut [PaymentCheck],
+) -> Result<()> {
+    let (indexes, rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
+    for (index, check) in indexes.into_iter().zip(check_rows(client, &rows).await?) {
+        checks[index].duplicate_of = checks[index].duplicate_of.take().or(check.duplicate_of);
+    }
+    Ok(())
+}
 
 /// Returns the lines of the new rows in `suspect_lines`, and of the new or held rows that repeat
 /// another payment.

@@ -13,7 +13,7 @@ use kupari_client::api::Timestamp;
 use roxmltree::{Document, Node, ParsingOptions};
 
 use self::parties::{check_debtor, find_creditor};
-use self::remittance::read_remittance;
+use self::remittance::{RemittanceFields, read_remittance};
 pub use self::xml::find_declared_encoding;
 use self::xml::{
     find_element, find_text, iter_children, list_texts, parse_xml_amount, parse_xml_time,
@@ -191,7 +191,8 @@ impl Reader<'_> {
         let requested_time = (options.due_time)
             .filter(|&time| Some(time) <= self.validator.template.process_after)
             .map(|time| time.to_string());
-        let (texts, omitted_items) = read_remittance(transaction)?;
+        let RemittanceFields { texts, listed_invoices, omitted_items } =
+            read_remittance(transaction)?;
         if let Some(first) = omitted_items.first() {
             let count = omitted_items.len();
             let warning = format!(
@@ -211,6 +212,7 @@ impl Reader<'_> {
             amount: &format_decimal(amount),
             currency,
             texts: texts.each_ref().map(String::as_str),
+            listed_invoices: &listed_invoices,
             priority: if options.is_high_priority { "high" } else { "" },
             process_after: &due_time.map(|time| time.to_string()).unwrap_or_default(),
             metadata: Vec::from_iter(

@@ -1,5 +1,6 @@
 //! What a run would pay, given the member's earlier payments.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::Result;
@@ -7,6 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
+use kupari_types::text::simplify_text;
 use serde::Serialize;
 
 use super::Row;
@@ -17,12 +19,33 @@ const CONCURRENT_CHECK_COUNT: usize = 3;
 
 /// Returns the member's check of each of `rows`.
 pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<PaymentCheck>> {
-    let check_chunk = async |chunk: &[Row]| {
-        let payments: Vec<_> = chunk.iter().map(|row| row.payment.clone()).collect();
+    let check_chunk = async |indexes: &Vec<usize>| {
+        let payments: Vec<_> = indexes.iter().map(|&index| rows[index].payment.clone()).collect();
         client.call(|node| node.check_payments(&payments)).await
     };
-    let chunks = stream::iter(rows.chunks(compute_chunk_row_count(rows)));
-    Ok(chunks.map(check_chunk).buffered(CONCURRENT_CHECK_COUNT).try_concat().await?)
+    let chunks = list_chunks(rows);
+    let responses = stream::iter(&chunks).map(check_chunk).buffered(CONCURRENT_CHECK_COUNT);
+    let mut checks = Vec::from_iter(chunks.iter().flatten().zip(responses.try_concat().await?));
+    checks.sort_by_key(|&(index, _)| index);
+    Ok(checks.into_iter().map(|(_, check)| check).collect())
+}
+
+/// Returns the indexes of the rows of each request. The legs of an invoice share one if they fit,
+/// so that the member can tell them from a payment outside the file.
+fn list_chunks(rows: &[Row]) -> Vec<Vec<usize>> {
+    let mut groups = BTreeMap::<_, Vec<usize>>::new();
+    for (index, Row { payment, .. }) in rows.iter().enumerate() {
+        let label = if payment.invoice.is_empty() { &payment.reference } else { &payment.invoice };
+        groups.entry((&payment.payee, simplify_text(label))).or_default().push(index);
+    }
+    let (max_count, mut chunks) = (compute_chunk_row_count(rows), Vec::<Vec<usize>>::new());
+    for indexes in groups.values().flat_map(|indexes| indexes.chunks(max_count)) {
+        match chunks.last_mut().filter(|chunk| chunk.len() + indexes.len() <= max_count) {
+            Some(chunk) => chunk.extend(indexes),
+            None => chunks.push(indexes.to_vec()),
+        }
+    }
+    chunks
 }
 
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever

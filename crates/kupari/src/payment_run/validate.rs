@@ -24,6 +24,8 @@ pub struct Cells<'a> {
     pub currency: &'a str,
     /// In the order of [`REMITTANCE_TEXTS`].
     pub texts: [&'a str; 5],
+    /// The invoices of a row that pays several.
+    pub listed_invoices: &'a [String],
     pub priority: &'a str,
     pub process_after: &'a str,
     pub expires_at: &'a str,
@@ -37,6 +39,8 @@ type Purpose = (&'static str, String, Option<u64>, [String; 3]);
 /// Collects the valid rows of a file and the messages about the others.
 pub struct Validator {
     pub rows: Vec<Row>,
+    /// For each invoice of a row that pays several, that row's index, and the row with that invoice.
+    pub invoice_rows: Vec<(usize, Row)>,
     pub errors: Vec<String>,
     pub warnings: Vec<String>,
     /// The line of each row that the file itself shows to be a possible duplicate. Each has a
@@ -66,6 +70,7 @@ impl Validator {
             members.into_iter().map(|member| (member.name.to_ascii_lowercase(), member.name));
         Self {
             rows: Vec::new(),
+            invoice_rows: Vec::new(),
             errors: Vec::new(),
             warnings: Vec::new(),
             suspect_lines: HashMap::new(),
@@ -112,6 +117,11 @@ impl Validator {
             }
         };
         self.warn_if_repeated(line, &payment);
+        for invoice in cells.listed_invoices.iter().cloned() {
+            let payment = NewPayment { invoice, ..payment.clone() };
+            self.warn_if_repeated(line, &payment);
+            self.invoice_rows.push((self.rows.len(), Row { line, payment }));
+        }
         self.rows.push(Row { line, payment });
     }
 

@@ -17,11 +17,11 @@ use kupari_types::text::iter_spellings;
 
 use super::{Class, Key};
 use crate::reports::catalog::DISCARD_OFFSET;
-use crate::reports::fingerprint::get_sole_reference;
+use crate::reports::fingerprint::{INVOICE_INDEX, get_sole_reference, list_memo_invoices};
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;
@@ -160,10 +160,14 @@ impl SegmentBuilder {
                     let keys = iter_spellings(text).filter_map(|text| Key::from_text(index, &text));
                     keys.for_each(&mut add_key);
                 }
-                if row.direction == Direction::Outgoing
-                    && let Some(reference) = get_sole_reference(remittance)
-                {
-                    for text in iter_spellings(reference) {
+                if row.direction == Direction::Outgoing {
+                    for invoice in list_memo_invoices(remittance) {
+                        iter_spellings(&invoice)
+                            .filter_map(|text| Key::from_text(INVOICE_INDEX, &text))
+                            .for_each(&mut add_key);
+                    }
+                    for text in get_sole_reference(remittance).into_iter().flat_map(iter_spellings)
+                    {
                         add_key(Key::from_sole_reference(row.counterparty, row.amount, &text));
                     }
                 }

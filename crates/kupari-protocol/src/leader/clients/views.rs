@@ -36,11 +36,14 @@ pub(super) fn get_balance(
         None => (settled_account.settled, settled_account.bond, settled_view.height),
     };
     let available = state.get_available_balance();
-    let queued = state.outbox().queued_amount() - state.omitted_payments().amount;
+    // Payments that a seal has omitted are about to be requeued if their funds are gone.
+    let pending_out = state.get_saved_balance() - available;
+    let unfunded = state.get_pending_amount() - pending_out;
+    let queued = state.outbox().queued_amount() - state.omitted_payments().amount + unfunded;
     let can_withdraw = account.status == AccountStatus::Active && !ledger.is_halted;
     Balance {
         available,
-        pending_out: state.get_pending_amount(),
+        pending_out,
         queued,
         saved: state.get_saved_balance(),
         settled,

@@ -11,6 +11,7 @@ use super::dates::{
     SHORT_YEAR_FIRST_MASK, is_month_and_year, list_date_readings, parse_serial_date,
     parse_short_year_first_date, split_zone,
 };
+use super::find_metadata_key;
 use crate::payment_run::time_zone::{convert_local_time, find_offset_zone};
 use crate::payment_run::validate::Validator;
 
@@ -116,14 +117,16 @@ impl<'a> Constraints<'a> {
     ) -> Self {
         let (mut payer_indexes, mut date_columns) = (Vec::new(), Vec::new());
         for &index in indexes {
-            let name = normalize_column_name(header.get_field(index));
+            let metadata_key = find_metadata_key(header.get_field(index));
+            let name = normalize_column_name(metadata_key.unwrap_or(header.get_field(index)));
             let is_required = DATE_COLUMNS.contains(&&*name);
             if PAYER_COLUMNS.contains(&&*name) {
                 payer_indexes.push(index);
                 continue;
             } else if PAYER_NAME_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
                 payer_indexes.push(index);
-            } else if !is_required {
+            } else if !is_required && metadata_key.is_none() && !header.get_field(index).is_empty()
+            {
                 validator.warnings.push(format!("column {:?} is ignored", header.get_field(index)));
             }
             let lowercase_name = separate_words(header.get_field(index)).to_lowercase();
@@ -226,6 +229,12 @@ impl<'a> Constraints<'a> {
         );
         latest.map(|reading| convert_local_time(reading, &zone)).transpose()
     }
+}
+
+/// Returns whether `name` is one of [`PAYER_COLUMNS`] or [`DATE_COLUMNS`].
+pub fn is_constraint_name(name: &str) -> bool {
+    let name = &&*normalize_column_name(name);
+    PAYER_COLUMNS.contains(name) || DATE_COLUMNS.contains(name)
 }
 
 /// Returns whether the lower-case `words` of a name show that its date is not that of the payment.

@@ -14,12 +14,21 @@ const MAX_TEXT_CHARS: usize = REMITTANCE_TEXTS[1].1;
 /// The limit of the shipment and of the leg.
 const MAX_ID_CHARS: usize = REMITTANCE_TEXTS[3].1;
 
-/// Returns the reference, memo, invoice, shipment and leg, and the items that fit into none of them.
-/// This inverts the camt.053 export.
+#[derive(Default)]
+pub struct RemittanceFields {
+    /// The reference, memo, invoice, shipment and leg.
+    pub texts: [String; 5],
+    /// The invoices, if there are several.
+    pub listed_invoices: Vec<String>,
+    /// The items that fit into none of `texts`.
+    pub omitted_items: Vec<String>,
+}
+
+/// Inverts the camt.053 export.
 ///
 /// The reference is the creditor's own, or else the first unstructured line. Every text that has no
 /// field of its own goes into the memo, and into an unused reference if the memo is too short.
-pub fn read_remittance(transaction: Node) -> Result<([String; 5], Vec<String>)> {
+pub fn read_remittance(transaction: Node) -> Result<RemittanceFields> {
     let Some(remittance) = find_element(transaction, "RmtInf")? else {
         return Ok(Default::default());
     };
@@ -47,6 +56,7 @@ pub fn read_remittance(transaction: Node) -> Result<([String; 5], Vec<String>)> 
     references.extend(iter_children(remittance, "Ustrd").filter_map(read_text));
     let mut references = references.into_iter();
     let mut reference = references.next().unwrap_or_default();
+    let listed_invoices = if invoices.len() > 1 { invoices.clone() } else { Vec::new() };
     let [invoice, shipment, leg] = [invoices, shipments, legs].map(|mut values| {
         if values.len() > 1 {
             notes.append(&mut values);
@@ -58,7 +68,8 @@ pub fn read_remittance(transaction: Node) -> Result<([String; 5], Vec<String>)> 
     if reference.is_empty() && !items.is_empty() {
         (reference, memo) = (memo, take_text(&mut items));
     }
-    Ok(([reference, memo, invoice, shipment, leg], items))
+    let texts = [reference, memo, invoice, shipment, leg];
+    Ok(RemittanceFields { texts, listed_invoices, omitted_items: items })
 }
 
 /// Removes the longest prefix of `items` that fits into one text, and joins it with spaces.
