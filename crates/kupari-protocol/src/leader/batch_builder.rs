@@ -128,20 +128,23 @@ impl BatchBuilder {
             .sort_by_key(|(_, payment)| (payment.get_due_ms(), payment.request.options.priority));
         let mut builder =
             Self { ready_offset_ms: last_scan_ms.saturating_add(1), ..Self::default() };
-        let mut available = state.get_available_balance();
+        let balance = state.get_available_balance();
+        let mut available = balance;
         for (&queue_index, payment) in payments {
             let (amount, options) = (u128::from(payment.request.amount), &payment.request.options);
-            let claim = if amount <= available {
-                if builder.ready.is_empty() || state.decided_failures().contains_key(&queue_index) {
+            let claim =
+                if amount <= available && !state.decided_failures().contains_key(&queue_index) {
+                    available -= amount;
+                    Claim::Reserved
+                } else if options.on_insufficient_funds == FundsPolicy::Refuse {
+                    Claim::Unfunded
+                } else {
                     continue;
-                }
-                available -= amount;
-                Claim::Reserved
-            } else if options.on_insufficient_funds == FundsPolicy::Refuse {
-                Claim::Unfunded
-            } else {
+                };
+            // No scan has seen the funded payments before the first claim, so their priorities decide.
+            if builder.ready.is_empty() && amount <= balance {
                 continue;
-            };
+            }
             builder.retained_indexes.insert(queue_index);
             builder.ready.push(Candidate {
                 priority: options.priority,

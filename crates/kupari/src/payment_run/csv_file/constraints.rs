@@ -53,12 +53,13 @@ impl DateColumn {
         if self.is_required && is_month_and_year(text) {
             return Vec::new();
         }
-        // A text such as `20-11-45` or `40671015` is an identifier, unless its day is near.
+        // A text such as `20-11-45`, `40671015` or `PRO 4521` is an identifier, unless its day is near.
         let is_plausible = |reading: &DateTime| {
             let mut numbers = text.split(|character: char| !character.is_ascii_digit());
             self.has_date_name
                 || reading.year() <= now.year() + 1
                 || numbers.any(|number| number.len() == 4)
+                    && (reading.year() <= now.year() + 10 || !text.contains(char::is_alphabetic))
         };
         let readings = list_date_readings(text)
             .into_iter()
@@ -242,7 +243,7 @@ pub fn is_unrelated_name(words: &[&str]) -> bool {
     let mut words = words.to_vec();
     words.retain(|&word| word != "of");
     words.dedup_by(|word, previous| *word == "order" && PAYMENT_ORDER_WORDS.contains(previous));
-    if matches!(words[..], ["due", "date", ..] | ["discount", ..]) {
+    if matches!(words[..], ["due", "date", "payment"] | ["discount", "payment", "date"]) {
         return true;
     }
     let names_payment_time = words.array_windows().any(|[left, right]| {

@@ -175,7 +175,9 @@ fn ends_with_scale(words: &[&str]) -> bool {
 fn strip_initial(cell: &str) -> &str {
     match cell.trim_start_matches([' ', '"']).split_once('.') {
         Some((initial, name))
-            if initial.len() == 1 && name.trim_start().starts_with(char::is_uppercase) =>
+            if initial.len() == 1
+                && name.trim_start().starts_with(char::is_uppercase)
+                && !is_amount_unit(name) =>
         {
             name
         }

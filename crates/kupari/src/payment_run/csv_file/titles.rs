@@ -123,25 +123,10 @@ impl<'a> TitleWords<'a> {
         let count_words = |end| self.field_indexes.partition_point(|&index| index < end);
         &self.words[count_words(field_index)..count_words(field_index + 1)]
     }
+}
 
-    /// Returns whether a deferral is about the payments or a date, unlike those in `VAT not included`
-    /// and `Frozen Foods Ltd`. A phrase ends at a field's end, a colon or a number.
-    fn has_period_deferral(&self) -> bool {
-        let mut names = Vec::new();
-        (0..self.words.len()).any(|index| {
-            let (word, next_word) = (self.words[index], self.words.get(index + 1));
-            let precedes_number = next_word.is_some_and(has_digit);
-            names.push(normalize_column_name(word));
-            let is_inside_field = next_word.is_some() && !self.is_field_start(index + 1);
-            if is_inside_field && !precedes_number && !word.ends_with(':') {
-                return false;
-            }
-            let names = std::mem::take(&mut names);
-            names.last().is_some_and(|name| is_deferral_word(name))
-                || has_deferral(&names)
-                    && (precedes_number || names.iter().any(|name| is_payment_word(name)))
-        })
-    }
+fn normalize_words(words: &[&str]) -> Vec<String> {
+    words.iter().map(|word| normalize_column_name(word)).collect()
 }
 
 fn has_digit(word: &&str) -> bool {
@@ -155,7 +140,7 @@ fn is_payment_word(word: &str) -> bool {
 /// Fails if `title` names another member as the payer, as in `Payer: NAME` or `Payments from NAME`.
 pub fn check_title_payer(title: &Record, validator: &Validator) -> Result<()> {
     let (words, payer) = (TitleWords::new(title).words, &validator.payer);
-    let names: Vec<_> = words.iter().map(|word| normalize_column_name(word)).collect();
+    let names = normalize_words(&words);
     let names: Vec<_> = names.iter().map(String::as_str).collect();
     for (index, word) in words.iter().enumerate() {
         let is_payer = match names[..index] {
@@ -196,12 +181,10 @@ struct DateReader<'a> {
 
 impl<'a> DateReader<'a> {
     fn read_title(&mut self, title: &TitleWords<'a>, now: &ZonedDateTime) -> Result<()> {
-        let all_words = self.previous_title.words.iter().chain(&title.words);
-        let all_names = Vec::from_iter(all_words.map(|word| normalize_column_name(word)));
-        let is_deferral = has_deferral(&all_names);
-        let is_period_deferral =
-            self.previous_title.has_period_deferral() || title.has_period_deferral();
-        let is_between = all_names.iter().any(|name| name == "between");
+        let all_names =
+            [&self.previous_title.words, &title.words].map(|words| normalize_words(words));
+        let is_deferral = all_names.iter().any(|names| has_deferral(names));
+        let is_between = all_names.iter().flatten().any(|name| name == "between");
         let is_range_word = |name: &str| RANGE_WORDS.contains(&name) || name == "and" && is_between;
         let (mut label, mut rest, mut previous_date) =
             (Vec::new(), &title.words[..], String::new());
@@ -214,7 +197,7 @@ impl<'a> DateReader<'a> {
                 (label, rest) = (Vec::new(), later_words);
                 continue;
             }
-            if is_field_start && find_date(rest, true, now).is_some() {
+            if is_field_start && (find_date(rest, true, now).is_some() || starts_with_month(rest)) {
                 let upper_label =
                     self.previous_title.get_field_words(title.field_indexes[word_index]);
                 label = select_label(&label, upper_label).to_vec();
@@ -231,7 +214,7 @@ impl<'a> DateReader<'a> {
                 continue;
             };
             rest = &rest[word_count..];
-            let names = Vec::from_iter(label.iter().map(|word| normalize_column_name(word)));
+            let names = normalize_words(&label);
             let names = Vec::from_iter(names.iter().map(String::as_str));
             let format_mask =
                 list_date_readings(&text).iter().fold(0, |mask, reading| mask | reading.0);
@@ -247,11 +230,11 @@ impl<'a> DateReader<'a> {
                 let short_start = (names.last().filter(|name| is_range_word(name)))
                     .and_then(|_| find_short_start(&label, &names, &text));
                 let payment_day = if is_range_end {
-                    is_period_deferral.then_some(day)
+                    is_deferral.then_some(day)
                 } else if let Some((word_count, start)) = short_start {
                     let is_payment_period =
                         !is_other_date(&names[..names.len() - word_count], true);
-                    is_period_deferral.then_some(day).or(is_payment_period.then_some(start))
+                    is_deferral.then_some(day).or(is_payment_period.then_some(start))
                 } else if is_deferral && iter_label_words(&names).next() != Some("due") {
                     Some(day)
                 } else {
@@ -298,19 +281,35 @@ impl<'a> DateReader<'a> {
     }
 }
 
-/// Returns the label of a date at the start of a field. In a row of values, it is the field above.
+/// Returns the label of a date at the start of a field. Either neighbour may be a value, such as
+/// `Acme Shipping`, so `upper_label` never excuses a date that a `left_label` makes count.
 fn select_label<'a, 'b>(left_label: &'b [&'a str], upper_label: &'b [&'a str]) -> &'b [&'a str] {
-    let is_label_end = |word: &&str| {
-        let name = &&*normalize_column_name(word);
-        word.ends_with(':')
-            || [&FILLER_WORDS[..], &OTHER_DATE_WORDS, &RANGE_WORDS]
-                .iter()
-                .any(|names| names.contains(name))
+    let is_excusing_value = |label: &[&str]| {
+        let names = normalize_words(label);
+        let names = Vec::from_iter(names.iter().map(String::as_str));
+        is_other_date(&names, false)
+            && label.last().is_some_and(|word| !word.ends_with(':'))
+            && names
+                .last()
+                .is_some_and(|name| is_unrelated_word(name) && !OTHER_DATE_WORDS.contains(name))
     };
-    let is_left_label = upper_label.is_empty()
-        || is_date_label(left_label)
-        || !is_date_label(upper_label) && left_label.last().is_some_and(is_label_end);
-    if is_left_label { left_label } else { upper_label }
+    if upper_label.is_empty() || is_date_label(left_label) {
+        left_label
+    } else if left_label.is_empty() || is_date_label(upper_label) || is_excusing_value(left_label) {
+        if is_excusing_value(upper_label) && !is_date_label(upper_label) {
+            &[]
+        } else {
+            upper_label
+        }
+    } else {
+        left_label
+    }
+}
+
+/// Returns whether `words` start like `March 2027`.
+fn starts_with_month(words: &[&str]) -> bool {
+    let text = words[..words.len().min(2)].join(" ");
+    is_month_and_year(&text) && !list_date_readings(&text).is_empty()
 }
 
 /// Returns whether `word`, which follows `date`, is a part of its time of day.
@@ -355,12 +354,14 @@ fn is_deferral_word(name: &str) -> bool {
 }
 
 fn has_deferral(names: &[String]) -> bool {
-    names.array_windows().any(|[name, next]| match name.as_str() {
-        "no" | "not" if next == "later" => false,
-        // It is also short for `number`.
-        "no" => next.len() > 2 && next.chars().all(char::is_alphabetic),
-        name => NEGATIONS.contains(&name) || is_deferral_word(name),
-    })
+    names.last().is_some_and(|name| is_deferral_word(name))
+        || names.array_windows().any(|[name, next]| match name.as_str() {
+            "no" | "not" if next == "later" || next.starts_with("incl") => false,
+            "frozen" if next.starts_with("food") || next == "goods" => false,
+            // It is also short for `number`.
+            "no" => next.len() > 2 && next.chars().all(char::is_alphabetic),
+            name => NEGATIONS.contains(&name) || is_deferral_word(name),
+        })
 }
 
 /// Returns whether `words` end like `Value date (dd.mm.yyyy):`.
@@ -377,6 +378,7 @@ fn is_unreadable_date(label: &[&str], words: &[&str], now: &ZonedDateTime) -> bo
     let is_value = label.last().is_some_and(|word| word.ends_with(':'))
         && words[0].contains(char::is_alphanumeric)
         || has_digit(&words[0])
+        || starts_with_month(words)
         || words.iter().take(2).any(has_digit) && find_date(&[&with_year], false, now).is_some();
     // Another label follows an empty value.
     let is_empty = words.iter().take(2).any(|word| word.ends_with(':')) && !has_digit(&words[0]);
@@ -587,6 +589,8 @@ mod tests {
             ("Fecha: 15 de marzo de 2027", false),
             ("Palkat maaliskuu 2027", true),
             ("Run-15.3.2027", false),
+            ("Acme Shipping\n15.3.2027", false),
+            ("Execution date,April 2027", false),
             ("Du 1 mars 2027 au 31 mars 2027", true),
             ("Execution date: 46461", false),
             ("Execution date: 27/03/15", false),
