@@ -347,6 +347,11 @@ impl BatchBuilder {
             } else if payment.get_expiry_ms() <= time.latest_ms {
                 // The clocks disagree on whether it has expired.
                 self.scheduled.push(0, queue_index);
+            } else if let Some(due_ms) = request.options.process_after_ms
+                && due_ms > time.latest_ms
+            {
+                // Its inherited claim is from a clock that was ahead.
+                self.scheduled.push(due_ms, queue_index);
             } else if request.options.process_after_ms > Some(time.earliest_ms) {
                 // This leader's clock samples do not show yet that an inherited claim is due.
                 if candidate.claim == Some(Claim::Reserved) {
