@@ -7,6 +7,7 @@ mod checkpoint_lane;
 mod proof_lane;
 mod seal_lane;
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -128,12 +129,19 @@ impl Mempool {
 
     /// Removes and returns the next block's transactions, in execution order.
     ///
-    /// Locks come last, so that the checkpoints of the same block can fund them.
+    /// Locks come last, so that the checkpoints of the same block can fund them. A member's highest
+    /// writer record is swapped first, because its witnesses refuse a lower ballot.
     pub fn select_transactions(&mut self) -> Vec<AuthenticatedTransaction> {
         let mut selection = self.proofs.select_transactions();
         let seal_transactions = self.seals.select_transactions(&selection);
         selection.append(&mut self.credits);
-        self.account_transactions.iter_mut().for_each(|queue| selection.append(queue));
+        for queue in &mut self.account_transactions {
+            queue.sort_by_key(|queued| match queued.signed.transaction {
+                Transaction::SwapWriterRecord { record, .. } => Reverse(Some(record)),
+                _ => Reverse(None),
+            });
+            selection.append(queue);
+        }
         selection.extend(self.checkpoints.select_transactions(&self.view));
         selection.extend(seal_transactions);
         selection

@@ -1,6 +1,7 @@
 """Steps that several reproductions share."""
 
 import os
+import uuid
 
 from cluster import require_value, wait_until
 
@@ -11,6 +12,14 @@ def submit_saved_payment(node, payment_id, payee, amount, **fields):
     response = node.submit_payment(payment_id, payee, amount, wait=15, **fields)
     require_value(response.status == 201, f"{payment_id} is saved, got {response.body}")
     return response.body
+
+
+def wait_for_new_payment(nodes, payee, timeout):
+    """Returns whether a new payment is saved within `timeout` seconds. It is retried on `nodes` under one id."""
+    payment_id = str(uuid.uuid4())
+    return wait_until(
+        lambda: any(node.submit_payment(payment_id, payee, 1, wait=1).status == 201 for node in nodes), timeout, 0.2
+    )
 
 
 def create_backup(cluster, node):

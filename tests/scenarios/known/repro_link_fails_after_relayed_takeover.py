@@ -6,7 +6,6 @@ it does not hear the leader. Their link returns, the leader relays the swap, and
 --control leaves the link down, so that nothing is relayed.
 """
 
-import itertools
 import os
 import sys
 import time
@@ -14,15 +13,11 @@ import time
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "history"))
 from fault_cluster import FaultCluster, require_value, run_reproduction, wait_until
-
-ID_COUNTER = itertools.count()
+from scenario import wait_for_new_payment
 
 
 def wait_for_payment(nodes):
-    def submit_payments():
-        return any(node.submit_payment(f"id-{next(ID_COUNTER)}", "member-0", 1, wait=1).status == 201 for node in nodes)
-
-    return wait_until(submit_payments, 25, 0.2)
+    return wait_for_new_payment(nodes, "member-0", 25)
 
 
 def reproduce_fault():

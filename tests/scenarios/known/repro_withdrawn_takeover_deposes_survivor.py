@@ -7,7 +7,6 @@ submits a takeover, and withdraws it. Both nodes are ready again, and pay togeth
 --hang pauses the former leader until the ledger has resumed, so that the connection with its swap stays open.
 """
 
-import itertools
 import os
 import sys
 import time
@@ -15,13 +14,13 @@ import time
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "harness"))
 from cluster import Cluster, format_time, require_value, run_reproduction, wait_until
+from scenario import wait_for_new_payment
 
 TIMEOUT_SECONDS = 25
-ID_COUNTER = itertools.count()
 
 
-def can_pay(node):
-    return node.submit_payment(f"payment-{next(ID_COUNTER)}", "member-0", 1, wait=1).status == 201
+def wait_for_payment(node, timeout):
+    return wait_for_new_payment([node], "member-0", timeout)
 
 
 def get_height(cluster):
@@ -36,21 +35,24 @@ def report_bug(description):
 def reproduce_fault():
     with Cluster(options=["--block-interval", "500ms"]) as cluster:
         cluster.members[3][1].kill()
-        require_value(wait_until(lambda: can_pay(cluster.members[3][0]), 30), "member 3 pays on one node")
+        require_value(wait_for_payment(cluster.members[3][0], 30), "member 3 pays on one node")
         nodes, proposer = cluster.members[1], require_value(cluster.find_leader(1), "member 1 has a leader")
         survivor = nodes[1 - proposer.replica]
         cluster.ledger.pause()
         if "--control" not in sys.argv:
             survivor.pause()
-            can_pay(proposer)
+            proposer.submit_payment("stalled", "member-0", 1, wait=1)
             require_value(wait_until(lambda: not proposer.get_node_status().get("leading"), 10), "a takeover begins")
             time.sleep(1)
             survivor.resume()
-        require_value(wait_until(lambda: can_pay(proposer), 20), "the pair pays during the ledger outage")
+        require_value(wait_for_payment(proposer, 20), "the pair pays during the ledger outage")
         response = survivor.submit_payment("scheduled", "member-0", 1, process_after=format_time(time.time() + 9999))
         require_value(response.status == 202, "a payment is scheduled")
         require_value(wait_until(lambda: all(node.is_ready() for node in nodes), 10), "both nodes are ready")
-        require_value(not any(node.get_node_status()["single_node"] for node in nodes), "writes need both nodes")
+        require_value(
+            wait_until(lambda: all(node.get_node_status().get("single_node") is False for node in nodes), 10),
+            "writes need both nodes",
+        )
         if "--hang" in sys.argv:
             proposer.pause()
             cluster.ledger.resume()
@@ -60,10 +62,10 @@ def reproduce_fault():
         else:
             proposer.kill()
             cluster.ledger.resume()
-        has_paid = wait_until(lambda: can_pay(survivor), 5 if "--lose-disk" in sys.argv else TIMEOUT_SECONDS, 0.2)
+        has_paid = wait_for_payment(survivor, 5 if "--lose-disk" in sys.argv else TIMEOUT_SECONDS)
         if "--lose-disk" not in sys.argv:
             cluster.members[3][1].start()
-            if not has_paid and not wait_until(lambda: can_pay(survivor), 10, 0.2):
+            if not has_paid and not wait_for_payment(survivor, 10):
                 reason = survivor.get_status().get("waiting_on")
                 return report_bug(
                     f"a ready node does not replace its sibling, although every other process runs: {reason!r}"

@@ -90,10 +90,13 @@ fn only_one_of_two_racing_writer_records_is_installed() {
         expected: create_record(expected),
         record: create_record(ballot),
     };
-    fixture.submit_transaction(PAYER, create_swap(0, 5)).unwrap();
-    fixture.assert_rejected(PAYER, create_swap(0, 6), "ballot 5 cannot be swapped from 0 to 6");
-    fixture.assert_rejected(PAYER, create_swap(5, 4), "from 5 to 4");
-    fixture.assert_redundant(PAYER, create_swap(0, 5));
-    assert_eq!(fixture.get_account(PAYER).writer_record, create_record(5));
-    fixture.assert_applied(PAYER, create_swap(5, 7));
+    fixture.submit_transaction(PAYER, create_swap(0, 6)).unwrap();
+    fixture.assert_rejected(PAYER, create_swap(0, 5), "ballot 6 cannot be swapped from 0 to 5");
+    fixture.assert_rejected(PAYER, create_swap(0, 7), "ballot 6 cannot be swapped from 0 to 7");
+    fixture.assert_rejected(PAYER, create_swap(6, 4), "from 6 to 4");
+    fixture.assert_redundant(PAYER, create_swap(0, 6));
+    assert_eq!(fixture.get_account(PAYER).writer_record, create_record(6));
+    fixture.submit_transaction(PAYER, create_swap(6, 7)).unwrap();
+    fixture.assert_applied(PAYER, create_swap(6, 8));
+    assert_eq!(fixture.get_account(PAYER).writer_record, create_record(8));
 }

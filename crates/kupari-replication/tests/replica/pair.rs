@@ -356,6 +356,22 @@ fn claims_on_disjoint_partial_quorums_have_one_winner() {
     assert_eq!((cluster.iter_leaders().collect(), cluster.checker.term_count), (vec![1], 2));
 }
 
+/// An open bug: see journal/bug-concurrent-claims-take-two-blocks.md.
+#[test]
+#[should_panic(expected = "the takeover needs a second block")]
+fn claimant_without_the_ledger_does_not_delay_its_siblings_takeover() {
+    let mut cluster = Cluster::start(2);
+    cluster.nodes[1].is_ledger_cut = true;
+    cluster.witnesses.availability = Availability::Partial(0);
+    cluster.isolate(0);
+    cluster.append(0, 1);
+    cluster.wait_until(2 * BLOCK_MS, |cluster| !cluster.ledger.transactions.is_empty());
+    cluster.get_process(1).replica.note_demand();
+    cluster.wait_until(2 * BLOCK_MS, |cluster| cluster.ledger.swap_count > 0);
+    cluster.run_for(BLOCK_MS / 2);
+    assert_eq!(cluster.iter_leaders().count(), 1, "the takeover needs a second block");
+}
+
 #[test]
 fn quick_restart_of_either_node_needs_neither_the_ledger_nor_a_recovery() {
     let mut cluster = Cluster::start(2);
