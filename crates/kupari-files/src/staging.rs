@@ -60,10 +60,17 @@ pub fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
 }
 
 /// Like [`replace_file`], for an existing file. Keeps its owner and mode, so that a service can still read it.
+/// A file that everyone may read becomes the caller's, if the caller may not set its owner.
 pub fn rewrite_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let path = path.canonicalize()?;
     let (metadata, staged) = (path.metadata()?, StagedFile::create(&path, PRIVATE_MODE)?);
-    fchown(staged.as_file(), Some(metadata.uid()), Some(metadata.gid()))?;
+    let is_public = metadata.mode() & 0o444 == 0o444;
+    for (uid, gid) in [(None, Some(metadata.gid())), (Some(metadata.uid()), None)] {
+        match fchown(staged.as_file(), uid, gid) {
+            Err(error) if is_public && error.kind() == io::ErrorKind::PermissionDenied => {}
+            result => result?,
+        }
+    }
     staged.as_file().set_permissions(metadata.permissions())?;
     staged.as_file().write_all(contents)?;
     staged.commit()

@@ -2,7 +2,8 @@
 //!
 //! The state is small and does not grow with history, so every block replaces all of it. That
 //! rename is the commit point. There is no log to replay or repair: a restart reads that file, and
-//! the ids of deposits and credits, which grow and are written before it.
+//! the ids of deposits and credits, which grow and are written before it. A restore replaces ids that the
+//! previous state refers to, so it first commits a state that contains all of its own.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -28,6 +29,8 @@ use crate::settlements::SettlementDirectory;
 const FORMAT_VERSION: u32 = 6;
 /// Starts the state. One of version 1 starts with the network id.
 const STATE_MARKER: [u8; 8] = *b"state-v3";
+/// Starts a state that has the transfers in place of their count.
+const INLINE_STATE_MARKER: [u8; 8] = *b"inline-6";
 /// The number of transfers in each file of `transfers` but the last.
 const TRANSFERS_PER_FILE: usize = 1_024;
 /// The number of latest blocks that are kept for inspection. No rule reads them.
@@ -57,6 +60,8 @@ pub(crate) struct Storage {
     transfer_directory: PathBuf,
     /// The number of the contract's transfers that are in `transfer_directory`.
     stored_transfer_count: usize,
+    /// Whether the stored state is of a chain that the next commit does not continue.
+    is_chain_discarded: bool,
     network_id: Digest,
     lock: File,
 }
@@ -99,6 +104,7 @@ impl Storage {
             state_path: directory.join(STATE_FILE_NAME),
             transfer_directory,
             stored_transfer_count: 0,
+            is_chain_discarded: false,
             network_id,
             lock,
         })
@@ -134,7 +140,14 @@ impl Storage {
             ensure!(network_id == self.network_id, ForeignState(path.clone()));
             Ok(())
         };
-        if !verify_checksum(path, &bytes)?.starts_with(&STATE_MARKER) {
+        let payload = verify_checksum(path, &bytes)?;
+        if payload.starts_with(&INLINE_STATE_MARKER) {
+            let (_, network_id, transfers, state): ([u8; 8], _, _, _) =
+                decode_checked(path, &bytes)?;
+            return check_network(network_id)
+                .map(|()| Contract::from_state(committee.clone(), keys.clone(), state, transfers));
+        }
+        if !payload.starts_with(&STATE_MARKER) {
             let (network_id, state): (_, v1::ContractState) = decode_checked(path, &bytes)?;
             return check_network(network_id)
                 .map(|()| state.migrate(committee.clone(), keys.clone()));
@@ -196,6 +209,7 @@ impl Storage {
             remove_file_if_present(&entry?.path())?;
         }
         self.stored_transfer_count = 0;
+        self.is_chain_discarded = true;
         let Some((view, fork_height)) = fork else { return Ok(()) };
         // A separate `settlement_directory` is not part of the backup, and has later blocks' files.
         if self.settlements.get_path().parent() == self.state_path.parent() {
@@ -232,6 +246,12 @@ impl Storage {
         }
         remove_file_if_present(&self.blocks.get_path(height.saturating_sub(RETAINED_BLOCK_COUNT)))?;
         replace_file(&self.blocks.get_path(height), &[&encode(block)])?;
+        if self.is_chain_discarded {
+            let state =
+                (INLINE_STATE_MARKER, self.network_id, contract.transfers(), contract.state());
+            replace_checked_file(&self.state_path, &encode(&state))?;
+            self.is_chain_discarded = false;
+        }
         let transfer_count = contract.transfers().len();
         if transfer_count > self.stored_transfer_count {
             let files = contract.transfers().chunks(TRANSFERS_PER_FILE).enumerate();
@@ -290,7 +310,9 @@ pub(crate) fn check_directory(directory: &Path, network_id: &Digest) -> Result<(
     let path = directory.join(STATE_FILE_NAME);
     let Some(bytes) = read_file_if_present(&path)? else { return Ok(()) };
     let payload = verify_checksum(&path, &bytes)?;
-    let state = payload.strip_prefix(&STATE_MARKER).unwrap_or(payload);
+    let state = (payload.strip_prefix(&STATE_MARKER))
+        .or_else(|| payload.strip_prefix(&INLINE_STATE_MARKER))
+        .unwrap_or(payload);
     ensure!(state.starts_with(&network_id.0), ForeignState(path));
     Ok(())
 }
