@@ -1,18 +1,18 @@
 # A restart before a forgotten header was certified repeated `member.rolled_back`
 
-**Found by** models that saw two events after one restore and a restart. Their runs were not kept. This sequence was found by reading the code, and 56 restarts
-at other moments of a recovery gave one event each.
+**Found by** models that saw two events after one restore and a restart. The first sequence below was then found by reading the code, and the second by a model
+that checked recorded client histories. 56 restarts at other moments of a recovery gave one event each.
 
-**How it showed.** A restored member adopted a forgotten header that another member had locked, and restarted before that header had a quorum.
+**How it showed.** Another member had locked a header that a restored member had forgotten. The restored one restarted after the first step of its recovery. It had
+either adopted that header, which still lacked a quorum, or not heard of it.
 
-**Cause.** A recovery [resumed a report](bug-rollback-reported-twice.md) only if it interrupted the first step of another. The certificate then showed the chain to
-be ahead of the queue, which counted as a new rollback.
+**Cause.** A recovery [resumed a report](bug-rollback-reported-twice.md) only if it interrupted the first step of another. The header then counted as a new rollback.
 
-**Fix.** The report is also resumed while the adopted header is uncertified. The member has built no header and accepted no payment since.
+**Fix.** At the end of that step, a member that has reported a rollback records its next index. An unknown header there, or a seal that executes it, is no new rollback, but a higher one is.
+Resuming the report in the later steps too was rejected: a snapshot from that time, put back after further payments, would add no event.
 
-**Cost.** A volume snapshot from that time, put back later, adds no second event. It has the first event and the held queue, and the member abstains anew.
+**Cost.** The state has one more option.
 
-**Not covered.** By reading, a forgotten header that the recovery did not hear of, and that appears after a restart, is reported again. That cannot be told from
-a second rollback.
+**Not covered.** By reading, a second forgotten header above an adopted one, which appears only after a restart, is reported again.
 
-**Tests.** The scenario `known/restart_repeats_rollback_event`.
+**Tests.** The scenarios `known/restart_repeats_rollback_event` and `known/restart_after_skip_repeats_rollback`.

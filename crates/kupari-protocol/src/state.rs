@@ -131,6 +131,8 @@ pub struct MemberState {
     deposits: Deposits,
     /// The sums of the history's releases and rewards, if later ones wait for a statement.
     payout_backlog: Option<[u128; 2]>,
+    /// The index at which the member may have signed a header before its latest reported rollback.
+    forgotten_index: Option<u64>,
 }
 
 impl MemberState {
@@ -175,6 +177,7 @@ impl MemberState {
             omitted_payments: OmittedPayments::default(),
             deposits: Deposits::default(),
             payout_backlog: None,
+            forgotten_index: None,
         }
     }
 

@@ -159,6 +159,10 @@ impl LockRecovery {
             return false;
         }
         self.adopt_own_batch(context);
+        if context.state().may_repeat_events() {
+            let head_index = context.state().cut().get_index(context.member);
+            context.record(Record::SetForgottenIndex(head_index + 1));
+        }
         context.record(Record::FinishLockRecovery);
         true
     }
@@ -191,11 +195,10 @@ impl LockRecovery {
         let pending = context.state().outbox().pending();
         let known_headers =
             [lock.as_deref().map(Batch::header), pending.map(|pending| &pending.header)];
-        if self
-            .own_batches
-            .values()
-            .any(|(_, batch)| !known_headers.contains(&Some(batch.header())))
-        {
+        if self.own_batches.values().any(|(_, batch)| {
+            !known_headers.contains(&Some(batch.header()))
+                && context.state().reveals_rollback(batch.header().index)
+        }) {
             context.record(Record::ReportRollback);
         }
         let most_reported = self.own_batches.values().max_by_key(|(reporters, _)| reporters.len());

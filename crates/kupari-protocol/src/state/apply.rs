@@ -148,6 +148,7 @@ impl MemberState {
             &Record::LimitSortedLayout(payer, index) => {
                 _ = self.sorted_layout_limits.insert(payer, index)
             }
+            &Record::SetForgottenIndex(index) => self.forgotten_index = Some(index),
             Record::ResumeRollback => self.resume_rollback(),
             Record::Confirm(queue_indexes) => {
                 queue_indexes.iter().for_each(|&queue_index| self.outbox.confirm(queue_index))

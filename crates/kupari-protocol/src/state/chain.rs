@@ -108,7 +108,14 @@ impl MemberState {
             }
             // The chain is ahead of the disks. If it contains the pending payments, `outgoing` now
             // lags the cut, which holds them in the queue until their payees return their ids.
-            return self.report_rollback(history);
+            let signed_index = match header.body {
+                HeaderBody::Seal { previous_index } => previous_index,
+                _ => header.index,
+            };
+            if self.reveals_rollback(signed_index) {
+                self.report_rollback(history);
+            }
+            return;
         };
         for (_, payment) in &batch.payments {
             let (payee, amount) = (payment.request.payee, payment.request.amount);

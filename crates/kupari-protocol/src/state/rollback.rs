@@ -11,13 +11,8 @@ use crate::safety::Abstention;
 
 impl MemberState {
     pub(super) fn begin_recovery(&mut self) {
-        // The member builds no header of its own before the forgotten one that it has adopted is certified.
-        let has_forgotten_header = self.get_lock(self.member).is_some_and(|lock| {
-            self.outbox.pending().is_none_or(|pending| pending.header != *lock.header())
-        });
-        self.is_rollback_interrupted =
-            self.recovery.is_some_and(|stage| stage == Recovery::Locks || has_forgotten_header)
-                && (self.is_rollback_reported || self.is_rollback_interrupted);
+        self.is_rollback_interrupted = self.recovery == Some(Recovery::Locks)
+            && (self.is_rollback_reported || self.is_rollback_interrupted);
         (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
         self.repeatable_totals.clear();
     }
@@ -31,6 +26,12 @@ impl MemberState {
     pub(super) fn resume_rollback(&mut self) {
         (self.is_rollback_interrupted, self.is_rollback_reported) = (false, true);
         self.abstention = Some(Abstention::AwaitingHeight);
+    }
+
+    /// Returns whether an unknown header of the member at `index` shows a rollback that is not reported.
+    /// A copy from during a recovery is still noticed, because any payment since has a higher index.
+    pub(crate) fn reveals_rollback(&self, index: u64) -> bool {
+        self.recovery.is_none() || self.forgotten_index != Some(index)
     }
 
     /// Starts abstaining, holds the restored payments, and tells the clients that later ones are lost. It runs only
