@@ -11,7 +11,6 @@ When the payee presented the block, the deposit was dropped, and the saved payme
 
 **Cost.** One id can move funds twice, if both forks confirmed it with different amounts.
 
-**Not covered.** By reading, the payer can instead spend its wallet on the restored chain before the block is presented. The deposit then waits until the wallet has funds. The ledger
-cannot hold back funds for a block that it has not seen.
+**Not covered.** The payer could instead take from its wallet with a new id. That has [its own entry](bug-smaller-deposit-strands-payment.md).
 
 **Tests.** `discarded_deposit_is_executed_once_although_its_id_is_reused`, and the scenario `known/deposit_id_reuse_voids_saved_payment`. The quota has no test.

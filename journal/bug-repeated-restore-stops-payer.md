@@ -21,6 +21,6 @@ and the votes of a quorum exclude both:
 A vote can come from a stale node. A member that has seen a lost block cannot report again before it has presented that block, which stops the ledger. That leaves a snapshot of exactly the
 block that the reporters saw last, while f + 1 of them vote only through stale nodes, and a dishonest payer that withholds its lock.
 
-**Cost.** This one decision depends on the wall clocks of f + 1 honest members. Once members have seen the seals, a restore interrupts them like any other.
+**Cost.** This one decision depended on the wall clocks of f + 1 honest members, until a [monotonic clock](bug-restore-trusts-wall-clocks.md) replaced them. Once members have seen the seals, a restore interrupts them like any other.
 
 **Tests.** `restore_is_unseen_only_if_a_quorum_names_earlier_blocks_within_half_the_closing_window`, and the scenario `repeated_restore_stops_payer`, with and without `--abstainer`.

@@ -16,6 +16,6 @@ cost each node one checkpoint's size per checkpoint.
 **Cost.** One more download of the view and the cut, about 650 KB with 300 members, for each node after a seal that follows a new checkpoint. The node acts on that block
 only afterwards. A dishonest member can cause that in each block in which one of its seals ends.
 
-**Not covered.** A member's backup has no such file. If every node that has the cut also loses its disk within those two blocks, a deposit of the difference is still needed.
+**Not covered.** A member's backup had no such file. It has since [gained it](bug-backup-lacks-ledger-cut.md).
 
 **Tests.** The scenarios `second_restore_drops_backup_heads --early-backup`, with and without `--restart`, and `restore_with_unsettleable_payer --at-once`.

@@ -1,5 +1,7 @@
 //! What a contract keeps from a backup and from discarded forks, and when its cut is whole again.
 
+mod deposit_parts;
+
 use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -13,6 +15,7 @@ use kupari_types::{Batch, Cut, CutEntry, Digest, Domain, MemberId};
 
 use crate::account::Flows;
 use crate::contract::compute_closing_height;
+use crate::transfers::RECENT_TRANSFER_COUNT;
 use crate::{Contract, ExecutionError, checkpoint};
 
 /// A member's own transactions add no pending deposit beyond this number, which bounds the view.
@@ -67,6 +70,14 @@ impl RestoreState {
     pub(crate) fn may_omit_saved_payment(&self, payer: MemberId, outflow: u128) -> bool {
         self.interrupted_payers.contains(&payer)
             || self.sealed_outflows.get(&payer).is_some_and(|&sealed| outflow < sealed)
+    }
+
+    /// Returns the outflow with which the seal of `payer` that is being repeated had ended, if it had.
+    pub(crate) fn find_sealed_outflow(&self, payer: MemberId) -> Option<u128> {
+        self.sealed_outflows
+            .get(&payer)
+            .copied()
+            .filter(|_| !self.interrupted_payers.contains(&payer))
     }
 
     /// Returns the outflow of the last of the `candidates` of `payer` that the backup has too.
@@ -181,32 +192,21 @@ impl Contract {
     pub fn discard_fork(&mut self, fork: &LedgerView, fork_height: u64) {
         // A fork can be presented again at any time. An operator may have replaced what an earlier release
         // discarded, and a transfer whose id is forgotten would be executed twice.
-        let is_repeat = self.create_view().has_discarded_block(fork.get_block_id());
-        if is_repeat && !self.state.lineage.has_restore_at(fork_height) {
+        let view = self.create_view();
+        if view.has_discarded_block(fork.get_block_id())
+            && !view.lineage.keeps_transfers(fork.get_block_id(), fork_height)
+        {
             return;
+        }
+        // The view may be from a later run of a fork whose first run was discarded.
+        let is_repeat = view.has_discarded_block(fork.get_block_id())
+            || view.has_discarded_block(fork.lineage.get_block_id(fork_height));
+        if !(is_repeat && self.transfers.may_have_forgotten_since(fork_height)) {
+            self.keep_transfers(fork, fork_height);
         }
         let closing_height = compute_closing_height(&self.committee, self.state.height);
         let state = &mut self.state;
         state.lineage.discard_fork(&fork.lineage, fork_height);
-        if !(is_repeat && self.transfers.may_have_forgotten_since(fork_height)) {
-            let executed = fork.recent_transfers.iter().filter(|it| it.height >= fork_height);
-            let pending = &fork.discarded_funds.pending_deposits;
-            for mut transfer in executed.chain(pending).copied() {
-                let has_conflict = |transfer: &WalletTransfer| {
-                    let pending = state.restore.find_pending_transfer(transfer);
-                    let result = self.transfers.validate_transfer(transfer);
-                    pending.is_some_and(|pending| pending.amount != transfer.amount)
-                        || matches!(result, Err(ExecutionError::IdConflict { .. }))
-                };
-                // Both deposits were confirmed, and a saved payment may have spent either. The member
-                // may have used derived ids too.
-                while transfer.kind == TransferKind::Deposit && has_conflict(&transfer) {
-                    transfer.id =
-                        Digest::compute(Domain::DepositId, &(transfer.id, transfer.amount));
-                }
-                state.restore.add_pending_transfer(transfer);
-            }
-        }
         let mut slashed_amount = 0;
         for (payer, account) in self.committee.members().zip(&mut state.accounts) {
             let discarded = fork.get_account(payer);
@@ -231,6 +231,45 @@ impl Contract {
         }
         state.forfeited += slashed_amount;
         state.is_halted |= fork.is_halted;
+    }
+
+    /// Makes the transfers of `fork` from `fork_height` on pending.
+    fn keep_transfers(&mut self, fork: &LedgerView, fork_height: u64) {
+        let executed = fork.recent_transfers.iter().filter(|it| it.height >= fork_height);
+        for &transfer in executed.clone().chain(&fork.discarded_funds.pending_deposits) {
+            let has_conflict = |transfer: &WalletTransfer| {
+                self.find_deposit_amount(transfer).is_some_and(|amount| amount != transfer.amount)
+            };
+            let mut transfer = self.subtract_parts(transfer);
+            // Both deposits were confirmed, and a saved payment may have spent either. The member
+            // may have used derived ids too.
+            while has_conflict(&transfer) {
+                transfer.id = Digest::compute(Domain::DepositId, &(transfer.id, transfer.amount));
+                transfer = self.subtract_parts(transfer);
+            }
+            self.state.restore.add_pending_transfer(transfer);
+        }
+        // If the view does not list all of them, the others are repeated with their ids.
+        let mut listed = fork.recent_transfers.iter().rev().take(RECENT_TRANSFER_COUNT);
+        if fork.recent_transfers.len() as u64 == fork.transfer_count
+            || listed.any(|it| (1..fork_height).contains(&it.height))
+        {
+            for deposit in executed.filter(|it| it.kind == TransferKind::Deposit) {
+                self.add_missing_part(deposit, fork.get_account(deposit.member).deposited);
+            }
+        }
+    }
+
+    /// Repeats a part of `deposit` if its member's deposits add up to less than `min_total`. That member
+    /// has then used a derived id before the fork, so that `deposit` seems to have been executed.
+    fn add_missing_part(&mut self, deposit: &WalletTransfer, min_total: u128) {
+        let total = self.state.accounts[deposit.member.index()].deposited
+            + self.sum_pending_deposits(deposit.member);
+        if total < min_total {
+            let part =
+                self.create_part(deposit, (min_total - total).min(deposit.amount.into()) as u64);
+            self.state.restore.pending_transfers.push(part);
+        }
     }
 
     /// Adds `block_count` to the height, without shortening the window of any seal.
@@ -271,6 +310,7 @@ impl Contract {
         &mut self,
         transfer: WalletTransfer,
     ) -> Result<bool, ExecutionError> {
+        let transfer = self.subtract_parts(transfer);
         let WalletTransfer { kind, member, id, amount, .. } = transfer;
         let pending = self.state.restore.find_pending_transfer(&transfer);
         let pending_amount = pending.filter(|it| self.is_deferred(it)).map(|it| it.amount);
@@ -282,11 +322,8 @@ impl Contract {
         if pending_amount.is_some() {
             return Ok(false);
         }
-        let transfers = self.state.restore.pending_transfers.iter();
-        let deposits = transfers.filter(|it| it.member == member && self.is_deferred(it));
-        let amounts = Vec::from_iter(deposits.map(|it| u128::from(it.amount)));
-        if amounts.len() >= MAX_DEFERRED_DEPOSITS
-            || amounts.iter().sum::<u128>() + u128::from(amount)
+        if self.iter_pending_deposits(member).count() >= MAX_DEFERRED_DEPOSITS
+            || self.sum_pending_deposits(member) + u128::from(amount)
                 > wallet + self.sum_discarded_withdrawals(member)
         {
             return result;
@@ -295,7 +332,26 @@ impl Contract {
         Ok(true)
     }
 
+    /// Iterates over the deposits of `member` that wait for its wallet, with their indexes.
+    fn iter_pending_deposits(
+        &self,
+        member: MemberId,
+    ) -> impl Iterator<Item = (usize, &WalletTransfer)> {
+        let transfers = self.state.restore.pending_transfers.iter().enumerate();
+        transfers.filter(move |(_, it)| it.member == member && self.is_deferred(it))
+    }
+
+    fn sum_pending_deposits(&self, member: MemberId) -> u128 {
+        self.iter_pending_deposits(member).map(|(_, it)| u128::from(it.amount)).sum()
+    }
+
     pub(crate) fn execute_pending_transfers(&mut self) {
+        self.execute_funded_transfers();
+        self.split_unfunded_deposits();
+        self.execute_funded_transfers();
+    }
+
+    fn execute_funded_transfers(&mut self) {
         let mut transfers = std::mem::take(&mut self.state.restore.pending_transfers);
         transfers.retain(|&WalletTransfer { kind, member, id, amount, .. }| {
             let result = self.execute_transfer(kind, member, id, amount);

@@ -8,7 +8,7 @@ use kupari_types::{Digest, MemberId};
 use crate::ExecutionError;
 
 /// The number of latest transfers in a view.
-const RECENT_TRANSFER_COUNT: usize = 1_024;
+pub(crate) const RECENT_TRANSFER_COUNT: usize = 1_024;
 /// A member may make this many deposits, and one more per [`BLOCKS_PER_DEPOSIT`] since genesis.
 /// That bounds the memory and disk space that its ids take.
 const INITIAL_DEPOSIT_QUOTA: u64 = 10_000;
@@ -86,6 +86,11 @@ impl TransferLog {
             TransferKind::Deposit => self.amounts.contains_key(&(member, kind, id)),
             TransferKind::Credit => self.credited_members.contains_key(&id),
         }
+    }
+
+    /// Returns the executed amount with the member, kind and id of `transfer`.
+    pub(crate) fn find_amount(&self, transfer: &WalletTransfer) -> Option<u64> {
+        self.amounts.get(&(transfer.member, transfer.kind, transfer.id)).copied()
     }
 
     /// Appends `transfer`, unless its id is known.

@@ -8,6 +8,7 @@ mod deny_list;
 mod durability;
 mod format_version;
 mod formats;
+mod height_store;
 mod key_file;
 mod open_file_limit;
 mod registration;
@@ -22,6 +23,7 @@ pub use format_version::{FORMAT_FILE, declare_format_version, read_format_versio
 pub use formats::{
     read_json, read_text, read_toml, rewrite_json, write_json, write_private_json, write_toml,
 };
+pub use height_store::{HeightStore, read_uptime, read_uptime_ms};
 pub use key_file::{create_key_file, read_key_file};
 pub use open_file_limit::raise_open_file_limit;
 pub use registration::{

@@ -80,6 +80,15 @@ impl Publication {
     }
 }
 
+/// The views of discarded blocks that were presented to this process, by run.
+#[derive(Default)]
+struct DiscardedViews {
+    /// The latest one that waits for a block.
+    queued: BTreeMap<u64, LedgerView>,
+    /// The greatest height whose effects a committed block has kept.
+    kept_heights: BTreeMap<u64, u64>,
+}
+
 /// What the block loop shares with the HTTP handlers.
 pub(crate) struct Shared {
     pub(crate) committee: Arc<Committee>,
@@ -88,8 +97,7 @@ pub(crate) struct Shared {
     pub(crate) settlements: SettlementDirectory,
     pub(crate) publication: watch::Sender<Arc<Publication>>,
     pub(crate) rollback: RollbackDetector,
-    /// By run, the latest discarded view that was presented since the previous block.
-    discarded_views: Mutex<BTreeMap<u64, LedgerView>>,
+    discarded_views: Mutex<DiscardedViews>,
     /// The members that have asked for an update since the previous block started.
     followers: Mutex<MemberSet>,
     /// Whether a member may have missed the latest settlement, from this process or an earlier one.
@@ -109,15 +117,18 @@ impl Shared {
     }
 
     /// Makes the next block keep the effects of the verified `view`. The restore that discarded its run
-    /// may have seen only an earlier block.
-    pub(crate) fn add_discarded_view(&self, view: LedgerView) {
-        let (mut views, block) = (self.lock_discarded_views(), view.get_block_id());
-        if views.get(&block.run_id).is_none_or(|earlier| earlier.height < block.height) {
-            views.insert(block.run_id, view);
+    /// may have seen only an earlier block. Returns whether a committed block has kept them already.
+    pub(crate) fn add_discarded_view(&self, view: LedgerView) -> bool {
+        let (mut views, BlockId { run_id, height }) =
+            (self.lock_discarded_views(), view.get_block_id());
+        let is_kept = views.kept_heights.get(&run_id).is_some_and(|&kept| kept >= height);
+        if !is_kept && views.queued.get(&run_id).is_none_or(|earlier| earlier.height < height) {
+            views.queued.insert(run_id, view);
         }
+        is_kept
     }
 
-    fn lock_discarded_views(&self) -> MutexGuard<'_, BTreeMap<u64, LedgerView>> {
+    fn lock_discarded_views(&self) -> MutexGuard<'_, DiscardedViews> {
         self.discarded_views.lock().expect("no holder of the views panics")
     }
 
@@ -234,7 +245,7 @@ impl Producer {
         self.repeat_lost_settlement();
         let Shared { committee, keys, settlements, .. } = &*self.shared;
         let start = Instant::now();
-        let forks = std::mem::take(&mut *self.shared.lock_discarded_views());
+        let forks = std::mem::take(&mut self.shared.lock_discarded_views().queued);
         for fork in forks.values() {
             self.contract.discard_fork(fork, find_fork_height(&self.contract.create_view(), fork));
         }
@@ -251,6 +262,11 @@ impl Producer {
         mempool.finish_block(&executed);
         self.shared.publication.send_replace(publication);
         drop(mempool);
+        for (run_id, fork) in forks {
+            let mut views = self.shared.lock_discarded_views();
+            let kept_height = views.kept_heights.entry(run_id).or_default();
+            *kept_height = fork.height.max(*kept_height);
+        }
         if !executed.statuses.is_empty() {
             tracing::info!(
                 height,

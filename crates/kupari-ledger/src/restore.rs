@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kupari_contract::Contract;
+use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::{BlockId, LedgerView};
@@ -98,6 +99,8 @@ struct Restore {
     keys: Arc<SecretKeys>,
     storage: Storage,
     rollback: RollbackDetector,
+    /// Has the first block of the latest restore, and its age.
+    height_store: HeightStore,
     /// The directory's own contract, unless its files are damaged.
     stored: Option<Contract>,
 }
@@ -106,7 +109,9 @@ impl Restore {
     fn open(config: &Config, committee: Arc<Committee>, keys: Arc<SecretKeys>) -> Result<Self> {
         let mut storage = Storage::from_config(config, &committee)?;
         let stored = storage.read_intact_contract(&committee, &keys)?;
-        Ok(Self { committee, keys, storage, rollback: RollbackDetector::new(config), stored })
+        let height_store = HeightStore::new(&config.data_directory, *committee.network_id(), 0);
+        let rollback = RollbackDetector::new(config);
+        Ok(Self { committee, keys, storage, rollback, height_store, stored })
     }
 
     /// Returns an election whose candidates are the views in the directory.
@@ -141,7 +146,8 @@ impl Restore {
             stored.is_some() || unsigned_blocks().any(|block| block == view.get_block_id());
         let mut contract = match stored {
             Some(mut contract) => {
-                match election.is_restore_unseen(&self.committee, &view) {
+                let restore_age = self.height_store.read_height();
+                match election.is_restore_unseen(&self.committee, &view, restore_age) {
                     true => contract.restart_unfinished_seals(),
                     false => contract.restart_seals(),
                 }
@@ -170,11 +176,15 @@ impl Restore {
             self.storage.discard_chain(None)?;
         }
         let (height, forgotten_id_count) = (view.height, contract.count_forgotten_ids());
+        let uptime_ms = read_uptime_ms();
         // The restored state differs from the published one at this height, so it takes a new block.
         let producer =
             Producer::new(self.committee, self.keys, contract, self.storage, self.rollback)?;
         let producer = producer.produce_block(view.time_ms).context("cannot commit the restore")?;
         producer.get_shared().rollback.remove_marker()?;
+        if let Err(error) = self.height_store.write_height(height + 1, uptime_ms) {
+            tracing::warn!(%error, "cannot store the time of the restore");
+        }
         Ok(RestoreSummary {
             height,
             member_count,

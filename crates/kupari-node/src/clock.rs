@@ -3,8 +3,8 @@
 use std::time::{Duration, SystemTime};
 
 use kupari_client::api::Timestamp;
+use kupari_files::read_uptime;
 use kupari_types::Time;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::time::Instant;
 
 /// The time of one core. Unlike [`Instant`], its monotonic part includes suspensions of the machine,
@@ -34,16 +34,6 @@ impl Clock {
     fn read_elapsed(self) -> Duration {
         read_uptime().saturating_sub(self.start_uptime)
     }
-}
-
-fn read_uptime() -> Duration {
-    let time = clock_gettime(ClockId::Boottime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
-/// Reads the milliseconds since the machine booted, including suspensions.
-pub(crate) fn read_uptime_ms() -> u64 {
-    read_uptime().as_millis() as u64
 }
 
 /// Reads the milliseconds since the Unix epoch.

@@ -1,7 +1,6 @@
 //! Follows the ledger and submits to it in background tasks, so an outage never blocks the core.
 
 mod follower;
-mod height_store;
 mod view_store;
 
 use std::collections::HashMap;
@@ -9,6 +8,7 @@ use std::mem::{Discriminant, discriminant};
 use std::sync::Arc;
 
 use kupari_client::{LedgerClient, LedgerError, Sender};
+use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::LedgerLinkEvent;
 use kupari_types::encoding::get_encoded_size;
@@ -22,10 +22,9 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
 use self::follower::Follower;
-use self::height_store::HeightStore;
 pub use self::view_store::ViewStore;
+pub(crate) use self::view_store::copy_stored_cut;
 use crate::Setup;
-use crate::clock::read_uptime_ms;
 
 /// The most uploads in progress of one kind of transaction: the proofs of two blocks.
 const MAX_SUBMISSION_COUNT: usize = 32;

@@ -7,7 +7,7 @@ import support
 from support import *
 
 sys.path.insert(0, os.path.join(os.path.dirname(support.__file__), "..", "ledger"))
-from ledger_network import Network, has_exited
+from ledger_network import Network
 from scenario import settle_payments
 
 
@@ -38,10 +38,7 @@ def reproduce_bug():
         network.ledger.start()
         network.wait_for_blocks(10)
         node.start()
-        if wait_until(lambda: has_exited(network.ledger), 8):
-            network.ledger.kill()
-            network.require_restore()
-            network.ledger.start()
+        network.restore_if_stopped([node])
         require_value(network.wait_until_ready(network.nodes, 40), "every node is ready after the ledger's restore")
         network.wait_for_blocks(4)
         require_value(network.deposit_funds(0, 70_000, "deposit").returncode == 0, "the deposit succeeds")

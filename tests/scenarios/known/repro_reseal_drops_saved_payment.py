@@ -47,10 +47,7 @@ def reproduce_bug():
         print("account of member 3 before it returns:", network.get_account(3))
         for node in network.members[3]:
             node.start()
-        if wait_until(lambda: has_exited(network.ledger), 4):
-            network.ledger.kill()
-            network.require_restore()
-            network.ledger.start()
+        network.restore_if_stopped(network.members[3], 4)
         expected = OPENING_DEPOSIT + 5_000
         if wait_for_settlement(leaders, lambda: list_account_values(network, "settled_minor")[1] == expected, 18):
             return None

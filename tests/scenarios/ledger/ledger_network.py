@@ -2,6 +2,7 @@
 
 import json
 import os
+import pathlib
 import shutil
 import socket
 import subprocess
@@ -11,7 +12,7 @@ import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "harness"))
-from cluster import Cluster, SetupError, require_value, run_reproduction, wait_until
+from cluster import Cluster, Server, SetupError, require_value, run_reproduction, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 OPENING_DEPOSIT, OPENING_BOND = 1_000_000, 50_000
@@ -237,6 +238,27 @@ class Network(Cluster):
             result and result.returncode == 0, f"ledger restore succeeds, got {result and result.stderr[-300:]}"
         )
         print("ledger restore:", " / ".join(result.stdout.splitlines()))
+
+    def restore_if_stopped(self, nodes: list[Server], min_seconds: float = 8) -> None:
+        """Restores the ledger whenever it exits, until each of `nodes` follows it. Without an exit, waits for at least `min_seconds`."""
+
+        def read_stamp(node: Server) -> bytes:
+            path = pathlib.Path(node.data_directory, "ledger-stamp")
+            return path.read_bytes() if path.exists() else b""
+
+        # A node stores a new block only after the ledger has confirmed its earlier one.
+        stamps = {node: read_stamp(node) for node in nodes}
+        wait_until(lambda: has_exited(self.ledger), min_seconds)
+
+        def is_followed() -> bool:
+            if has_exited(self.ledger):
+                self.ledger.kill()
+                self.require_restore()
+                self.ledger.start()
+            return all(read_stamp(node) != stamp for node, stamp in stamps.items())
+
+        # A node that never follows the ledger is for the scenario's own assertion to report.
+        wait_until(is_followed, 60, 0.2)
 
     def wait_for_blocks(self, block_count, timeout=60):
         target_height = self.get_accounts()["height"] + block_count

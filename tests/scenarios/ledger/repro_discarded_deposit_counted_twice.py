@@ -24,10 +24,7 @@ def reproduce_fault():
         network.wait_for_blocks(10)
         for node in nodes:
             node.start()
-        if wait_until(lambda: has_exited(network.ledger), 8):
-            network.ledger.kill()
-            network.require_restore()
-            network.ledger.start()
+        network.restore_if_stopped(nodes)
         require_value(network.wait_until_ready(network.nodes, 40), "every node is ready after the restore")
         network.wait_for_blocks(8)
         require_value(network.deposit_funds(0, 70_000, "deposit-1").returncode == 0, "the repeated deposit succeeds")

@@ -48,10 +48,7 @@ def reproduce_fault():
         network.wait_for_blocks(12)
         for node in nodes:
             node.start()
-        if wait_until(lambda: has_exited(network.ledger), 8):
-            network.ledger.kill()
-            network.require_restore()
-            network.ledger.start()
+        network.restore_if_stopped(nodes)
         require_value(network.wait_until_ready(network.nodes, 40), "every node is ready after the restore")
         submit_saved_payment(network.members[1][0], "payment-2", 2, 100)
         network.members[1][0].call_api("POST", "/v1/settlements")

@@ -167,10 +167,7 @@ def restore_ledger_from_nodes(network, surviving_nodes):
     network.wait_for_blocks(30)
     for node in stopped_nodes:
         node.start()
-    if wait_until(lambda: has_exited(network.ledger), 8):
-        network.ledger.kill()
-        network.require_restore()
-        network.ledger.start()
+    network.restore_if_stopped(stopped_nodes)
     if not network.wait_until_ready(network.nodes, 12):
         for nodes in network.members:
             print(

@@ -4,7 +4,7 @@ use kupari_contract::{Contract, MemoryLedger};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::Outcome;
 use kupari_types::ledger::{AccountStatus, BlockId, DiscardedFunds, LedgerView, Transaction};
-use kupari_types::{Cut, MemberId};
+use kupari_types::{Cut, Digest, Domain, MemberId};
 
 use crate::fixture::*;
 
@@ -499,4 +499,90 @@ fn discarded_deposit_is_executed_once_although_its_id_is_reused() {
         fixture.produce_block();
         assert_eq!(fixture.get_account(PAYER).deposited, 1_071);
     }
+}
+
+/// Produces a block after `fork` has been presented to the running ledger.
+fn present_fork(fixture: &mut Fixture, fork: &LedgerView, fork_height: u64) {
+    let mut contract = copy_contract(fixture);
+    contract.lineage_mut().mark_restore(fork_height);
+    contract.discard_fork(fork, fork_height);
+    fixture.ledger = MemoryLedger::from_contract(fixture.network.committee.clone(), contract);
+    fixture.produce_block();
+}
+
+#[test]
+fn discarded_deposit_is_executed_as_far_as_its_wallet_funds_it() {
+    let mut fixture = Fixture::new(4);
+    fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 500));
+    let view = fixture.ledger.view().clone();
+    fixture.assert_applied(PAYER, create_deposit(1, 500));
+    let fork = fixture.ledger.view().clone();
+    rebuild_from_view(&mut fixture, &view);
+    fixture.assert_applied(PAYER, create_deposit(2, 10));
+    for _ in 0..2 {
+        present_fork(&mut fixture, &fork, view.height + 1);
+        assert_eq!(fixture.get_account(PAYER).deposited, 1_500);
+        rebuild_from_latest_view(&mut fixture);
+    }
+    fixture.assert_applied(MemberId::ISSUER, create_credit(2, PAYER, 4));
+    let outcome = fixture.execute_transaction(PAYER, create_deposit(1, 500));
+    assert_eq!(outcome, Outcome::Deferred { height: fixture.get_height() });
+    fixture.assert_applied(MemberId::ISSUER, create_credit(3, PAYER, 1_006));
+    fixture.assert_redundant(PAYER, create_deposit(1, 500));
+    present_fork(&mut fixture, &fork, view.height + 1);
+    let account = fixture.get_account(PAYER);
+    assert_eq!((account.deposited, account.wallet), (1_510, 1_000));
+}
+
+#[test]
+fn discarded_redeposit_funds_its_payment_although_another_deposit_has_taken_from_the_wallet() {
+    let mut fixture = Fixture::new(4);
+    fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 50));
+    let view = fixture.ledger.view().clone();
+    let cut = fixture.create_cut(&[(PAYER, fixture.network.committee.ledger_payee(), DEPOSIT)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYER, create_deposit(1, DEPOSIT + 50));
+    let fork = fixture.ledger.view().clone();
+    rebuild_from_view(&mut fixture, &view);
+    fixture.assert_applied(PAYER, create_deposit(2, 10));
+    present_fork(&mut fixture, &fork, view.height + 1);
+    fixture.settle_cut(&fixture.extend_cut(&cut, &[(PAYER, PAYEE, DEPOSIT + 50)]));
+    assert_eq!(fixture.get_settled_balances(), [0, 2_050, 1_000, 1_000]);
+}
+
+#[test]
+fn derived_id_that_was_used_before_the_fork_voids_no_discarded_deposit() {
+    let (id, amount) = (create_id(1), 70u64);
+    let derived_deposits = [
+        Transaction::Deposit { id: Digest::compute(Domain::DepositId, &(id, amount)), amount },
+        Transaction::Deposit { id: Digest::compute(Domain::DepositId, &(id, 0u32)), amount: 69 },
+    ];
+    for derived_deposit in derived_deposits {
+        let mut fixture = Fixture::new(4);
+        fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 500));
+        fixture.assert_applied(PAYER, derived_deposit);
+        let view = fixture.ledger.view().clone();
+        fixture.assert_applied(PAYER, create_deposit(1, amount));
+        let fork = fixture.ledger.view().clone();
+        rebuild_from_view(&mut fixture, &view);
+        fixture.assert_applied(PAYER, create_deposit(1, 1));
+        present_fork(&mut fixture, &fork, view.height + 1);
+        assert_eq!(fixture.get_account(PAYER).deposited, fork.get_account(PAYER).deposited);
+    }
+}
+
+#[test]
+fn repeated_seal_of_a_closed_account_omits_the_batch_that_its_last_seal_omitted() {
+    let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(ENDORSER, PAYER, 100), (PAYER, PAYEE, 10)]);
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    report_seal(&mut fixture, 1);
+    rebuild_from_latest_view(&mut fixture);
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
+    let locks = create_locks(&[fixture.network.create_batch(&cut, PAYER, &[(PAYEE, 50)])]);
+    fixture.assert_applied(PAYEE, locks);
+    report_seal(&mut fixture, 2);
+    let account = fixture.get_account(PAYER);
+    assert_eq!((account.seal.is_none(), account.accepted_outflow), (true, 10));
 }

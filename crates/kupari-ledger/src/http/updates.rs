@@ -74,8 +74,10 @@ pub(super) async fn confirm_view(
         shared.rollback.report_lost_view(view);
         return Err(ApiError::RolledBack(block.height));
     }
-    if shared.get_publication().view.has_discarded_block(block) {
-        shared.add_discarded_view(view);
+    // After a success the node replaces its view, which may be the only copy.
+    if shared.get_publication().view.has_discarded_block(block) && !shared.add_discarded_view(view)
+    {
+        return Err(ApiError::DiscardedBlockQueued(block.height));
     }
     Ok(StatusCode::NO_CONTENT)
 }
@@ -115,9 +117,7 @@ async fn add_vote(
         read_query(&server.access.committee, Upload::new(&server.upload_memory, reader), body)
             .await?;
     let member = server.access.require_member(reader)?;
-    let mut election = server.election.lock().await;
-    election.record_time(member, query.time_ms);
-    let is_known = election.add_vote(member, query.after, !query.has_view);
+    let is_known = server.election.lock().await.add_vote(member, query.after, !query.has_view);
     Err(if is_known { ApiError::Restoring } else { ApiError::LostBlock(query.after.height) })
 }
 

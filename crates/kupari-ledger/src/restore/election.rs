@@ -29,8 +29,6 @@ struct Vote {
     observed: BlockId,
     /// One that a node has fetched itself. A node without its siblings may have followed a fork.
     fetched: BlockId,
-    /// The latest Unix time that a node has reported, or 0.
-    time_ms: u64,
 }
 
 impl Vote {
@@ -57,31 +55,29 @@ impl ChainElection {
         self.contains_block(block)
     }
 
-    /// Takes the Unix time `time_ms` of a node of `member`.
-    pub(crate) fn record_time(&mut self, member: MemberId, time_ms: u64) {
-        let vote = &mut self.votes[member.index()];
-        vote.time_ms = vote.time_ms.max(time_ms);
-    }
-
     /// Returns whether no lost block after `view` can have ended a seal that a restore has started.
+    /// `restore_age` is the first block of a restore, and the monotonic milliseconds since.
     ///
-    /// A quorum has then seen no block since the latest restore, so no quorum has reported. By their
-    /// clocks, less than half of the closing window can have passed.
-    pub(crate) fn is_restore_unseen(&self, committee: &Committee, view: &LedgerView) -> bool {
-        let Some(restore_height) = view.lineage.find_restore_height() else { return false };
+    /// A quorum has then seen no block since the latest restore, so no quorum has reported, and less
+    /// than half of the closing window has passed.
+    pub(crate) fn is_restore_unseen(
+        &self,
+        committee: &Committee,
+        view: &LedgerView,
+        restore_age: Option<(u64, u64)>,
+    ) -> bool {
+        let Some((restore_height, age_ms)) = restore_age else { return false };
         let parameters = committee.genesis().parameters;
-        let block_count =
-            (parameters.closing_window_blocks / 2).saturating_sub(view.height - restore_height);
-        let end_ms =
-            view.time_ms.saturating_add(block_count.saturating_mul(parameters.block_interval_ms));
+        let max_age_ms =
+            (parameters.closing_window_blocks / 2).saturating_mul(parameters.block_interval_ms);
         let is_earlier =
             |block: &BlockId| block.height < restore_height && view.contains_block(*block);
         let votes = self.votes.iter().filter(|vote| {
-            vote.get_block().is_some()
-                && [vote.observed, vote.fetched].iter().all(is_earlier)
-                && (1..end_ms).contains(&vote.time_ms)
+            vote.get_block().is_some() && [vote.observed, vote.fetched].iter().all(is_earlier)
         });
-        block_count > 0 && votes.count() >= committee.quorum_size()
+        view.lineage.find_restore_height() == Some(restore_height)
+            && age_ms < max_age_ms
+            && votes.count() >= committee.quorum_size()
     }
 
     /// Takes a verified `view`.

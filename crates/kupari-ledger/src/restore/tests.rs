@@ -40,7 +40,7 @@ impl Directory {
 
     /// Runs the ledger for one block, which credits 1 to member 0 under each of `ids`.
     fn execute_credits(&self, ids: std::ops::Range<u64>) -> Arc<LedgerView> {
-        let Restore { committee, keys, storage, rollback, stored } = self.open();
+        let Restore { committee, keys, storage, rollback, stored, .. } = self.open();
         let producer = Producer::new(committee, keys, stored.unwrap(), storage, rollback).unwrap();
         let (shared, issuer) = (producer.get_shared(), SecretKeys::from_seed(&LEDGER_SEED));
         let height = shared.get_publication().view.height;
@@ -176,7 +176,7 @@ fn running_ledger_keeps_the_credits_of_a_later_block_of_a_discarded_run() {
     let view = directory.execute_credits(0..0);
     directory.restore([&view, &view, &view, &discarded_view], false).unwrap();
 
-    let Restore { committee, keys, storage, rollback, stored } = directory.open();
+    let Restore { committee, keys, storage, rollback, stored, .. } = directory.open();
     let mut producer = Producer::new(committee, keys, stored.unwrap(), storage, rollback).unwrap();
     let shared = producer.get_shared();
     assert!(shared.get_publication().view.has_discarded_block(late_view.get_block_id()));
@@ -210,7 +210,7 @@ fn forgotten_ids_hide_only_the_transfers_of_a_late_view_that_they_may_duplicate(
             (directory, expected_wallet) = (&second, 1_101 + 1_100);
         }
 
-        let Restore { committee, keys, storage, rollback, stored } = directory.open();
+        let Restore { committee, keys, storage, rollback, stored, .. } = directory.open();
         let producer = Producer::new(committee, keys, stored.unwrap(), storage, rollback).unwrap();
         let shared = producer.get_shared();
         shared.add_discarded_view(late_view);
@@ -222,27 +222,45 @@ fn forgotten_ids_hide_only_the_transfers_of_a_late_view_that_they_may_duplicate(
 }
 
 #[test]
+fn later_run_of_a_discarded_fork_repeats_no_credit_whose_id_is_forgotten() {
+    let [original, first, second] = [(); 3].map(|()| Directory::new());
+    let [common_view, discarded_view, late_view] =
+        [0..1, 1..2, 0..0].map(|ids| original.execute_credits(ids));
+    first.restore([&common_view; 4], false).unwrap();
+    let view = first.execute_credits(0..0);
+    first.restore([&view, &view, &view, &discarded_view], false).unwrap();
+    first.execute_credits(2..1_000);
+    second.restore([&*first.execute_credits(1_000..1_100); 4], true).unwrap();
+    let view = second.execute_credits(0..0);
+    assert!(is_missed_by_restore(&view, &late_view));
+    second.restore([&view, &view, &view, &late_view], false).unwrap();
+    assert_eq!(second.execute_credits(0..0).accounts[0].wallet, 1_100);
+}
+
+#[test]
 fn restore_is_unseen_only_if_a_quorum_names_earlier_blocks_within_half_the_closing_window() {
     let directory = Directory::new();
     let earlier_view = directory.execute_credits(0..1);
     directory.restore([&earlier_view; 4], false).unwrap();
     let view = directory.open().stored.unwrap().create_view();
     let parameters = directory.committee.genesis().parameters;
-    let end_ms = view.time_ms + parameters.closing_window_blocks / 2 * parameters.block_interval_ms;
-    let is_unseen = |votes: &[(&LedgerView, u64)]| {
+    let max_age_ms = parameters.closing_window_blocks / 2 * parameters.block_interval_ms;
+    let (height, _) = directory.open().height_store.read_height().unwrap();
+    let is_unseen = |votes: &[&LedgerView], restore_age| {
         let mut election = directory.open().create_election();
-        for (member, &(vote, time_ms)) in directory.committee.members().zip(votes) {
+        for (member, vote) in directory.committee.members().zip(votes) {
             election.add_vote(member, earlier_view.get_block_id(), true);
             election.add_vote(member, vote.get_block_id(), false);
-            election.record_time(member, time_ms);
         }
-        election.is_restore_unseen(&directory.committee, &view)
+        election.is_restore_unseen(&directory.committee, &view, restore_age)
     };
-    let vote = (&*earlier_view, end_ms - 1);
-    assert!(is_unseen(&[vote; 3]));
-    assert!(!is_unseen(&[vote; 2]));
-    assert!(!is_unseen(&[vote, vote, (&view, end_ms - 1)]));
-    assert!(!is_unseen(&[vote, vote, (&earlier_view, end_ms)]));
+    let (vote, restore_age) = (&*earlier_view, Some((height, max_age_ms - 1)));
+    assert!(is_unseen(&[vote; 3], restore_age));
+    assert!(!is_unseen(&[vote; 2], restore_age));
+    assert!(!is_unseen(&[vote, vote, &view], restore_age));
+    for restore_age in [Some((height, max_age_ms)), Some((height + 1, 0)), None] {
+        assert!(!is_unseen(&[vote; 3], restore_age), "{restore_age:?}");
+    }
 }
 
 #[test]

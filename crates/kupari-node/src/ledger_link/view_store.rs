@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kupari_files::{PRIVATE_MODE, replace_file};
@@ -47,12 +47,12 @@ impl ViewStore {
 
     /// Returns the stored cut, which is not verified.
     pub(super) fn read_cut(&self) -> Option<SignedCut> {
-        decode(&fs::read(self.directory.join(CUT_FILE)).ok()?).ok()
+        read_cut_file(&self.directory)
     }
 
     /// Makes the verified `cut` durable.
     pub(super) fn write_cut(&self, cut: &SignedCut) -> io::Result<()> {
-        replace_file(&self.directory.join(CUT_FILE), &encode(cut), PRIVATE_MODE)
+        write_cut_file(&self.directory, cut)
     }
 
     /// Makes the verified `view` durable.
@@ -72,4 +72,19 @@ impl ViewStore {
             }
         }
     }
+}
+
+/// Copies the cut of the directory `source`, if it has a readable one and `destination` has no later one.
+pub(crate) fn copy_stored_cut(source: &Path, destination: &Path) -> io::Result<()> {
+    let min_height = read_cut_file(destination).map_or(0, |cut| cut.get_height());
+    let cut = read_cut_file(source).filter(|cut| cut.get_height() >= min_height);
+    cut.map_or(Ok(()), |cut| write_cut_file(destination, &cut))
+}
+
+fn read_cut_file(directory: &Path) -> Option<SignedCut> {
+    decode(&fs::read(directory.join(CUT_FILE)).ok()?).ok()
+}
+
+fn write_cut_file(directory: &Path, cut: &SignedCut) -> io::Result<()> {
+    replace_file(&directory.join(CUT_FILE), &encode(cut), PRIVATE_MODE)
 }

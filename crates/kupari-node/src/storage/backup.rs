@@ -26,6 +26,7 @@ use super::recovery::join_logs;
 use super::restore_marker::{is_restored_log, write_restore_marker};
 use super::verification::{read_history, read_newest_log, scan_intact_log, scan_log};
 use super::{BackupSummary, Identity, LagFlag, StorageError};
+use crate::ledger_link::copy_stored_cut;
 
 /// How long a backup waits for a running node to get in sync, as after an election or a restart.
 pub const SYNC_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 0 } else { 10 });
@@ -88,6 +89,8 @@ pub fn create_backup(
     };
     let staging = create_staging_directory(get_parent(output_directory))?;
     let summary = copy_verified(data_directory, &stored, identity, staging.path(), cancellation)?;
+    // A node stores the cut before it logs the view that needs it, so the cut is read after the log.
+    copy_stored_cut(data_directory, staging.path())?;
     rename_path(staging.path(), output_directory)?;
     Ok(summary)
 }
@@ -144,6 +147,7 @@ pub fn restore_backup(
         (result, _) => result?,
     };
 
+    copy_stored_cut(backup_directory, data_directory)?;
     let new_names = list_names(staging.path())?;
     let get_path = |number: u64| data_directory.join(format!("replaced-{number}"));
     let mut number = 1;

@@ -1,15 +1,19 @@
 //! Tells whether one block descends from another, without the blocks between them.
 //!
-//! A **run** is the blocks of one ledger process, and has a random id. A process produces each
-//! height once, so a run id and a height identify a block and all its ancestors. A ledger that
-//! starts from an older copy of its data repeats heights under a new run id.
+//! A **run** is consecutive blocks of one ledger process, and has a random id. A process starts one
+//! when it starts, and whenever the number of members that follow it crosses f. A run has each height
+//! once, so a run id and a height identify a block and all its ancestors. A ledger that starts from
+//! an older copy of its data repeats heights under a new run id.
 
+use std::collections::BTreeSet;
 use std::iter::once;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Marks a restore in a [`Lineage`]. The next run starts at the same height, so this one has no block.
 const RESTORE_RUN_ID: u64 = u64::MAX;
+/// A truncated run is listed a second time, XORed with this mask, if the restore kept its transfers.
+const KEPT_RUN_MASK: u64 = 1 << 63;
 
 /// Identifies a block among those of all forks. The default is genesis.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,7 +24,7 @@ pub struct BlockId {
     pub height: u64,
 }
 
-/// The runs that produced a chain. It grows by 16 bytes with each start of the ledger.
+/// The runs that produced a chain. It grows by 16 bytes with each run and each restore.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
     /// The first block of each run after run 0, in height order.
@@ -73,17 +77,28 @@ impl Lineage {
     /// Discards the blocks of `fork` from `fork_height` on, and those that it had discarded.
     pub fn discard_fork(&mut self, fork: &Self, fork_height: u64) {
         let later_runs = fork.first_blocks.iter().filter(|first| first.height > fork_height);
-        let run_ids = once(fork.get_block_id(fork_height).run_id)
-            .chain(later_runs.map(|first| first.run_id))
-            .chain(fork.truncated_run_ids.iter().copied());
+        let run_ids =
+            once(fork.get_block_id(fork_height).run_id).chain(later_runs.map(|first| first.run_id));
+        self.truncated_run_ids.extend(&fork.truncated_run_ids);
         self.truncate_runs(run_ids);
     }
 
     /// Discards the blocks of `run_ids` that are outside this chain.
     pub fn truncate_runs(&mut self, run_ids: impl Iterator<Item = u64>) {
-        self.truncated_run_ids.extend(run_ids);
-        self.truncated_run_ids.sort_unstable();
-        self.truncated_run_ids.dedup();
+        let mut truncated_ids = BTreeSet::from_iter(self.truncated_run_ids.drain(..));
+        for run_id in run_ids {
+            if truncated_ids.insert(run_id) {
+                truncated_ids.insert(run_id ^ KEPT_RUN_MASK);
+            }
+        }
+        self.truncated_run_ids.extend(truncated_ids);
+    }
+
+    /// Returns whether the release that discarded `block`, of a fork from `fork_height` on, keeps the
+    /// transfers of discarded blocks. Data version 5 shows that only by a restore at `fork_height`.
+    pub fn keeps_transfers(&self, block: BlockId, fork_height: u64) -> bool {
+        self.has_restore_at(fork_height)
+            || self.truncated_run_ids.contains(&(block.run_id ^ KEPT_RUN_MASK))
     }
 
     pub(super) fn is_run_truncated(&self, block: BlockId) -> bool {

@@ -101,6 +101,11 @@ pub struct SignedCut {
 }
 
 impl SignedCut {
+    /// Returns the height of the block, which is not verified.
+    pub fn get_height(&self) -> u64 {
+        self.view.value.height
+    }
+
     /// Returns the view and the entries, if the ledger signed both and no accepted head is missing.
     pub fn verify(self, committee: &Committee) -> Option<(LedgerView, Vec<CutEntry>)> {
         let view = self.view.verify(committee)?;

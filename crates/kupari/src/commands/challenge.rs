@@ -30,7 +30,7 @@ pub struct Args {
     /// Submit the fraud proofs in this file, and nothing else.
     #[arg(long, value_name = "FILE", requires = "offline")]
     evidence: Option<PathBuf>,
-    /// Write the node's fraud proofs to this file for --evidence, and submit nothing.
+    /// Add the node's fraud proofs to this file for --evidence, and submit nothing.
     #[arg(long, value_name = "FILE", requires = "config", conflicts_with = "evidence")]
     export: Option<PathBuf>,
     #[command(flatten)]
@@ -94,10 +94,28 @@ async fn challenge_as_member(args: &Args, setup: &Setup) -> Result<Report> {
 }
 
 fn export_evidence(path: &Path, committee: &Committee, state: &MemberState) -> Result<Report> {
-    let proofs: Vec<_> = state.iter_evidence().map(|proof| hex::encode(encode(proof))).collect();
+    let mut proofs: BTreeSet<_> =
+        state.iter_evidence().map(|proof| hex::encode(encode(proof))).collect();
     let exported_count = Some(proofs.len());
+    proofs.extend(read_earlier_proofs(path, committee).with_context(|| {
+        format!("--export {} exists, and is not an evidence file of this network", path.display())
+    })?);
+    let proofs = Vec::from_iter(proofs);
     write_json(path, &EvidenceFile { network_id: *committee.network_id(), proofs })?;
     Ok(Report { exported_count, ..Report::default() })
+}
+
+/// Returns the encoded proofs at `path`, which must be an evidence file, an empty file or absent.
+fn read_earlier_proofs(path: &Path, committee: &Committee) -> Result<Vec<String>> {
+    let Ok(metadata) = path.metadata() else { return Ok(Vec::new()) };
+    ensure!(metadata.is_file(), "it is not a regular file");
+    if metadata.len() == 0 { Ok(Vec::new()) } else { read_encoded_proofs(path, committee) }
+}
+
+fn read_encoded_proofs(path: &Path, committee: &Committee) -> Result<Vec<String>> {
+    let (file, name): (EvidenceFile, _) = (read_json(path)?, path.display());
+    ensure!(file.network_id == *committee.network_id(), "{name} belongs to another genesis file");
+    Ok(file.proofs)
 }
 
 async fn challenge_from_state(
@@ -114,16 +132,15 @@ async fn challenge_from_state(
 }
 
 fn read_evidence(path: &Path, committee: &Arc<Committee>) -> Result<Vec<FraudProof>> {
-    let (file, name): (EvidenceFile, _) = (read_json(path)?, path.display());
-    ensure!(file.network_id == *committee.network_id(), "{name} belongs to another genesis file");
-    ensure!(!file.proofs.is_empty(), "{name} has no fraud proof");
+    let (encoded_proofs, name) = (read_encoded_proofs(path, committee)?, path.display());
+    ensure!(!encoded_proofs.is_empty(), "{name} has no fraud proof");
     let mut verifier = CertificateVerifier::new(committee.clone(), 2);
     let mut decode_proof = |digits: &String| -> Result<FraudProof> {
         let proof: FraudProof = decode(&hex::decode(digits)?)?;
         proof.verify(committee, &mut verifier)?;
         Ok(proof)
     };
-    let proofs = file.proofs.iter().enumerate().map(|(index, digits)| {
+    let proofs = encoded_proofs.iter().enumerate().map(|(index, digits)| {
         decode_proof(digits).with_context(|| format!("proofs[{index}] of {name} is invalid"))
     });
     proofs.collect()

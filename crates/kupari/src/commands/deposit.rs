@@ -1,14 +1,19 @@
 //! `kupari deposit`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use kupari_client::LedgerError;
 use kupari_client::amount::{format_decimal, parse_decimal};
-use kupari_types::ledger::Transaction;
+use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::text::{decompose_text, normalize_text};
 use kupari_types::{Digest, Domain, MemberId};
 use serde_json::json;
 
 use crate::ledger_session::{LedgerArgs, LedgerSession, MemberArgs};
+
+/// How long the account's status may delay the output of a confirmed deposit.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,11 +37,13 @@ pub struct TransferArgs {
 }
 
 impl TransferArgs {
-    /// Executes a credit to `credited_member`, or else a deposit, and prints that the `kind` is `state`.
+    /// Executes a credit to `credited_member`, or else a deposit, and prints that the `kind` is in the
+    /// state that `describe_state` then returns.
     pub async fn execute_transfer(
         &self,
         session: &LedgerSession<'_>,
-        [kind, state]: [&str; 2],
+        kind: &str,
+        describe_state: impl AsyncFnOnce() -> &'static str,
         credited_member: Option<MemberId>,
     ) -> Result<()> {
         let id = self.id.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()));
@@ -57,6 +64,7 @@ impl TransferArgs {
             let amount = self.amount.to_string();
             println!("{}", json!({ "id": id, "amount_minor": amount, "height": height }));
         } else {
+            let state = describe_state().await;
             println!("{kind} of {} is {state} as of block {height}", format_decimal(self.amount));
         }
         Ok(())
@@ -77,5 +85,13 @@ fn create_transaction(credited_member: Option<MemberId>, id: &str, amount: u64) 
 pub async fn run(Args { transfer, member }: Args) -> Result<()> {
     let setup = member.load_setup()?;
     let session = LedgerSession::for_member(&transfer.ledger, &setup)?;
-    transfer.execute_transfer(&session, ["deposit", "spendable"], None).await
+    let describe_state =
+        async || match tokio::time::timeout(STATUS_TIMEOUT, session.get_view()).await {
+            Ok(Ok(view)) => match view.get_account(setup.member).status {
+                AccountStatus::Active => "spendable",
+                _ => "not spendable, because the account is closing or closed. It is executed",
+            },
+            _ => "executed",
+        };
+    transfer.execute_transfer(&session, "deposit", describe_state, None).await
 }

@@ -129,7 +129,7 @@ async fn credit_wallet(args: &CreditArgs) -> Result<()> {
     let member = (committee.find_member(&args.member))
         .with_context(|| format!("member {:?} is not in {genesis_name}", args.member))?;
     let session = LedgerSession::for_key_holder(&args.transfer.ledger, committee, &keys)?;
-    args.transfer.execute_transfer(&session, ["credit", "in the wallet"], Some(member)).await
+    args.transfer.execute_transfer(&session, "credit", async || "in the wallet", Some(member)).await
 }
 
 async fn print_accounts(args: &AccountsArgs) -> Result<()> {

@@ -6,6 +6,9 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kupari_types::MemberId;
+use kupari_types::encoding::encode;
+use kupari_types::ledger::{AcceptedHeads, LedgerSigned, LedgerView, SignedCut};
+use kupari_types::testing::TestNetwork;
 use tokio_util::sync::CancellationToken;
 
 use super::corruption::{NEWEST_LOG, create_files, damage_file, find_frame_offsets};
@@ -40,6 +43,34 @@ fn find_state_index(data_directory: &Path, model: &Model) -> usize {
     let index = model.adopt_recovered_state(&node);
     model.compare_history(&mut node.history).unwrap();
     index
+}
+
+#[test]
+fn restore_installs_the_ledger_cut_of_the_backup_unless_the_directory_has_a_later_one() {
+    let TestNetwork { committee, ledger_keys, .. } = &TestNetwork::new(4, 0);
+    let encode_cut = |height| {
+        let view = LedgerView { height, ..LedgerView::from_genesis(committee) };
+        let heads = AcceptedHeads { block: view.get_block_id(), entries: Vec::new() };
+        encode(&SignedCut {
+            view: LedgerSigned::sign(committee, &**ledger_keys, view),
+            heads: LedgerSigned::sign(committee, &**ledger_keys, heads),
+        })
+    };
+    let (disk, backups) = (TestDisk::new(), TestDisk::new());
+    let backup = backups.get_path().join("backup");
+    let mut node = TestNode::open(disk.get_path()).unwrap();
+    Model::new().run_workload(&mut node, &mut create_random(1), 1).unwrap();
+    fs::write(disk.get_path().join("ledger-cut"), encode_cut(5)).unwrap();
+    create_backup(disk.get_path(), IDENTITY, &backup).unwrap();
+    for (existing_height, expected_height) in [(None, 5), (Some(4), 5), (Some(6), 6)] {
+        let restored = TestDisk::new();
+        let path = restored.get_path().join("ledger-cut");
+        if let Some(height) = existing_height {
+            fs::write(&path, encode_cut(height)).unwrap();
+        }
+        restore_backup(&backup, IDENTITY, restored.get_path(), ExistingData::Refuse).unwrap();
+        assert_eq!(fs::read(path).ok(), Some(encode_cut(expected_height)));
+    }
 }
 
 #[test]

@@ -75,6 +75,18 @@ async fn closing_releases_the_balance_and_later_inflow() {
 }
 
 #[tokio::test]
+async fn deposit_is_called_spendable_only_while_the_account_is_active() {
+    let cluster = Cluster::start(4).await;
+    let deposit_funds =
+        async || expect_success(cluster.run_as_member(0, "deposit --amount 7.00").await);
+    let output = deposit_funds().await;
+    assert!(output.contains("is spendable"), "{output}");
+    run_json_as_member(&cluster, 0, &["close", "--yes"]).await;
+    let output = deposit_funds().await;
+    assert!(output.contains("not spendable"), "{output}");
+}
+
+#[tokio::test]
 async fn receipt_verifies_offline_and_an_altered_one_does_not() {
     let cluster = Cluster::start(4).await;
     let sequence = cluster.pay("a", 0, 1, 1_250).await.sequence.unwrap();

@@ -6,7 +6,7 @@ use kupari_types::Receipt;
 use kupari_types::ledger::FraudProof;
 
 use super::*;
-use crate::harness::DEPOSIT;
+use crate::harness::{DEPOSIT, expect_failure};
 use crate::scenario::read_feed;
 
 const WITNESS: NodeId = NodeId { member: 0, replica: 0 };
@@ -54,6 +54,28 @@ async fn exported_evidence_lets_an_outsider_slash() {
     // The first reporter was an outsider, so a repeat earns nothing.
     run_json_command(&["challenge", "--config", &config, "--evidence", path]).await;
     assert_eq!(get_verdict(&cluster).await, (true, 0));
+}
+
+#[tokio::test]
+async fn export_replaces_no_other_file_and_keeps_earlier_proofs() {
+    let cluster = store_evidence().await;
+    let path = cluster.directory().join("evidence");
+    let export_evidence = async |node| {
+        let config = get_config_file(&cluster, node);
+        run_kupari(["challenge", "--config", &config, "--export", path.to_str().unwrap()]).await
+    };
+    std::fs::write(&path, "a key").unwrap();
+    let error = expect_failure(export_evidence(WITNESS).await);
+    assert!(error.contains("is not an evidence file"), "{error}");
+    assert_eq!(std::fs::read(&path).unwrap(), b"a key");
+
+    std::fs::write(&path, "").unwrap();
+    for node in [WITNESS, WITNESS, NodeId::new(1, 0)] {
+        // The last node has no evidence. If it stopped out of sync, the command writes and then fails.
+        export_evidence(node).await;
+        let file: Value = kupari_files::read_json(&path).unwrap();
+        assert_eq!(file["proofs"].as_array().unwrap().len(), 1);
+    }
 }
 
 #[tokio::test]

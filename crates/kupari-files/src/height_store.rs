@@ -1,4 +1,4 @@
-//! The ledger's latest answer to a height query, for the next process of this node.
+//! A height of the ledger and its age, from which a later process can bound the present height.
 //!
 //! It is dated by the time since the machine booted, so it is of no use after a reboot and needs no sync.
 
@@ -7,18 +7,32 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use kupari_files::PRIVATE_MODE;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
+use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::clock::read_uptime_ms;
+use crate::PRIVATE_MODE;
 
 const HEIGHT_FILE: &str = "ledger-height";
 const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 
-pub(super) struct HeightStore {
+/// Reads the time since the machine booted, including suspensions.
+pub fn read_uptime() -> Duration {
+    let time = clock_gettime(ClockId::Boottime);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// Like [`read_uptime`], in milliseconds.
+pub fn read_uptime_ms() -> u64 {
+    read_uptime().as_millis() as u64
+}
+
+/// One file in a data directory. A node stores the answer to its latest height query, and the ledger
+/// the first block of its latest restore.
+pub struct HeightStore {
     path: PathBuf,
     network_id: Digest,
     boot_id: Option<Vec<u8>>,
@@ -27,6 +41,7 @@ pub(super) struct HeightStore {
 }
 
 impl HeightStore {
+    /// Returns the store of `data_directory`, which ignores heights below `min_height`.
     pub fn new(data_directory: &Path, network_id: Digest, min_height: u64) -> Self {
         let (path, boot_id) = (data_directory.join(HEIGHT_FILE), fs::read(BOOT_ID_FILE).ok());
         Self { path, network_id, boot_id, min_height: min_height.into() }
@@ -39,7 +54,7 @@ impl HeightStore {
         (self.compute_checksum(height, uptime_ms) == Some(checksum)).then_some((height, age_ms))
     }
 
-    /// Stores the answer to a query that started at `uptime_ms`.
+    /// Stores a `height` that the ledger had not exceeded at `uptime_ms`.
     pub fn write_height(&self, height: u64, uptime_ms: u64) -> io::Result<()> {
         let is_current = self.min_height.fetch_max(height, Ordering::Relaxed) <= height;
         let Some(checksum) = self.compute_checksum(height, uptime_ms).filter(|_| is_current) else {
