@@ -240,6 +240,7 @@ impl Contract {
         self.state.block_digest = block.compute_digest(&self.committee);
         let (mut matured, mut has_started_window) = (None, false);
         if !self.state.is_halted {
+            self.execute_sealed_redeposits();
             self.add_backup_candidates();
             self.finish_seals(previous_view.has_lost_cut());
             matured = self.pay_out_funds();

@@ -12,6 +12,7 @@ mod deposit_index;
 mod limits;
 mod memory_ledger;
 mod mempool;
+mod redeposit;
 mod restore;
 mod seal;
 mod settlement;

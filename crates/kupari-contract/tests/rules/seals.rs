@@ -198,3 +198,28 @@ fn closing_during_a_requested_seal_ends_with_that_seal() {
         (AccountStatus::Closed, 1, 900)
     );
 }
+
+#[test]
+fn seal_executes_a_lock_that_spends_a_pending_deposit() {
+    let mut fixture = Fixture::new(4);
+    let committee = fixture.network.committee.clone();
+    let cut = fixture.create_cut(&[(PAYER, committee.ledger_payee(), DEPOSIT)]);
+    fixture.settle_cut(&cut);
+    fixture.assert_applied(PAYER, create_deposit(1, DEPOSIT));
+    let mut contract = Contract::new(committee.clone(), fixture.network.ledger_keys.clone());
+    contract.discard_fork(fixture.ledger.view(), 1);
+    fixture.ledger = MemoryLedger::from_contract(committee, contract);
+
+    // This cut is in its window, and lacks the withdrawal, when the deposit is executed.
+    let earlier_cut = fixture.create_cut(&[(ENDORSER, ACCOMPLICE, 5)]);
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&earlier_cut));
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
+    let locks = create_locks(&[fixture.network.create_batch(&cut, PAYER, &[(PAYEE, DEPOSIT)])]);
+    fixture.submit_transaction(ENDORSER, locks).unwrap();
+    finish_seal(&mut fixture);
+    fixture.produce_blocks(CLOSING_WINDOW);
+    assert_eq!(fixture.get_settled_balances(), [0, 2_000, 1_005, 995]);
+    assert_eq!(fixture.get_account(PAYER).wallet, 0);
+    fixture.assert_redundant(PAYER, create_deposit(1, DEPOSIT));
+}
