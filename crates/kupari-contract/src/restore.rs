@@ -2,7 +2,7 @@
 
 mod deposit_parts;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, Read};
 use std::sync::Arc;
 
@@ -188,7 +188,7 @@ impl Contract {
     }
 
     /// Discards the blocks of `fork` from `fork_height` on, but keeps what they confirmed and no
-    /// member submits again: deposits, credits, closings, slashings and a halt.
+    /// member submits again: deposits, credits, closings, slashings, writer records and a halt.
     pub fn discard_fork(&mut self, fork: &LedgerView, fork_height: u64) {
         // A fork can be presented again at any time. An operator may have replaced what an earlier release
         // discarded, and a transfer whose id is forgotten would be executed twice.
@@ -210,6 +210,7 @@ impl Contract {
         let mut slashed_amount = 0;
         for (payer, account) in self.committee.members().zip(&mut state.accounts) {
             let discarded = fork.get_account(payer);
+            account.writer_record = account.writer_record.max(discarded.writer_record);
             let earlier = fork.discarded_funds.withdrawals.get(&payer).copied();
             let total = state.restore.discarded_withdrawals.entry(payer).or_default();
             *total = (*total).max(earlier.unwrap_or(discarded.get_settled_withdrawals()));
@@ -236,7 +237,15 @@ impl Contract {
     /// Makes the transfers of `fork` from `fork_height` on pending.
     fn keep_transfers(&mut self, fork: &LedgerView, fork_height: u64) {
         let executed = fork.recent_transfers.iter().filter(|it| it.height >= fork_height);
-        for &transfer in executed.clone().chain(&fork.discarded_funds.pending_deposits) {
+        let transfers = executed.clone().chain(&fork.discarded_funds.pending_deposits);
+        // The fork has these keys for the deposits of this chain whose ids it used with another amount.
+        let derived_keys = HashSet::<_>::from_iter(transfers.clone().filter_map(|it| {
+            let amount = self.find_deposit_amount(it).filter(|&amount| amount != it.amount)?;
+            Some((it.member, it.kind, derive_deposit_id(it.id, amount), amount))
+        }));
+        for &transfer in
+            transfers.filter(|it| !derived_keys.contains(&(it.member, it.kind, it.id, it.amount)))
+        {
             let has_conflict = |transfer: &WalletTransfer| {
                 self.find_deposit_amount(transfer).is_some_and(|amount| amount != transfer.amount)
             };
@@ -244,7 +253,7 @@ impl Contract {
             // Both deposits were confirmed, and a saved payment may have spent either. The member
             // may have used derived ids too.
             while has_conflict(&transfer) {
-                transfer.id = Digest::compute(Domain::DepositId, &(transfer.id, transfer.amount));
+                transfer.id = derive_deposit_id(transfer.id, transfer.amount);
                 transfer = self.subtract_parts(transfer);
             }
             self.state.restore.add_pending_transfer(transfer);
@@ -433,6 +442,11 @@ impl Contract {
     pub(crate) fn is_behind_matured_cut(&self, payer: MemberId) -> bool {
         !self.state.accounts[payer.index()].matured.is_covered(&self.state.accepted, payer)
     }
+}
+
+/// Returns the id of a discarded deposit of `amount` whose `id` has been used with another amount.
+fn derive_deposit_id(id: Digest, amount: u64) -> Digest {
+    Digest::compute(Domain::DepositId, &(id, amount))
 }
 
 /// Returns the later entry of each payer, in payer order.

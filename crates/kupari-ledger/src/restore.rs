@@ -29,7 +29,8 @@ const REPEAT_TIMEOUT: Duration = Duration::from_secs(20);
 /// What the operator accepts in a restore.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestoreOptions {
-    /// The number of members that must follow the restored chain. `None` means a quorum.
+    /// The number of members that must follow the restored chain. `None` means a quorum, or fewer once a
+    /// quorum has voted and the other members cannot change the winner.
     pub member_count: Option<usize>,
     /// Whether to go on without the ids of some deposits and credits.
     pub may_forget_ids: bool,
@@ -62,7 +63,10 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
     );
     let restore = Restore::open(config, committee.into(), keys)?;
     let election = Arc::new(Mutex::new(restore.create_election()));
-    let count_members = |election: &ChainElection| election.find_winner().map_or(0, |(_, n)| n);
+    let count_members = |election: &ChainElection| match options.member_count {
+        None if election.is_decided() => election.count_voters(),
+        _ => election.find_winner().map_or(0, |(_, n)| n),
+    };
     run_election(config, &restore, &election, required_count, count_members).await?;
     restore.commit_winner(&*election.lock().await, options.may_forget_ids)
 }

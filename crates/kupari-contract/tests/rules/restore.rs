@@ -586,3 +586,43 @@ fn repeated_seal_of_a_closed_account_omits_the_batch_that_its_last_seal_omitted(
     let account = fixture.get_account(PAYER);
     assert_eq!((account.seal.is_none(), account.accepted_outflow), (true, 10));
 }
+
+#[test]
+fn deposit_is_executed_once_although_two_discarded_forks_have_it_under_different_ids() {
+    for order in [[0, 1, 1], [1, 0, 1]] {
+        let mut fixture = Fixture::new(4);
+        fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 500));
+        let view = fixture.ledger.view().clone();
+        fixture.assert_applied(PAYER, create_deposit(1, 70));
+        let first_fork = fixture.ledger.view().clone();
+        rebuild_from_view(&mut fixture, &view);
+        fixture.assert_applied(PAYER, create_deposit(1, 1));
+        present_fork(&mut fixture, &first_fork, view.height + 1);
+        let forks = [first_fork, fixture.ledger.view().clone()];
+        rebuild_from_view(&mut fixture, &view);
+        for index in order {
+            present_fork(&mut fixture, &forks[index], view.height + 1);
+        }
+        assert_eq!(fixture.get_account(PAYER).deposited, 1_071, "{order:?}");
+    }
+}
+
+#[test]
+fn higher_writer_record_of_a_discarded_fork_is_kept() {
+    for (own_ballot, expected_ballot) in [(4, 8), (12, 12)] {
+        let mut fixture = Fixture::new(4);
+        let view = fixture.produce_block().view;
+        let create_swap = |ballot| {
+            let expected = view.get_account(PAYER).writer_record;
+            let mut record = expected;
+            record.ballot = ballot;
+            Transaction::SwapWriterRecord { expected, record }
+        };
+        fixture.assert_applied(PAYER, create_swap(8));
+        let fork = fixture.ledger.view().clone();
+        rebuild_from_view(&mut fixture, &view);
+        fixture.assert_applied(PAYER, create_swap(own_ballot));
+        present_fork(&mut fixture, &fork, view.height + 1);
+        assert_eq!(fixture.get_account(PAYER).writer_record.ballot, expected_ballot);
+    }
+}

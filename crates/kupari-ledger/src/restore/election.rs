@@ -133,6 +133,20 @@ impl ChainElection {
         blocks.filter(|&block| view.contains_block(block)).count()
     }
 
+    /// Returns the number of members that follow any candidate.
+    pub(crate) fn count_voters(&self) -> usize {
+        self.votes.iter().filter_map(Vote::get_block).filter(|&it| self.contains_block(it)).count()
+    }
+
+    /// Returns whether the members that have not voted cannot change the winner.
+    pub(crate) fn is_decided(&self) -> bool {
+        let Some((winner, supporter_count)) = self.find_winner() else { return false };
+        let others = self.candidates.iter().filter(|&view| *view != winner);
+        let second_count = others.map(|view| self.count_supporters(view)).max().unwrap_or(0);
+        let absent_count = self.votes.len() - self.count_voters();
+        absent_count == 0 || supporter_count > second_count + absent_count
+    }
+
     pub(crate) fn candidates(&self) -> &[Arc<LedgerView>] {
         &self.candidates
     }

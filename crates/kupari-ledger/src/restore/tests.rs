@@ -309,3 +309,15 @@ fn earlier_transfers_of_a_discarded_fork_come_from_the_directory_or_are_lost_exp
     assert_eq!(original.restore(views, false).unwrap().lost_transfer_count, 0);
     assert_eq!(original.execute_credits(0..0).accounts[0].wallet, 1_100);
 }
+
+#[test]
+fn split_election_is_decided_only_if_no_absent_member_can_change_the_winner() {
+    let directories = [Directory::new(), Directory::new()];
+    let views = directories.each_ref().map(|directory| directory.execute_credits(0..1));
+    let mut election = ChainElection::new(4);
+    for (member, index) in [(0, 0), (1, 0), (2, 1), (3, 1)] {
+        election.add_vote(MemberId(member), views[index].get_block_id(), true);
+        election.add_candidate((*views[index]).clone());
+        assert_eq!(election.is_decided(), member == 3);
+    }
+}

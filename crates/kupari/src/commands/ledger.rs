@@ -33,7 +33,8 @@ pub struct RestoreArgs {
     /// The ledger's configuration file.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// How many members must follow the restored chain. The default is a quorum.
+    /// How many members must follow the restored chain. The default is a quorum, or fewer if the absent
+    /// members cannot change the result.
     #[arg(long, value_name = "COUNT")]
     members: Option<usize>,
     /// Go on although the directory lacks the ids of some deposits and credits.
