@@ -193,6 +193,16 @@ fn declaration_names_the_encoding() {
 }
 
 #[test]
+fn element_inside_a_value_is_an_error() {
+    for (value, split_value) in
+        [("1250.50", "12<x/>50.50"), ("member-1", "member-<x>2</x>1"), ("INV-88", "INV-88<x>b</x>")]
+    {
+        let errors = validate_text(&FILE.replace(value, split_value)).unwrap().errors;
+        assert!(errors.iter().any(|error| error.contains("both text and elements")), "{errors:?}");
+    }
+}
+
+#[test]
 fn fuzz_pain_file() {
     let sum_amounts = |file: &Validator| file.rows.iter().map(|row| row.payment.amount_minor).sum();
     let expected: u64 = sum_amounts(&validate_text(FILE).unwrap());

@@ -71,7 +71,13 @@ pub fn read_text(element: Node) -> Option<String> {
 }
 
 pub fn find_text(element: Node, path: &str) -> Result<Option<String>> {
-    Ok(find_element(element, path)?.and_then(read_text))
+    let Some(element) = find_element(element, path)? else { return Ok(None) };
+    let text = read_text(element);
+    ensure!(
+        text.is_none() || element.first_element_child().is_none(),
+        "{path} has both text and elements"
+    );
+    Ok(text)
 }
 
 pub fn require_text(element: Node, path: &str) -> Result<String> {
