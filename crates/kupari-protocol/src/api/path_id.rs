@@ -13,6 +13,8 @@ pub fn is_path_safe(id: &str) -> bool {
     let trimmed_ids = [id.trim_start_matches('/'), id.trim_end_matches('/')];
     trimmed_ids.iter().all(|trimmed_id| id.len() - trimmed_id.len() <= MAX_OUTER_SLASH_COUNT)
         && !id.split('/').any(|segment| matches!(segment, "." | ".."))
+        // nginx rejects a path with `%00`.
+        && !id.contains('\0')
 }
 
 /// Returns the other id as which `id` arrives, if there is one.

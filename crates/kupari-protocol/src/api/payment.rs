@@ -95,7 +95,7 @@ pub enum Priority {
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum PaymentError {
     #[error(
-        "id must have 1 to {MAX_ID_BYTES} bytes, no path segment \".\" or \"..\", and at most \
+        "id must have 1 to {MAX_ID_BYTES} bytes, no U+0000, no path segment \".\" or \"..\", and at most \
          {MAX_OUTER_SLASH_COUNT} slashes at either end"
     )]
     InvalidId,
