@@ -10,6 +10,9 @@ After an upgrade from 0.1.0, a `settled` payment became `saved` again.
 **Fix.** The ledger checks the files of its latest settlement at its start, and after each answer that lacks it. If one is lost and no window is under way, it
 starts one for the accepted cut. Until then a member keeps the view of 0.1.0 as its settled one.
 
-**Cost.** One more statement for every member, which is empty for those that had the lost one. A halted ledger settles nothing, so there the payment stays `saved`.
+**Cost.** One more statement for every member, which is empty for those that had the lost one.
 
-**Tests.** The scenario `known/damaged_settlement_leaves_payment_saved`, also with `--upgrade`.
+**Still open.** A halted ledger settles nothing, so there the payment stays `saved`. Two fixes were considered and not built. Settling the accepted cut would
+pay out what the halt stops, and the contract keeps no earlier cut. Calling the payment `settled` would leave it without a statement.
+
+**Tests.** The scenario `known/damaged_settlement_leaves_payment_saved`, also with `--upgrade`. With `--halt` it is an expected failure.

@@ -6,7 +6,7 @@
 
 **Cause.** An event was the difference between two blocks that the member happened to observe, and the ledger keeps no list of releases or rewards.
 
-**Fix.** Both are always reported once per settlement, with its height and its statement's revision. Until then a release is in `unreported_minor`. Dividing them
+**Fix.** Both are always reported once per settlement, with its height. Until then a release is in `unreported_minor`. Dividing them
 only after a rollback would be wrong whenever one settlement covers two. A halted ledger has no next settlement, so the rest follows its last statement.
 
 **Cost.** These events come up to one challenge window later. The balance changes at once, as before. The state has one more option.

@@ -12,6 +12,9 @@ under the same event id and without `statement.discarded`. A client that importe
 
 **Cost.** The event also appears without a rollback, which a member cannot always notice. It then names only numbers that no client has seen.
 
-**Not covered.** By reading: if a lost file is put back on the ledger, and the member is rolled back after that, the periods separate again under new ids but without a discard.
+**Still open.** If a lost file is put back on the ledger, and the member is rolled back after that, the periods separate again under new ids but without a discard.
+The member has forgotten the gap by then. Two fixes were considered and not built. A discard after every rollback would change the ids of all statements.
+A ledger that never again serves a settlement that it once left out would turn a temporary read error into lost data.
 
 **Tests.** `statement_after_a_gap_has_a_revision_that_depends_on_its_numbers`, and the scenario `known/statement_changes_after_two_restores`.
+`known/gap_discards_later_statements --returned-file` is an expected failure.

@@ -131,8 +131,10 @@ pub struct MemberState {
     deposits: Deposits,
     /// The sums of the history's releases and rewards, if later ones wait for a statement.
     payout_backlog: Option<[u128; 2]>,
-    /// The index at which the member may have signed a header before its latest reported rollback.
+    /// The highest index at which the member may have signed a header before its latest reported rollback.
     forgotten_index: Option<u64>,
+    /// The first and last number of each statement that covers lost settlements, oldest first.
+    statement_gaps: Vec<(u64, u64)>,
 }
 
 impl MemberState {
@@ -178,6 +180,7 @@ impl MemberState {
             deposits: Deposits::default(),
             payout_backlog: None,
             forgotten_index: None,
+            statement_gaps: Vec::new(),
         }
     }
 

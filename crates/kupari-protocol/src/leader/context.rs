@@ -272,4 +272,11 @@ impl Context {
             Some(super::HeightBound::from_answer(&network.committee, 0, u64::MAX));
         context
     }
+
+    /// Changes the state as a restart of all nodes with intact disks does.
+    pub fn begin_test_recovery(&mut self) {
+        let payload =
+            kupari_replication::Payload::BeginTerm { is_recovery: true, is_restored: false };
+        self.state.apply_payload(&payload, &mut HistorySink::Collect(&mut Vec::new())).unwrap();
+    }
 }

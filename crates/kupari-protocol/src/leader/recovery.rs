@@ -160,8 +160,11 @@ impl LockRecovery {
         }
         self.adopt_own_batch(context);
         if context.state().may_repeat_events() {
-            let head_index = context.state().cut().get_index(context.member);
-            context.record(Record::SetForgottenIndex(head_index + 1));
+            // A lock may be certified already, and then have a forgotten successor at the skip's index.
+            let (state, member) = (context.state(), context.member);
+            let lock_count = u64::from(state.get_lock(member).is_some());
+            let skip_index = state.cut().get_index(member) + lock_count + 1;
+            context.record(Record::SetForgottenIndex(skip_index));
         }
         context.record(Record::FinishLockRecovery);
         true
@@ -296,6 +299,38 @@ mod tests {
                 assert_eq!(recovery.reporters.contains(REPORTER), is_counted);
             }
         }
+    }
+
+    /// Starts a recovery, and ends its first step with a report of `lock` from every other member.
+    fn recover_locks(context: &mut Context, lock: Batch) {
+        context.begin_test_recovery();
+        let mut recovery = LockRecovery::new(context);
+        for reporter in (1..4).map(MemberId) {
+            let (nonce, lock) = (recovery.nonce, Some(lock.clone().into()));
+            let report = LockReport { nonce, later_heads: Vec::new(), lock, failed_ids: None };
+            recovery.handle_report(context, reporter, report).unwrap();
+        }
+        assert!(recovery.advance(context));
+    }
+
+    #[test]
+    fn successor_of_an_adopted_header_restarts_the_abstention_but_is_no_new_rollback() {
+        let network = TestNetwork::new(4, 0);
+        let mut context = Context::from_test_network(&network);
+        let (mut cut, member) = (Cut::new(&network.committee), context.member);
+        recover_locks(&mut context, network.pay(&mut cut, member, &[]));
+        assert!(context.state().may_repeat_events());
+        merge_head(&mut context, &cut, member);
+        context.record(Record::SetAbstention(None));
+
+        recover_locks(&mut context, network.pay(&mut cut, member, &[]));
+        merge_head(&mut context, &cut, member);
+        assert!(!context.state().may_repeat_events());
+        assert!(context.state().abstention().is_some());
+
+        network.pay(&mut cut, member, &[]);
+        merge_head(&mut context, &cut, member);
+        assert!(context.state().may_repeat_events());
     }
 
     #[test]

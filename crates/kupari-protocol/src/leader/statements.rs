@@ -19,7 +19,7 @@ use self::payouts::{
 };
 use super::context::Context;
 use crate::Effect;
-use crate::api::{AccountChange, AccountChangeKind, DiscardedStatements, Revision};
+use crate::api::{AccountChange, AccountChangeKind, DiscardedStatements};
 use crate::history::HistoryBody;
 use crate::state::{MemberState, Record};
 
@@ -151,6 +151,8 @@ impl StatementKeeper {
             });
             if let Some(mut used) = used_totals {
                 used.revision = context.state().get_revision();
+                let [max_released, max_rewarded] = used.max_payout_totals;
+                used.max_payout_totals = [max_released.max(released), max_rewarded.max(rewarded)];
                 context.record_lazily(Record::SetUsedTotals(used));
             }
         }
@@ -181,12 +183,11 @@ fn record_changes(context: &mut Context, mut changes: Vec<AccountChange>, may_su
 fn record_change(context: &mut Context, change: AccountChange) {
     let revision = match change.kind {
         AccountChangeKind::Deposit => context.state().get_deposit_revision(change.total),
-        _ => context.state().get_revision(),
+        kind => match PAYOUT_KINDS.iter().position(|&payout_kind| payout_kind == kind) {
+            Some(kind_index) => context.state().get_payout_revision(kind_index, change.total),
+            None => context.state().get_revision(),
+        },
     };
-    record_revised_change(context, change, revision);
-}
-
-fn record_revised_change(context: &mut Context, change: AccountChange, revision: Revision) {
     context.record_lazily(Record::AppendHistory(match revision {
         0 => HistoryBody::Account(change),
         revision => HistoryBody::RevisedAccount(change, revision),

@@ -114,6 +114,9 @@ impl MemberState {
             };
             if self.reveals_rollback(signed_index) {
                 self.report_rollback(history);
+            } else if !self.is_rollback_reported {
+                // The disks may be a copy from during the earlier recovery.
+                self.abstention = Some(Abstention::AwaitingHeight);
             }
             return;
         };

@@ -23,6 +23,8 @@ pub(crate) struct UsedTotals {
     /// Any total up to this one may be used.
     pub max_unlisted_total: u128,
     pub totals: BTreeSet<u128>,
+    /// The highest sums of releases and rewards that the history had on those chains.
+    pub max_payout_totals: [u128; 2],
 }
 
 impl MemberState {
@@ -41,5 +43,13 @@ impl MemberState {
         let is_used =
             |used: &UsedTotals| total <= used.max_unlisted_total || used.totals.contains(&total);
         if self.get_used_totals().is_none_or(is_used) { self.get_revision() } else { 0 }
+    }
+
+    /// The same for a release, with `kind_index` 0, or a reward, with 1.
+    pub(crate) fn get_payout_revision(&self, kind_index: usize, total: u128) -> Revision {
+        match self.get_used_totals() {
+            Some(used) if total > used.max_payout_totals[kind_index] => 0,
+            _ => self.get_revision(),
+        }
     }
 }

@@ -150,7 +150,7 @@ pub(crate) enum Record {
     CopySettlements { settlements: Vec<Settlement>, last_number: u64 },
     /// Sets the sums of the history's releases and rewards while later ones wait for a statement, or ends that.
     SetPayoutBacklog(Option<[u128; 2]>),
-    /// Notes that a forgotten header of the member with this index belongs to the reported rollback.
+    /// Notes that a forgotten header of the member with this index or the previous one belongs to the reported rollback.
     SetForgottenIndex(u64),
 }
 

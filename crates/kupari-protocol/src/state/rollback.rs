@@ -31,7 +31,8 @@ impl MemberState {
     /// Returns whether an unknown header of the member at `index` shows a rollback that is not reported.
     /// A copy from during a recovery is still noticed, because any payment since has a higher index.
     pub(crate) fn reveals_rollback(&self, index: u64) -> bool {
-        self.recovery.is_none() || self.forgotten_index != Some(index)
+        self.recovery.is_none()
+            || self.forgotten_index.is_none_or(|last| !(last - 1..=last).contains(&index))
     }
 
     /// Starts abstaining, holds the restored payments, and tells the clients that later ones are lost. It runs only

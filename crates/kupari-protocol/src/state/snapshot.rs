@@ -20,8 +20,8 @@ const VERSION: u32 = 6;
 /// The empty values of the fields that version 5 appends to the state: a map, an option, a list, a map,
 /// a count and two maps.
 const VERSION_5_SUFFIX: [u8; 29] = [0; 4 + 1 + 4 + 4 + 8 + 4 + 4];
-/// The same for version 6: a flag, the omitted payments, the deposits and two options.
-const VERSION_6_SUFFIX: &[u8] = &[0; 1 + 21 + 25 + 2];
+/// The same for version 6: a flag, the omitted payments, the deposits, two options and a list.
+const VERSION_6_SUFFIX: &[u8] = &[0; 1 + 21 + 57 + 2 + 4];
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {

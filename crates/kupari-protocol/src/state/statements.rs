@@ -110,6 +110,7 @@ impl MemberState {
         self.statements.count = number;
         self.revisions.current += 1;
         self.revisions.openings.retain(|opening| opening.block.number < number);
+        self.statement_gaps.retain(|&(_, last_number)| last_number <= number);
         if number < earlier_number {
             let discarded =
                 DiscardedStatements { first_number: number + 1, revision: self.revisions.current };
@@ -128,12 +129,16 @@ impl MemberState {
             let mut revision = self.get_statement_revision(closing.block.height);
             let (first_number, number) =
                 (self.statements.get_latest_number() + 1, closing.block.number);
-            // Before a rollback, clients may have read separate statements for these numbers. The ids
-            // of both events depend on the numbers, so that only an equal statement repeats them.
-            if reports_gaps && first_number < number {
-                let digest = Digest::compute(Domain::History, &(revision, first_number, number));
+            // Before a rollback, clients may have read separate statements for these numbers. The discard
+            // removes all later ones too, so every id from here on depends on the numbers.
+            let has_gap = reports_gaps && first_number < number;
+            self.statement_gaps.extend(has_gap.then_some((first_number, number)));
+            if !self.statement_gaps.is_empty() {
+                let digest = Digest::compute(Domain::History, &(revision, &self.statement_gaps));
                 revision = Revision::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
                     | DERIVED_REVISION_BIT;
+            }
+            if has_gap {
                 let discarded = DiscardedStatements { first_number, revision };
                 history.push(self.time_ms, || HistoryBody::StatementsDiscarded(discarded));
             }

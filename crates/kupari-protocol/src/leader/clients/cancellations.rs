@@ -4,10 +4,8 @@
 
 use std::collections::VecDeque;
 
-use kupari_types::ledger::AccountStatus;
-
 use super::anchoring::Answer;
-use super::unbacked_failures::UnbackedFailures;
+use super::unbacked_failures::{UnbackedFailures, is_account_closed};
 use crate::api::{COMMIT_TIMEOUT_MS, Failure, PaymentStatus, PaymentView, RequestError, Response};
 use crate::leader::context::Context;
 use crate::node_io::Origin;
@@ -43,7 +41,7 @@ pub(super) fn needs_backup(context: &Context, committed: &MemberState, answer: &
         }
         answer => *answer == Err(RequestError::NotFound),
     };
-    has_failed && committed.ledger().get_account(context.member).status == AccountStatus::Active
+    has_failed && !is_account_closed(context, committed)
 }
 
 fn count_rows(answer: &Answer) -> usize {

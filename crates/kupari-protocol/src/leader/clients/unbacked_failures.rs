@@ -8,10 +8,22 @@ use kupari_types::ledger::AccountStatus;
 use crate::api::{Event, EventBody, Failure, PaymentStatus, PaymentView};
 use crate::leader::context::Context;
 use crate::message::FailedId;
+use crate::state::MemberState;
 
 /// The failures after which a forgotten id could be paid.
-const FAILURES: [Failure; 4] =
-    [Failure::Cancelled, Failure::InsufficientFunds, Failure::Expired, Failure::TotalOverflow];
+const FAILURES: [Failure; 5] = [
+    Failure::Cancelled,
+    Failure::InsufficientFunds,
+    Failure::Expired,
+    Failure::TotalOverflow,
+    Failure::AccountClosed,
+];
+
+/// Returns whether the member can pay nothing even after a rollback of `state`. That does not hold for
+/// `AccountStatus::Closing`, which the other members may not have observed.
+pub(super) fn is_account_closed(context: &Context, state: &MemberState) -> bool {
+    state.ledger().get_account(context.member).status == AccountStatus::Closed
+}
 
 pub(super) struct UnbackedFailures<'a> {
     context: &'a Context,
@@ -29,9 +41,7 @@ impl<'a> UnbackedFailures<'a> {
         let (state, member, key) =
             (self.context.state(), self.context.member, &self.context.failure_key);
         let (log, count) = (state.get_failure_log(member), state.backed_up_failure_count());
-        if count >= log.end.count
-            || state.ledger().get_account(member).status != AccountStatus::Active
-        {
+        if count >= log.end.count || is_account_closed(self.context, state) {
             return false;
         }
         let ids = self.ids.get_or_init(|| log.iter_ids_after(count).collect());

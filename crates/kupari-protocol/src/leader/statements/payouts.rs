@@ -4,7 +4,7 @@
 
 use kupari_types::ledger::Settlement;
 
-use super::record_revised_change;
+use super::record_change;
 use crate::api::{AccountChange, AccountChangeKind};
 use crate::leader::context::Context;
 use crate::state::Record;
@@ -29,13 +29,11 @@ pub(super) fn record_final_payouts(context: &mut Context) {
 /// Records the payouts of the observed view, up to `max_totals`.
 fn record_payouts(context: &mut Context, max_totals: [u128; 2], ledger_height: u64) {
     let Some(mut reported_totals) = context.state().get_payout_backlog() else { return };
-    let revision = context.state().get_statement_revision(ledger_height);
     for (index, kind) in PAYOUT_KINDS.into_iter().enumerate() {
         let total = max_totals[index].min(list_view_totals(context)[index]);
         let amount = total.saturating_sub(reported_totals[index]);
         if amount > 0 {
-            let change = AccountChange { kind, amount, total, ledger_height };
-            record_revised_change(context, change, revision);
+            record_change(context, AccountChange { kind, amount, total, ledger_height });
             reported_totals[index] = total;
         }
     }

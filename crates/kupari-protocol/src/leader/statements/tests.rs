@@ -172,6 +172,7 @@ fn only_a_deposit_that_may_repeat_a_discarded_total_has_a_revision() {
     fork.accounts[0].deposited += 30;
     fork.recent_transfers.push(WalletTransfer { height: 36, member, kind, id, amount: 30 });
     view.lineage.start_run(BlockId { run_id: 2, height: 36 });
+    view.lineage.discard_fork(&context.state().ledger().lineage, 36);
     view.lineage.discard_fork(&fork.lineage, 36);
     let mut keeper = StatementKeeper::new(&context);
     for view in [fork, view] {
@@ -203,7 +204,7 @@ fn statement_after_a_gap_has_a_revision_that_depends_on_its_numbers() {
     };
     assert!(list_revisions(&[1, 2, 3]).is_empty());
     let revisions = list_revisions(&[3]);
-    assert_eq!(list_revisions(&[3, 4]), [revisions[0]; 2]);
+    assert_eq!(list_revisions(&[3, 4]), [revisions[0]; 3]);
     assert_ne!(list_revisions(&[1, 3]), revisions);
     assert_ne!(list_revisions(&[4]), revisions);
 }
@@ -228,4 +229,21 @@ fn release_is_reported_by_its_settlement_or_by_a_halt() {
     assert_eq!(sum_unreported_changes(&context, context.state()), -5);
     keeper.advance(&mut context);
     assert_eq!(context.state().get_payout_backlog(), None);
+}
+
+#[test]
+fn only_a_release_that_may_repeat_a_reverted_total_has_a_revision() {
+    let mut context = create_context();
+    let mut view = LedgerView::clone(context.state().ledger());
+    (view.height, view.accounts[0].released) = (36, 100);
+    context.record(Record::ObserveView(view.clone().into()));
+    let mut keeper = StatementKeeper::new(&context);
+    (view.height, view.accounts[0].released) = (40, 0);
+    view.lineage.start_run(BlockId { run_id: 2, height: 36 });
+    view.lineage.discard_fork(&context.state().ledger().lineage, 36);
+    context.record(Record::ObserveView(view.into()));
+    keeper.advance(&mut context);
+    let revisions = [(0, 100), (0, 101), (1, 100)]
+        .map(|(kind_index, total)| context.state().get_payout_revision(kind_index, total));
+    assert_eq!(revisions, [1, 0, 0]);
 }
