@@ -2,6 +2,7 @@
 
 Member 0 has no quorum while it accepts the payments, and its leader is killed. The pending header is the
 empty one of a cancellation. `--control` kills a follower.
+With `--unscanned`, the `high` payment is the last, and both follow the unfunded one. No scan has reserved any funds.
 """
 
 from support import *
@@ -23,9 +24,10 @@ def reproduce_bug():
         leader.call_api("POST", "/v1/payments/unused/cancel", timeout=1)
         rows = [create_row("payroll", DEPOSIT - 1, "high")]
         rows += [create_row("unfunded", 2 * DEPOSIT, "normal"), create_row("fee", 1, "low")]
-        response = leader.call_api("POST", "/v1/payments/bulk", rows, timeout=20)
-        require_value(response.status == 200, f"the bulk request got {response.status}")
-        time.sleep(0.5)
+        for request_rows in [rows[1:], rows[:1]] if "--unscanned" in sys.argv else [rows]:
+            response = leader.call_api("POST", "/v1/payments/bulk", request_rows, timeout=20)
+            require_value(response.status == 200, f"the bulk request got {response.status}")
+            time.sleep(0.5)
         require_value(node.get_payment_status("payroll") == "queued", "payroll is queued")
         (follower if IS_CONTROL else leader).kill()
         for absent_node in absent_nodes:
@@ -33,7 +35,7 @@ def reproduce_bug():
         final_statuses = (*PAID_STATUSES, "refused")
         require_value(wait_until(lambda: node.get_payment_status("payroll") in final_statuses, 40), "payroll finishes")
         if node.get_payment_status("payroll") == "refused":
-            return f"payroll (high, earlier, funded) is refused; fee (low, last) is {node.get_payment_status('fee')}"
+            return f"payroll (high, funded) is refused; fee (low) is {node.get_payment_status('fee')}"
 
 
 run_reproduction(reproduce_bug)

@@ -2,6 +2,7 @@
 
 Each case sends a file, and then one that has the same invoice under a new EndToEndId.
 `--control` keeps only the first RfrdDocInf of each transaction.
+With `--overflow`, the repeated invoice is the last of more than the reference and the memo hold.
 """
 
 from client_support import *
@@ -12,6 +13,8 @@ CASES = {
     "list_then_invoice": (["C-1", "C-2"], ["C-1"]),
     "one_invoice_in_two_blocks": (["D-1", "D-1"], ["D-1", "D-1"]),
 }
+if "--overflow" in sys.argv:
+    CASES = {"overflow": ([f"INVOICE-{number}" for number in range(1000, 1200)], ["INVOICE-1199"])}
 
 
 def create_document(payment_id, invoices):

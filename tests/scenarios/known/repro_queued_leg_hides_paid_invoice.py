@@ -4,6 +4,7 @@ The file schedules leg 1 of an invoice. A clerk then pays leg 2 by hand, with th
 The file is sent again with leg 2 appended. `--control` pays leg 1 at once instead of scheduling it.
 With `--reference`, leg 1 is paid at once too, and the clerk enters the invoice number as the reference.
 With `--chunks`, more rows than fit into one request separate the legs.
+With `--many-legs`, the invoice itself has more legs than fit into one request.
 """
 
 from client_support import *
@@ -17,6 +18,8 @@ def reproduce_bug():
         text = f"id,payee,amount,invoice,leg,process_after\nrun-1,member-1,10.00,INV-88,1,{due_time}\n"
         if "--chunks" in sys.argv:
             text += "".join(f"fee-{index},member-2,0.01,,,\n" for index in range(10_000))
+        if "--many-legs" in sys.argv:
+            text += "".join(f"run-{leg},member-1,0.01,INV-88,{leg},{due_time}\n" for leg in range(3, 4_100))
 
         def pay_file(text):
             return run_client(cluster, [node], "pay", "--file", write_file(cluster, "run.csv", text), "--yes")

@@ -314,9 +314,9 @@ pub(super) async fn cancel_payment(
 /// Returns the id that `uri` cancels if its client encodes like a form, with `+` for a space.
 fn decode_form_id(uri: &Uri) -> Option<String> {
     let segment = uri.path().rsplit('/').nth(1).filter(|segment| segment.contains('+'))?;
-    // Such a client escapes these, so a padded Base64 id has no alias.
-    let is_form_encoded = !segment.contains(['&', '=']);
-    form_urlencoded::parse(segment.as_bytes()).find(|_| is_form_encoded).map(|(id, _)| id.into())
+    // These are delimiters in a form, but not in a path.
+    let segment = segment.replace('&', "%26").replace('=', "%3D");
+    form_urlencoded::parse(segment.as_bytes()).next().map(|(id, _)| id.into())
 }
 
 /// Returns the payment `id` if it may be paid. Otherwise cancels `id`, and fails with `not_found`.

@@ -6,15 +6,20 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::Result;
+use jiff::Timestamp;
+use jiff::tz::Offset;
 use kupari_client::MemberClient;
 use kupari_client::api::{NewPayment, PaymentCheck};
 
 use super::Row;
 use super::calendar_names::{get_month_abbreviation, parse_month_name};
+use super::csv_file::dates::{parse_serial_date, strip_midnight};
 use super::preview::check_rows;
 
 /// Bounds the memory of the lookups.
 const CHUNK_ROW_COUNT: usize = 256;
+/// Bounds the lookups for a file with sequential ids, most of which could be a date's serial number.
+const MAX_SERIAL_DISTANCE_YEARS: u16 = 2;
 
 /// Sets `duplicate_of` for each new row whose payee and amount were submitted under another
 /// spelling of the date in its id, unless the file has that spelling too.
@@ -24,15 +29,18 @@ pub async fn mark_converted_rows(
     checks: &mut [PaymentCheck],
 ) -> Result<()> {
     let file_ids: HashSet<_> = rows.iter().map(|row| &row.payment.id).collect();
+    let current_year = Offset::UTC.to_datetime(Timestamp::now()).year();
     for (rows, checks) in rows.chunks(CHUNK_ROW_COUNT).zip(checks.chunks_mut(CHUNK_ROW_COUNT)) {
         let (mut row_indexes, mut original_rows) = (Vec::new(), Vec::new());
         for (index, Row { line, payment }) in rows.iter().enumerate() {
             if checks[index] != PaymentCheck::default() {
                 continue;
             }
-            for id in list_original_ids(&payment.id).into_iter().filter(|id| !file_ids.contains(id))
-            {
-                let (payee, amount_minor) = (payment.payee.clone(), payment.amount_minor);
+            let date = extract_date(&payment.id, current_year);
+            for id in list_original_ids(&date).into_iter().filter(|id| !file_ids.contains(id)) {
+                // For a cancelled id without a payment, `existing` echoes the request, and must not match.
+                let amount_minor = if payment.amount_minor == 1 { 2 } else { 1 };
+                let payee = payment.payee.clone();
                 let payment = NewPayment { id, payee, amount_minor, ..NewPayment::default() };
                 row_indexes.push(index);
                 original_rows.push(Row { line: *line, payment });
@@ -52,6 +60,13 @@ pub async fn mark_converted_rows(
         }
     }
     Ok(())
+}
+
+/// Returns `id` without a time of midnight, or its date if it is a serial number near `current_year`.
+fn extract_date(id: &str, current_year: i16) -> String {
+    parse_serial_date(id)
+        .filter(|time| time.year().abs_diff(current_year) <= MAX_SERIAL_DISTANCE_YEARS)
+        .map_or_else(|| strip_midnight(id).to_owned(), |time| time.date().to_string())
 }
 
 /// Splits `id` into its runs of digits, of letters and of other characters.

@@ -3,7 +3,7 @@
 mod ambiguity;
 mod constraints;
 mod currencies;
-mod dates;
+pub(super) mod dates;
 mod readings;
 mod titles;
 

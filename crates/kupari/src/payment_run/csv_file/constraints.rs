@@ -9,7 +9,7 @@ use kupari_files::table::{Record, Records, normalize_column_name};
 
 use super::dates::{
     SHORT_YEAR_FIRST_MASK, is_month_and_year, list_date_readings, parse_serial_date,
-    parse_short_year_first_date, split_zone,
+    parse_short_year_first_date, split_zone, strip_weekday,
 };
 use super::find_metadata_key;
 use crate::payment_run::time_zone::{convert_local_time, find_offset_zone};
@@ -153,7 +153,7 @@ impl<'a> Constraints<'a> {
             records.iter_remaining().take(if date_columns.is_empty() { 0 } else { usize::MAX })
         {
             for column in &mut date_columns {
-                let masks = list_date_readings(record.get_field(column.index))
+                let masks = list_date_readings(strip_weekday(record.get_field(column.index)))
                     .into_iter()
                     .map(|(mask, _)| mask);
                 column.format_mask &= masks.reduce(|left, right| left | right).unwrap_or(u32::MAX);
@@ -223,7 +223,7 @@ impl<'a> Constraints<'a> {
             return Ok(Some(time));
         }
         let (text, zone) = split_zone(text).unwrap_or_else(|| (text, zone.clone()));
-        let latest = column.list_readings(text, self.now).into_iter().max();
+        let latest = column.list_readings(strip_weekday(text), self.now).into_iter().max();
         ensure!(
             latest.is_some() || !column.is_required,
             "the date {text:?} is unreadable; write it like 2027-01-08, or delete it"
@@ -383,6 +383,16 @@ mod tests {
             ("pay date", "March 2027,", false),
             ("Ausführung", "15. März 2027,", false),
             ("Ausführung", "1. März 2027,", true),
+            ("Ausführung", "Mo 15.03.2027,", false),
+            ("Ausführung", "Thurs. 3/18/27,", false),
+            ("pay date", "Mo 01.03.2027,", true),
+            ("Exécution", "mar. 16/03/2027,", false),
+            ("Exécution", "mar. 16 mars 2027,", false),
+            ("Exécution", "Mar 15 2027,", false),
+            ("Exécution", "15 aout 2027,", false),
+            ("Exécution", "15 fevrier 2027,", true),
+            ("Document", "PO 20270315,", true),
+            ("Fee", "ZAR 2028,", true),
             ("Delivery schedule", "2031-03-15,", true),
             ("Purchase order date", "2031-03-15,", true),
             ("pay date", "2027-03-05 13:00:00 UTC,", false),

@@ -4,9 +4,10 @@ use jiff::civil::{Date, DateTime, Time, date};
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::{TimeZone, offset};
 use jiff::{Span, ToSpan};
+use kupari_types::text::normalize_text;
 
 use crate::payment_run::calendar_names::{
-    get_month_abbreviation, is_weekday_name, parse_month_name,
+    get_month_abbreviation, is_weekday_abbreviation, is_weekday_name, parse_month_name,
 };
 
 const DATE_FORMATS: [&str; 18] = [
@@ -95,7 +96,7 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
     if text.bytes().filter(u8::is_ascii_digit).count() < 3 {
         return Vec::new();
     }
-    let mut text = translate_names(text).replace(',', " ");
+    let mut text = translate_names(&normalize_text(text)).replace(',', " ");
     if text.contains(' ') {
         text = Vec::from_iter(text.split(' ').map(simplify_date_word)).join(" ");
     }
@@ -129,6 +130,30 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
         .enumerate()
         .filter_map(|(index, format)| Some((1 << index, parse_with_any_year(format)?)))
         .collect()
+}
+
+/// Removes the weekday from a cell such as `Mo 15.03.2027` that has no reading with it. It stays before
+/// a mere number, because `PO 270315` is an identifier.
+pub fn strip_weekday(cell: &str) -> &str {
+    let rest = cell.trim_start_matches(char::is_alphabetic);
+    let date = rest.trim_start_matches(|character: char| {
+        character.is_whitespace() || ".,".contains(character)
+    });
+    let has_weekday = date.len() < rest.len()
+        && date.contains(|character: char| !character.is_ascii_digit())
+        && is_weekday_abbreviation(&cell[..cell.len() - rest.len()])
+        && list_date_readings(cell).is_empty();
+    if has_weekday { date } else { cell }
+}
+
+/// Removes a final time of day that is midnight, as in `1/12/2027 12:00:00 AM`.
+pub fn strip_midnight(text: &str) -> &str {
+    let is_midnight = |time: &str| {
+        TIME_FORMATS.iter().any(|format| Time::strptime(format, time).ok() == Some(Time::MIN))
+    };
+    let separator =
+        text.match_indices([' ', 'T']).find(|(index, _)| is_midnight(&text[index + 1..]));
+    separator.map_or(text, |(index, _)| text[..index].trim_end_matches([',', ' ']))
 }
 
 /// Splits a time such as `2027-01-08 09:00 CET` before its last word, if that is a zone or an offset.
@@ -193,6 +218,12 @@ mod tests {
             "15. maaliskuuta 2027",
             "15 de marzo de 2027",
             "15-mrt.-27",
+            "15. Maerz 2027",
+            "15. Ma\u{308}rz 2027",
+            "15. brezna 2027",
+            "15 ΜΑΡΤΙΟΥ 2027",
+            "15 Maret 2027",
+            "15 مارس 2027",
             "15 марта 2027 г.",
             "2027. március 15.",
             "2027 m. kovo 15 d.",
