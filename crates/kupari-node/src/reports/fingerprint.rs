@@ -12,6 +12,8 @@ use super::index::Key;
 /// The index of the invoice in [`REMITTANCE_TEXTS`].
 pub(super) const INVOICE_INDEX: usize = 2;
 const SHIPMENT_INDEX: usize = 3;
+/// The length of an invoice number such as `RE 2027 / 001` in a memo.
+const MAX_INVOICE_WORD_COUNT: usize = 4;
 
 /// A property that two outgoing payments share if one repeats the other.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -105,15 +107,33 @@ pub(super) fn list_memo_invoices(remittance: &Remittance) -> Vec<String> {
     let texts = [if is_reference_full { reference } else { "" }, memo];
     let words = Vec::from_iter(texts.into_iter().flat_map(str::split_whitespace));
     let has_digit = |word: &str| word.contains(|character: char| character.is_ascii_digit());
-    let is_list = words.iter().filter(|word| has_digit(word)).count() > 1;
+    if words.iter().filter(|word| has_digit(word)).count() < 2 {
+        return Vec::new();
+    }
+    let is_year = |word: &str| word.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
     let mut invoices = Vec::new();
-    for &[left, right] in words.array_windows().filter(|[_, right]| is_list && has_digit(right)) {
-        if has_digit(left) {
-            invoices.extend([left, right].map(str::to_owned));
-        } else {
-            invoices.push(format!("{left} {right}"));
+    for (index, &word) in words.iter().enumerate() {
+        let is_whole_number = index == 0
+            || has_digit(words[index - 1])
+            || words.get(index + 1).is_some_and(|next| has_digit(next));
+        if has_digit(word) && is_whole_number {
+            invoices.push(word.to_owned());
+        }
+        for parts in
+            (2..=MAX_INVOICE_WORD_COUNT).filter_map(|count| words.get(index..index + count))
+        {
+            // `2027 001` may be one invoice, but `12 14` is not invoice 1214.
+            if parts.iter().any(|part| has_digit(part))
+                && parts.iter().any(|part| !has_digit(part) || is_year(part))
+                && [word, parts[parts.len() - 1]]
+                    .iter()
+                    .all(|end| end.contains(char::is_alphanumeric))
+            {
+                invoices.push(parts.join(" "));
+            }
         }
     }
+    invoices.sort_unstable();
     invoices.dedup();
     invoices
 }

@@ -1,6 +1,6 @@
 //! New rows that are likely to pay an invoice a second time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use kupari_client::MemberClient;
@@ -18,8 +18,13 @@ pub async fn check_listed_invoices(
     checks: &mut [PaymentCheck],
 ) -> Result<()> {
     let (indexes, rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
+    let file_ids: HashSet<_> =
+        checks.iter().filter_map(|check| Some(check.existing.as_ref()?.id.clone())).collect();
     for (index, check) in indexes.into_iter().zip(check_rows(client, &rows).await?) {
-        checks[index].duplicate_of = checks[index].duplicate_of.take().or(check.duplicate_of);
+        // Another leg in the file excuses the row, so it must not hide a payment outside the file.
+        let duplicates = checks[index].duplicate_of.take().into_iter().chain(check.duplicate_of);
+        checks[index].duplicate_of =
+            duplicates.min_by_key(|earlier| file_ids.contains(&earlier.id));
     }
     Ok(())
 }

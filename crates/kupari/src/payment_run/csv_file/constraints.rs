@@ -59,7 +59,7 @@ impl DateColumn {
             self.has_date_name
                 || reading.year() <= now.year() + 1
                 || numbers.any(|number| number.len() == 4)
-                    && (reading.year() <= now.year() + 10 || !text.contains(char::is_alphabetic))
+                    && (reading.year() <= now.year() + 10 || !is_month_and_year(text))
         };
         let readings = list_date_readings(text)
             .into_iter()
@@ -138,8 +138,7 @@ impl<'a> Constraints<'a> {
             if !is_unrelated_name(&words) {
                 let is_rate = matches!(words[..], [.., "per" | "a", "day"])
                     || lowercase_name.replace(' ', "").contains("/day");
-                let has_date_name = !is_rate
-                    && DATE_NAME_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+                let has_date_name = !is_rate && has_date_suffix(&name)
                     || matches!(words[..], ["date", ..] | [.., "on"]);
                 date_columns.push(DateColumn {
                     index,
@@ -230,6 +229,10 @@ impl<'a> Constraints<'a> {
         );
         latest.map(|reading| convert_local_time(reading, &zone)).transpose()
     }
+}
+
+pub fn has_date_suffix(name: &str) -> bool {
+    DATE_NAME_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
 /// Returns whether `name` is one of [`PAYER_COLUMNS`] or [`DATE_COLUMNS`].

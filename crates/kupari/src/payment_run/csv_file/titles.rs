@@ -11,9 +11,11 @@ use kupari_client::time::parse_timestamp;
 use kupari_files::table::{Record, normalize_column_name};
 
 use super::constraints::{
-    DATE_COLUMNS, TitleDate, is_unrelated_name, is_unrelated_word, list_cell_readings,
+    DATE_COLUMNS, TitleDate, has_date_suffix, is_unrelated_name, is_unrelated_word,
+    list_cell_readings,
 };
 use super::dates::{is_month_and_year, list_date_readings, split_zone};
+use crate::payment_run::calendar_names::is_weekday_name;
 use crate::payment_run::time_zone::convert_local_time;
 use crate::payment_run::validate::Validator;
 
@@ -30,6 +32,9 @@ const MAX_FILE_AGE_DAYS: i8 = 3;
 const FILE_NAMES: [&str; 8] =
     ["payment", "payroll", "run", "batch", "report", "list", "file", "export"];
 const PAYMENT_WORD_PREFIXES: [&str; 5] = ["pay", "paid", "execut", "transfer", "schedul"];
+/// Other words by which a label may name the payment.
+const RELEASE_WORDS: [&str; 6] =
+    ["release", "send", "process", "processing", "effective", "settlement"];
 /// With [`DATE_COLUMNS`], the ends of the labels that give the date of payment.
 const DATE_LABELS: [&str; 4] = ["processafter", "payafter", "payon", "paidon"];
 /// The words that may stand between a date and the word that says what it is.
@@ -123,6 +128,12 @@ impl<'a> TitleWords<'a> {
         let count_words = |end| self.field_indexes.partition_point(|&index| index < end);
         &self.words[count_words(field_index)..count_words(field_index + 1)]
     }
+
+    /// Returns whether a date is the next text after the field at `field_index`.
+    fn has_date_after(&self, field_index: usize, now: &ZonedDateTime) -> bool {
+        let word_index = self.field_indexes.partition_point(|&index| index <= field_index);
+        find_date(&self.words[word_index..], true, now).is_some()
+    }
 }
 
 fn normalize_words(words: &[&str]) -> Vec<String> {
@@ -197,9 +208,13 @@ impl<'a> DateReader<'a> {
                 (label, rest) = (Vec::new(), later_words);
                 continue;
             }
-            if is_field_start && (find_date(rest, true, now).is_some() || starts_with_month(rest)) {
-                let upper_label =
-                    self.previous_title.get_field_words(title.field_indexes[word_index]);
+            let field_index = title.field_indexes[word_index];
+            if is_field_start
+                && (find_date(rest, true, now).is_some()
+                    || starts_with_month(rest)
+                        && !self.previous_title.has_date_after(field_index, now))
+            {
+                let upper_label = self.previous_title.get_field_words(field_index);
                 label = select_label(&label, upper_label).to_vec();
             }
             let has_date_label = is_date_label(&label);
@@ -282,27 +297,50 @@ impl<'a> DateReader<'a> {
 }
 
 /// Returns the label of a date at the start of a field. Either neighbour may be a value, such as
-/// `Acme Shipping`, so `upper_label` never excuses a date that a `left_label` makes count.
+/// `Acme Shipping`, so `upper_label` replaces a `left_label` only if it is more clearly a label.
 fn select_label<'a, 'b>(left_label: &'b [&'a str], upper_label: &'b [&'a str]) -> &'b [&'a str] {
-    let is_excusing_value = |label: &[&str]| {
-        let names = normalize_words(label);
-        let names = Vec::from_iter(names.iter().map(String::as_str));
-        is_other_date(&names, false)
-            && label.last().is_some_and(|word| !word.ends_with(':'))
-            && names
-                .last()
-                .is_some_and(|name| is_unrelated_word(name) && !OTHER_DATE_WORDS.contains(name))
+    let names = [left_label, upper_label].map(normalize_words);
+    let [left_names, upper_names] =
+        names.each_ref().map(|names| Vec::from_iter(names.iter().map(String::as_str)));
+    let has_colon = |label: &[&str]| label.last().is_some_and(|word| word.ends_with(':'));
+    let is_excusing_value = |label: &[&str], names: &[&str]| {
+        is_other_date(names, false)
+            && !has_colon(label)
+            && names.last().is_some_and(|name| {
+                *name == "as" || is_unrelated_word(name) && !OTHER_DATE_WORDS.contains(name)
+            })
+    };
+    let may_name_payment = |name: &&str| {
+        is_payment_word(name) || FILE_NAMES.contains(name) || RELEASE_WORDS.contains(name)
     };
     if upper_label.is_empty() || is_date_label(left_label) {
         left_label
-    } else if left_label.is_empty() || is_date_label(upper_label) || is_excusing_value(left_label) {
-        if is_excusing_value(upper_label) && !is_date_label(upper_label) {
-            &[]
-        } else {
-            upper_label
-        }
-    } else {
+    } else if is_date_label(upper_label) {
+        upper_label
+    } else if left_label.is_empty() || is_excusing_value(left_label, &left_names) {
+        if is_excusing_value(upper_label, &upper_names) { &[] } else { upper_label }
+    } else if has_colon(left_label)
+        || introduces_date(&left_names)
+        || !introduces_date(&upper_names)
+        || is_other_date(&upper_names, false) && left_names.iter().any(may_name_payment)
+    {
         left_label
+    } else {
+        upper_label
+    }
+}
+
+/// Returns whether the normalized words `names` are the label of a date of any kind, and so no value.
+fn introduces_date(names: &[&str]) -> bool {
+    match names {
+        ["date" | "fecha", ..]
+        | [
+            ..,
+            "on" | "for" | "by" | "than" | "of" | "from" | "to" | "after" | "before" | "until",
+        ]
+        | [.., "deadline" | "eta" | "etd" | "expires" | "expiry"] => true,
+        [.., name] => has_date_suffix(name) && !is_weekday_name(name),
+        [] => false,
     }
 }
 
@@ -356,7 +394,7 @@ fn is_deferral_word(name: &str) -> bool {
 fn has_deferral(names: &[String]) -> bool {
     names.last().is_some_and(|name| is_deferral_word(name))
         || names.array_windows().any(|[name, next]| match name.as_str() {
-            "no" | "not" if next == "later" || next.starts_with("incl") => false,
+            "no" | "not" if ["later", "incl", "included", "including"].contains(&&**next) => false,
             "frozen" if next.starts_with("food") || next == "goods" => false,
             // It is also short for `number`.
             "no" => next.len() > 2 && next.chars().all(char::is_alphabetic),
@@ -589,6 +627,13 @@ mod tests {
             ("Fecha: 15 de marzo de 2027", false),
             ("Palkat maaliskuu 2027", true),
             ("Run-15.3.2027", false),
+            ("Status,Transfer date\nDue,15.3.2027", false),
+            ("Firma,Ausführung\nNordfrakt AS,15.3.2027", false),
+            ("Sorted by,Due date\nRelease,15.3.2027", false),
+            ("Sorted by,Due date\nPayment run,15.3.2027", false),
+            ("Sorted by,Due date\nAusführungsdatum,15.3.2027", false),
+            ("Printed,Friday\nMonth end,31.3.2027", true),
+            ("Vessel,ETA\nAurora,31.3.2027", true),
             ("Acme Shipping\n15.3.2027", false),
             ("Execution date,April 2027", false),
             ("Du 1 mars 2027 au 31 mars 2027", true),
