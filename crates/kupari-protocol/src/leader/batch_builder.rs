@@ -129,22 +129,28 @@ impl BatchBuilder {
         let mut builder =
             Self { ready_offset_ms: last_scan_ms.saturating_add(1), ..Self::default() };
         let balance = state.get_available_balance();
-        let mut available = balance;
+        let (mut available, mut unclaimed_amounts) = (balance, BTreeMap::<Priority, u128>::new());
         for (&queue_index, payment) in payments {
             let (amount, options) = (u128::from(payment.request.amount), &payment.request.options);
-            let claim =
-                if amount <= available && !state.decided_failures().contains_key(&queue_index) {
-                    available -= amount;
-                    Claim::Reserved
-                } else if options.on_insufficient_funds == FundsPolicy::Refuse {
-                    Claim::Unfunded
-                } else {
-                    continue;
-                };
+            let preceding_amount =
+                unclaimed_amounts.range(..=options.priority).map(|(_, amount)| amount).sum();
+            let is_funded = amount <= available.saturating_sub(preceding_amount)
+                && !state.decided_failures().contains_key(&queue_index);
             // No scan has seen the funded payments before the first claim, so their priorities decide.
             if builder.ready.is_empty() && amount <= balance {
+                if is_funded {
+                    *unclaimed_amounts.entry(options.priority).or_default() += amount;
+                }
                 continue;
             }
+            let claim = if is_funded {
+                available -= amount;
+                Claim::Reserved
+            } else if options.on_insufficient_funds == FundsPolicy::Refuse {
+                Claim::Unfunded
+            } else {
+                continue;
+            };
             builder.retained_indexes.insert(queue_index);
             builder.ready.push(Candidate {
                 priority: options.priority,
