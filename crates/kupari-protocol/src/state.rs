@@ -112,8 +112,8 @@ pub struct MemberState {
     reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
     /// The ledger's signature of `ledger`, with which any node or backup can prove that block.
     view_signature: Option<Signature>,
-    /// By payer, the totals that the member had received when its latest recovery, which reported a
-    /// rollback, had ended. Empty until a leader records them.
+    /// By payer, the totals that the member had received when its latest recovery that reported a
+    /// rollback had ended. Empty until a leader records them.
     repeatable_totals: Vec<u64>,
     /// By payer, the highest index that can have been in flight at the upgrade to
     /// `RemittanceLayout::Indexed`, by the first header that the member locked after it.

@@ -159,7 +159,7 @@ impl LockRecovery {
             return false;
         }
         self.adopt_own_batch(context);
-        if context.state().may_repeat_events() {
+        if context.state().is_rollback_reported() {
             // A lock may be certified already, and then have a forgotten successor at the skip's index.
             let (state, member) = (context.state(), context.member);
             let lock_count = u64::from(state.get_lock(member).is_some());
@@ -319,18 +319,33 @@ mod tests {
         let mut context = Context::from_test_network(&network);
         let (mut cut, member) = (Cut::new(&network.committee), context.member);
         recover_locks(&mut context, network.pay(&mut cut, member, &[]));
-        assert!(context.state().may_repeat_events());
+        assert!(context.state().is_rollback_reported());
         merge_head(&mut context, &cut, member);
         context.record(Record::SetAbstention(None));
 
         recover_locks(&mut context, network.pay(&mut cut, member, &[]));
         merge_head(&mut context, &cut, member);
-        assert!(!context.state().may_repeat_events());
+        assert!(!context.state().is_rollback_reported());
         assert!(context.state().abstention().is_some());
 
         network.pay(&mut cut, member, &[]);
         merge_head(&mut context, &cut, member);
-        assert!(context.state().may_repeat_events());
+        assert!(context.state().is_rollback_reported());
+    }
+
+    #[test]
+    fn restart_changes_neither_the_wait_for_repeatable_events_nor_its_limit() {
+        let network = TestNetwork::new(4, 100);
+        let mut context = Context::from_test_network(&network);
+        let (mut cut, member) = (Cut::new(&network.committee), context.member);
+        recover_locks(&mut context, network.pay(&mut cut, member, &[]));
+        for is_repeatable in [true, false] {
+            network.pay(&mut cut, REPORTER, &[(member, 5)]);
+            merge_head(&mut context, &cut, REPORTER);
+            context.begin_test_recovery();
+            assert_eq!(context.state().may_repeat_all_events(REPORTER), is_repeatable);
+            context.record(Record::LimitRepeatableEvents);
+        }
     }
 
     #[test]

@@ -14,7 +14,10 @@ impl MemberState {
         self.is_rollback_interrupted = self.recovery == Some(Recovery::Locks)
             && (self.is_rollback_reported || self.is_rollback_interrupted);
         (self.recovery, self.is_rollback_reported) = (Some(Recovery::Locks), false);
-        self.repeatable_totals.clear();
+    }
+
+    pub(crate) fn is_rollback_reported(&self) -> bool {
+        self.is_rollback_reported
     }
 
     pub(crate) fn is_rollback_interrupted(&self) -> bool {
@@ -44,6 +47,7 @@ impl MemberState {
             self.abstention = Some(Abstention::AwaitingHeight);
             self.outbox.require_confirmation();
             self.confirmed.clear();
+            self.repeatable_totals.clear();
             self.reconciled_payees.clear();
             let rollback = Rollback { queued_count: self.outbox.queue().len() as u32 };
             history.push(self.time_ms, || HistoryBody::RolledBack(rollback));
@@ -51,8 +55,9 @@ impl MemberState {
     }
 
     /// Returns whether clients may know incoming payments that the feed has yet to report.
+    /// A restart clears `is_rollback_reported`, but not `forgotten_index`.
     pub(crate) fn may_repeat_events(&self) -> bool {
-        self.is_rollback_reported
+        self.is_rollback_reported || self.forgotten_index.is_some()
     }
 
     /// Returns whether that holds for the next such payment of `payer`.
