@@ -15,7 +15,7 @@ missed_count=0
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$(dirname "$0")/.."
-cp -R Cargo.toml Cargo.lock crates "$work_directory"
+cp -R Cargo.toml Cargo.lock crates fixtures "$work_directory"
 cd "$work_directory"
 # A removed guard leaves unused code behind.
 export CARGO_TARGET_DIR=$work_directory/target RUSTFLAGS=--cap-lints=allow RUST_BACKTRACE=0
@@ -37,7 +37,9 @@ check_guard() {
     run_cargo build --lib --bins --tests
     seed_failure=$(run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" \
         --max-failures 1 2>/dev/null | grep '^seed .* failed' | sort -k2,2n | sed -n 1p) || true
-    scenario_failures=$(run_cargo test --lib 2>/dev/null | sed -n 's/^    scenarios::/    /p') || true
+    # The decoder tests run random seeds, not scripted scenarios.
+    scenario_failures=$(run_cargo test --lib -- --skip decoders:: 2>/dev/null |
+        sed -n 's/^    scenarios::/    /p') || true
     printf '%s\n' "$original" >"$file"
 
     printf '%s\n  %.160s\n' "$name" "${seed_failure:-no failure in $seed_count seeds}"
@@ -47,7 +49,7 @@ check_guard() {
 }
 
 # A failure counts only if the unmodified tree has none.
-run_cargo test --lib >/dev/null
+run_cargo test --lib >&2
 run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" | tail -n 1
 
 leader=kupari-protocol/src/leader

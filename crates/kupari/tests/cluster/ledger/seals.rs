@@ -79,6 +79,11 @@ async fn consecutive_disk_losses_give_a_double_spender_one_certificate() {
         let votes = |status: &MemberStatus| status.abstained_payer_count == 1;
         cluster.wait_for_member_status(member, "endorses every honest payer", votes).await;
     }
+    // Otherwise members 2 and 3 would pass `first` to members 4 and 5 after `finish_delay_ms`.
+    cluster.partition_members(&[&[2, 3], &[0, 1, 4, 5]]);
+    for member in [2, 3] {
+        wait_for_connections(&cluster, member, 3).await;
+    }
     // With the two forgotten shares, these three are a quorum.
     let answers = byzantine.collect_answers(vec![first], &[2, 3]).await.unwrap();
     assert_eq!(answers.certificate.signers.len(), 3);
