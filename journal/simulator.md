@@ -107,3 +107,18 @@ reached them, and had kept passing.
 
 The last also shows that "more than f batches" is no proof that a bundle served an honest payer. Cheaters can still set the pace that way, and the
 deadline is what keeps payments going. The script is too slow for CI, so run it after any change to pacing or ranking.
+
+## All 36 guards
+
+At `8c30ded`, `scripts/check-guards.sh` stopped before its first guard. It did not copy `fixtures/`, which the golden test of the wire format
+reads, and it discarded the name of the failed test. `70a3b93` fixes both. The script also no longer lists the decoders' fuzz test as a scripted
+scenario, because that test runs random seeds.
+
+The repaired script then ran on that code with `SEED_COUNT=1000`, for lack of time for 3,000. The unmodified tree passed, and every removal was
+noticed. `docs/testing.md` has the table. Three concurrent invocations with 5 threads each took 12 minutes on a busy machine.
+
+| Noticed by | Guards |
+|---|---|
+| Seeds and scripted scenarios | 20 |
+| Only scripted scenarios | 10 |
+| Only seeds, each within the first 30 | 6 |
