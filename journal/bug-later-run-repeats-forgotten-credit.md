@@ -8,6 +8,6 @@
 
 **Fix.** It is a repeat too if the fork's first block is discarded.
 
-**Cost.** None.
+**Cost.** At first it [dropped the later run's own transfers](bug-later-run-drops-confirmed-deposit.md).
 
 **Tests.** `later_run_of_a_discarded_fork_repeats_no_credit_whose_id_is_forgotten`.

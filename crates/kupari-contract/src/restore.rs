@@ -2,7 +2,7 @@
 
 mod deposit_parts;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use kupari_types::{Batch, Cut, CutEntry, Digest, Domain, MemberId};
 
 use crate::account::Flows;
 use crate::contract::compute_closing_height;
-use crate::transfers::RECENT_TRANSFER_COUNT;
+use crate::transfers::{RECENT_TRANSFER_COUNT, get_transfer_key};
 use crate::{Contract, ExecutionError, checkpoint};
 
 /// A member's own transactions add no pending deposit beyond this number, which bounds the view.
@@ -73,7 +73,7 @@ impl RestoreState {
     }
 
     /// Returns the outflow with which the seal of `payer` that is being repeated had ended, if it had.
-    pub(crate) fn find_sealed_outflow(&self, payer: MemberId) -> Option<u128> {
+    fn find_sealed_outflow(&self, payer: MemberId) -> Option<u128> {
         self.sealed_outflows
             .get(&payer)
             .copied()
@@ -100,8 +100,9 @@ impl RestoreState {
 
     /// Returns the pending transfer that has the member, kind and id of `transfer`.
     fn find_pending_transfer(&self, transfer: &WalletTransfer) -> Option<&WalletTransfer> {
-        let get_key = |it: &WalletTransfer| (it.member, it.kind, it.id);
-        self.pending_transfers.iter().find(|pending| get_key(pending) == get_key(transfer))
+        self.pending_transfers
+            .iter()
+            .find(|pending| get_transfer_key(pending) == get_transfer_key(transfer))
     }
 
     fn add_pending_transfer(&mut self, transfer: WalletTransfer) {
@@ -159,9 +160,19 @@ impl Contract {
     /// contract may be a backup, so a lost block may have ended them.
     pub fn restart_seals(&mut self) {
         let accounts = self.committee.members().zip(&self.state.accounts);
-        let sealed = accounts.filter(|(_, account)| account.seal.is_some());
+        // No lost block can have saved a payment above a seal's maximum outflow.
+        let sealed = accounts.filter(|&(payer, account)| {
+            account.seal.is_some() && self.find_max_seal_outflow(payer).is_none()
+        });
         self.state.restore.interrupted_payers = sealed.map(|(payer, _)| payer).collect();
         self.restart_unfinished_seals();
+    }
+
+    /// Returns the outflow that the repeated seal of `payer` may not exceed. A closed payer has refused
+    /// the payments that its last seal omitted, so a repeat omits them too.
+    pub(crate) fn find_max_seal_outflow(&self, payer: MemberId) -> Option<u128> {
+        (self.state.restore.find_sealed_outflow(payer))
+            .filter(|_| self.state.accounts[payer.index()].status == AccountStatus::Closed)
     }
 
     /// Like [`Contract::restart_seals`], if no lost block can have ended one. No seal then needs more
@@ -202,7 +213,13 @@ impl Contract {
         let is_repeat = view.has_discarded_block(fork.get_block_id())
             || view.has_discarded_block(fork.lineage.get_block_id(fork_height));
         if !(is_repeat && self.transfers.may_have_forgotten_since(fork_height)) {
-            self.keep_transfers(fork, fork_height);
+            self.keep_transfers(fork, fork_height, |_| true);
+        } else if !view.has_discarded_block(fork.get_block_id()) {
+            // No earlier restore has seen the runs that are not discarded yet.
+            self.keep_transfers(fork, fork_height, |transfer| {
+                transfer.height >= fork_height
+                    && !view.has_discarded_block(fork.lineage.get_block_id(transfer.height))
+            });
         }
         let closing_height = compute_closing_height(&self.committee, self.state.height);
         let state = &mut self.state;
@@ -234,17 +251,20 @@ impl Contract {
         state.is_halted |= fork.is_halted;
     }
 
-    /// Makes the transfers of `fork` from `fork_height` on pending.
-    fn keep_transfers(&mut self, fork: &LedgerView, fork_height: u64) {
+    /// Makes the transfers of `fork` from `fork_height` on pending, if they satisfy `is_selected`.
+    fn keep_transfers(
+        &mut self,
+        fork: &LedgerView,
+        fork_height: u64,
+        is_selected: impl Fn(&WalletTransfer) -> bool,
+    ) {
         let executed = fork.recent_transfers.iter().filter(|it| it.height >= fork_height);
-        let transfers = executed.clone().chain(&fork.discarded_funds.pending_deposits);
-        // The fork has these keys for the deposits of this chain whose ids it used with another amount.
-        let derived_keys = HashSet::<_>::from_iter(transfers.clone().filter_map(|it| {
-            let amount = self.find_deposit_amount(it).filter(|&amount| amount != it.amount)?;
-            Some((it.member, it.kind, derive_deposit_id(it.id, amount), amount))
-        }));
-        for &transfer in
-            transfers.filter(|it| !derived_keys.contains(&(it.member, it.kind, it.id, it.amount)))
+        let transfers =
+            Vec::from_iter(executed.clone().chain(&fork.discarded_funds.pending_deposits).copied());
+        let shared_keys = self.collect_shared_deposit_keys(&transfers, fork_height);
+        for &transfer in transfers
+            .iter()
+            .filter(|it| is_selected(it) && !shared_keys.contains(&get_transfer_key(it)))
         {
             let has_conflict = |transfer: &WalletTransfer| {
                 self.find_deposit_amount(transfer).is_some_and(|amount| amount != transfer.amount)
@@ -263,7 +283,8 @@ impl Contract {
         if fork.recent_transfers.len() as u64 == fork.transfer_count
             || listed.any(|it| (1..fork_height).contains(&it.height))
         {
-            for deposit in executed.filter(|it| it.kind == TransferKind::Deposit) {
+            for deposit in executed.filter(|it| it.kind == TransferKind::Deposit && is_selected(it))
+            {
                 self.add_missing_part(deposit, fork.get_account(deposit.member).deposited);
             }
         }

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_types::ledger::{AccountStatus, FraudProof, Reservation, SealView};
+use kupari_types::ledger::{FraudProof, Reservation, SealView};
 use kupari_types::{Batch, Cut, CutEntry, Generation, Head, MAX_GENERATION, MemberId, MemberSet};
 
 use crate::{Contract, ExecutionError};
@@ -212,9 +212,7 @@ impl Contract {
     fn create_seal_entry(&self, payer: MemberId) -> Option<CutEntry> {
         let account = &self.state.accounts[payer.index()];
         let seal = account.seal.as_ref().filter(|_| account.reservation.is_none())?;
-        // A closed payer has refused the payments that its last seal omitted, so a repeat omits them too.
-        let max_outflow = (self.state.restore.find_sealed_outflow(payer))
-            .filter(|_| account.status == AccountStatus::Closed);
+        let max_outflow = self.find_max_seal_outflow(payer);
         let candidates = (seal.candidates.iter().map(Arc::as_ref))
             .take_while(|batch| max_outflow.is_none_or(|max| batch.header().outflow <= max));
         let tip = self.state.accepted.get_tip(payer).append_checked(candidates);

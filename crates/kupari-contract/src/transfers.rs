@@ -24,14 +24,20 @@ const FORGOTTEN_TRANSFER: WalletTransfer = WalletTransfer {
     amount: 0,
 };
 
+/// Identifies a transfer within one chain.
+pub(crate) type TransferKey = (MemberId, TransferKind, Digest);
+
+pub(crate) fn get_transfer_key(transfer: &WalletTransfer) -> TransferKey {
+    (transfer.member, transfer.kind, transfer.id)
+}
+
 /// Returns one entry for each transfer up to `view`, given the known `earlier_transfers`.
 pub(crate) fn merge_transfers(
     mut earlier_transfers: Vec<WalletTransfer>,
     view: &LedgerView,
 ) -> Vec<WalletTransfer> {
-    let get_key = |transfer: &WalletTransfer| (transfer.member, transfer.kind, transfer.id);
-    let recent_keys: HashSet<_> = view.recent_transfers.iter().map(get_key).collect();
-    earlier_transfers.retain(|transfer| !recent_keys.contains(&get_key(transfer)));
+    let recent_keys: HashSet<_> = view.recent_transfers.iter().map(get_transfer_key).collect();
+    earlier_transfers.retain(|transfer| !recent_keys.contains(&get_transfer_key(transfer)));
     let earlier_count = (view.transfer_count as usize).saturating_sub(recent_keys.len());
     earlier_transfers.resize(earlier_count.max(earlier_transfers.len()), FORGOTTEN_TRANSFER);
     earlier_transfers.extend(&view.recent_transfers);

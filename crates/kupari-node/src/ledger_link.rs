@@ -24,6 +24,7 @@ use tracing::{debug, warn};
 use self::follower::Follower;
 pub use self::view_store::ViewStore;
 pub(crate) use self::view_store::copy_stored_cut;
+pub use self::view_store::read_stored_cut;
 use crate::Setup;
 
 /// The most uploads in progress of one kind of transaction: the proofs of two blocks.

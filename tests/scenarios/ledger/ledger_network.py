@@ -240,7 +240,10 @@ class Network(Cluster):
         print("ledger restore:", " / ".join(result.stdout.splitlines()))
 
     def restore_if_stopped(self, nodes: list[Server], min_seconds: float = 8) -> None:
-        """Restores the ledger whenever it exits, until each of `nodes` follows it. Without an exit, waits for at least `min_seconds`."""
+        """Waits until each of `nodes` follows the ledger, and restores it if it exits because of a lost block.
+
+        A second exit, or one for another reason, is an error. Without an exit, waits for at least `min_seconds`.
+        """
 
         def read_stamp(node: Server) -> bytes:
             path = pathlib.Path(node.data_directory, "ledger-stamp")
@@ -249,9 +252,18 @@ class Network(Cluster):
         # A node stores a new block only after the ledger has confirmed its earlier one.
         stamps = {node: read_stamp(node) for node in nodes}
         wait_until(lambda: has_exited(self.ledger), min_seconds)
+        exit_count = 0
 
         def is_followed() -> bool:
+            nonlocal exit_count
             if has_exited(self.ledger):
+                exit_count += 1
+                exit_code = self.ledger.process.returncode
+                last_error = "".join(find_log_lines(self.ledger, "error: ")[-1:])
+                require_value(
+                    exit_count == 1 and exit_code == 1 and "data_directory lacks block" in last_error,
+                    f"the ledger exits at most once, for a lost block, got {exit_count=}, {exit_code=}, {last_error=}",
+                )
                 self.ledger.kill()
                 self.require_restore()
                 self.ledger.start()

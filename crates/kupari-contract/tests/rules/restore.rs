@@ -535,6 +535,31 @@ fn discarded_deposit_is_executed_as_far_as_its_wallet_funds_it() {
 }
 
 #[test]
+fn deposit_that_a_discarded_fork_has_split_is_executed_once() {
+    // The amount 10 under id 1 gives the split deposit a derived id in the fork.
+    for (small_id, is_repeated) in [(2, true), (2, false), (1, true), (1, false)] {
+        let mut fixture = Fixture::new(4);
+        fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 500));
+        let view = fixture.ledger.view().clone();
+        fixture.assert_applied(PAYER, create_deposit(1, 500));
+        let unsplit_fork = fixture.ledger.view().clone();
+        rebuild_from_view(&mut fixture, &view);
+        fixture.assert_applied(PAYER, create_deposit(small_id, 10));
+        present_fork(&mut fixture, &unsplit_fork, view.height + 1);
+        let split_fork = fixture.ledger.view().clone();
+        rebuild_from_view(&mut fixture, &view);
+        fixture.assert_applied(MemberId::ISSUER, create_credit(2, PAYER, 2_000));
+        if is_repeated {
+            fixture.assert_applied(PAYER, create_deposit(1, 500));
+        }
+        for fork in [&split_fork, &unsplit_fork, &split_fork] {
+            present_fork(&mut fixture, fork, view.height + 1);
+            assert_eq!(fixture.get_account(PAYER).deposited, 1_510, "{small_id} {is_repeated}");
+        }
+    }
+}
+
+#[test]
 fn discarded_redeposit_funds_its_payment_although_another_deposit_has_taken_from_the_wallet() {
     let mut fixture = Fixture::new(4);
     fixture.assert_applied(MemberId::ISSUER, create_credit(1, PAYER, 50));

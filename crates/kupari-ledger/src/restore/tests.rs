@@ -225,7 +225,7 @@ fn forgotten_ids_hide_only_the_transfers_of_a_late_view_that_they_may_duplicate(
 fn later_run_of_a_discarded_fork_repeats_no_credit_whose_id_is_forgotten() {
     let [original, first, second] = [(); 3].map(|()| Directory::new());
     let [common_view, discarded_view, late_view] =
-        [0..1, 1..2, 0..0].map(|ids| original.execute_credits(ids));
+        [0..1, 1..2, 2_000..2_003].map(|ids| original.execute_credits(ids));
     first.restore([&common_view; 4], false).unwrap();
     let view = first.execute_credits(0..0);
     first.restore([&view, &view, &view, &discarded_view], false).unwrap();
@@ -234,7 +234,8 @@ fn later_run_of_a_discarded_fork_repeats_no_credit_whose_id_is_forgotten() {
     let view = second.execute_credits(0..0);
     assert!(is_missed_by_restore(&view, &late_view));
     second.restore([&view, &view, &view, &late_view], false).unwrap();
-    assert_eq!(second.execute_credits(0..0).accounts[0].wallet, 1_100);
+    // The 3 credits of the later run are executed, and that of the discarded run is not repeated.
+    assert_eq!(second.execute_credits(0..0).accounts[0].wallet, 1_103);
 }
 
 #[test]

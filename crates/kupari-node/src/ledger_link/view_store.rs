@@ -47,7 +47,7 @@ impl ViewStore {
 
     /// Returns the stored cut, which is not verified.
     pub(super) fn read_cut(&self) -> Option<SignedCut> {
-        read_cut_file(&self.directory)
+        read_stored_cut(&self.directory, None).ok().flatten()
     }
 
     /// Makes the verified `cut` durable.
@@ -74,15 +74,41 @@ impl ViewStore {
     }
 }
 
-/// Copies the cut of the directory `source`, if it has a readable one and `destination` has no later one.
-pub(crate) fn copy_stored_cut(source: &Path, destination: &Path) -> io::Result<()> {
-    let min_height = read_cut_file(destination).map_or(0, |cut| cut.get_height());
-    let cut = read_cut_file(source).filter(|cut| cut.get_height() >= min_height);
-    cut.map_or(Ok(()), |cut| write_cut_file(destination, &cut))
+/// Returns the cut in `directory`, if it has one. Fails with `InvalidData` if that is corrupt. Without
+/// `committee`, only its encoding is checked.
+pub fn read_stored_cut(
+    directory: &Path,
+    committee: Option<&Committee>,
+) -> io::Result<Option<SignedCut>> {
+    let path = directory.join(CUT_FILE);
+    let name = path.display();
+    let bytes = match fs::read(&path) {
+        Ok(bytes) => bytes,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) => {
+            return Err(io::Error::new(error.kind(), format!("cannot read {name}: {error}")));
+        }
+    };
+    match decode::<SignedCut>(&bytes) {
+        Ok(cut) if committee.is_none_or(|it| cut.clone().verify(it).is_some()) => Ok(Some(cut)),
+        _ => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("{name} is corrupt: replace it with another node's copy, or delete it"),
+        )),
+    }
 }
 
-fn read_cut_file(directory: &Path) -> Option<SignedCut> {
-    decode(&fs::read(directory.join(CUT_FILE)).ok()?).ok()
+/// Copies the cut of the directory `source`, unless `destination` has an intact one that is at least as
+/// recent. Fails like [`read_stored_cut`] for `source`.
+pub(crate) fn copy_stored_cut(
+    source: &Path,
+    destination: &Path,
+    committee: &Committee,
+) -> io::Result<()> {
+    let existing_cut = read_stored_cut(destination, Some(committee)).ok().flatten();
+    let cut = read_stored_cut(source, Some(committee))?
+        .filter(|cut| existing_cut.is_none_or(|it| cut.get_height() > it.get_height()));
+    cut.map_or(Ok(()), |cut| write_cut_file(destination, &cut))
 }
 
 fn write_cut_file(directory: &Path, cut: &SignedCut) -> io::Result<()> {

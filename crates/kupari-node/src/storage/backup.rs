@@ -9,6 +9,7 @@ use std::{fs, io, thread};
 
 use kupari_protocol::history::HistoryPosition;
 use kupari_replication::StoredLog;
+use kupari_types::Committee;
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
@@ -75,6 +76,7 @@ pub enum CopyPolicy {
 pub fn create_backup(
     data_directory: &Path,
     identity: Identity,
+    committee: &Committee,
     output_directory: &Path,
     options: &BackupOptions,
 ) -> Result<BackupSummary, StorageError> {
@@ -90,7 +92,12 @@ pub fn create_backup(
     let staging = create_staging_directory(get_parent(output_directory))?;
     let summary = copy_verified(data_directory, &stored, identity, staging.path(), cancellation)?;
     // A node stores the cut before it logs the view that needs it, so the cut is read after the log.
-    copy_stored_cut(data_directory, staging.path())?;
+    match copy_stored_cut(data_directory, staging.path(), committee) {
+        Err(error) if *allow_incomplete && is_corruption(&error) => {
+            tracing::warn!(%error, "the backup omits the stored cut");
+        }
+        result => result?,
+    }
     rename_path(staging.path(), output_directory)?;
     Ok(summary)
 }
@@ -100,6 +107,7 @@ pub fn create_backup(
 pub fn restore_backup(
     backup_directory: &Path,
     identity: Identity,
+    committee: &Committee,
     data_directory: &Path,
     existing_data: ExistingData,
     cancellation: &CancellationToken,
@@ -147,7 +155,7 @@ pub fn restore_backup(
         (result, _) => result?,
     };
 
-    copy_stored_cut(backup_directory, data_directory)?;
+    copy_stored_cut(backup_directory, data_directory, committee)?;
     let new_names = list_names(staging.path())?;
     let get_path = |number: u64| data_directory.join(format!("replaced-{number}"));
     let mut number = 1;

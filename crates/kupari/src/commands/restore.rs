@@ -34,7 +34,14 @@ pub fn run(args: Args) -> Result<()> {
     let existing_data = if args.replace { ExistingData::MoveAside } else { ExistingData::Refuse };
     let summary = run_interruptible(move |cancellation| {
         let (source, destination) = (&args.backup_directory, &setup.config.data_directory);
-        match restore_backup(source, identity, destination, existing_data, cancellation) {
+        match restore_backup(
+            source,
+            identity,
+            &setup.committee,
+            destination,
+            existing_data,
+            cancellation,
+        ) {
             Err(error @ StorageError::NotEmpty { .. }) => {
                 bail!("{error}; --replace moves it aside")
             }

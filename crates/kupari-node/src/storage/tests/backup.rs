@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use kupari_types::MemberId;
@@ -19,12 +20,14 @@ use crate::storage::{
     StorageError, verify_directory,
 };
 
+static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| TestNetwork::new(4, 0));
+
 pub fn create_backup(
     source: &Path,
     identity: Identity,
     output: &Path,
 ) -> Result<BackupSummary, StorageError> {
-    storage::create_backup(source, identity, output, &BackupOptions::default())
+    storage::create_backup(source, identity, &NETWORK.committee, output, &BackupOptions::default())
 }
 
 pub fn restore_backup(
@@ -33,7 +36,14 @@ pub fn restore_backup(
     output: &Path,
     existing_data: ExistingData,
 ) -> Result<RestoreSummary, StorageError> {
-    storage::restore_backup(backup, identity, output, existing_data, &CancellationToken::new())
+    storage::restore_backup(
+        backup,
+        identity,
+        &NETWORK.committee,
+        output,
+        existing_data,
+        &CancellationToken::new(),
+    )
 }
 
 /// Asserts that `data_directory` holds a state of `model`, and returns its index.
@@ -47,7 +57,7 @@ fn find_state_index(data_directory: &Path, model: &Model) -> usize {
 
 #[test]
 fn restore_installs_the_ledger_cut_of_the_backup_unless_the_directory_has_a_later_one() {
-    let TestNetwork { committee, ledger_keys, .. } = &TestNetwork::new(4, 0);
+    let TestNetwork { committee, ledger_keys, .. } = &*NETWORK;
     let encode_cut = |height| {
         let view = LedgerView { height, ..LedgerView::from_genesis(committee) };
         let heads = AcceptedHeads { block: view.get_block_id(), entries: Vec::new() };
@@ -71,6 +81,22 @@ fn restore_installs_the_ledger_cut_of_the_backup_unless_the_directory_has_a_late
         restore_backup(&backup, IDENTITY, restored.get_path(), ExistingData::Refuse).unwrap();
         assert_eq!(fs::read(path).ok(), Some(encode_cut(expected_height)));
     }
+
+    // A corrupt cut neither outranks nor replaces an intact one, and is not copied.
+    let mut corrupt_bytes = encode_cut(6);
+    corrupt_bytes[20] ^= 1;
+    let restored = TestDisk::new();
+    let path = restored.get_path().join("ledger-cut");
+    let install_backup =
+        || restore_backup(&backup, IDENTITY, restored.get_path(), ExistingData::MoveAside);
+    fs::write(&path, &corrupt_bytes).unwrap();
+    install_backup().unwrap();
+    fs::write(backup.join("ledger-cut"), &corrupt_bytes).unwrap();
+    assert!(install_backup().unwrap_err().to_string().contains("ledger-cut is corrupt"));
+    assert_eq!(fs::read(path).unwrap(), encode_cut(5));
+    fs::write(disk.get_path().join("ledger-cut"), &corrupt_bytes).unwrap();
+    let error = create_backup(disk.get_path(), IDENTITY, &backup.with_extension("2")).unwrap_err();
+    assert!(error.to_string().contains("ledger-cut is corrupt"));
 }
 
 #[test]
@@ -212,7 +238,7 @@ fn backup_fails_if_the_node_may_lack_acknowledged_writes() {
     fs::remove_dir_all(backup).unwrap();
     assert!(matches!(get_error(), StorageError::NotInSync { .. }));
     let options = BackupOptions { allow_incomplete: true, ..BackupOptions::default() };
-    storage::create_backup(data, IDENTITY, backup, &options).unwrap();
+    storage::create_backup(data, IDENTITY, &NETWORK.committee, backup, &options).unwrap();
 }
 
 #[test]
@@ -251,15 +277,22 @@ fn interrupted_or_killed_copy_leaves_no_partial_directory() {
     abandoned_paths.iter().for_each(|path| fs::create_dir(path).unwrap());
     let options = BackupOptions::default();
     options.cancellation.cancel();
-    storage::create_backup(data, IDENTITY, backup, &options).unwrap_err();
+    storage::create_backup(data, IDENTITY, &NETWORK.committee, backup, &options).unwrap_err();
     assert_eq!(fs::read_dir(backups.get_path()).unwrap().count(), 0);
     drop(TestNode::open(data).unwrap());
     assert!(!abandoned_paths[0].exists());
 
     create_backup(data, IDENTITY, backup).unwrap();
     let files = disk.read_files();
-    storage::restore_backup(backup, IDENTITY, data, ExistingData::MoveAside, &options.cancellation)
-        .unwrap_err();
+    storage::restore_backup(
+        backup,
+        IDENTITY,
+        &NETWORK.committee,
+        data,
+        ExistingData::MoveAside,
+        &options.cancellation,
+    )
+    .unwrap_err();
     assert!(disk.read_files() == files);
 }
 
