@@ -529,6 +529,16 @@ class Checker:
 
     def check_statements(self):
         summaries, numbers, digests = {}, {}, {}
+        # Maps a member and the number of a settlement that the ledger lost to the statement that covers it.
+        covering_numbers = {}
+
+        def is_same_statement(first, second):
+            """Compares two pairs of a member and a statement number."""
+            return first[1] == second[1] or any(
+                covering_numbers.get((own[0], other[1])) == own[1]
+                for own, other in ((first, second), (second, first))
+            )
+
         for member, feeds in enumerate(self.record["feeds"]):
             closing, account = self.record["opening_deposit"], self.record["final_accounts"]["data"][member]
             previous_number = 0
@@ -544,6 +554,8 @@ class Checker:
                 )
                 if data["number"] != previous_number + 1 and not self.is_gap_allowed(member, previous_number, data):
                     self.add_violation("statement number is skipped or repeated", member, previous_number, data)
+                for number in range(previous_number + 1, data["number"]):
+                    covering_numbers[member, number] = data["number"]
                 if figures["opening"] != closing or closing + change != figures["closing"]:
                     self.add_violation("statements do not chain", member, previous_number, data)
                 previous_number, closing = data["number"], figures["closing"]
@@ -584,16 +596,21 @@ class Checker:
                         member if entry["direction"] == "outgoing" else get_index(entry["counterparty"]),
                         entry["sequence"],
                     )
-                    if numbers.setdefault(key, (number, entry["amount_minor"])) != (number, entry["amount_minor"]):
+                    numbers.setdefault(key, set()).add((member, number, entry["amount_minor"]))
+                    if not all(
+                        is_same_statement((member, number), other) and other[2] == entry["amount_minor"]
+                        for other in numbers[key]
+                    ):
                         self.add_violation("payment is in two statements", export["node"], number, entry, numbers[key])
             if balance != int(body["summary"]["closing_minor"]):
                 self.add_violation("entries do not sum to the closing", export["node"], number)
         for payment_id, observations in self.observations.items():
             for observation in observations:
                 key = (self.record["payments"][payment_id]["member"], observation["view"].get("sequence"))
+                statement = (key[0], observation["view"].get("statement"))
                 if (
                     observation["status"] == "settled"
-                    and observation["view"].get("statement") != numbers.get(key, [None])[0]
+                    and not all(is_same_statement(statement, other) for other in numbers.get(key, [(None, None)]))
                     and (key in numbers or not self.has_rollback(key[0], observation["start"]))
                 ):
                     self.add_violation(

@@ -1,0 +1,13 @@
+# The record check failed if one member lacked a lost settlement
+
+**Found by** a CI run of `history/record_under_overlapping_faults`.
+
+**How it showed.** One member had payments in its statement 4 that the others had in statement 3.
+
+**Cause.** The test erases the ledger's disk once every member has its latest block, which can be before a member has copied that block's settlement.
+That member's next statement covers both periods, as docs/treasury.md says. The checker accepted the gap, but still required equal numbers from both parties.
+
+**Fix.** Two numbers may differ only if one is in a gap of the other's member. The check of gaps is unchanged: the ledger must have lost the settlement,
+and the member must have no durable copy. The parties' numbers still differ in that case, since members do not exchange their settlements.
+
+**Test.** That scenario.
