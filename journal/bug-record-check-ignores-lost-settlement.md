@@ -10,4 +10,5 @@ That member's next statement covers both periods, as docs/treasury.md says. The 
 **Fix.** Two numbers may differ only if one is in a gap of the other's member. The check of gaps is unchanged: the ledger must have lost the settlement,
 and the member must have no durable copy. The parties' numbers still differ in that case, since members do not exchange their settlements.
 
-**Test.** That scenario.
+**Tests.** Three records with a forced gap failed the old checker in the same way, and pass the new one. `known/parties_name_different_statements` is the
+expected failure for the differing numbers, for which no fix was tried.
