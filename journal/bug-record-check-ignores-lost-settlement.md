@@ -7,7 +7,7 @@
 **Cause.** The test erases the ledger's disk once every member has its latest block, which can be before a member has copied that block's settlement.
 That member's next statement covers both periods, as docs/treasury.md says. The checker accepted the gap, but still required equal numbers from both parties.
 
-**Fix.** Two numbers may differ only if one is in a gap of the other's member. The check of gaps is unchanged: the ledger must have lost the settlement,
+**Fix.** Two numbers may differ only if one is in a gap of the other's member, and two of one member only after its rollback. The check of gaps is unchanged: the ledger must have lost the settlement,
 and the member must have no durable copy. The parties' numbers still differ in that case, since members do not exchange their settlements.
 
 **Tests.** Three records with a forced gap failed the old checker in the same way, and pass the new one. `known/parties_name_different_statements` is the

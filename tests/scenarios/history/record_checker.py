@@ -534,6 +534,8 @@ class Checker:
 
         def is_same_statement(first, second):
             """Compares two pairs of a member and a statement number."""
+            if first[0] == second[0] and not self.has_rollback(first[0], 0):
+                return first[1] == second[1]
             return first[1] == second[1] or any(
                 covering_numbers.get((own[0], other[1])) == own[1]
                 for own, other in ((first, second), (second, first))
