@@ -1,6 +1,6 @@
 # A flood of released locks hid a double spend
 
-**Found by** reading the limits of [the audit](bug-double-spend-unaudited.md), and then shown on real processes.
+**Found by** a model that read the limits of [the audit](bug-double-spend-unaudited.md). It was then shown on real processes.
 
 **How it showed.** A payer had two members lock different payments at one index. While one of them was partitioned, it had the other release 288
 more locks. It was not slashed after the partition.

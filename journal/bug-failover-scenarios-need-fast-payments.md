@@ -11,3 +11,5 @@ With pauses of up to 1.4 s it missed its set-up window in 3 of 4 runs, which is 
 **Fix.** Each probe retries one new id within the same timeout, and the status is polled.
 
 **Cost.** None. The scripts never meant to limit finality.
+
+**Tests.** Those two scenarios. The product is unchanged.

@@ -9,6 +9,6 @@
 **Fix.** For a new row whose id reads as a date, the command checks the ids that it can have been. If one has a payment with the same payee and amount, the row is
 a likely duplicate, which stops `--yes`.
 
-**Cost.** Dozens of lookups for each such id: a dry run of 2,000 took 0.9 s. An id that became a serial number, or has a time of day, is not traced.
+**Cost.** Dozens of lookups for each such id: a dry run of 2,000 took 0.9 s. A [later fix](bug-id-as-serial-number-paid-twice.md) traces serial numbers. An id with a time of day has [its own entry](bug-timestamp-id-paid-twice.md).
 
 **Tests.** `known/id_formatted_as_date_paid_twice` and the test in `converted_ids.rs`.

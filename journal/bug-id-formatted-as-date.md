@@ -8,6 +8,6 @@
 
 **Fix.** These two forms are refused too.
 
-**Cost.** An intended id of that form needs another spelling. A result like `12/01/2027` is still accepted, because invoice numbers have that form; only the duplicate warnings catch it.
+**Cost.** An intended id of that form needs another spelling. A result like `12/01/2027` is still accepted, because invoice numbers have that form; a [later fix](bug-id-formatted-as-date-paid-twice.md) reports it as a likely duplicate.
 
 **Tests.** `every_invalid_row_is_reported_with_its_line`.

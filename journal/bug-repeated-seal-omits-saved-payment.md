@@ -14,5 +14,5 @@ A repeated seal needs every report while its outcome is below the restored `acce
 **Cost.** A restore cannot tell a backup from the latest directory, so every restore restarts the seals that are under way. If a member is offline, they take
 the closing window. As before, a payment is lost if its only holder stays away for that whole window.
 
-**Tests.** `seal_of_a_continued_backup_gets_a_new_window_and_needs_every_report`, `quorum_ends_a_repeated_seal_only_with_the_accepted_outflow`,
+**Tests.** `seal_of_a_continued_backup_gets_a_new_window_and_needs_every_report`, `quorum_ends_a_repeated_seal_only_with_the_accepted_payments`,
 `backup_supplies_a_candidate_that_no_member_holds`, and the scenarios `backup_seal_ends_by_quorum` and `reseal_drops_saved_payment`.

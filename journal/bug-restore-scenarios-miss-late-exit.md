@@ -6,7 +6,7 @@
 
 **Cause.** Six scripts waited 4 or 8 s for a returning node to stop the ledger, and restored it only if that had happened by then.
 
-**Fix.** `Network.restore_if_stopped` keeps that wait, and then restores after every exit until each node has stored a new block.
+**Fix.** `Network.restore_if_stopped` keeps that wait, and then waits until each node has stored a new block. It restores after one exit for a lost block. Any other exit is an error.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A view does not list pending transfers, and the restore did not take them from the backup.
 
-**Fix.** It does, unless ids are forgotten, in which case the deposit may already have been executed. Without a backup that has it, it must be repeated with its id.
+**Fix.** It does, unless ids are forgotten, in which case the deposit may already have been executed. Without a backup that has it, it had to be repeated with its id, until [the view listed it](bug-pending-deposits-missing-from-view.md).
 
 **Cost.** None.
 

@@ -1,6 +1,8 @@
 # A suspended machine took an old view of the ledger for fresh
 
-**Found by** a model that read the fix of the [view's age](bug-wall-clock-view-age.md). No machine was suspended to show it.
+**Found by** a model that read the fix of the [view's age](bug-wall-clock-view-age.md).
+
+**How it showed.** Only by reading: after a long suspension, a member would endorse with a stale view. No machine was suspended to show it.
 
 **Cause.** The core's monotonic time was `CLOCK_MONOTONIC`, which stops during a suspension. So did its bound on the ledger's height.
 

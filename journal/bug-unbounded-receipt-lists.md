@@ -2,7 +2,9 @@
 
 **Found by** a model that reviewed the code.
 
-**How it showed.** By reading. Only the message limit of 16 MiB bounded the receipts of a page and the chunks of a receipt, and an empty chunk is several times larger
+**How it showed.** Only by reading.
+
+**Cause.** Only the message limit of 16 MiB bounded the receipts of a page and the chunks of a receipt, and an empty chunk is several times larger
 in memory than encoded.
 
 **Fix.** The decoder refuses more than 96 receipts or 1,024 chunks, before it reads any.

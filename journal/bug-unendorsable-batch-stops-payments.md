@@ -19,16 +19,3 @@ can have honest payers bundled apart, which delays those by seconds.
 
 **Tests.** `batch_that_one_needed_member_cannot_endorse_is_bundled_apart`, and in `tests/scenarios`: `seals/repro_behind_batch_stops_payments.py`,
 `seals/repro_fork_stops_all_payments.py`, `core/repro_abstained_payer_stops_all_payments.py` and `core/repro_stale_batch_spoils_bundles.py`.
-
-## Certified rounds prevented the isolation
-
-**Found by** a model that tested this fix. A second Byzantine payer had its own skips certified between the failed rounds, and honest payments waited for over 20 s.
-
-**Cause.** Every certificate reset the count of failed rounds, so no two failed in a row.
-
-**Fix.** A failure also counts as repeated if a batch of the round was in an earlier late round. Ignoring only the certificates of isolated rounds
-would not do, because a Byzantine batch can also be alone in a shared round.
-
-**Cost.** One digest per payer.
-
-**Tests.** `certified_round_between_two_failed_rounds_does_not_prevent_isolation`, and `known/repro_certified_round_prevents_isolation.py`.

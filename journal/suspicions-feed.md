@@ -10,4 +10,4 @@ A model examined these by reading the code. None of them was run.
 | Two wrong clocks, also in turn, make a payment due early | True, and no vote among three sources can prevent it. A sample is its source's vote until the next one arrives, and two wrong votes look like two right ones. Requiring all three would let one wrong clock stop every payment. |
 | A double spend goes unproved | True within the fault model, and only one of its headers is ever certified. A rival in another session cannot be evidence, because an honest member signs one after a rollback. Proving the other cases would need every member to keep every header for good. |
 | Benchmarks under overload ended with `WrongSettledBalance` | A slow ledger [gave that violation](bug-stalled-ledger-called-wrong-balance.md), which a later run confirmed. |
-| One read of the feed scans any number of entries without events | True, and not fixed. `read_events` has no limit on them, and runs in the leader's step. Cancellations of unused ids and evicted headers make such entries. The answer is right, but the leader stalls meanwhile. A limit must continue in a later step, because an empty page means the end. |
+| One read of the feed scans any number of entries without events | True, and [fixed](bug-event-read-stalls-leader.md). |

@@ -1,4 +1,4 @@
-"""After a staged upgrade, a payer cannot pay although a quorum has upgraded (U2). Needs KUPARI_OLD_BINARY.
+"""After a staged upgrade, a payer cannot pay although a quorum has upgraded. Needs KUPARI_OLD_BINARY.
 
 Members 1 and 2 stop with a lock on the payer's first batch, before they store its certificate. The payer signs a second batch.
 Members 1 to 3 upgrade and finish the first batch, which member 3 locks only now. Then member 2 is down, and the payer upgrades.
