@@ -29,6 +29,13 @@ const SECONDARY_LOCALE_NAMES: &[LocaleNames] = list_names!(
     af_ZA ar_DZ ar_EG ar_MA az_AZ cy_GB eu_ES fil_PH fo_FO gl_ES he_IL hy_AM id_ID ka_GE kk_KZ lb_LU ms_MY
     sr_RS_latin sw_KE uz_UZ
 );
+/// Their full month names count only between a day and a year, and may have several words.
+const RARE_LOCALE_NAMES: &[LocaleNames] = list_names!(
+    am_ET an_ES ar_SY ast_ES bn_BD br_FR csb_PL dsb_DE eo fa_IR fur_IT fy_NL ga_IE gd_GB gu_IN gv_GB ha_NG hi_IN
+    hsb_DE ht_HT ig_NG kl_GL km_KH kn_IN ku_TR kw_GB ky_KG lo_LA mg_MG mi_NZ ml_IN mn_MN mr_IN my_MM ne_NP oc_FR
+    pa_IN ps_AF rw_RW sc_IT se_NO si_LK so_SO ta_IN te_IN tg_TJ th_TH tk_TM tt_RU ur_PK vi_VN wa_BE xh_ZA yo_NG
+    zh_CN zu_ZA
+);
 /// Without its diacritics, a shorter name may be a code, as `zář` is `ZAR`.
 const MIN_FOLDED_NAME_CHARS: usize = 4;
 /// Common spellings that the locale data lacks.
@@ -42,14 +49,16 @@ static MONTHS: LazyLock<HashMap<String, u8>> = LazyLock::new(|| {
 
 /// By [`fold_name`]. The fallback for [`MONTHS`].
 static FOLDED_MONTHS: LazyLock<HashMap<String, u8>> = LazyLock::new(|| {
-    let full_names =
-        SECONDARY_LOCALE_NAMES.iter().flat_map(|names| [names.months[0], names.months[2]]);
-    let lists = LOCALE_NAMES.iter().flat_map(|names| names.months).chain(full_names).flatten();
-    let mut months = index_months(lists, fold_name);
+    let lists = LOCALE_NAMES.iter().flat_map(|names| names.months).flatten();
+    let mut months = index_months(lists.chain(iter_full_names(SECONDARY_LOCALE_NAMES)), fold_name);
     months.retain(|name, _| name.chars().count() >= MIN_FOLDED_NAME_CHARS);
     months.extend(MONTHS.clone());
     months
 });
+
+/// By [`fold_name`].
+static RARE_MONTHS: LazyLock<HashMap<String, u8>> =
+    LazyLock::new(|| index_months(iter_full_names(RARE_LOCALE_NAMES), fold_name));
 
 /// By [`fold_name`]. Each prefix of a name with at least two characters counts too, such as `thurs`.
 static WEEKDAY_ABBREVIATIONS: LazyLock<HashSet<String>> = LazyLock::new(|| {
@@ -67,6 +76,11 @@ static WEEKDAY_ABBREVIATIONS: LazyLock<HashSet<String>> = LazyLock::new(|| {
 static WEEKDAYS: LazyLock<HashSet<String>> = LazyLock::new(|| {
     LOCALE_NAMES.iter().flat_map(|names| names.weekdays).map(|name| name.to_lowercase()).collect()
 });
+
+/// Iterates over the lists of unabbreviated month names of `locales`.
+fn iter_full_names(locales: &[LocaleNames]) -> impl Iterator<Item = &'static [&'static str]> {
+    locales.iter().flat_map(|names| [names.months[0], names.months[2]]).flatten()
+}
 
 fn index_months(
     lists: impl Iterator<Item = &'static [&'static str]>,
@@ -90,6 +104,14 @@ pub fn parse_month_name(word: &str) -> Option<u8> {
     // A Finnish date has the partitive case.
     let name = word.to_lowercase().replace("kuuta", "kuu");
     MONTHS.get(&name).or_else(|| FOLDED_MONTHS.get(&fold_name(&name))).copied()
+}
+
+/// Returns the month that `text` names in one of [`RARE_LOCALE_NAMES`], unless [`parse_month_name`] reads it.
+pub fn parse_rare_month_name(text: &str) -> Option<u8> {
+    // A Vietnamese month has a number, and may precede the word for year: `thg 03 năm`.
+    let name = fold_name(text).replace("thg ", "thang ").replace(" 0", " ");
+    let month = RARE_MONTHS.get(name.trim_end_matches(" nam")).copied();
+    month.filter(|_| parse_month_name(text).is_none())
 }
 
 pub fn is_weekday_abbreviation(word: &str) -> bool {

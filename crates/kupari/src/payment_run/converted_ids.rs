@@ -6,20 +6,49 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::Result;
-use jiff::Timestamp;
+use jiff::civil::{DateTime, Time};
 use jiff::tz::Offset;
+use jiff::{SignedDuration, Timestamp, ToSpan};
 use kupari_client::MemberClient;
 use kupari_client::api::{NewPayment, PaymentCheck};
 
 use super::Row;
 use super::calendar_names::{get_month_abbreviation, parse_month_name};
-use super::csv_file::dates::{parse_serial_date, strip_midnight};
+use super::csv_file::dates::{parse_serial_date, split_time_of_day};
 use super::preview::check_rows;
 
 /// Bounds the memory of the lookups.
 const CHUNK_ROW_COUNT: usize = 256;
 /// Bounds the lookups for a file with sequential ids, most of which could be a date's serial number.
 const MAX_SERIAL_DISTANCE_YEARS: u16 = 2;
+const SECONDS_PER_DAY: f64 = 86_400.0;
+/// The formats of the time of day in an original id, after the separator of the dates that they may follow.
+const TIME_SUFFIX_FORMATS: [(char, &[&str]); 3] = [
+    ('-', &[" %H:%M", " %H:%M:%S", " %H:%M:%S%.3f", "T%H:%M", "T%H:%M:%S", "T%H:%M:%S%.3f"]),
+    (
+        '/',
+        &[
+            " %H:%M",
+            " %H:%M:%S",
+            " %-H:%M",
+            " %-H:%M:%S",
+            " %-I:%M %p",
+            " %-I:%M:%S %p",
+            " %I:%M %p",
+            " %I:%M:%S %p",
+        ],
+    ),
+    ('.', &[" %H:%M", " %H:%M:%S", " %-H:%M", " %-H:%M:%S", " %-H.%M", " %-H.%M.%S"]),
+];
+/// The formats of the original ids that are tried with every second, because a spreadsheet omits the seconds.
+const TRUNCATED_ID_FORMATS: [&str; 6] = [
+    "%Y-%m-%d %H:%M:%S",
+    "%Y-%m-%dT%H:%M:%S",
+    "%d.%m.%Y %H:%M:%S",
+    "%d/%m/%Y %H:%M:%S",
+    "%m/%d/%Y %H:%M:%S",
+    "%-m/%-d/%Y %-I:%M:%S %p",
+];
 
 /// Sets `duplicate_of` for each new row whose payee and amount were submitted under another
 /// spelling of the date in its id, unless the file has that spelling too.
@@ -36,8 +65,8 @@ pub async fn mark_converted_rows(
             if checks[index] != PaymentCheck::default() {
                 continue;
             }
-            let date = extract_date(&payment.id, current_year);
-            for id in list_original_ids(&date).into_iter().filter(|id| !file_ids.contains(id)) {
+            let original_ids = list_original_timestamps(&payment.id, current_year);
+            for id in original_ids.into_iter().filter(|id| !file_ids.contains(id)) {
                 // For a cancelled id without a payment, `existing` echoes the request, and must not match.
                 let amount_minor = if payment.amount_minor == 1 { 2 } else { 1 };
                 let payee = payment.payee.clone();
@@ -62,11 +91,49 @@ pub async fn mark_converted_rows(
     Ok(())
 }
 
-/// Returns `id` without a time of midnight, or its date if it is a serial number near `current_year`.
-fn extract_date(id: &str, current_year: i16) -> String {
-    parse_serial_date(id)
-        .filter(|time| time.year().abs_diff(current_year) <= MAX_SERIAL_DISTANCE_YEARS)
-        .map_or_else(|| strip_midnight(id).to_owned(), |time| time.date().to_string())
+/// Reads `id` as a serial number near `current_year`, whose optional fraction is the time of day.
+fn parse_serial_id(id: &str, current_year: i16) -> Option<DateTime> {
+    let (days, fraction) = id.split_once(['.', ',']).unwrap_or((id, "0"));
+    let date = parse_serial_date(days)
+        .filter(|date| date.year().abs_diff(current_year) <= MAX_SERIAL_DISTANCE_YEARS)?;
+    let fraction = format!("0.{fraction}").parse().ok().filter(|fraction: &f64| *fraction < 1.0)?;
+    date.checked_add(SignedDuration::from_secs((fraction * SECONDS_PER_DAY).round() as i64)).ok()
+}
+
+/// Like [`list_original_ids`], but either id may have a time of day, and `id` may be a serial number.
+fn list_original_timestamps(id: &str, current_year: i16) -> BTreeSet<String> {
+    let (date, time) = match (parse_serial_id(id, current_year), split_time_of_day(id)) {
+        (Some(time), _) => (time.date().to_string(), time.time()),
+        (None, Some((date, time))) => (date.to_owned(), time),
+        (None, None) => (id.to_owned(), Time::MIN),
+    };
+    let lacks_seconds =
+        id.strip_prefix(&date).is_some_and(|time| time.matches([':', '.']).count() == 1);
+    let (dates, mut ids) = (list_original_ids(&date), BTreeSet::new());
+    // Sequential ids are common, so an integer is combined with times in one notation only.
+    let is_integer = id.bytes().all(|byte| byte.is_ascii_digit());
+    let prefixes = Vec::from_iter(dates.iter().filter(|&other| !is_integer || *other == date));
+    for (separator, formats) in TIME_SUFFIX_FORMATS {
+        // A format that omits a part of `time` gives another instant.
+        let suffixes = Vec::from_iter(formats.iter().filter_map(|format| {
+            let suffix = time.strftime(format).to_string();
+            (Time::strptime(format, &suffix).ok() == Some(time)).then_some(suffix)
+        }));
+        for date in prefixes.iter().filter(|date| date.matches(separator).count() == 2) {
+            ids.extend(suffixes.iter().map(|suffix| format!("{date}{suffix}")));
+        }
+    }
+    for format in TRUNCATED_ID_FORMATS.into_iter().filter(|_| lacks_seconds) {
+        let minutes = Vec::from_iter(ids.iter().filter_map(|id| {
+            DateTime::strptime(format, id)
+                .ok()
+                .filter(|minute| minute.strftime(format).to_string() == *id)
+        }));
+        let times = minutes.iter().flat_map(|minute| minute.series(1.second()).take(60));
+        ids.extend(times.map(|time| time.strftime(format).to_string()));
+    }
+    ids.extend(dates.into_iter().filter(|_| time == Time::MIN));
+    ids
 }
 
 /// Splits `id` into its runs of digits, of letters and of other characters.
@@ -156,6 +223,36 @@ fn list_original_ids(id: &str) -> BTreeSet<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn converted_timestamp_leads_to_its_original_but_to_no_other_time() {
+        for (original_id, id, expected) in [
+            ("2027-01-18 09:30", "18/01/2027 09:30", true),
+            ("2027-01-18 09:30:59", "1/18/27 9:30", true),
+            ("2027-01-18T21:30:45", "1/18/2027 9:30:45 PM", true),
+            ("2027-01-18 09:30:45.120", "18.01.2027 09:30:45.12", true),
+            ("1/18/2027 9:30:45 PM", "1/18/2027 21:30", true),
+            ("18.1.2027 9.30", "2027-01-18T09:30:00", true),
+            ("2027-01-18 09:30", "46405.39583", true),
+            ("2027-01-18 09:30:45", "46405,39635", true),
+            ("2027-01-18 00:00:00", "46405", true),
+            ("2027-01-18", "18.01.2027 0.00", true),
+            ("2027-01-18", "18/01/2027 09:30", false),
+            ("2027-01-18 09:31:00", "18/01/2027 09:30", false),
+            ("2027-01-18 09:30:45", "2027-01-18 09:30:00", false),
+            ("2027-01-18 09:30", "2027-01-18 09:30:45", false),
+            ("01/02/2027 09:30", "02/01/2027 09:30", false),
+        ] {
+            assert_eq!(
+                list_original_timestamps(id, 2027).contains(original_id),
+                expected,
+                "{original_id} {id}"
+            );
+        }
+        for id in ["INV 9.30", "T10:15", "46405.1e9", "2027-01-18T09:30:00Z"] {
+            assert!(list_original_timestamps(id, 2027).is_empty(), "{id}");
+        }
+    }
 
     #[test]
     fn converted_id_leads_to_its_original_but_to_no_other_day() {

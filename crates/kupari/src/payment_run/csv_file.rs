@@ -18,7 +18,8 @@ use kupari_files::table::{
 use self::ambiguity::check_id;
 use self::constraints::{Constraints, is_constraint_name};
 use self::currencies::{
-    check_caption, check_currency_field, check_title_scale, find_currency_columns,
+    check_caption, check_currency_field, check_title_scale, check_unit_field,
+    find_currency_columns, is_unit_name,
 };
 use self::readings::Layout;
 use self::titles::{check_title_payer, find_title_date};
@@ -71,7 +72,10 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
     for (index, name) in header.iter_fields().enumerate() {
         if let Some(key) = find_metadata_key(name) {
             // Metadata is free text, unless its key is the name of a checked column.
-            if find_column(key) == Some(CURRENCY_COLUMN) || is_constraint_name(key) {
+            if find_column(key) == Some(CURRENCY_COLUMN)
+                || is_unit_name(key)
+                || is_constraint_name(key)
+            {
                 other_indexes.push(index);
             }
             let is_new = metadata_indexes.insert(key.to_lowercase(), index).is_none();
@@ -106,7 +110,15 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
     let title_date = find_title_date(&titles, now)?;
     let constraints =
         Constraints::new(&header, &records, &other_indexes, title_date, now, validator);
+    // A metadata value such as the name `Ron` is not a currency code.
+    other_indexes.retain(|&index| {
+        !find_metadata_key(header.get_field(index)).is_some_and(is_constraint_name)
+    });
     let currency_indexes = find_currency_columns(&header, &other_indexes, records.iter_remaining());
+    let unit_indexes = Vec::from_iter(other_indexes.iter().copied().filter(|&index| {
+        let name = header.get_field(index);
+        is_unit_name(find_metadata_key(name).unwrap_or(name))
+    }));
     let layout = Layout::new(&header, records.iter_remaining(), indexes, validator.currency);
     let mut row_count = 0;
     for record in records {
@@ -131,10 +143,17 @@ pub fn read_rows(text: &str, validator: &mut Validator, now: &ZonedDateTime) -> 
                 )
             })
         };
+        let check_units = |()| {
+            unit_indexes.iter().try_for_each(|&index| {
+                let implied_currency = currency.is_empty().then_some(validator.currency);
+                check_unit_field(header.get_field(index), record.get_field(index), implied_currency)
+            })
+        };
         let results = [
             check_id(id),
-            if currency.is_empty() { check_other_currencies() } else { Ok(()) },
-            constraints.check_row(&record, process_after, validator),
+            if currency.is_empty() { check_other_currencies() } else { Ok(()) }
+                .and_then(check_units),
+            constraints.check_row(&record, payee, process_after, validator),
         ];
         for error in results.into_iter().filter_map(Result::err) {
             validator.add_error(record.line, error);
@@ -354,6 +373,7 @@ mod tests {
             ("\"1,001\",Acme,1,", "that a spreadsheet has formatted"),
             ("Jan-27,Acme,1,", "a date that a spreadsheet has formatted"),
             ("2-Jan,Acme,1,", "a date that a spreadsheet has formatted"),
+            ("30:45.1,Acme,1,", "a date that a spreadsheet has formatted"),
             ("j,Acme,$1.00,", "another currency"),
             (&long_reference, "reference has 141 characters"),
             ("i,Acme,1,\"leg\nj,Acme,1,", "a quoted field is not closed"),

@@ -18,7 +18,7 @@ pub fn check_id(id: &str) -> Result<()> {
         "id {id:?} looks like a number that a spreadsheet has formatted; format the column as text, or start each id with a letter"
     );
     ensure!(
-        !is_formatted_date(id),
+        !is_formatted_date(id) && !is_truncated_time(id),
         "id {id:?} looks like a date that a spreadsheet has formatted; format the column as text, and export the original ids"
     );
     Ok(())
@@ -35,6 +35,14 @@ fn is_formatted_date(text: &str) -> bool {
     text.split_once('-').is_some_and(|(left, right)| {
         is_month(left) && is_number(right) || is_number(left) && is_month(right)
     })
+}
+
+/// Returns whether `text` is like `30:45.1`, which a spreadsheet makes of `2027-01-18 09:30:45.123`.
+fn is_truncated_time(text: &str) -> bool {
+    matches!(
+        text.as_bytes(),
+        [b'0'..=b'5', b'0'..=b'9', b':', b'0'..=b'5', b'0'..=b'9', b'.' | b',', b'0'..=b'9']
+    )
 }
 
 /// Returns whether `text` is an integer with thousands separators or a zero fraction.

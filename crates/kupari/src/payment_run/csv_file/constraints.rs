@@ -1,15 +1,15 @@
 //! Columns that set no field of a payment, but may forbid that this member pays the row now.
 
 use anyhow::{Result, ensure};
-use jiff::civil::DateTime;
+use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ZonedDateTime};
 use kupari_client::time::parse_timestamp;
 use kupari_files::table::{Record, Records, normalize_column_name};
 
 use super::dates::{
-    SHORT_YEAR_FIRST_MASK, is_month_and_year, list_date_readings, parse_serial_date,
-    parse_short_year_first_date, split_zone, strip_weekday,
+    SHORT_YEAR_FIRST_MASK, is_month_and_year, is_order_number, list_date_readings,
+    parse_serial_date, parse_short_year_first_date, split_written_date, split_zone, strip_weekday,
 };
 use super::find_metadata_key;
 use crate::payment_run::time_zone::{convert_local_time, find_offset_zone};
@@ -19,9 +19,31 @@ const PAYER_COLUMNS: [&str; 3] = ["payer", "debtor", "from"];
 /// A column whose name starts with one of these, such as `payer name`, may also name the payer.
 const PAYER_NAME_PREFIXES: [&str; 8] =
     ["payer", "debtor", "paying", "remitter", "paidby", "payfrom", "frommember", "fromaccount"];
+/// A column whose name starts with one of these may name either party, as the sender of an invoice is the payee.
+const PARTY_NAME_PREFIXES: [&str; 17] = [
+    "sender",
+    "sending",
+    "sentby",
+    "sentfrom",
+    "paidfrom",
+    "paymentfrom",
+    "debit",
+    "accounttodebit",
+    "dbtr",
+    "ordering",
+    "originator",
+    "sourceaccount",
+    "auftraggeber",
+    "zahler",
+    "maksaja",
+    "betalare",
+    "betaler",
+];
 /// Each value of these columns must be a date.
 pub const DATE_COLUMNS: [&str; 5] =
     ["executiondate", "requestedexecutiondate", "paymentdate", "paydate", "valuedate"];
+/// With [`DATE_COLUMNS`], the metadata keys and the ends of the title labels that give the date of payment.
+pub const DATE_LABELS: [&str; 4] = ["processafter", "payafter", "payon", "paidon"];
 /// A column whose name has a word that starts with one of these is about something else than the time of payment. A
 /// future date in any other column may forbid paying now.
 const UNRELATED_NAME_PARTS: [&str; 21] = [
@@ -36,6 +58,8 @@ const PAYMENT_WORDS: [&str; 6] = ["pay", "payment", "paid", "execution", "execut
 const TIME_WORDS: [&str; 5] = ["date", "day", "time", "on", "after"];
 /// A column whose name ends with one of these has dates.
 const DATE_NAME_SUFFIXES: [&str; 6] = ["date", "datum", "dato", "päivä", "pvm", "day"];
+/// After a word, a number that exceeds the current year by more than this is part of an identifier.
+const MAX_FUTURE_YEARS: i16 = 10;
 
 /// A column that may have the date of payment.
 struct DateColumn {
@@ -46,10 +70,55 @@ struct DateColumn {
     has_date_name: bool,
     /// The formats that read each of its dates. `12/28/2026` thus shows what `1/5/2027` means.
     format_mask: u32,
+    /// Like `format_mask`, but ignores the cells with a weekday's abbreviation, which may be identifiers.
+    unprefixed_format_mask: u32,
 }
 
 impl DateColumn {
-    fn list_readings(&self, text: &str, now: &ZonedDateTime) -> Vec<DateTime> {
+    fn new(index: usize, is_required: bool, has_date_name: bool) -> Self {
+        Self {
+            index,
+            is_required,
+            has_date_name,
+            format_mask: u32::MAX,
+            unprefixed_format_mask: u32::MAX,
+        }
+    }
+
+    /// Excludes the formats that do not read `cell`, if it is a date.
+    fn restrict_formats(&mut self, cell: &str) {
+        let text = strip_weekday(cell);
+        let masks = list_date_readings(text).into_iter().map(|(mask, _)| mask);
+        let mask = masks.reduce(|left, right| left | right).unwrap_or(u32::MAX);
+        self.format_mask &= mask;
+        if text == cell {
+            self.unprefixed_format_mask &= mask;
+        }
+    }
+
+    /// Returns the latest reading of `cell`, which has no time zone.
+    fn parse_cell(&self, cell: &str, now: &ZonedDateTime) -> Option<DateTime> {
+        if !self.has_date_name && is_order_number(cell) {
+            return None;
+        }
+        let text = strip_weekday(cell);
+        let format_mask = if text == cell && self.format_mask != 0 {
+            self.unprefixed_format_mask
+        } else {
+            self.format_mask
+        };
+        let latest = self.list_readings(text, format_mask, now).into_iter().max();
+        if latest.is_some() || !self.has_date_name || self.is_required {
+            return latest;
+        }
+        // The month's name is unknown, but the year may show that the date is in the future.
+        let date =
+            split_written_date(text).filter(|date| date.year <= now.year() + MAX_FUTURE_YEARS)?;
+        Some(Date::new(date.year, 1, 1).ok()?.into())
+    }
+
+    /// `format_mask` is 0 if the column has conflicting formats.
+    fn list_readings(&self, text: &str, format_mask: u32, now: &ZonedDateTime) -> Vec<DateTime> {
         if self.is_required && is_month_and_year(text) {
             return Vec::new();
         }
@@ -59,11 +128,11 @@ impl DateColumn {
             self.has_date_name
                 || reading.year() <= now.year() + 1
                 || numbers.any(|number| number.len() == 4)
-                    && (reading.year() <= now.year() + 10 || !is_month_and_year(text))
+                    && (reading.year() <= now.year() + MAX_FUTURE_YEARS || !is_month_and_year(text))
         };
         let readings = list_date_readings(text)
             .into_iter()
-            .filter(|(mask, _)| self.format_mask == 0 || self.format_mask & mask != 0);
+            .filter(|(mask, _)| format_mask == 0 || format_mask & mask != 0);
         // `YY/MM/DD` counts only as the nearest reading, so that `31/12/26` is not in 2031. So does
         // `YY-MM-DD`, unless the column is known to have the date of payment.
         let (dashed_readings, readings): (Vec<_>, Vec<_>) =
@@ -86,8 +155,7 @@ impl DateColumn {
 
 /// Returns the readings of `text` as the only cell of a column, which is one of [`DATE_COLUMNS`] if `is_required`.
 pub fn list_cell_readings(text: &str, is_required: bool, now: &ZonedDateTime) -> Vec<DateTime> {
-    DateColumn { index: 0, is_required, has_date_name: is_required, format_mask: u32::MAX }
-        .list_readings(text, now)
+    DateColumn::new(0, is_required, is_required).list_readings(text, u32::MAX, now)
 }
 
 /// The latest dates of payment that the title rows state, without and with a time zone.
@@ -100,7 +168,8 @@ pub struct TitleDate {
 /// The field indexes of these columns.
 pub struct Constraints<'a> {
     header: &'a Record<'a>,
-    payer_indexes: Vec<usize>,
+    /// Each with whether the column may name the payee instead.
+    payer_indexes: Vec<(usize, bool)>,
     date_columns: Vec<DateColumn>,
     title_date: TitleDate,
     now: &'a ZonedDateTime,
@@ -122,10 +191,13 @@ impl<'a> Constraints<'a> {
             let name = normalize_column_name(metadata_key.unwrap_or(header.get_field(index)));
             let is_required = DATE_COLUMNS.contains(&&*name);
             if PAYER_COLUMNS.contains(&&*name) {
-                payer_indexes.push(index);
+                payer_indexes.push((index, false));
                 continue;
-            } else if PAYER_NAME_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
-                payer_indexes.push(index);
+            } else if is_payer_name(&name) {
+                payer_indexes.push((index, has_prefix(&name, &PARTY_NAME_PREFIXES)));
+                if metadata_key.is_some() {
+                    continue;
+                }
             } else if !is_required && metadata_key.is_none() && !header.get_field(index).is_empty()
             {
                 validator.warnings.push(format!("column {:?} is ignored", header.get_field(index)));
@@ -139,40 +211,38 @@ impl<'a> Constraints<'a> {
                 let is_rate = matches!(words[..], [.., "per" | "a", "day"])
                     || lowercase_name.replace(' ', "").contains("/day");
                 let has_date_name = !is_rate && has_date_suffix(&name)
-                    || matches!(words[..], ["date", ..] | [.., "on"]);
-                date_columns.push(DateColumn {
-                    index,
-                    is_required,
-                    has_date_name,
-                    format_mask: u32::MAX,
-                });
+                    || matches!(words[..], ["date" | "datum" | "dátum", ..] | [.., "on"]);
+                date_columns.push(DateColumn::new(index, is_required, has_date_name));
             }
         }
         for record in
             records.iter_remaining().take(if date_columns.is_empty() { 0 } else { usize::MAX })
         {
             for column in &mut date_columns {
-                let masks = list_date_readings(strip_weekday(record.get_field(column.index)))
-                    .into_iter()
-                    .map(|(mask, _)| mask);
-                column.format_mask &= masks.reduce(|left, right| left | right).unwrap_or(u32::MAX);
+                column.restrict_formats(record.get_field(column.index));
             }
         }
         Self { header, payer_indexes, date_columns, title_date, now }
     }
 
     /// Fails if `record` names another member as its payer, or would be paid before one of its
-    /// dates. `process_after` is its cell in that column.
+    /// dates. `payee` and `process_after` are its cells in those columns.
     pub fn check_row(
         &self,
         record: &Record,
+        payee: &str,
         process_after: &str,
         validator: &Validator,
     ) -> Result<()> {
         let payer = &validator.payer;
-        for &index in &self.payer_indexes {
+        for &(index, may_name_payee) in &self.payer_indexes {
             let name = validator.find_member(record.get_field(index)).unwrap_or(payer);
-            ensure!(name == payer, "the payer is {name:?}, but the paying member is {payer:?}");
+            ensure!(
+                name == payer || may_name_payee && name.eq_ignore_ascii_case(payee),
+                "the payer is {name:?}, but the paying member is {payer:?}; if the column {:?} does not name \
+                 the payer, rename it",
+                self.header.get_field(index)
+            );
         }
         let due_time = parse_timestamp(process_after).ok().or(validator.template.process_after);
         let payment_time = due_time.unwrap_or(Timestamp::MIN).max(self.now.timestamp());
@@ -222,7 +292,7 @@ impl<'a> Constraints<'a> {
             return Ok(Some(time));
         }
         let (text, zone) = split_zone(text).unwrap_or_else(|| (text, zone.clone()));
-        let latest = column.list_readings(strip_weekday(text), self.now).into_iter().max();
+        let latest = column.parse_cell(text, self.now);
         ensure!(
             latest.is_some() || !column.is_required,
             "the date {text:?} is unreadable; write it like 2027-01-08, or delete it"
@@ -235,10 +305,21 @@ pub fn has_date_suffix(name: &str) -> bool {
     DATE_NAME_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
-/// Returns whether `name` is one of [`PAYER_COLUMNS`] or [`DATE_COLUMNS`].
+pub fn has_prefix(name: &str, prefixes: &[&str]) -> bool {
+    prefixes.iter().any(|prefix| name.starts_with(prefix))
+}
+
+/// Returns whether a column with the normalized `name` may name the payer.
+fn is_payer_name(name: &str) -> bool {
+    PAYER_COLUMNS.contains(&name)
+        || has_prefix(name, &PAYER_NAME_PREFIXES)
+        || has_prefix(name, &PARTY_NAME_PREFIXES)
+}
+
+/// Returns whether `name` is that of the payer or of the date of payment.
 pub fn is_constraint_name(name: &str) -> bool {
     let name = &&*normalize_column_name(name);
-    PAYER_COLUMNS.contains(name) || DATE_COLUMNS.contains(name)
+    is_payer_name(name) || DATE_COLUMNS.contains(name) || DATE_LABELS.contains(name)
 }
 
 /// Returns whether the lower-case `words` of a name show that its date is not that of the payment.
@@ -246,6 +327,9 @@ pub fn is_unrelated_name(words: &[&str]) -> bool {
     let mut words = words.to_vec();
     words.retain(|&word| word != "of");
     words.dedup_by(|word, previous| *word == "order" && PAYMENT_ORDER_WORDS.contains(previous));
+    if matches!(words[..], [.., "payment", "term" | "terms" | "condition" | "conditions"]) {
+        words.truncate(words.len() - 2);
+    }
     if matches!(words[..], ["due", "date", "payment"] | ["discount", "payment", "date"]) {
         return true;
     }
@@ -259,7 +343,7 @@ pub fn is_unrelated_name(words: &[&str]) -> bool {
 }
 
 pub fn is_unrelated_word(word: &str) -> bool {
-    UNRELATED_NAME_PARTS.iter().any(|part| word.starts_with(part))
+    has_prefix(word, &UNRELATED_NAME_PARTS)
 }
 
 /// Inserts a space before each later word of a name such as `NetDueDate`.
@@ -309,12 +393,40 @@ mod tests {
 
     #[test]
     fn row_of_another_payer_is_rejected() {
-        for name in ["Debtor", "payer name", "Paying member", "Paid by"] {
+        for name in
+            ["Debtor", "payer name", "Paying member", "Paid by", "Sender", "metadata.paid_by"]
+        {
             let text = &format!(
                 "id,{name},payee,amount\na,PAYER,Acme,1\nb,Firm Ltd,Acme,1\nc,Beta,Acme,1\n"
             );
-            let expected = "line 4: the payer is \"beta\", but the paying member is \"payer\"";
+            let expected = format!(
+                "line 4: the payer is \"beta\", but the paying member is \"payer\"; if the column {name:?} does \
+                 not name the payer, rename it"
+            );
             assert_eq!(validate_text(text).unwrap().errors, [expected]);
+        }
+    }
+
+    #[test]
+    fn only_an_ambiguous_payer_column_may_name_the_payee() {
+        for (name, is_valid) in [("Sender", true), ("Debit account", true), ("Paid by", false)] {
+            let file = validate_text(&format!("id,{name},payee,amount\na,acme,ACME,1\n")).unwrap();
+            assert_eq!(file.errors.is_empty(), is_valid, "{name}");
+        }
+    }
+
+    #[test]
+    fn prefixed_date_sets_the_format_of_prefixed_dates_only() {
+        // It is 5 March 2027.
+        for (cells, is_valid) in [
+            (["PO 12/28/26", "01/04/27", ""], false),
+            (["12/28/26", "01/04/27", ""], true),
+            (["Mo 28/12/26", "Mo 04/01/27", ""], true),
+            (["Mo 28/12/26", "12/28/26", "01/04/27"], false),
+        ] {
+            let rows = cells.iter().zip(1..).map(|(cell, id)| format!("a{id},Acme,1.00,{cell}\n"));
+            let text = format!("id,payee,amount,notes\n{}", String::from_iter(rows));
+            assert_eq!(validate_text(&text).unwrap().errors.is_empty(), is_valid, "{text}");
         }
     }
 
@@ -395,6 +507,24 @@ mod tests {
             ("Exécution", "15 aout 2027,", false),
             ("Exécution", "15 fevrier 2027,", true),
             ("Document", "PO 20270315,", true),
+            ("Document", "PO 2027-03-15,", true),
+            ("Document", "SO 03/15/27,", true),
+            ("Splatnost", "PO 15.3.2027,", false),
+            ("Splatnost", "Po 2027-03-15,", false),
+            ("Datum platby", "PO 2027-03-15,", false),
+            ("Due date (payment terms)", "2031-03-15,", true),
+            ("Pay date (payment terms)", "2031-03-15,", false),
+            ("Ngày", "ngày 15 tháng 03 năm 2027,", false),
+            ("Ngày", "15 thg 2 2027,", true),
+            ("Dáta", "15 Meán Fómhair 2027,", false),
+            ("pay date", "15 Feabhra 2027,", true),
+            ("pay date", "5 Márta 2027 13:00,", false),
+            ("pay date", "15 Martius 2027,", false),
+            ("Datum", "15 Martius 2028,", false),
+            ("Datum", "5 มกราคม 2570,", true),
+            ("Goods", "15 pallets 2028,", true),
+            ("metadata.pay_on", "2031-03-15,", false),
+            ("metadata.payer_review_date", "2031-03-15,", true),
             ("Fee", "ZAR 2028,", true),
             ("Delivery schedule", "2031-03-15,", true),
             ("Purchase order date", "2031-03-15,", true),

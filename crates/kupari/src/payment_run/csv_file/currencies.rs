@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use iso_currency::{Currency as IsoCurrency, IntoEnumIterator};
 use kupari_client::api::Currency;
 use kupari_files::find_currency_symbol;
-use kupari_files::table::{DELIMITERS, Record, Records};
+use kupari_files::table::{DELIMITERS, Record, Records, normalize_column_name};
 
 const MAGNITUDES: [&str; 8] = ["k", "m", "mn", "mio", "bn", "thousand", "million", "billion"];
 /// In the singular: the fractions of a currency's unit.
@@ -30,6 +30,23 @@ const NULL_TEXTS: [&str; 5] = ["N/A", "#N/A", "NA", "NONE", "NULL"];
 /// A column with one of these in its name is expected to have a currency.
 const CURRENCY_NAME_PARTS: [&str; 8] =
     ["currency", "ccy", "valuta", "valuutta", "waluta", "währung", "devise", "moneda"];
+/// A column with one of these names has the unit of the amount or of a quantity.
+const UNIT_NAMES: [&str; 8] =
+    ["unit", "units", "denomination", "einheit", "yksikkö", "enhet", "unité", "unidad"];
+/// In a column's name, these do not make a currency or a unit that of something else, as `invoice` does.
+const UNIT_QUALIFIERS: [&str; 11] = [
+    "payment",
+    "pay",
+    "paid",
+    "amount",
+    "transfer",
+    "transaction",
+    "settlement",
+    "instructed",
+    "monetary",
+    "code",
+    "of",
+];
 /// Currency symbols that are units of measurement after one of [`MEASURE_NAMES`].
 const MEASURE_UNITS: [&str; 5] = ["km", "KM", "mt", "MT", "ft"];
 const MEASURE_NAMES: [&str; 11] = [
@@ -45,6 +62,12 @@ const MEASURE_NAMES: [&str; 11] = [
     "tonnage",
     "quantit",
 ];
+/// A shorter name or symbol of a currency may be a unit of quantity, as `ks` and `TL` are, unless it is one of
+/// [`SHORT_NAMES`].
+const MIN_UNIT_NAME_CHARS: usize = 4;
+const SHORT_NAMES: [&str; 4] = ["kr", "zł", "kč", "yen"];
+/// Names of currencies that are more often another word in a unit column.
+const WORD_NAMES: [&str; 4] = ["pound", "real", "mark", "gold"];
 /// The length of a name such as `New Zealand dollars`.
 const MAX_NAME_WORD_COUNT: usize = 3;
 
@@ -171,6 +194,12 @@ fn ends_with_scale(words: &[&str]) -> bool {
         || is_magnitude && (is_unit_position || is_code(previous) && singular != "1000")
 }
 
+fn has_scale(text: &str) -> bool {
+    let text = text.to_lowercase();
+    let words: Vec<_> = iter_words(&text).collect();
+    (1..=words.len()).any(|word_count| ends_with_scale(&words[..word_count]))
+}
+
 /// Removes the initial from a `cell` such as `M. Virtanen`.
 fn strip_initial(cell: &str) -> &str {
     match cell.trim_start_matches([' ', '"']).split_once('.') {
@@ -188,10 +217,8 @@ fn strip_initial(cell: &str) -> &str {
 /// Fails if `title` gives the amounts in another unit, as in `Amounts in cents` or `EUR '000`.
 pub fn check_title_scale(title: &str) -> Result<()> {
     let cells = title.split(DELIMITERS.map(char::from)).map(strip_initial);
-    let text = Vec::from_iter(cells).join(" ").to_lowercase();
-    let words: Vec<_> = iter_words(&text).collect();
     ensure!(
-        !(1..=words.len()).any(|word_count| ends_with_scale(&words[..word_count])),
+        !has_scale(&Vec::from_iter(cells).join(" ")),
         "the title {title:?} may give the amounts in another unit; write them like 1250.00 in the \
          network's currency, and delete the title"
     );
@@ -254,9 +281,65 @@ pub fn check_currency_field(name: &str, field: &str, currency: Currency) -> Resu
     Ok(())
 }
 
+/// Returns whether the column `name` is like `unit` or `payment currency`, and so may have the unit of the amount.
+pub fn is_unit_name(name: &str) -> bool {
+    let name = UNIT_QUALIFIERS
+        .iter()
+        .fold(normalize_column_name(name), |name, part| name.replace(part, ""));
+    UNIT_NAMES.contains(&&*name) || CURRENCY_NAME_PARTS.contains(&&*name)
+}
+
+/// Returns whether `word` is the code or the name of a currency other than `currency`, and no unit of a quantity.
+fn is_other_monetary_word(word: &str, currency: Currency) -> bool {
+    let (code, name) = (word.to_ascii_uppercase(), word.to_lowercase());
+    let singular = name.trim_end_matches('s');
+    let is_unambiguous = SHORT_NAMES.contains(&&*name)
+        || singular.chars().count() >= MIN_UNIT_NAME_CHARS && !WORD_NAMES.contains(&singular);
+    MAJOR_CODES.contains(&&*code) && code != currency.as_str()
+        || is_unambiguous && is_other_name(word, currency)
+}
+
+/// Fails if `field`, which is in the unit column `name`, scales the amount or is a currency other than
+/// `implied_currency`. That is `None` if the row states its currency.
+pub fn check_unit_field(name: &str, field: &str, implied_currency: Option<Currency>) -> Result<()> {
+    // `USD/t` is the unit of a rate.
+    if field.contains('/') || iter_words(field).any(|word| word.eq_ignore_ascii_case("per")) {
+        return Ok(());
+    }
+    ensure!(
+        !has_scale(field),
+        "the column {name:?} has {field:?}, which may be the unit of the amount; write the amount like 1250.00 \
+         in the network's currency, and delete the column"
+    );
+    let currency = implied_currency.filter(|&currency| {
+        has_other_code_or_symbol(field, currency)
+            || iter_words(field).any(|word| is_other_monetary_word(word, currency))
+    });
+    currency.map_or(Ok(()), |currency| check_currency_field(name, field, currency))
+}
+
 #[cfg(test)]
 mod tests {
     use super::super::tests::validate_text;
+
+    #[test]
+    fn unit_column_is_rejected_only_for_another_monetary_unit() {
+        let invalid_units =
+            ["USD", "usd", "SEK", "US dollars", "$", "£", "kr", "cents", "TEUR", "EUR '000"];
+        let valid_units = [
+            "EUR", "euros", "€", "KGS", "EUR km", "Mark", "km", "MT", "pounds", "ks", "TL",
+            "USD/t", "per cent", "1000 pcs", "m",
+        ];
+        for unit in invalid_units.iter().chain(&valid_units) {
+            for name in ["unit", "Amount unit", "metadata.unit", "metadata.invoice_currency"] {
+                let text = format!(
+                    "id,payee,amount,{name}\na,Acme,1.00,{unit}\nb,Acme,2.00,pcs\nc,Acme,3.00,h\n"
+                );
+                let is_valid = valid_units.contains(unit) || name.contains("invoice");
+                assert_eq!(validate_text(&text).unwrap().errors.is_empty(), is_valid, "{text}");
+            }
+        }
+    }
 
     #[test]
     fn title_with_another_unit_is_rejected() {

@@ -8,6 +8,7 @@ use kupari_types::text::normalize_text;
 
 use crate::payment_run::calendar_names::{
     get_month_abbreviation, is_weekday_abbreviation, is_weekday_name, parse_month_name,
+    parse_rare_month_name,
 };
 
 const DATE_FORMATS: [&str; 18] = [
@@ -53,6 +54,50 @@ const SERIAL_EPOCH: Date = date(1899, 12, 30);
 const MIN_SERIAL_YEAR: i16 = 2020;
 /// `%Y` also reads a short year, as one of the first century.
 const MIN_YEAR: i16 = 1900;
+/// A Thai date has a year of the Buddhist era, which is greater by this number.
+const BUDDHIST_YEAR_OFFSET: i16 = 543;
+/// They start the numbers of purchase and sales orders, but are also Czech and German weekdays.
+const ORDER_NUMBER_PREFIXES: [&str; 2] = ["PO ", "SO "];
+
+/// A date such as `15 Meán Fómhair 2027 09:00`, in any language.
+pub struct WrittenDate<'a> {
+    day: u8,
+    month_name: String,
+    pub year: i16,
+    time_words: Vec<&'a str>,
+}
+
+/// Splits `text` if it starts with a day, a name and a year of four digits, in that order.
+pub fn split_written_date(text: &str) -> Option<WrittenDate<'_>> {
+    let words =
+        Vec::from_iter(text.split_whitespace().map(|word| word.trim_end_matches(['.', ','])));
+    // A Vietnamese date starts with the word for day.
+    let day_index = usize::from(matches!(*words.first()?, "ngày" | "Ngày"));
+    let (day, words) = words[day_index..].split_first()?;
+    let day = day.parse().ok().filter(|day| (1..=31).contains(day))?;
+    let (year_index, year) = words.iter().enumerate().find_map(|(index, word)| {
+        Some((index, word.parse::<i16>().ok().filter(|&year| year >= MIN_YEAR && word.len() == 4)?))
+    })?;
+    let month_name = words[..year_index].join(" ");
+    let is_thai = month_name.starts_with(|character| matches!(character, '\u{e01}'..='\u{e5b}'));
+    month_name.starts_with(char::is_alphabetic).then(|| WrittenDate {
+        day,
+        month_name,
+        year: if is_thai && year >= MIN_YEAR + BUDDHIST_YEAR_OFFSET {
+            year - BUDDHIST_YEAR_OFFSET
+        } else {
+            year
+        },
+        time_words: words[year_index + 1..].to_vec(),
+    })
+}
+
+/// Rewrites `text` in English if it is a [`WrittenDate`] whose month only [`parse_rare_month_name`] reads.
+fn translate_rare_date(text: &str) -> Option<String> {
+    let WrittenDate { day, month_name, year, time_words } = split_written_date(text)?;
+    let month = get_month_abbreviation(parse_rare_month_name(&month_name)?)?;
+    Some(format!("{day} {month} {year} {}", time_words.join(" ")))
+}
 
 /// Removes what [`DATE_FORMATS`] lack, as in `15th of Sept. 2027`.
 fn simplify_date_word(word: &str) -> &str {
@@ -96,7 +141,9 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
     if text.bytes().filter(u8::is_ascii_digit).count() < 3 {
         return Vec::new();
     }
-    let mut text = translate_names(&normalize_text(text)).replace(',', " ");
+    let text = normalize_text(text);
+    let mut text =
+        translate_rare_date(&text).unwrap_or_else(|| translate_names(&text)).replace(',', " ");
     if text.contains(' ') {
         text = Vec::from_iter(text.split(' ').map(simplify_date_word)).join(" ");
     }
@@ -146,14 +193,22 @@ pub fn strip_weekday(cell: &str) -> &str {
     if has_weekday { date } else { cell }
 }
 
-/// Removes a final time of day that is midnight, as in `1/12/2027 12:00:00 AM`.
-pub fn strip_midnight(text: &str) -> &str {
-    let is_midnight = |time: &str| {
-        TIME_FORMATS.iter().any(|format| Time::strptime(format, time).ok() == Some(Time::MIN))
-    };
-    let separator =
-        text.match_indices([' ', 'T']).find(|(index, _)| is_midnight(&text[index + 1..]));
-    separator.map_or(text, |(index, _)| text[..index].trim_end_matches([',', ' ']))
+/// Returns whether `cell` is like `PO 2027-03-15`. After such a weekday, a date would have dots.
+pub fn is_order_number(cell: &str) -> bool {
+    ORDER_NUMBER_PREFIXES
+        .iter()
+        .filter_map(|prefix| cell.strip_prefix(prefix))
+        .any(|number| number.bytes().all(|byte| byte.is_ascii_digit() || b"-/".contains(&byte)))
+}
+
+/// Splits a text such as `1/12/2027 9:30:00 AM` before its final time of day.
+pub fn split_time_of_day(text: &str) -> Option<(&str, Time)> {
+    text.match_indices([' ', 'T']).find_map(|(index, _)| {
+        let time = TIME_FORMATS
+            .iter()
+            .find_map(|format| Time::strptime(format, &text[index + 1..]).ok())?;
+        Some((text[..index].trim_end_matches([',', ' ']), time))
+    })
 }
 
 /// Splits a time such as `2027-01-08 09:00 CET` before its last word, if that is a zone or an offset.
@@ -223,6 +278,10 @@ mod tests {
             "15. brezna 2027",
             "15 ΜΑΡΤΙΟΥ 2027",
             "15 Maret 2027",
+            "15 Márta 2027",
+            "15 tháng 3 năm 2027",
+            "15 thg 3, 2027",
+            "15 मार्च 2027",
             "15 مارس 2027",
             "15 марта 2027 г.",
             "2027. március 15.",

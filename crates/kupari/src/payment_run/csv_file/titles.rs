@@ -11,8 +11,8 @@ use kupari_client::time::parse_timestamp;
 use kupari_files::table::{Record, normalize_column_name};
 
 use super::constraints::{
-    DATE_COLUMNS, TitleDate, has_date_suffix, is_unrelated_name, is_unrelated_word,
-    list_cell_readings,
+    DATE_COLUMNS, DATE_LABELS, TitleDate, has_date_suffix, has_prefix, is_unrelated_name,
+    is_unrelated_word, list_cell_readings,
 };
 use super::dates::{is_month_and_year, list_date_readings, split_zone};
 use crate::payment_run::calendar_names::is_weekday_name;
@@ -35,8 +35,71 @@ const PAYMENT_WORD_PREFIXES: [&str; 5] = ["pay", "paid", "execut", "transfer", "
 /// Other words by which a label may name the payment.
 const RELEASE_WORDS: [&str; 6] =
     ["release", "send", "process", "processing", "effective", "settlement"];
-/// With [`DATE_COLUMNS`], the ends of the labels that give the date of payment.
-const DATE_LABELS: [&str; 4] = ["processafter", "payafter", "payon", "paidon"];
+/// Like [`RELEASE_WORDS`], but as prefixes, and mostly in other languages.
+const RELEASE_PREFIXES: [&str; 12] = [
+    "remit",
+    "valuta",
+    "zahl",
+    "ausführ",
+    "überweis",
+    "maksu",
+    "betal",
+    "betaal",
+    "paiement",
+    "exécut",
+    "virement",
+    "pago",
+];
+/// A field that ends with one of these, before an optional `by`, is a report's setting. Its value may be `Due date`.
+const SETTING_WORDS: [&str; 11] = [
+    "sort",
+    "sorted",
+    "sorting",
+    "grouped",
+    "grouping",
+    "filter",
+    "filtered",
+    "selection",
+    "criteria",
+    "basis",
+    "aged",
+];
+/// After one of these, `by` introduces a person or a column, and no deadline.
+const AGENT_WORDS: [&str; 12] = [
+    "sort",
+    "sorted",
+    "group",
+    "grouped",
+    "ordered",
+    "prepared",
+    "created",
+    "printed",
+    "exported",
+    "checked",
+    "approved",
+    "authorized",
+];
+/// Alone, each of these is the label of a date. Among other words it may be a value, such as `Acme Delivery`.
+const EVENT_WORDS: [&str; 9] =
+    ["eta", "etd", "delivery", "arrival", "departure", "pickup", "expires", "expiry", "maturity"];
+/// Below one of these, `Delivery` may be a value.
+const CATEGORY_WORDS: [&str; 10] = [
+    "status",
+    "type",
+    "category",
+    "department",
+    "service",
+    "purpose",
+    "description",
+    "group",
+    "run",
+    "batch",
+];
+const MAX_TAX_RATE_DIGITS: usize = 3;
+const TAX_WORDS: [&str; 4] = ["vat", "tax", "taxes", "gst"];
+/// The words between the negation and one of [`TAX_WORDS`] in a note such as `not inclusive of VAT`.
+const TAX_NOTE_WORDS: [&str; 8] =
+    ["include", "inclusive", "contain", "subject", "of", "to", "any", "sales"];
 /// The words that may stand between a date and the word that says what it is.
 const FILLER_WORDS: [&str; 10] = ["", "date", "dated", "day", "on", "at", "of", "the", "is", "up"];
 /// A date after one of these is a deadline, the end of a period or the time of an export.
@@ -134,6 +197,31 @@ impl<'a> TitleWords<'a> {
         let word_index = self.field_indexes.partition_point(|&index| index <= field_index);
         find_date(&self.words[word_index..], true, now).is_some()
     }
+
+    fn is_category(&self, field_index: usize) -> bool {
+        let names = normalize_words(self.get_field_words(field_index));
+        names.last().is_some_and(|name| CATEGORY_WORDS.contains(&&**name))
+    }
+
+    /// Returns whether the field at `field_index` belongs to a key and a value in its own row, as in
+    /// `Sorted by,Due date`, and so is not the label of the field below.
+    fn is_key_or_value(&self, field_index: usize, now: &ZonedDateTime) -> bool {
+        let words = self.get_field_words(field_index);
+        let key_index = self.field_indexes.iter().rev().find(|&&index| index < field_index);
+        let key_words = key_index.map_or(&[][..], |&index| self.get_field_words(index));
+        let [names, key_names] = [words, key_words].map(normalize_words);
+        let is_value = match Vec::from_iter(key_names.iter().map(String::as_str))[..] {
+            [.., "order" | "group", "by"] | [.., "based", "on"] => true,
+            [.., name, "by" | "on" | "order" | "key"] | [.., name] => SETTING_WORDS.contains(&name),
+            [] => false,
+        };
+        is_value
+            || has_colon(key_words) && !has_colon(words)
+            || names
+                .array_windows()
+                .any(|[name, next]| AGENT_WORDS.contains(&&**name) && next == "by")
+            || self.has_date_after(field_index, now)
+    }
 }
 
 fn normalize_words(words: &[&str]) -> Vec<String> {
@@ -144,8 +232,12 @@ fn has_digit(word: &&str) -> bool {
     word.contains(|character: char| character.is_ascii_digit())
 }
 
+fn has_colon(label: &[&str]) -> bool {
+    label.last().is_some_and(|word| word.ends_with(':'))
+}
+
 fn is_payment_word(word: &str) -> bool {
-    PAYMENT_WORD_PREFIXES.iter().any(|prefix| word.starts_with(prefix))
+    has_prefix(word, &PAYMENT_WORD_PREFIXES)
 }
 
 /// Fails if `title` names another member as the payer, as in `Payer: NAME` or `Payments from NAME`.
@@ -215,7 +307,12 @@ impl<'a> DateReader<'a> {
                         && !self.previous_title.has_date_after(field_index, now))
             {
                 let upper_label = self.previous_title.get_field_words(field_index);
-                label = select_label(&label, upper_label).to_vec();
+                let is_upper_paired = self.previous_title.is_key_or_value(field_index, now);
+                let is_left_category = word_index.checked_sub(1).is_some_and(|index| {
+                    self.previous_title.is_category(title.field_indexes[index])
+                });
+                label =
+                    select_label(&label, upper_label, is_left_category, is_upper_paired).to_vec();
             }
             let has_date_label = is_date_label(&label);
             let Some((word_count, text)) = find_date(rest, has_date_label, now) else {
@@ -298,11 +395,17 @@ impl<'a> DateReader<'a> {
 
 /// Returns the label of a date at the start of a field. Either neighbour may be a value, such as
 /// `Acme Shipping`, so `upper_label` replaces a `left_label` only if it is more clearly a label.
-fn select_label<'a, 'b>(left_label: &'b [&'a str], upper_label: &'b [&'a str]) -> &'b [&'a str] {
+/// If `is_upper_paired`, it is a key or a value in its own row, and never excuses the date.
+/// If `is_left_category`, `left_label` is below one of [`CATEGORY_WORDS`].
+fn select_label<'a, 'b>(
+    left_label: &'b [&'a str],
+    upper_label: &'b [&'a str],
+    is_left_category: bool,
+    is_upper_paired: bool,
+) -> &'b [&'a str] {
     let names = [left_label, upper_label].map(normalize_words);
     let [left_names, upper_names] =
         names.each_ref().map(|names| Vec::from_iter(names.iter().map(String::as_str)));
-    let has_colon = |label: &[&str]| label.last().is_some_and(|word| word.ends_with(':'));
     let is_excusing_value = |label: &[&str], names: &[&str]| {
         is_other_date(names, false)
             && !has_colon(label)
@@ -311,15 +414,36 @@ fn select_label<'a, 'b>(left_label: &'b [&'a str], upper_label: &'b [&'a str]) -
             })
     };
     let may_name_payment = |name: &&str| {
-        is_payment_word(name) || FILE_NAMES.contains(name) || RELEASE_WORDS.contains(name)
+        is_payment_word(name)
+            || FILE_NAMES.contains(name)
+            || RELEASE_WORDS.contains(name)
+            || has_prefix(name, &RELEASE_PREFIXES)
     };
+    let is_left_event = match left_names[..] {
+        [name] | ["expected" | "estimated" | "planned", name] => {
+            EVENT_WORDS.contains(&name) && (!is_left_category || introduces_date(&left_names))
+        }
+        _ => false,
+    };
+    let is_upper_unrelated =
+        is_upper_paired && is_other_date(&upper_names, false) && !has_deferral(&names[1]);
     if upper_label.is_empty() || is_date_label(left_label) {
         left_label
     } else if is_date_label(upper_label) {
         upper_label
+    } else if is_left_event
+        && (is_upper_unrelated
+            || !introduces_date(&upper_names) && !upper_names.iter().any(may_name_payment))
+    {
+        left_label
     } else if left_label.is_empty() || is_excusing_value(left_label, &left_names) {
-        if is_excusing_value(upper_label, &upper_names) { &[] } else { upper_label }
-    } else if has_colon(left_label)
+        if is_upper_unrelated || is_excusing_value(upper_label, &upper_names) {
+            &[]
+        } else {
+            upper_label
+        }
+    } else if is_upper_unrelated
+        || has_colon(left_label)
         || introduces_date(&left_names)
         || !introduces_date(&upper_names)
         || is_other_date(&upper_names, false) && left_names.iter().any(may_name_payment)
@@ -333,13 +457,16 @@ fn select_label<'a, 'b>(left_label: &'b [&'a str], upper_label: &'b [&'a str]) -
 /// Returns whether the normalized words `names` are the label of a date of any kind, and so no value.
 fn introduces_date(names: &[&str]) -> bool {
     match names {
+        [.., "year" | "quarter" | "month" | "week", "to", "date"] | [.., "yeartodate"] => false,
         ["date" | "fecha", ..]
         | [
             ..,
             "on" | "for" | "by" | "than" | "of" | "from" | "to" | "after" | "before" | "until",
         ]
         | [.., "deadline" | "eta" | "etd" | "expires" | "expiry"] => true,
-        [.., name] => has_date_suffix(name) && !is_weekday_name(name),
+        [.., count, "day"] if has_digit(count) => false,
+        // As in `holiday` and `Holliday`.
+        [.., name] => has_date_suffix(name) && !is_weekday_name(name) && !name.ends_with("iday"),
         [] => false,
     }
 }
@@ -387,11 +514,26 @@ fn find_date(words: &[&str], has_date_label: bool, now: &ZonedDateTime) -> Optio
 }
 
 fn is_deferral_word(name: &str) -> bool {
-    !matches!(name, "holding" | "holdings" | "withholding")
-        && DEFERRAL_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+    !matches!(name, "holding" | "holdings" | "withholding") && has_prefix(name, &DEFERRAL_PREFIXES)
+}
+
+/// Removes a final note such as `not include VAT` from the normalized words `names`.
+fn strip_tax_note(names: &[String]) -> &[String] {
+    let is_rate = |name: &str| name.len() <= MAX_TAX_RATE_DIGITS && name.parse::<u16>().is_ok();
+    let tax_index = names.iter().rposition(|name| !is_rate(name));
+    let Some(tax_index) = tax_index.filter(|&index| TAX_WORDS.contains(&&*names[index])) else {
+        return names;
+    };
+    let index = names[..tax_index]
+        .iter()
+        .rposition(|name| !TAX_NOTE_WORDS.contains(&&**name) && !is_rate(name));
+    index
+        .filter(|&index| matches!(&*names[index], "no" | "not" | "dont"))
+        .map_or(names, |index| &names[..index])
 }
 
 fn has_deferral(names: &[String]) -> bool {
+    let names = strip_tax_note(names);
     names.last().is_some_and(|name| is_deferral_word(name))
         || names.array_windows().any(|[name, next]| match name.as_str() {
             "no" | "not" if ["later", "incl", "included", "including"].contains(&&**next) => false,
@@ -632,6 +774,24 @@ mod tests {
             ("Sorted by,Due date\nRelease,15.3.2027", false),
             ("Sorted by,Due date\nPayment run,15.3.2027", false),
             ("Sorted by,Due date\nAusführungsdatum,15.3.2027", false),
+            ("Sorted by,Due date\nTermin,15.3.2027", false),
+            ("Sorted by,Due date\n15.3.2027", false),
+            ("Sorted by,Due date\nPeriod end,31.3.2027", true),
+            ("Sorted by,Due date\nETA,31.3.2027", true),
+            ("Sort code,Due date\nA1,31.3.2027", true),
+            ("Prepared by,Due date\nAnn,31.3.2027", true),
+            ("Created,1.3.2027\n15.3.2027", false),
+            ("Company,Acme Shipping\nDelivery,31.3.2027", true),
+            ("Type,Debit\nDelivery,15.3.2027", false),
+            ("Filter,Not before\nDue,15.3.2027", false),
+            ("Prices do not include VAT (25.5%)\nPay by 31.3.2027", true),
+            ("Team,Release\nDelivery,15.3.2027", false),
+            ("Abteilung,Ausführung\nDelivery,15.3.2027", false),
+            ("Status,Payday\nDue,15.3.2027", false),
+            ("Payments 1.3. - 31.3.2027, not subject to VAT", true),
+            ("Do not include VAT invoices before 15.3.2027", false),
+            ("Do not pay before 15.3.2027, prices do not include VAT", false),
+            ("Payments 1.3. - 31.3.2027, do not pay VAT", false),
             ("Printed,Friday\nMonth end,31.3.2027", true),
             ("Vessel,ETA\nAurora,31.3.2027", true),
             ("Acme Shipping\n15.3.2027", false),
