@@ -10,6 +10,6 @@
 
 **Cost.** Up to four index terms for each word of a memo with several numbers and no invoice; that was not timed.
 
-**Still open.** A memo does not show where its items end. Taking `12 14` for one number would make invoice 1214 a duplicate.
+**Second fix.** A memo does not show where its items end, so `123 456` still escaped. A run now [records](bug-omitted-invoice-paid-twice.md) each number that the member would not find there.
 
-**Tests.** `known/listed_invoice_escapes_check`, also with `--own-leg`. With `--only-digits` it is an expected failure.
+**Tests.** `known/listed_invoice_escapes_check`, also with `--own-leg` and `--only-digits`.

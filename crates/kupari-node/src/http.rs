@@ -236,6 +236,7 @@ fn create_router(api: Arc<Api>) -> Router<Arc<Api>> {
         .route("/v1/payments/{id}/confirm", post(payments::confirm_payment))
         .route("/v1/payments/{id}/cancel", post(payments::cancel_payment))
         .route("/v1/payment-checks", post(checks::check_payments))
+        .route("/v1/payment-checks/duplicates", post(checks::list_duplicates))
         .route("/v1/abstention/end", post(account::end_abstention))
         .route("/v1/unrecovered/{payee}/reconcile", post(payments::reconcile_payee))
         .route("/v1/events", get(events::get_events))

@@ -5,6 +5,7 @@ mod calendar_names;
 mod converted_ids;
 mod csv_file;
 mod duplicates;
+mod hidden_duplicates;
 mod pain_file;
 mod preview;
 mod results;
@@ -125,7 +126,7 @@ pub async fn execute_run(
     if is_xml && preview::restore_submitted_options(&mut rows, &checks, &template) {
         checks = preview::check_rows(client, &rows).await?;
     }
-    duplicates::check_listed_invoices(client, invoice_rows, &mut checks).await?;
+    duplicates::check_listed_invoices(client, &rows, invoice_rows, &mut checks).await?;
     if !is_xml {
         converted_ids::mark_converted_rows(client, &rows, &mut checks).await?;
     }

@@ -1,6 +1,6 @@
 """A request whose HTTP head is invalid or too large must get a problem with a request id, like every other error.
 
-Each request is sent on a new connection, and again after a valid request. `--control` sends only one with an unknown path.
+Each request is sent on a new connection, and again after a valid request of each HTTP version. `--control` sends only one with an unknown path.
 """
 
 import http.client
@@ -30,10 +30,10 @@ def send_head(connection: socket.socket, head: str) -> tuple[http.client.HTTPRes
 def reproduce_bug() -> str | None:
     with create_cluster() as cluster:
         for status, code, head in CASES[: 1 if IS_CONTROL else None]:
-            for is_reused in (False, True):
+            for valid_head in (None, "GET /livez HTTP/1.1\r\n", "GET /livez HTTP/1.0\r\nConnection: keep-alive\r\n"):
                 with socket.create_connection(("127.0.0.1", cluster.nodes[0].port), 30) as connection:
-                    if is_reused:
-                        require_value(send_head(connection, "GET /livez HTTP/1.1\r\n")[0].status == 200, "/livez works")
+                    if valid_head:
+                        require_value(send_head(connection, valid_head)[0].status == 200, "/livez works")
                     response, body = send_head(connection, head)
                 is_problem = response.getheader("Content-Type") == "application/problem+json"
                 problem = json.loads(body) if is_problem else {}

@@ -1,7 +1,7 @@
 //! The comparison of payments with the member's earlier ones, before they are submitted.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{ListedPayment, Problem};
 
@@ -13,6 +13,15 @@ pub struct PaymentCheckList {
     /// An opaque value for the parameter of `POST /v1/payments` with this name.
     #[serde(default)]
     pub check_version: String,
+}
+
+/// The parameters of `POST /v1/payment-checks/duplicates`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DuplicateQuery {
+    /// The `next_cursor` of the previous page.
+    pub cursor: Option<String>,
 }
 
 /// What a submission of one payment would meet. It has no field if the payment is valid and new.

@@ -4,6 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{Committee, Currency, Receipt};
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 use utoipa::ToSchema;
 
 use super::RemittanceDetails;
@@ -73,6 +74,8 @@ pub enum ReceiptDocumentError {
     OtherNetwork,
     #[error("{0} does not match proof")]
     Mismatch(&'static str),
+    #[error("the receipt has an added field, or a value in another form than it was exported in")]
+    AlteredJson,
 }
 
 impl ReceiptDocumentError {
@@ -82,6 +85,7 @@ impl ReceiptDocumentError {
             Self::MalformedProof => "proof",
             Self::OtherNetwork => "network_id",
             Self::Mismatch(field) => field,
+            Self::AlteredJson => "body",
         }
     }
 }
@@ -103,6 +107,18 @@ impl ReceiptDocument {
                 .filter(|details| *details != RemittanceDetails::default()),
             proof: BASE64_STANDARD.encode(encode(receipt)),
         })
+    }
+
+    /// Checks that the `json` that this was parsed from has nothing that parsing discards, such as an
+    /// empty text in `details`, or an array in place of an object. A null equals an absent field.
+    pub fn check_json(&self, json: &[u8]) -> Result<(), ReceiptDocumentError> {
+        let [actual, expected] =
+            [serde_json::from_slice(json), serde_json::to_value(self)].map(|value| {
+                let Ok(Value::Object(mut fields)) = value else { return None };
+                fields.retain(|_, value| !value.is_null());
+                Some(fields)
+            });
+        if actual == expected { Ok(()) } else { Err(ReceiptDocumentError::AlteredJson) }
     }
 
     /// Decodes `proof` and checks that every other field matches it. The document is proven only

@@ -7,9 +7,9 @@ use reqwest::{Method, RequestBuilder};
 use super::download::limit_silence;
 use super::{NodeClient, NodeError, StatementDownload, fetch_json, read_json, send};
 use crate::api::{
-    BulkRequest, DailyStatementPage, DailyStatementQuery, Date, ExportQuery, NewPayment,
-    PaymentCheck, PaymentCheckList, PaymentPage, PaymentQuery, Statement, StatementPage,
-    StatementQuery,
+    BulkRequest, DailyStatementPage, DailyStatementQuery, Date, DuplicateQuery, ExportQuery,
+    NewPayment, PaymentCheck, PaymentCheckList, PaymentPage, PaymentQuery, Statement,
+    StatementPage, StatementQuery,
 };
 
 /// How long the whole of one export may take.
@@ -32,6 +32,17 @@ impl NodeClient {
         let request = self.create_request(Method::POST, &["v1", "payment-checks"]);
         let request = request.json(&BulkRequest { payments: payments.into() });
         Ok(fetch_json::<PaymentCheckList>(request.timeout(CHECK_TIMEOUT)).await?.data)
+    }
+
+    /// Returns one page of the payments that may be the `duplicate_of` of any of `payments`.
+    pub async fn list_duplicates(
+        &self,
+        payments: &[NewPayment],
+        cursor: Option<String>,
+    ) -> Result<PaymentPage, NodeError> {
+        let request = self.create_request(Method::POST, &["v1", "payment-checks", "duplicates"]);
+        let request = request.query(&DuplicateQuery { cursor }).timeout(CHECK_TIMEOUT);
+        fetch_json(request.json(&BulkRequest { payments: payments.into() })).await
     }
 
     /// Returns one page of statements, newest first.

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::response::Response as HttpResponse;
-use kupari_client::api::{BulkRequest, Direction, Order, PaymentCheck, PaymentCheckList, Problem};
+use kupari_client::api::{
+    BulkRequest, Direction, DuplicateQuery, Order, PaymentCheck, PaymentCheckList, PaymentPage,
+    Problem,
+};
 use kupari_protocol::api::{
     CheckVersion, Failure, ListQuery, Listing, PaymentError, PaymentRequest, PaymentStatus,
     PaymentView, Request, RequestError, Response, WaitingOn, is_path_safe,
@@ -14,12 +17,13 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
 
 use super::authorization::Caller;
+use super::budget::Reservation;
 use super::error::ApiError;
 use super::extract::{MAX_LARGE_BODY_BYTES, NoParameters, Query, read_body};
 use super::json::{parse_object, split_rows};
 use super::payments::convert_request;
 use super::reports::fetch_listing;
-use super::search::{ROW_BYTES, convert_row, fetch_page};
+use super::search::{ROW_BYTES, convert_row, create_page_response, fetch_page, parse_cursor};
 use super::{Api, ApiState};
 use crate::clock::read_unix_time_ms;
 use crate::reports::{Filter, Fingerprint, FingerprintSet, Row, Search, SearchCursor};
@@ -48,13 +52,7 @@ pub(super) async fn check_payments(
     _: Query<NoParameters>,
     body: Body,
 ) -> Result<HttpResponse, ApiError> {
-    let (body, _reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.read_budget).await?;
-    let row_count = split_rows(&body)?.len();
-    let _reservation = api.read_budget.reserve((row_count + PAGE_LIMIT) * ROW_BYTES)?;
-    // Folding the texts of a request can take seconds, so no step that does it runs on this thread.
-    let (permit, shared_api) = (api.search_threads.acquire_permit().await?, api.0.clone());
-    let (requests, fingerprints) =
-        permit.run_blocking(move || parse_rows(&shared_api, &caller, &body)).await??;
+    let (requests, fingerprints, _reservations) = read_rows(&api.0, caller, body).await?;
     // It precedes the search, so the search finds every payment that it shows as recovered.
     let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
     let check_version = hex::encode(encode(&listing.check_version));
@@ -82,6 +80,51 @@ pub(super) async fn check_payments(
         )
     });
     api.read_budget.create_json_response(&PaymentCheckList { data: data.await??, check_version })
+}
+
+/// List the duplicates of payments
+///
+/// Takes the body of a check, and lists every payment that may be the `duplicate_of` of one of its
+/// valid rows, newest first. Follow `next_cursor` until it is null.
+#[utoipa::path(
+    post, path = "/v1/payment-checks/duplicates", tag = "payments", params(DuplicateQuery),
+    request_body = BulkRequest,
+    responses((status = 200, description = "One page of payments.", body = PaymentPage)),
+)]
+pub(super) async fn list_duplicates(
+    api: ApiState,
+    caller: Caller,
+    Query(query): Query<DuplicateQuery>,
+    body: Body,
+) -> Result<HttpResponse, ApiError> {
+    let cursor = parse_cursor(query.cursor.as_deref(), Order::Newest)?;
+    let (requests, fingerprints, _reservations) = read_rows(&api.0, caller, body).await?;
+    let (_, listing) = fetch_listing(&api, ListQuery::default()).await?;
+    for request in requests.iter().flatten() {
+        listing.check_recovered(Some(request.payee))?;
+    }
+    let remove_ids =
+        move || fingerprints.iter().filter(|key| !matches!(key, Fingerprint::Id(_))).collect();
+    let fingerprints = api.search_threads.acquire_permit().await?.run_blocking(remove_ids).await?;
+    let (mut rows, next_cursor) = fetch_match_page(&api, Arc::new(fingerprints), cursor).await?;
+    rows.retain(may_pay_invoice);
+    create_page_response(&api, rows, next_cursor)
+}
+
+/// Returns the rows of `body`, their fingerprints, and the memory for them and one page of matches.
+async fn read_rows(
+    api: &Arc<Api>,
+    caller: Caller,
+    body: Body,
+) -> Result<(ParsedRows, FingerprintSet, [Reservation; 2]), ApiError> {
+    let (body, body_reservation) = read_body(body, MAX_LARGE_BODY_BYTES, &api.read_budget).await?;
+    let row_count = split_rows(&body)?.len();
+    let row_reservation = api.read_budget.reserve((row_count + PAGE_LIMIT) * ROW_BYTES)?;
+    // Folding the texts of a request can take seconds, so no step that does it runs on this thread.
+    let (permit, shared_api) = (api.search_threads.acquire_permit().await?, api.clone());
+    let (requests, fingerprints) =
+        permit.run_blocking(move || parse_rows(&shared_api, &caller, &body)).await??;
+    Ok((requests, fingerprints, [body_reservation, row_reservation]))
 }
 
 /// A malformed `text` is the version of no check, and so is outdated.
@@ -244,13 +287,8 @@ async fn find_matches(
 ) -> Result<Matches, ApiError> {
     let (mut matches, mut next_cursor) = (Matches::new(), Some(SearchCursor::new(Order::Newest)));
     while let Some(cursor) = next_cursor.filter(|_| fingerprints.iter().next().is_some()) {
-        let filter = Filter {
-            direction: Some(Direction::Outgoing),
-            fingerprints: Some(fingerprints.clone()),
-            ..Filter::default()
-        };
         let mut rows;
-        (rows, next_cursor) = fetch_page(api, Search::new(filter, cursor, PAGE_LIMIT)).await?;
+        (rows, next_cursor) = fetch_match_page(api, fingerprints.clone(), cursor).await?;
         rows.retain(|row| !has_any_id(row, &excluded_ids));
         let process_page = move || {
             let earlier_count = matches.len();
@@ -268,6 +306,25 @@ async fn find_matches(
     Ok(matches)
 }
 
+async fn fetch_match_page(
+    api: &Api,
+    fingerprints: Arc<FingerprintSet>,
+    cursor: SearchCursor,
+) -> Result<(Vec<Row<'static>>, Option<SearchCursor>), ApiError> {
+    let filter = Filter {
+        direction: Some(Direction::Outgoing),
+        fingerprints: Some(fingerprints),
+        ..Filter::default()
+    };
+    fetch_page(api, Search::new(filter, cursor, PAGE_LIMIT)).await
+}
+
+/// A failed payment keeps its id, but has paid no invoice.
+fn may_pay_invoice(row: &Row<'_>) -> bool {
+    row.status == PaymentStatus::Failed(Failure::PossibleDuplicate)
+        || !row.get_public_status().is_failed()
+}
+
 fn add_matches(
     mut matches: Matches,
     rows: Vec<Row<'static>>,
@@ -275,10 +332,7 @@ fn add_matches(
 ) -> Matches {
     for row in rows.into_iter().map(Arc::new) {
         for fingerprint in row.list_fingerprints() {
-            // A failed payment keeps its id, but has paid no invoice.
-            let is_relevant = matches!(fingerprint, Fingerprint::Id(_))
-                || row.status == PaymentStatus::Failed(Failure::PossibleDuplicate)
-                || !row.get_public_status().is_failed();
+            let is_relevant = matches!(fingerprint, Fingerprint::Id(_)) || may_pay_invoice(&row);
             for fingerprint in fingerprints.iter_matches(fingerprint).filter(|_| is_relevant) {
                 matches.entry(fingerprint).or_insert_with(|| row.clone());
             }

@@ -10,6 +10,7 @@ use jiff::SignedDuration;
 use kupari_client::api::ErrorCode;
 use kupari_client::spreadsheet::BYTE_ORDER_MARK;
 use kupari_protocol::api::MAX_WAIT_MS;
+use percent_encoding::percent_decode_str;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer};
 use utoipa::ToSchema;
@@ -50,7 +51,16 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let pairs = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+        let query = parts.uri.query().unwrap_or_default();
+        // The parser would replace invalid UTF-8, and a search would then miss the intended text.
+        if let Some(pair) =
+            query.split('&').find(|pair| percent_decode_str(pair).decode_utf8().is_err())
+        {
+            let name = pair.split_once('=').map_or(pair, |(name, _)| name);
+            let detail = format!("{name} must be percent-encoded UTF-8");
+            return Err(ApiError::new(ErrorCode::InvalidParameter, name, detail));
+        }
+        let pairs = form_urlencoded::parse(query.as_bytes());
         let result = serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs));
         result.map(Self).map_err(|error| {
             let field = super::json::find_field(&error).unwrap_or_else(|| "query".to_owned());

@@ -17,7 +17,12 @@ use super::Api;
 use super::error::ApiError;
 
 /// What hyper's own response has between its status line and its date. Every error of the API has a body.
-const REJECTION_HEADERS: &[u8] = b"\r\nconnection: close\r\ncontent-length: 0\r\ndate: ";
+/// The last two follow an HTTP/1.0 request on the same connection.
+const REJECTION_HEADERS: [&[u8]; 3] = [
+    b"\r\nconnection: close\r\ncontent-length: 0\r\ndate: ",
+    b"\r\nconnection: keep-alive\r\ncontent-length: 0\r\ndate: ",
+    b"\r\ncontent-length: 0\r\ndate: ",
+];
 
 /// A stream that discards hyper's own error response, and stays open after it.
 pub(super) struct RejectionFilter<'a, S> {
@@ -31,7 +36,7 @@ fn parse_rejection(bytes: &[u8]) -> Option<StatusCode> {
     let line = bytes.strip_prefix(b"HTTP/1.1 ").or_else(|| bytes.strip_prefix(b"HTTP/1.0 "))?;
     let status = StatusCode::from_bytes(line.get(..3)?).ok().filter(StatusCode::is_client_error)?;
     let headers = line.get(4..)?.strip_prefix(status.canonical_reason()?.as_bytes())?;
-    headers.starts_with(REJECTION_HEADERS).then_some(status)
+    REJECTION_HEADERS.iter().any(|prefix| headers.starts_with(prefix)).then_some(status)
 }
 
 /// Returns the encoded response that replaces hyper's response with `status`.

@@ -31,6 +31,7 @@ use super::{
         payments::reconcile_payee,
         account::end_abstention,
         checks::check_payments,
+        checks::list_duplicates,
         search::list_payments,
         statements::list_statements,
         statements::get_statement,

@@ -81,8 +81,9 @@ pub(super) async fn import_receipt(
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_scope(Scope::Pay)?;
     let (body, _reservation) = read_body(body, MAX_DOCUMENT_BYTES, &api.write_budget).await?;
-    let receipt = parse_object::<ReceiptDocument>(&body)?
-        .decode_proof(api.node.committee())
+    let (document, committee) = (parse_object::<ReceiptDocument>(&body)?, api.node.committee());
+    let receipt = (document.check_json(&body))
+        .and_then(move |()| document.decode_proof(committee))
         .map_err(|error| ApiError::new(ErrorCode::InvalidReceipt, error.get_field(), error))?;
     call_for_acknowledgement(&api, Request::ImportReceipt(Box::new(receipt))).await
 }

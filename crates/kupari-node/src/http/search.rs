@@ -2,7 +2,7 @@
 
 use axum::response::Response as HttpResponse;
 use kupari_client::api::{
-    Direction, ErrorCode, ListedPayment, PaymentPage, PaymentQuery, TextMatch, Timestamp,
+    Direction, ErrorCode, ListedPayment, Order, PaymentPage, PaymentQuery, TextMatch, Timestamp,
 };
 use kupari_protocol::api::{ListQuery, Request};
 use kupari_types::Genesis;
@@ -40,11 +40,19 @@ pub(super) async fn list_payments(
     Query(query): Query<PaymentQuery>,
 ) -> Result<HttpResponse, ApiError> {
     let limit = check_limit(query.limit, MAX_LIMIT)? as usize;
-    let cursor = parse_cursor(&query)?;
+    let cursor = parse_cursor(query.cursor.as_deref(), query.order.unwrap_or_default())?;
     let filter = create_filter(&api.node, query)?;
     let _reservation = api.read_budget.reserve(limit * ROW_BYTES)?;
     check_no_match_is_forgotten(&api, &filter).await?;
     let (rows, next_cursor) = fetch_page(&api, Search::new(filter, cursor, limit)).await?;
+    create_page_response(&api, rows, next_cursor)
+}
+
+pub(super) fn create_page_response(
+    api: &Api,
+    rows: Vec<Row<'static>>,
+    next_cursor: Option<SearchCursor>,
+) -> Result<HttpResponse, ApiError> {
     api.read_budget.create_json_response(&PaymentPage {
         data: rows.into_iter().map(|row| convert_row(&api.node, row)).collect(),
         next_cursor: next_cursor.map(|cursor| hex::encode(encode(&cursor))),
@@ -99,9 +107,8 @@ async fn wait_for_failure_backup(api: &Api, rows: &[Row<'_>]) -> Result<(), ApiE
     Ok(())
 }
 
-fn parse_cursor(query: &PaymentQuery) -> Result<SearchCursor, ApiError> {
-    let order = query.order.unwrap_or_default();
-    let Some(text) = &query.cursor else { return Ok(SearchCursor::new(order)) };
+pub(super) fn parse_cursor(text: Option<&str>, order: Order) -> Result<SearchCursor, ApiError> {
+    let Some(text) = text else { return Ok(SearchCursor::new(order)) };
     let cursor = hex::decode(text).ok().and_then(|bytes| decode::<SearchCursor>(&bytes).ok());
     cursor.filter(|cursor| cursor.get_order() == order).ok_or_else(|| {
         let detail = "cursor must be the next_cursor of a page with the same order";

@@ -1,19 +1,18 @@
 //! Recognition of the earlier payments that a new one repeats.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use kupari_types::text::{PunctuationMask, normalize_text, separate_numbers, simplify_text};
-use kupari_types::{MemberId, REMITTANCE_TEXTS, Remittance};
+use kupari_types::{MemberId, Remittance};
 
 use super::Row;
 use super::index::Key;
+use super::invoice_list::list_invoices;
 
-/// The index of the invoice in [`REMITTANCE_TEXTS`].
+/// The index of the invoice in [`kupari_types::REMITTANCE_TEXTS`].
 pub(super) const INVOICE_INDEX: usize = 2;
 const SHIPMENT_INDEX: usize = 3;
-/// The length of an invoice number such as `RE 2027 / 001` in a memo.
-const MAX_INVOICE_WORD_COUNT: usize = 4;
 
 /// A property that two outgoing payments share if one repeats the other.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -51,6 +50,22 @@ impl Fingerprint {
         (Self::list_all(payee, amount, remittance).into_iter())
             .filter(|fingerprint| !matches!(fingerprint, Self::Id(_)))
             .map(|fingerprint| Self::Leg(fingerprint.into(), texts.clone()))
+            .collect()
+    }
+
+    /// Returns the fingerprints by which a later payment matches an accepted one.
+    pub fn list_recorded(
+        payee: MemberId,
+        amount: u64,
+        remittance: &Remittance,
+        metadata: &BTreeMap<String, String>,
+    ) -> Vec<Self> {
+        let functions = [Self::list_all, Self::list_for_leg];
+        // Only an explicit invoice matches these, because unrelated memos share numbers such as a year.
+        let listed_invoices = list_invoices(remittance, metadata);
+        let listed_forms = listed_invoices.iter().flat_map(|invoice| iter_forms(invoice));
+        (functions.iter().flat_map(|list| list(payee, amount, remittance)))
+            .chain(listed_forms.map(|(text, mask)| Self::Invoice(payee, text, mask)))
             .collect()
     }
 
@@ -95,62 +110,11 @@ pub(super) fn get_sole_reference(remittance: &Remittance) -> Option<&str> {
     Some(&*remittance.reference).filter(|reference| !has_invoice && !reference.is_empty())
 }
 
-/// Returns what may be the invoice numbers of a payment that lists several in its memo, such as
-/// `A-1 A-2` or `INV 1 INV 2`. A pain.001 run starts a long list in the reference.
-pub(super) fn list_memo_invoices(remittance: &Remittance) -> Vec<String> {
-    let [reference, memo, invoice, ..] = remittance.list_texts();
-    if memo.is_empty() || !invoice.is_empty() {
-        return Vec::new();
-    }
-    let is_reference_full =
-        reference.chars().count() + REMITTANCE_TEXTS[INVOICE_INDEX].1 >= REMITTANCE_TEXTS[0].1;
-    let texts = [if is_reference_full { reference } else { "" }, memo];
-    let words = Vec::from_iter(texts.into_iter().flat_map(str::split_whitespace));
-    let has_digit = |word: &str| word.contains(|character: char| character.is_ascii_digit());
-    if words.iter().filter(|word| has_digit(word)).count() < 2 {
-        return Vec::new();
-    }
-    let is_year = |word: &str| word.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
-    let mut invoices = Vec::new();
-    for (index, &word) in words.iter().enumerate() {
-        let is_whole_number = index == 0
-            || has_digit(words[index - 1])
-            || words.get(index + 1).is_some_and(|next| has_digit(next));
-        if has_digit(word) && is_whole_number {
-            invoices.push(word.to_owned());
-        }
-        for parts in
-            (2..=MAX_INVOICE_WORD_COUNT).filter_map(|count| words.get(index..index + count))
-        {
-            // `2027 001` may be one invoice, but `12 14` is not invoice 1214.
-            if parts.iter().any(|part| has_digit(part))
-                && parts.iter().any(|part| !has_digit(part) || is_year(part))
-                && [word, parts[parts.len() - 1]]
-                    .iter()
-                    .all(|end| end.contains(char::is_alphanumeric))
-            {
-                invoices.push(parts.join(" "));
-            }
-        }
-    }
-    invoices.sort_unstable();
-    invoices.dedup();
-    invoices
-}
-
 impl Row<'_> {
     /// Returns the fingerprints of an outgoing payment.
     pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
         let Some(remittance) = &self.remittance else { return Vec::new() };
-        let functions = [Fingerprint::list_all, Fingerprint::list_for_leg];
-        // Only an explicit invoice matches these, because unrelated memos share numbers such as a year.
-        let memo_invoices = list_memo_invoices(remittance);
-        let memo_forms = memo_invoices.iter().flat_map(|invoice| iter_forms(invoice));
-        (functions.iter().flat_map(|list| list(self.counterparty, self.amount, remittance)))
-            .chain(
-                memo_forms.map(|(text, mask)| Fingerprint::Invoice(self.counterparty, text, mask)),
-            )
-            .collect()
+        Fingerprint::list_recorded(self.counterparty, self.amount, remittance, self.get_metadata())
     }
 }
 

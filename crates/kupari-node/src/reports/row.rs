@@ -1,6 +1,7 @@
 //! The payments of a history entry, in one form for every kind of entry.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use kupari_client::api::{self as json, Direction};
 use kupari_protocol::api::{Failure, PaymentStatus, PaymentView, SparseOptions};
@@ -32,6 +33,11 @@ impl Row<'_> {
             remittance: self.remittance.map(|remittance| Cow::Owned(remittance.into_owned())),
             ..self
         }
+    }
+
+    /// Returns the metadata, which is empty if the options are unknown.
+    pub(super) fn get_metadata(&self) -> &BTreeMap<String, String> {
+        self.options.as_ref().map_or(const { &BTreeMap::new() }, |options| &options.metadata)
     }
 
     /// Returns the status as the API names it.

@@ -1,11 +1,11 @@
 //! `kupari receipt`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use kupari_client::amount::format_decimal;
 use kupari_client::api::ReceiptDocument;
-use kupari_files::read_json;
+use kupari_files::read_text;
 use kupari_types::CertificateVerifier;
 use serde_json::json;
 
@@ -63,7 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
             return Ok(());
         }
         Action::Verify { receipt_file, genesis } => {
-            let document: ReceiptDocument = read_json(&receipt_file)?;
+            let document = read_receipt(&receipt_file)?;
             let committee = load_committee(&genesis)?;
             let verify_document = || -> Result<()> {
                 let receipt = document.decode_proof(&committee)?;
@@ -73,7 +73,7 @@ pub async fn run(args: Args) -> Result<()> {
             ("valid", document)
         }
         Action::Import { receipt_file, connection } => {
-            let document: ReceiptDocument = read_json(&receipt_file)?;
+            let document = read_receipt(&receipt_file)?;
             connection.create_client()?.call(|node| node.import_receipt(&document)).await?;
             ("imported", document)
         }
@@ -119,4 +119,14 @@ pub async fn run(args: Args) -> Result<()> {
         println!("network: {network_id}");
     }
     Ok(())
+}
+
+fn read_receipt(path: &Path) -> Result<ReceiptDocument> {
+    let text = read_text(path)?;
+    let document: ReceiptDocument =
+        serde_json::from_str(&text).with_context(|| format!("cannot parse {}", path.display()))?;
+    document
+        .check_json(text.as_bytes())
+        .with_context(|| format!("{} is invalid", path.display()))?;
+    Ok(document)
 }

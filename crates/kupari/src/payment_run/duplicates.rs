@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use anyhow::Result;
 use kupari_client::MemberClient;
 use kupari_client::api::{NewPayment, PaymentCheck};
-use kupari_types::text::simplify_text;
+use kupari_types::text::{is_same_identifier, simplify_text};
 
 use super::Row;
 use super::preview::check_rows;
@@ -14,10 +14,21 @@ use super::rollback::is_hold;
 /// Sets `duplicate_of` for the rows that pay several invoices. Each of `invoice_rows` has an index into `checks`.
 pub async fn check_listed_invoices(
     client: &MemberClient,
+    file_rows: &[Row],
     invoice_rows: Vec<(usize, Row)>,
     checks: &mut [PaymentCheck],
 ) -> Result<()> {
-    let (indexes, rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
+    let (indexes, mut rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
+    // The file's other submitted rows are checked along, so that they hide no payment outside it.
+    let payees: HashSet<_> = indexes.iter().map(|&index| &file_rows[index].payment.payee).collect();
+    for (index, Row { line, payment }) in file_rows.iter().enumerate() {
+        if checks[index].existing.is_some()
+            && payees.contains(&payment.payee)
+            && indexes.binary_search(&index).is_err()
+        {
+            rows.push(Row { line: *line, payment: payment.clone() });
+        }
+    }
     let file_ids: HashSet<_> =
         checks.iter().filter_map(|check| Some(check.existing.as_ref()?.id.clone())).collect();
     for (index, check) in indexes.into_iter().zip(check_rows(client, &rows).await?) {
@@ -31,7 +42,8 @@ pub async fn check_listed_invoices(
 
 /// Returns the lines of the new rows in `suspect_lines`, and of the new or held rows that repeat
 /// another payment.
-/// A row of the file with another shipment or leg is no such payment, so an interrupted run resumes.
+/// A row of the file with another shipment, leg or punctuation is no such payment, as in the check
+/// within the file, so an interrupted run resumes.
 pub fn list_duplicate_lines(
     rows: &[Row],
     checks: &[PaymentCheck],
@@ -47,8 +59,10 @@ pub fn list_duplicate_lines(
     let simplify_leg = |payment: &NewPayment| [&*payment.shipment, &payment.leg].map(simplify_text);
     let is_duplicate = |(row, check): &(&Row, &PaymentCheck)| {
         let repeats_other_payment = check.duplicate_of.as_ref().is_some_and(|earlier| {
-            (payments_by_id.get(&earlier.id))
-                .is_none_or(|earlier| simplify_leg(earlier) == simplify_leg(&row.payment))
+            (payments_by_id.get(&earlier.id)).is_none_or(|earlier| {
+                simplify_leg(earlier) == simplify_leg(&row.payment)
+                    && !has_moved_punctuation(earlier, &row.payment)
+            })
         });
         check.error.is_none()
             && match &check.existing {
@@ -57,4 +71,19 @@ pub fn list_duplicate_lines(
             }
     };
     rows.iter().zip(checks).filter(is_duplicate).map(|(row, _)| row.line).collect()
+}
+
+/// Returns whether two rows share a label only if punctuation may move, as in `T13-11` and `T131-1`.
+/// The member takes that for a typing error, but in one file they are two identifiers.
+pub fn has_moved_punctuation(left: &NewPayment, right: &NewPayment) -> bool {
+    let [left, right] = [left, right].map(|payment| [&*payment.id, get_label(payment)]);
+    let pairs = left.into_iter().flat_map(|left| right.map(|right| (left, right)));
+    let mut pairs = pairs.filter(|(left, _)| !left.is_empty());
+    pairs.clone().any(|(left, right)| simplify_text(left) == simplify_text(right))
+        && !pairs.any(|(left, right)| is_same_identifier(left, right))
+}
+
+/// Returns the invoice or, without one, the reference.
+pub fn get_label(payment: &NewPayment) -> &str {
+    if payment.invoice.is_empty() { &payment.reference } else { &payment.invoice }
 }

@@ -13,11 +13,11 @@ use kupari_client::api::Timestamp;
 use roxmltree::{Document, Node, ParsingOptions};
 
 use self::parties::{check_debtor, find_creditor};
-use self::remittance::{RemittanceFields, read_remittance};
+use self::remittance::{RemittanceFields, read_remittance, record_invoices};
 pub use self::xml::find_declared_encoding;
 use self::xml::{
-    find_element, find_text, iter_children, list_texts, parse_xml_amount, parse_xml_time,
-    require_text,
+    find_element, find_text, iter_children, join_text_nodes, list_texts, parse_xml_amount,
+    parse_xml_time, require_text,
 };
 use super::validate::{Cells, Validator};
 
@@ -155,8 +155,12 @@ impl Reader<'_> {
 
     /// Returns the options that `element` states, and `defaults` for the others.
     fn read_options(&self, element: Node, defaults: Options) -> Result<Options> {
-        let texts = list_texts(element, &["ReqdExctnDt", "ReqdExctnDt/Dt", "ReqdExctnDt/DtTm"])?;
-        let due_time = match (find_element(element, "ReqdExctnDt")?, &texts[..]) {
+        let date_element = find_element(element, "ReqdExctnDt")?;
+        let texts = match date_element.and_then(join_text_nodes) {
+            Some(_) => list_texts(element, &["ReqdExctnDt"])?,
+            None => list_texts(element, &["ReqdExctnDt/Dt", "ReqdExctnDt/DtTm"])?,
+        };
+        let due_time = match (date_element, &texts[..]) {
             (None, _) => defaults.due_time,
             (_, [text]) => Some(
                 parse_xml_time(text, self.zone).map_err(|error| anyhow!("ReqdExctnDt {error}"))?,
@@ -188,9 +192,11 @@ impl Reader<'_> {
         // A past time is kept, so that a row is the same whenever its file is sent, and an id that
         // another date's file has used is a conflict instead of a repeat.
         let due_time = options.due_time.max(self.validator.template.process_after);
-        let requested_time = (options.due_time)
-            .filter(|&time| Some(time) <= self.validator.template.process_after)
-            .map(|time| time.to_string());
+        let mut metadata = self.validator.template.metadata.clone();
+        let requested_time =
+            (options.due_time).filter(|&time| Some(time) <= self.validator.template.process_after);
+        metadata
+            .extend(requested_time.map(|time| (REQUESTED_TIME_KEY.to_owned(), time.to_string())));
         let RemittanceFields { texts, listed_invoices, omitted_items } =
             read_remittance(transaction)?;
         if let Some(first) = omitted_items.first() {
@@ -206,6 +212,13 @@ impl Reader<'_> {
                 "has no EndToEndId, reference or invoice, so another MsgId may have paid it";
             self.validator.add_suspect_line(self.get_line(transaction), &id, cause);
         }
+        if let count @ 1.. = record_invoices(&texts, &listed_invoices, &mut metadata) {
+            let cause = format!(
+                "lists {count} invoices that exceed both the memo and the metadata, so their repeats \
+                 could not be recognized; split the transaction"
+            );
+            self.validator.add_suspect_line(self.get_line(transaction), &id, cause);
+        }
         let cells = Cells {
             id: &id,
             payee: &payee,
@@ -215,9 +228,7 @@ impl Reader<'_> {
             listed_invoices: &listed_invoices,
             priority: if options.is_high_priority { "high" } else { "" },
             process_after: &due_time.map(|time| time.to_string()).unwrap_or_default(),
-            metadata: Vec::from_iter(
-                requested_time.as_deref().map(|time| (REQUESTED_TIME_KEY, time)),
-            ),
+            metadata: metadata.iter().map(|(key, value)| (&**key, &**value)).collect(),
             ..Cells::default()
         };
         self.validator.add_row(self.get_line(transaction), &cells);

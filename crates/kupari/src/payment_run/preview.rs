@@ -8,10 +8,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
+use kupari_node::reports::INVOICE_LIST_KEY;
 use kupari_types::text::simplify_text;
 use serde::Serialize;
 
 use super::Row;
+use super::duplicates::get_label;
+use super::hidden_duplicates::mark_hidden_duplicates;
 use super::pain_file::REQUESTED_TIME_KEY;
 use super::submit::compute_chunk_row_count;
 
@@ -27,7 +30,9 @@ pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<Payme
     let responses = stream::iter(&chunks).map(check_chunk).buffered(CONCURRENT_CHECK_COUNT);
     let mut checks = Vec::from_iter(chunks.iter().flatten().zip(responses.try_concat().await?));
     checks.sort_by_key(|&(index, _)| index);
-    Ok(checks.into_iter().map(|(_, check)| check).collect())
+    let mut checks = Vec::from_iter(checks.into_iter().map(|(_, check)| check));
+    mark_hidden_duplicates(client, rows, &chunks, &mut checks).await?;
+    Ok(checks)
 }
 
 /// Returns the indexes of the rows of each request. The legs of an invoice share one if they fit,
@@ -35,8 +40,7 @@ pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<Payme
 fn list_chunks(rows: &[Row]) -> Vec<Vec<usize>> {
     let mut groups = BTreeMap::<_, Vec<usize>>::new();
     for (index, Row { payment, .. }) in rows.iter().enumerate() {
-        let label = if payment.invoice.is_empty() { &payment.reference } else { &payment.invoice };
-        groups.entry((&payment.payee, simplify_text(label))).or_default().push(index);
+        groups.entry((&payment.payee, simplify_text(get_label(payment)))).or_default().push(index);
     }
     let (max_count, mut chunks) = (compute_chunk_row_count(rows), Vec::<Vec<usize>>::new());
     for indexes in groups.values().flat_map(|indexes| indexes.chunks(max_count)) {
@@ -51,8 +55,8 @@ fn list_chunks(rows: &[Row]) -> Vec<Vec<usize>> {
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
 /// the file said. Restores those in the rows that it submitted, so that they repeat without a
 /// conflict. A row whose date is later than the earlier payment is another payment, and keeps it.
-/// Also removes [`REQUESTED_TIME_KEY`] from the rows that an earlier version submitted without it.
-/// Returns whether any row has changed.
+/// Also removes [`REQUESTED_TIME_KEY`] and [`INVOICE_LIST_KEY`] from the rows that an earlier version
+/// submitted without them. Returns whether any row has changed.
 pub fn restore_submitted_options(
     rows: &mut [Row],
     checks: &[PaymentCheck],
@@ -69,8 +73,10 @@ pub fn restore_submitted_options(
             has_changed |= (payment.priority, payment.process_after) != options;
             (payment.priority, payment.process_after) = options;
         }
-        if !private.metadata.contains_key(REQUESTED_TIME_KEY) {
-            has_changed |= payment.metadata.remove(REQUESTED_TIME_KEY).is_some();
+        for key in [REQUESTED_TIME_KEY, INVOICE_LIST_KEY] {
+            if !private.metadata.contains_key(key) {
+                has_changed |= payment.metadata.remove(key).is_some();
+            }
         }
     }
     has_changed

@@ -17,11 +17,12 @@ use kupari_types::text::iter_spellings;
 
 use super::{Class, Key};
 use crate::reports::catalog::DISCARD_OFFSET;
-use crate::reports::fingerprint::{INVOICE_INDEX, get_sole_reference, list_memo_invoices};
+use crate::reports::fingerprint::{INVOICE_INDEX, get_sole_reference};
+use crate::reports::invoice_list::list_invoices;
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;
@@ -161,7 +162,7 @@ impl SegmentBuilder {
                     keys.for_each(&mut add_key);
                 }
                 if row.direction == Direction::Outgoing {
-                    for invoice in list_memo_invoices(remittance) {
+                    for invoice in list_invoices(remittance, row.get_metadata()) {
                         iter_spellings(&invoice)
                             .filter_map(|text| Key::from_text(INVOICE_INDEX, &text))
                             .for_each(&mut add_key);

@@ -1,10 +1,14 @@
 //! The remittance information of a transaction.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
-use kupari_types::REMITTANCE_TEXTS;
+use kupari_node::reports::{INVOICE_LIST_KEY, encode_invoice_list, list_invoices};
+use kupari_protocol::api::PaymentOptions;
+use kupari_types::{REMITTANCE_TEXTS, Remittance};
 use roxmltree::Node;
 
-use super::xml::{find_element, iter_children, list_texts, read_text};
+use super::xml::{find_element, iter_children, list_child_texts, list_texts};
 
 /// The document types of commercial, metered-service, hire and self-billed invoices.
 const INVOICE_CODES: [&str; 4] = ["CINV", "MSIN", "HIRI", "SBIN"];
@@ -45,7 +49,7 @@ pub fn read_remittance(transaction: Node) -> Result<RemittanceFields> {
             };
             numbers.extend(list_texts(document, &["Nb", "RfrdDocNb"])?);
         }
-        for text in iter_children(structured, "AddtlRmtInf").filter_map(read_text) {
+        for text in list_child_texts(structured, "AddtlRmtInf")? {
             match text.split_once(' ').filter(|(_, id)| id.chars().count() <= MAX_ID_CHARS) {
                 Some(("shipment", id)) => shipments.push(id.to_owned()),
                 Some(("leg", id)) => legs.push(id.to_owned()),
@@ -53,7 +57,7 @@ pub fn read_remittance(transaction: Node) -> Result<RemittanceFields> {
             }
         }
     }
-    references.extend(iter_children(remittance, "Ustrd").filter_map(read_text));
+    references.extend(list_child_texts(remittance, "Ustrd")?);
     let mut references = references.into_iter();
     let mut reference = references.next().unwrap_or_default();
     let listed_invoices = if invoices.len() > 1 { invoices.clone() } else { Vec::new() };
@@ -70,6 +74,33 @@ pub fn read_remittance(transaction: Node) -> Result<RemittanceFields> {
     }
     let texts = [reference, memo, invoice, shipment, leg];
     Ok(RemittanceFields { texts, listed_invoices, omitted_items: items })
+}
+
+/// Adds the `invoices` that the member would not find in `texts` to `metadata`, as far as its limits
+/// allow. Returns how many are in neither.
+pub fn record_invoices(
+    texts: &[String; 5],
+    invoices: &[String],
+    metadata: &mut BTreeMap<String, String>,
+) -> usize {
+    if invoices.is_empty() {
+        return 0;
+    }
+    let recognized = list_invoices(&Remittance::from_texts(String::new(), texts.clone()), metadata);
+    let unrecognized = invoices.iter().filter(|invoice| !recognized.contains(invoice));
+    let unrecognized = Vec::from_iter(unrecognized.map(String::as_str));
+    let extend_metadata = |count: usize| {
+        let mut options = PaymentOptions { metadata: metadata.clone(), ..Default::default() };
+        let value = encode_invoice_list(&unrecognized[..count])?;
+        let is_key_unused = options.metadata.insert(INVOICE_LIST_KEY.to_owned(), value).is_none();
+        (is_key_unused && options.validate().is_ok()).then_some(options.metadata)
+    };
+    let counts = Vec::from_iter(1..=unrecognized.len());
+    let recorded_count = counts.partition_point(|&count| extend_metadata(count).is_some());
+    if let Some(extended) = extend_metadata(recorded_count).filter(|_| recorded_count > 0) {
+        *metadata = extended;
+    }
+    unrecognized.len() - recorded_count
 }
 
 /// Removes the longest prefix of `items` that fits into one text, and joins it with spaces.

@@ -1,4 +1,6 @@
 use kupari_client::api::{Currency, Member, NewPayment, Priority};
+use kupari_node::reports::list_invoices;
+use kupari_types::Remittance;
 
 use super::*;
 
@@ -164,16 +166,19 @@ fn misspelled_account_does_not_fall_back_to_the_name() {
     );
 }
 
+/// Returns a file whose first transaction lists `invoices`.
+fn create_list_file(invoices: &[String]) -> String {
+    let elements = (invoices.iter())
+        .map(|number| format!("<Strd><RfrdDocInf><Nb>{number}</Nb></RfrdDocInf></Strd>"));
+    FILE.replace("<Ustrd>Invoice 88 &amp; leg 2</Ustrd>", &elements.collect::<String>())
+}
+
 #[test]
 fn many_invoices_fill_the_reference_and_the_memo_and_the_rest_is_a_warning() {
     for (invoice_count, expected_count, warning_count) in [(12, 12, 0), (30, 18, 1)] {
         let numbers: Vec<_> =
             (0..invoice_count).map(|index| format!("INV-2024-{index:05}")).collect();
-        let elements = numbers
-            .iter()
-            .map(|number| format!("<Strd><RfrdDocInf><Nb>{number}</Nb></RfrdDocInf></Strd>"));
-        let text =
-            FILE.replace("<Ustrd>Invoice 88 &amp; leg 2</Ustrd>", &elements.collect::<String>());
+        let text = create_list_file(&numbers);
         let NewPayment { reference, memo, .. } = read_first_payment(&text);
         assert_eq!(format!("{reference} {memo}"), numbers[..expected_count].join(" "));
         assert_eq!(validate_text(&text).unwrap().warnings.len(), warning_count);
@@ -199,6 +204,47 @@ fn element_inside_a_value_is_an_error() {
     {
         let errors = validate_text(&FILE.replace(value, split_value)).unwrap().errors;
         assert!(errors.iter().any(|error| error.contains("both text and elements")), "{errors:?}");
+    }
+}
+
+#[test]
+fn element_inside_a_remittance_text_or_around_a_value_is_an_error() {
+    let line = "<Ustrd>Invoice 88 &amp; leg 2</Ustrd>";
+    for (from, to, expected) in [
+        (line, "<Ustrd>Invoice <b>88</b></Ustrd>", "Ustrd has both text and elements"),
+        (line, "<Ustrd><b>88</b></Ustrd>", "Ustrd has elements instead of text"),
+        (line, "<Strd><AddtlRmtInf>leg 1<b>2</b></AddtlRmtInf></Strd>", "AddtlRmtInf has both"),
+        (line, "<Strd><RfrdDocInf><Nb><b>88</b></Nb></RfrdDocInf></Strd>", "Nb has elements"),
+        ("INV-88", "<b>INV-88</b>", "EndToEndId has elements"),
+        ("<Dt>2024", "2999-01-05<Dt>2024", "ReqdExctnDt has both"),
+    ] {
+        let errors = validate_text(&FILE.replace(from, to)).unwrap().errors;
+        assert!(errors.len() == 1 && errors[0].contains(expected), "{to}: {errors:?}");
+    }
+}
+
+#[test]
+fn every_listed_invoice_is_recognized_or_the_row_is_suspect() {
+    let full_metadata = (0..16).map(|index| (index.to_string(), "a".to_owned()));
+    let full_template = NewPayment { metadata: full_metadata.collect(), ..NewPayment::default() };
+    for (pattern, count, template, is_suspect) in [
+        ("123 #", 2, NewPayment::default(), false),
+        ("RE NR 2027 / #", 2, NewPayment::default(), false),
+        ("INV-#/2027", 150, NewPayment::default(), false),
+        ("INVOICE-#", 500, NewPayment::default(), false),
+        ("INVOICE-#", 600, NewPayment::default(), true),
+        ("INVOICE-#", 2, full_template.clone(), false),
+        ("123 #", 2, full_template, true),
+    ] {
+        let numbers =
+            (1_000..1_000 + count).map(|number| pattern.replace('#', &number.to_string()));
+        let numbers = Vec::from_iter(numbers);
+        let mut file = validate_with_template(&create_list_file(&numbers), template).unwrap();
+        assert_eq!(file.suspect_lines.contains_key("INV-88"), is_suspect, "{pattern} {count}");
+        let NewPayment { id, reference, memo, metadata, .. } = file.rows.remove(0).payment;
+        let texts = [&*reference, &memo, "", "", ""].map(str::to_owned);
+        let recognized = list_invoices(&Remittance::from_texts(id, texts), &metadata);
+        assert_eq!(numbers.iter().any(|number| !recognized.contains(number)), is_suspect);
     }
 }
 

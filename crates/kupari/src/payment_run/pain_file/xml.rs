@@ -64,20 +64,28 @@ pub fn find_element<'a, 'i>(mut element: Node<'a, 'i>, path: &str) -> Result<Opt
 }
 
 /// Returns the element's text unless that is blank. A comment may split it into several nodes.
-pub fn read_text(element: Node) -> Option<String> {
+pub fn join_text_nodes(element: Node) -> Option<String> {
     let text: String =
         element.children().filter(Node::is_text).filter_map(|node| node.text()).collect();
     Some(text.trim().to_owned()).filter(|text| !text.is_empty())
 }
 
-pub fn find_text(element: Node, path: &str) -> Result<Option<String>> {
-    let Some(element) = find_element(element, path)? else { return Ok(None) };
-    let text = read_text(element);
-    ensure!(
-        text.is_none() || element.first_element_child().is_none(),
-        "{path} has both text and elements"
-    );
+/// Returns the value of `element` unless that is blank. Fails if it has a child element.
+fn read_text(element: Node) -> Result<Option<String>> {
+    let text = join_text_nodes(element);
+    let content =
+        if text.is_some() { "both text and elements" } else { "elements instead of text" };
+    ensure!(element.first_element_child().is_none(), "{} has {content}", element.tag_name().name());
     Ok(text)
+}
+
+pub fn find_text(element: Node, path: &str) -> Result<Option<String>> {
+    find_element(element, path)?.map_or(Ok(None), read_text)
+}
+
+/// Returns the texts of the children of `parent` that have this `name`, in order.
+pub fn list_child_texts(parent: Node, name: &str) -> Result<Vec<String>> {
+    iter_children(parent, name).filter_map(|child| read_text(child).transpose()).collect()
 }
 
 pub fn require_text(element: Node, path: &str) -> Result<String> {

@@ -101,6 +101,7 @@ async fn bad_request_names_its_field_and_uses_no_id_or_sequence_number() {
         hex::encode(encode(&Cursor { position, ..Cursor::default() }))
     };
     for (request, code, field) in [
+        ("GET /v1/payments?limit=1&invoice=l%E4hetys", InvalidParameter, "invoice"),
         ("GET /v1/events?limit=0", InvalidParameter, "limit"),
         ("GET /v1/events?limit=10001", InvalidParameter, "limit"),
         ("GET /v1/events?limit=1.5", InvalidParameter, "limit"),

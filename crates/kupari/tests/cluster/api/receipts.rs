@@ -32,6 +32,11 @@ async fn receipt_is_valid_only_if_all_that_it_shows_is_proven() {
     }
     assert_eq!(import_text(text.clone()).await.status(), 202);
 
+    for details in [r#"{"invoice":"INV-1","leg":""}"#, r#"["","INV-1"]"#] {
+        let edited = text.replace(r#"{"invoice":"INV-1"}"#, details);
+        expect_failure(verify_file(edited.clone().into()).await);
+        assert_eq!(import_text(edited).await.status(), 400, "{details}");
+    }
     for field in
         [r#""Invoice":"INV-2""#, r#""invoice":"INV-2""#, r#""leg":"2""#, r#""status":"settled""#]
     {

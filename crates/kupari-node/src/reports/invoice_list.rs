@@ -1,0 +1,193 @@
+//! The invoice numbers of a payment that pays several.
+//!
+//! They are in its memo, as far as they fit and can be told apart there. A pain.001 run records the
+//! others in one metadata entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use kupari_types::{REMITTANCE_TEXTS, Remittance};
+
+use super::fingerprint::INVOICE_INDEX;
+
+/// The metadata key whose value is the result of [`encode_invoice_list`].
+pub const INVOICE_LIST_KEY: &str = "listed_invoices";
+/// The length of an invoice number such as `RE 2027 / 001` in a memo.
+const MAX_INVOICE_WORD_COUNT: usize = 4;
+const MAX_INVOICE_CHARS: usize = REMITTANCE_TEXTS[INVOICE_INDEX].1;
+/// A number at the start of a memo with more digits is taken for an invoice.
+const MAX_QUANTITY_DIGITS: usize = 5;
+
+/// Returns what may be the invoice numbers of a payment that lists several.
+pub fn list_invoices(remittance: &Remittance, metadata: &BTreeMap<String, String>) -> Vec<String> {
+    let recorded = metadata.get(INVOICE_LIST_KEY).and_then(|text| decode_invoice_list(text));
+    list_memo_invoices(remittance).into_iter().chain(recorded.unwrap_or_default()).collect()
+}
+
+/// Returns a JSON object with one key for the `invoices` that differ only in their digits: the first
+/// of them, with the increment of the digits to each next one. `A-08`, `A-09` and `A-12` become
+/// `{"A-08":[1,3]}`. Returns `None` if one is longer than an invoice may be.
+pub fn encode_invoice_list(invoices: &[&str]) -> Option<String> {
+    let mut numbers_by_pattern = BTreeMap::<_, BTreeSet<_>>::new();
+    for invoice in invoices {
+        numbers_by_pattern.entry(mask_digits(invoice)).or_default().insert(parse_digits(invoice)?);
+    }
+    let series = numbers_by_pattern.into_iter().map(|(pattern, numbers)| {
+        let numbers = Vec::from_iter(numbers);
+        let increments = Vec::from_iter(numbers.windows(2).map(|pair| pair[1] - pair[0]));
+        (replace_digits(&pattern, numbers[0]), increments)
+    });
+    serde_json::to_string(&BTreeMap::from_iter(series)).ok()
+}
+
+/// Returns `None` if `text` is malformed, as it may be because any client can set it.
+fn decode_invoice_list(text: &str) -> Option<Vec<String>> {
+    let mut invoices = Vec::new();
+    for (first, increments) in serde_json::from_str::<BTreeMap<String, Vec<u128>>>(text).ok()? {
+        let mut number = parse_digits(&first)?;
+        for increment in [0].into_iter().chain(increments) {
+            number = number.checked_add(increment)?;
+            invoices.push(replace_digits(&first, number));
+        }
+    }
+    Some(invoices)
+}
+
+fn is_digit(character: char) -> bool {
+    character.is_ascii_digit()
+}
+
+fn mask_digits(text: &str) -> String {
+    text.replace(is_digit, "0")
+}
+
+/// Returns all digits of `invoice` as one number, unless it exceeds [`MAX_INVOICE_CHARS`].
+fn parse_digits(invoice: &str) -> Option<u128> {
+    let digits = String::from_iter(["0"].into_iter().chain(invoice.matches(is_digit)));
+    digits.parse().ok().filter(|_| invoice.chars().count() <= MAX_INVOICE_CHARS)
+}
+
+/// Replaces the digits of `pattern` with the last ones of `number`.
+fn replace_digits(pattern: &str, mut number: u128) -> String {
+    let mut characters = Vec::from_iter(pattern.chars());
+    for digit in characters.iter_mut().rev().filter(|character| character.is_ascii_digit()) {
+        *digit = char::from(b'0' + (number % 10) as u8);
+        number /= 10;
+    }
+    String::from_iter(characters)
+}
+
+/// Returns what may be the invoice numbers of a payment that lists several in its memo, such as
+/// `A-1 A-2` or `INV 1 INV 2`. A pain.001 run starts a long list in the reference.
+///
+/// A run does not record the numbers that this function finds, so it must keep finding them.
+fn list_memo_invoices(remittance: &Remittance) -> Vec<String> {
+    let [reference, memo, invoice, ..] = remittance.list_texts();
+    if memo.is_empty() || !invoice.is_empty() {
+        return Vec::new();
+    }
+    let is_reference_full = reference.chars().count() + MAX_INVOICE_CHARS >= REMITTANCE_TEXTS[0].1;
+    let texts = [if is_reference_full { reference } else { "" }, memo];
+    let words = Vec::from_iter(texts.into_iter().flat_map(str::split_whitespace));
+    if words.iter().filter(|word| word.contains(is_digit)).count() < 2 {
+        return Vec::new();
+    }
+    let ranges = (0..words.len())
+        .flat_map(|start| (1..=MAX_INVOICE_WORD_COUNT).map(move |count| start..start + count))
+        .filter(|range| range.end <= words.len() && may_be_invoice(&words, range.clone()));
+    Vec::from_iter(BTreeSet::from_iter(ranges.map(|range| words[range].join(" "))))
+}
+
+/// Returns whether the `words` of a memo from `start` to `end` may be an item of a list of invoices.
+/// Without a letter they may also be a quantity, a range or a date, so they need an adjacent item.
+fn may_be_invoice(words: &[&str], Range { start, end }: Range<usize>) -> bool {
+    let parts = &words[start..end];
+    let digit_count: usize = parts.iter().map(|part| part.matches(is_digit).count()).sum();
+    let outer_words = [words[start], words[end - 1]];
+    if digit_count == 0 || !outer_words.iter().all(|word| word.contains(char::is_alphanumeric)) {
+        return false;
+    }
+    let has_letter = parts.iter().any(|part| part.contains(char::is_alphabetic));
+    let is_leading_identifier = start == 0 && (has_letter || digit_count > MAX_QUANTITY_DIGITS);
+    let mut adjacent_numbers = (words[..start].last().into_iter().chain(words.get(end)))
+        .filter(|word| word.contains(is_digit));
+    // Whether `gap` words separate `parts` from words that differ only in their digits.
+    let is_repeated = |gap: usize| {
+        let other_starts = start.checked_sub(gap + parts.len()).into_iter().chain([end + gap]);
+        other_starts.filter_map(|index| words.get(index..index + parts.len())).any(|others| {
+            others.iter().zip(parts).all(|(other, part)| mask_digits(other) == mask_digits(part))
+        })
+    };
+    let is_year = |word: &str| word.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
+    if let [word] = parts {
+        let is_year_and_count = |left: &str, right: &str| is_year(left) && right.len() < left.len();
+        is_leading_identifier
+            || adjacent_numbers
+                .any(|other| !is_year_and_count(word, other) && !is_year_and_count(other, word))
+            || start == 0 && is_repeated(1)
+    } else if has_letter {
+        true
+    } else if parts.iter().any(|part| is_year(part)) {
+        is_leading_identifier || adjacent_numbers.next().is_some() || is_repeated(1)
+    } else {
+        // `12 / 14 12 / 15` may be two invoices, but `12 14` is not invoice 1214.
+        parts.iter().any(|part| !part.contains(is_digit)) && is_repeated(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn memo_lists_invoices_but_not_quantities_ranges_or_dates() {
+        for (memo, invoice, expected) in [
+            ("88 89", "89", true),
+            ("Invoices 88, 89", "88,", true),
+            ("Invoices 2049 2050", "2050", true),
+            ("1001 and 1002", "1001", true),
+            ("INV-1001 paid on 5 Jan", "INV-1001", true),
+            ("20270015 freight in week 2", "20270015", true),
+            ("RE 2027 001 RE 2027 002", "RE 2027 002", true),
+            ("2027 / 9 2027 / 10", "2027 / 10", true),
+            ("Invoices 2027 / 11 and 2027 / 12", "2027 / 12", true),
+            ("2026 31 2026 32", "2026 32", true),
+            ("A-5 2027 001", "2027 001", true),
+            ("12 / 14 12 / 15", "12 / 15", true),
+            ("501 A 501 B", "501 B", true),
+            ("Trucks 12 14", "12 14", false),
+            ("Weeks 27 - 30", "27 - 30", false),
+            ("Weeks 27 - 30 2026", "27 - 30", false),
+            ("Weeks 27 - 30 and 32 - 35", "27 - 30", false),
+            ("Loads 10, 11 & 12", "11 & 12", false),
+            ("100 pallets on 5 Jan", "100", false),
+            ("24000 kg in 2 trucks", "24000", false),
+            ("Delivered 5 Jan 2024 14 pallets", "2024 14", false),
+            ("Delivered 5 Jan 2024 14 pallets", "2024", false),
+            ("Delivered 5 Jan 2024 14 pallets", "14", false),
+        ] {
+            let texts = ["", memo, "", "", ""].map(str::to_owned);
+            let invoices = list_memo_invoices(&Remittance::from_texts("id".to_owned(), texts));
+            assert_eq!(invoices.contains(&invoice.to_owned()), expected, "{invoice:?} in {memo:?}");
+        }
+    }
+
+    #[test]
+    fn encoded_list_has_every_invoice() {
+        assert_eq!(encode_invoice_list(&["A-12", "A-08", "A-09"]).unwrap(), r#"{"A-08":[1,3]}"#);
+        let [smallest, largest] = ["0", "9"].map(|digit| digit.repeat(MAX_INVOICE_CHARS));
+        let invoices = ["9", "10", "010", "9", "1 2/ä", "7 0/ä", "a\"b", "１", &smallest, &largest];
+        let decoded = decode_invoice_list(&encode_invoice_list(&invoices).unwrap()).unwrap();
+        assert_eq!(BTreeSet::from_iter(decoded), invoices.map(str::to_owned).into());
+        assert_eq!(encode_invoice_list(&[&format!("{largest}9")]), None);
+    }
+
+    #[test]
+    fn malformed_list_has_no_invoice() {
+        let overflow = format!(r#"{{"1":[{}]}}"#, u128::MAX);
+        let long_invoice = format!(r#"{{"{}":[1]}}"#, "a".repeat(MAX_INVOICE_CHARS + 1));
+        for text in ["", "88, 89", r#"{"1":[-1]}"#, &overflow, &long_invoice] {
+            assert_eq!(decode_invoice_list(text), None, "{text}");
+        }
+    }
+}

@@ -1,0 +1,37 @@
+"""A file without any warning is interrupted, and repeating the command, as its error advises, is refused.
+
+Its ids are TRUCK-DAY with one daily rate, so the member takes `T131-1` for a repeat of the file's own row `T13-11`.
+The check within the file does not. `--control` leaves the interruption out.
+"""
+
+from client_support import *
+
+IDS = [f"T{truck}-{day}" for truck in range(1, 151) for day in range(1, 32)]
+
+
+def reproduce_bug():
+    with create_cluster() as cluster:
+        node, bulk_requests = cluster.nodes[0], []
+        path = write_file(cluster, "run.csv", "id,payee,amount\n" + "".join(f"{key},member-1,0.10\n" for key in IDS))
+        arguments = ["pay", "--file", path, "--yes", "--retry-timeout", "1s"]
+
+        def reject_later_requests(data):
+            if data.startswith(b"POST /v1/payments/bulk"):
+                bulk_requests.append(data)
+            if len(bulk_requests) > 1 and not IS_CONTROL:
+                return b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\n\r\n"
+
+        proxy = Proxy(get_url(node))
+        proxy.request_filter = reject_later_requests
+        result = run_client(cluster, [node], *arguments, "--url", proxy.url)
+        require_value("warning" not in result.stderr, f"the first run has no warning: {result.stderr}")
+        require_value((result.returncode == 0) == IS_CONTROL, "only the interrupted run fails")
+        result = run_client(cluster, [node], *arguments)
+        paid_count = (DEPOSIT - get_saved_balance(node)) // 10
+        if result.returncode != 0 or paid_count != len(IDS):
+            return (
+                f"{paid_count} of {len(IDS)} rows are paid, and the repeat ends with: {result.stderr.splitlines()[-1]}"
+            )
+
+
+run_reproduction(reproduce_bug)
