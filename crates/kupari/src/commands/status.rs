@@ -64,8 +64,9 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if let Some(reason) = &status.waiting_on {
         // Scripts rely on the exit code before they restart a sibling or delete its files.
-        let problem =
-            if can_pay(status) { "has no ready node among those queried" } else { "cannot pay" };
+        // A node that reaches no leader does not know whether the member can pay.
+        let may_pay = can_pay(status) || status.member_status.is_none();
+        let problem = if may_pay { "has no ready node among those queried" } else { "cannot pay" };
         bail!("{} {problem}; waiting on: {reason}", status.member);
     }
     Ok(())

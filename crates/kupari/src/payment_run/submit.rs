@@ -52,7 +52,7 @@ pub fn compute_chunk_row_count(rows: &[Row]) -> usize {
     (CHUNK_BYTES / row_sizes.max().unwrap_or(1)).clamp(1, CHUNK_ROW_COUNT)
 }
 
-/// Submits `rows` in order, and repeats the unfinished ones until none has finished for `wait`.
+/// Submits `rows`, and repeats the unfinished ones until none has finished for `wait`.
 /// With `should_confirm`, it confirms the rows that the member holds after a rollback.
 /// `checks` are those of `rows`. Returns an outcome for each row, even if the run stops with an error.
 pub async fn submit_rows(
@@ -70,12 +70,15 @@ pub async fn submit_rows(
         (0, Instant::now(), Instant::now());
     let chunk_row_count = compute_chunk_row_count(rows);
     loop {
+        // A row may have finished since its last response, so one more pass follows the timeout.
+        let (has_timed_out, initial_finished_count) =
+            (progressed_at.elapsed() >= wait, finished_count);
+        let request_wait = if has_timed_out { Duration::ZERO } else { wait.min(CHUNK_WAIT) };
         for indexes in unfinished.chunks(chunk_row_count) {
             let payments: Vec<_> =
                 indexes.iter().map(|&index| rows[index].payment.clone()).collect();
-            let (results, earlier_attempts) = client
-                .call_traced(|node| node.submit_payments(&payments, wait.min(CHUNK_WAIT)))
-                .await;
+            let (results, earlier_attempts) =
+                client.call_traced(|node| node.submit_payments(&payments, request_wait)).await;
             if earlier_attempts == EarlierAttempts::PossiblyExecuted {
                 for &index in indexes {
                     is_in_doubt[index] = true;
@@ -112,7 +115,10 @@ pub async fn submit_rows(
             }
         }
         unfinished.retain(|&index| !is_final(&outcomes[index]));
-        if unfinished.is_empty() || progressed_at.elapsed() >= wait {
+        if unfinished.is_empty()
+            || wait.is_zero()
+            || has_timed_out && finished_count == initial_finished_count
+        {
             return (outcomes, Ok(()));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
