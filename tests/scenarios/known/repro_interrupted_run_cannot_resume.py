@@ -1,7 +1,8 @@
 """A file without any warning is interrupted, and repeating the command, as its error advises, is refused.
 
 Its ids are TRUCK-DAY with one daily rate, so the member takes `T131-1` for a repeat of the file's own row `T13-11`.
-The check within the file does not. `--control` leaves the interruption out.
+The check within the file does not. `--control` leaves the interruption out. With `--priorities`, the last row is `high`,
+and so is in the first request.
 """
 
 from client_support import *
@@ -12,7 +13,10 @@ IDS = [f"T{truck}-{day}" for truck in range(1, 151) for day in range(1, 32)]
 def reproduce_bug():
     with create_cluster() as cluster:
         node, bulk_requests = cluster.nodes[0], []
-        path = write_file(cluster, "run.csv", "id,payee,amount\n" + "".join(f"{key},member-1,0.10\n" for key in IDS))
+        text = "id,payee,amount\n" + "".join(f"{key},member-1,0.10\n" for key in IDS)
+        if "--priorities" in sys.argv:
+            text = text.replace("amount", "amount,priority").rstrip() + ",high\n"
+        path = write_file(cluster, "run.csv", text)
         arguments = ["pay", "--file", path, "--yes", "--retry-timeout", "1s"]
 
         def reject_later_requests(data):

@@ -10,6 +10,7 @@ use kupari_types::text::{is_same_identifier, simplify_text};
 use super::Row;
 use super::preview::check_rows;
 use super::rollback::is_hold;
+use super::submit::list_submission_order;
 
 /// Sets `duplicate_of` for the rows that pay several invoices. Each of `invoice_rows` has an index into `checks`.
 pub async fn check_listed_invoices(
@@ -51,7 +52,7 @@ pub fn list_duplicate_lines(
 ) -> Vec<u64> {
     // A run submits in order. A conflicting id, or a new one before a used one, shows a changed file.
     let is_unchanged = checks.iter().all(|check| check.error.is_none())
-        && checks.is_sorted_by_key(|check| check.existing.is_none());
+        && list_submission_order(rows).is_sorted_by_key(|&index| checks[index].existing.is_none());
     let submitted_rows = rows.iter().zip(checks).filter(|_| is_unchanged);
     let payments_by_id: HashMap<_, _> = submitted_rows
         .filter_map(|(row, check)| Some((&check.existing.as_ref()?.id, &row.payment)))

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use kupari_client::api::{Payment, PaymentCheck, Problem, Submission};
+use kupari_client::api::{Payment, PaymentCheck, Priority, Problem, Submission};
 use kupari_client::{EarlierAttempts, MemberClient, NodeError};
 
 use super::Row;
@@ -52,6 +52,19 @@ pub fn compute_chunk_row_count(rows: &[Row]) -> usize {
     (CHUNK_BYTES / row_sizes.max().unwrap_or(1)).clamp(1, CHUNK_ROW_COUNT)
 }
 
+/// Returns the indexes of `rows` by descending priority, because each request takes its funds before the next
+/// is sent. Within a request the member applies the priorities, so those rows keep their order.
+pub fn list_submission_order(rows: &[Row]) -> Vec<usize> {
+    let mut indexes = Vec::from_iter(0..rows.len());
+    indexes.sort_by_key(|&index| match rows[index].payment.priority {
+        Priority::High => 0,
+        Priority::Normal => 1,
+        Priority::Low => 2,
+    });
+    indexes.chunks_mut(compute_chunk_row_count(rows)).for_each(<[usize]>::sort_unstable);
+    indexes
+}
+
 /// Submits `rows`, and repeats the unfinished ones until none has finished for `wait`.
 /// With `should_confirm`, it confirms the rows that the member holds after a rollback.
 /// `checks` are those of `rows`. Returns an outcome for each row, even if the run stops with an error.
@@ -65,7 +78,7 @@ pub async fn submit_rows(
     let mut outcomes: Vec<Outcome> = vec![None; rows.len()];
     // By row: whether an unanswered request may still get it accepted, whatever a later one reports.
     let mut is_in_doubt = vec![false; rows.len()];
-    let mut unfinished: Vec<usize> = (0..rows.len()).collect();
+    let mut unfinished = list_submission_order(rows);
     let (mut finished_count, mut progressed_at, mut printed_at) =
         (0, Instant::now(), Instant::now());
     let chunk_row_count = compute_chunk_row_count(rows);
