@@ -12,4 +12,10 @@ misstate the total of a gap. Its late details are verified payments, but need no
 each page, which the payer's history does not keep, or a first pass over all pages that only checks their sum. Holding receipts back until their sum is right
 was considered too: memory bounds that, a payer can exceed any bound, and an honest payer that stops would lose the details that it had sent.
 
+**Tried.** A payee that drops each page whose receipts do not complete the certified total passes the scenario. But a page holds 96 receipts. After 110 batches of an honest
+payer, that payee reported a missing range after 61 s, instead of 110 payments after 2 s. Exempting full pages only makes the dishonest payer send more batches. The change was not kept.
+
+Starting every range at the first unaccounted number passed 495 seeds of the simulator with 4 members. It was not kept either: the range then overlaps the receipts of an honest payer
+that stops between two pages, which the feed promises not to do.
+
 **Tests.** The scenario `review/omitted_receipt_outside_range`, an expected failure.

@@ -23,6 +23,11 @@ On an upgraded network the ledger must execute such a batch: its certificate may
 payer's accomplice. A verifier that refused its remittances would take the ids from an honest payer's batch in flight. A new network could forbid the layout
 with a new `format_version` in its genesis file. That was not built: `kupari genesis assemble` must keep reproducing the file of an existing network.
 
+A stricter verifier was tried too. In the old layout an honest leaf's index is the number of lower payees, which a receipt shows if it has the batch's first chunk. Requiring
+that passes the scenario. But after 32 payments to a lower payee, a unit test again verified two leaves. Refusing every receipt without the first chunk also refused
+the only leaf of an honest batch. No verifier can do better, because it sees the other leaves and chunks only as hashes: each of the two receipts could be from an honest
+batch, whose receipts must stay valid. The change was not kept.
+
 ## Cost
 
 Earlier releases cannot verify new receipts. The tree of a batch with several payees may have unused leaves, which lengthens its paths. The state has 10 more bytes per payer.
