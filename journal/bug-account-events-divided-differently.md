@@ -22,3 +22,5 @@ than 1,024 transfers behind reports no deposit while it cannot reach the ledger.
 **Tests.** `deposit_events_do_not_depend_on_the_observed_blocks`, `unlisted_deposits_are_fetched_in_pages_before_any_statement`,
 `forgotten_deposits_are_one_sum_between_the_known_ones`, and the scenarios `reread_feed_credits_twice` and `old_deposits_credited_twice`.
 `releases_debited_twice --lost-settlements` is an expected failure.
+
+**Expected failures.** `known_payment_keeps_its_event_after_both_parties_lose_their_disks` shows the same for a payment, which returns as a range.

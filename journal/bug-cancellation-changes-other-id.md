@@ -19,3 +19,5 @@ Cost: a client that sends a quoted key cancels an accepted payment by the `id` o
 
 Tests: `api::cancellation` in the cluster tests, and the scenario `cancellation_hits_other_id`. The script that showed the
 second bug passed with 7c15b4f as the old program. It is not in CI, whose old program is 0.1.0, which stored nothing for a 404.
+
+**Expected failures.** `outside/cancellation_hits_slash_id`, with and without `--decoding-proxy`, shows that `a` and `a/` still cancel each other.

@@ -28,3 +28,5 @@ look torn. Only a second sync per commit would close that.
 a corrupt last frame to go unreported. The crash tests now also assert that no failed operation or power loss marks the log.
 
 Its scenarios include `known/corrupt_last_frame_undoes_cancellation` and `restore/truncated_log_allows_double_spend`.
+
+**Expected failures.** `known/unnoticed_rollback_loses_queue --power-loss` shows what remains.

@@ -17,3 +17,5 @@ The member then counts toward f for that pair. Making the agreement wait for the
 
 **Tests.** `partner_refills_a_wiped_node_with_what_it_confirmed_with_the_excluded_node`, `excluded_node_completes_no_request`,
 `sole_writer_without_a_stored_table_gives_partial_replies`, and the scenarios `restarted_witness`, `degraded_trio_stops_witnessing` and `upgrade_with_pair_on_one_node`.
+
+**Expected failures.** `witness_keeps_a_record_if_a_disk_is_lost_right_after_an_exclusion` shows the disk loss before the exchange.

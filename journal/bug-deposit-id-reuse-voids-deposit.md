@@ -14,3 +14,6 @@ When the payee presented the block, the deposit was dropped, and the saved payme
 **Not covered.** The payer could instead take from its wallet with a new id. That has [its own entry](bug-smaller-deposit-strands-payment.md).
 
 **Tests.** `discarded_deposit_is_executed_once_although_its_id_is_reused`, and the scenario `known/deposit_id_reuse_voids_saved_payment`. The quota has no test.
+
+**Expected failures.** `restore/lost_block_changes_transfers` shows a transfer in a block that no node fetched, with `--deposit-id` an id that moves funds twice,
+and with `--credit-id` a conflicting credit that is dropped.

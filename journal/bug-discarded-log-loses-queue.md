@@ -22,3 +22,6 @@ payment holds the rest until its id is back. The node is not ready until then, a
 The lost entries themselves return only as after the loss of a disk.
 
 **Tests.** The scenarios `known/discarded_log_loses_queue`, `known/discarded_log_revives_finished_payment` (also with `--reconciled`) and `known/lost_history_and_index_discard_log --unshared-history`, and `log_that_is_given_up_is_kept_even_after_an_interruption`.
+
+**Expected failures.** `known/discarded_log_revives_finished_payment --reconciled --scheduled-withdrawal` and `known/lookup_before_requeue_gets_404`.
+The 404 appeared only for a member whose lost history had no outgoing payment.

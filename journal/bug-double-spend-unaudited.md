@@ -22,3 +22,6 @@ honest payers, because showing 200 headers to 300 peers takes it almost four min
 The audit sends at the same rate as before, but for longer after a merge that releases many locks.
 
 **Tests.** `leader/audit/tests.rs`, and in `tests/scenarios/seals`: `repro_seal_hides_double_spend.py` and `repro_locked_chain_hides_double_spend.py`.
+
+**Expected failures.** `seals/restarts_hide_double_spend` shows what remains: an applied batch that pays no honest member is only in memory.
+With `--timeout 135`, the audit's second pass did not find the fraud either.

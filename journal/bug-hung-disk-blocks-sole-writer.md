@@ -14,3 +14,6 @@ To the election this is a lost message, so no safety rule changes.
 **What remains.** If the healthy node is not the registered writer and does not outrank the hung one, the recovery still waits for the hung disk, which may have the only complete log.
 
 **Tests.** `sole_writer_resumes_after_a_restart_while_its_sibling_has_a_stalled_disk` and the scenario `known/hung_disk_blocks_sole_writer`.
+
+**Expected failures.** That scenario shows the remaining wait with `--empty-disk`. A restart of both nodes did not, because the hung node's log was durable.
+The old copy has no test.

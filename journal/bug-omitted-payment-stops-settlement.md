@@ -37,3 +37,5 @@ So the closing window stays an assumption, and `docs/ledger.md` states what brea
 
 `payment_that_a_seal_omitted_stops_only_the_payments_that_it_funds`, `close_keeps_the_saved_payments_of_a_member_while_every_node_is_down`, and the scenario
 `seal_timeout_drops_saved_payment --unrelated-only`. Without that option the scenario closes from an empty data directory, and is expected to fail.
+
+**Expected failures.** `known/endorser_disk_loss_drops_saved_payment` shows the same omission after more than f members, all the endorsers, have lost their disks.

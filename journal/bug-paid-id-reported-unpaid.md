@@ -18,3 +18,5 @@ payment that is cancelled or expires is refused as `possible_duplicate`.
 
 Tests: `leader::rollback_tests`, and the scenarios `uncommitted_failure_denies_paid_id`, `second_restore_cancels_paid_id` and
 `second_restore_denies_paid_id`.
+
+**Expected failures.** `known/upgrade_commits_stale_cancellation` shows the uncommitted failure of 0.1.0.

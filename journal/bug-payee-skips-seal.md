@@ -11,3 +11,5 @@
 **Cost.** Such a payee lags on that payer for at most a block interval and 2 s. One that is offline or cut off from the ledger for longer can still miss the seal, and gets the payment as a sum.
 
 **Test.** `payer_whose_locks_split_pays_again_after_its_payee_restarts`.
+
+**Expected failures.** `payee_that_is_offline_during_a_seal_keeps_the_forgotten_id` shows the offline payee.

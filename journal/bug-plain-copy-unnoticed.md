@@ -27,3 +27,6 @@ A revert under a running node is noticed.
 **Tests.** `storage::tests::lost_writes`. The cluster tests' `roll_back_disks` confirms its copies, so they still test a rollback that storage cannot see.
 
 Its scenario is `known/plain_copy_allows_double_spend`, which is an expected failure with `--volume-snapshot`.
+
+**Expected failures.** `known/unnoticed_rollback_loses_queue` shows an accepted payment that such a snapshot loses. An empty disk did not reproduce that, because it
+is reported as a rollback. Nor did a pair's sole writer, which accepts nothing without a quorum.

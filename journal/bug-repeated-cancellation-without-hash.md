@@ -11,3 +11,5 @@ still has no hash, because the log is not initialized from the history.
 **Cost.** A repeated cancellation reads one history entry and scans at most 32,768 hashes.
 
 **Tests.** `repeated_cancellation_logs_a_missing_fingerprint_once` and the scenario `known/upgrade_forgets_cancelled_id`.
+
+**Expected failures.** `known/upgrade_forgets_cancelled_id --not-repeated` shows the failure without a hash.

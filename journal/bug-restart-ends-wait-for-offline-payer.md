@@ -11,3 +11,5 @@
 **Cost.** A restart no longer ends the wait for a payer that never returns. That amount stays in `unreported_minor`, as it does without a restart.
 
 **Test.** `restart_changes_neither_the_wait_for_repeatable_events_nor_its_limit`.
+
+**Expected failures.** `restored_payee_reports_a_payment_whose_payer_never_returns` shows the missing event.

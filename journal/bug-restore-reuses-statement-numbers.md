@@ -14,3 +14,5 @@ that a member fetches, which is quadratic in the gap, and the count also feeds t
 **Cost.** The numbers are still reused. The event also appears if the backup lacked nothing, and then names only numbers that no client has seen.
 
 **Tests.** The scenario `restore_reuses_old_statement_numbers`.
+
+**Expected failures.** That scenario shows the reuse with `--unique-numbers`.

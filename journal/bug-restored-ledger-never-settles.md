@@ -13,3 +13,5 @@
 **Not covered.** If a settled seal executed a batch that no member, node or backup has any more, nothing settles. A view has no totals per payee to rebuild it from.
 
 **Tests.** `tests/rules/restore.rs`, and the scenarios `restore_after_lone_closing`, `reseal_blocked_by_old_rollback` and `restore_before_first_payment`.
+
+**Expected failures.** `seals/lost_sealed_batch_stops_settlement` shows the batch that nobody has. With `--timeout 60`, nothing settled in ten closing windows.

@@ -11,3 +11,5 @@
 **Cost.** None known.
 
 **Test.** `monotonic_time_advances_while_the_timers_are_suspended`.
+
+**Expected failures.** `members_endorse_no_released_funds_after_a_hidden_pause`, in the simulator. An attempt with faketime on real processes did not reproduce it.

@@ -14,3 +14,5 @@ byte. Checkpoints and the ledger's responses had the same limits.
 other large ones of their kind meanwhile. A lost route is still left to the HTTP client's TCP timeouts. Below about 2 kB/s per request, a large one still fails.
 
 **Tests.** The scenario `seals/thin_uplink_loses_locks`.
+
+**Expected failures.** `large_upload_arrives_at_1000_bytes_per_second` shows the ledger's timeout. It pauses the clock, since the upload would take four minutes.

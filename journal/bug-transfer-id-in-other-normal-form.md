@@ -12,3 +12,5 @@ of the typed and NFD forms, and any used one makes it a repeat.
 **Not covered.** An earlier release's id in neither form matches only as typed, because the ledger has only its digest.
 
 **Tests.** `transfer_is_a_repeat_if_any_spelling_of_its_id_is_used`, and the scenario `deposit_id_in_other_normal_form`.
+
+**Expected failures.** That scenario shows an id in neither form with `--upgrade`.

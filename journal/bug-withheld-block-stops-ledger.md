@@ -15,3 +15,5 @@ Discarding the block in the running ledger was rejected: that would duplicate th
 so an operator must stop the service before `kupari ledger restore`.
 
 **Tests.** `only_a_block_that_forks_at_or_before_the_latest_restore_repeats_it`, and the scenario `restore/withheld_block_stops_ledger`, with and without `--at-once`.
+
+**Expected failures.** That scenario shows the exit with `--without-exit`.

@@ -30,3 +30,5 @@ These three were fixed together, so the share of each is not known.
 
 A unit test caught another mistake: moving the ledger's estimate toward the peers' within its uncertainty of one block let wrong peers alone
 make a payment due a block early. That adjustment now applies only to the upper bound.
+
+**Expected failures.** `known/two_wrong_clocks_pay_early` sets the payer's and the ledger's clocks ahead. They did no harm while the ledger heard the other members' clocks.

@@ -201,6 +201,14 @@ impl Simulation {
         }
     }
 
+    /// Takes `duration_ms` of a pause off both clocks of a process, as a hypervisor can.
+    #[cfg(test)]
+    pub fn hide_pause(&mut self, host_id: HostId, duration_ms: u64) {
+        let host = &mut self.hosts[host_id];
+        host.clock_offset_ms -= duration_ms as i64;
+        host.process.as_mut().expect("the process is paused").started_ms += duration_ms;
+    }
+
     pub fn deliver_input(&mut self, id: ProcessId, input: Input) {
         let Some(process) = self.hosts[id.host].get_process(id) else { return };
         process.inbox.push(input);

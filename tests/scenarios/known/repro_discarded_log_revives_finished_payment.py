@@ -3,6 +3,7 @@
 A member's only node queues four payments and is copied. It then cancels one and pays two, of which one is a withdrawal, whose id no payee
 returns. The copy starts without its history and its index, and a client confirms every id. With `--reconciled`, the copy is a pair's
 follower, which returns only after its sibling has lost its disk and an operator has reconciled the withdrawal.
+With `--scheduled-withdrawal` too, the unfinished payment is to that reconciled payee.
 """
 
 from operator_support import run_node_command
@@ -10,6 +11,8 @@ from storage_support import *
 
 AMOUNT = DEPOSIT + 1
 PAYEES = {"cancelled": "member-2", "paid": "member-2", "withdrawal": "ledger", "scheduled": "member-2"}
+if "--scheduled-withdrawal" in sys.argv and not IS_CONTROL:
+    PAYEES["scheduled"] = "ledger"
 IS_RECONCILED = "--reconciled" in sys.argv
 
 
@@ -44,7 +47,8 @@ def reproduce_bug() -> str | None:
             require_value(result.returncode == 0, f"reconcile: {result.stderr}")
         node.replace_disk(copy_directory, is_volume_snapshot=False)
         start_member(cluster, 0)
-        if not wait_until(lambda: get_payment(node, "scheduled").get("waiting_on") == "confirmation", 30):
+        timeout = 10 if PAYEES["scheduled"] == "ledger" else 30
+        if not wait_until(lambda: get_payment(node, "scheduled").get("waiting_on") == "confirmation", timeout):
             return f"the unfinished payment is {get_payment(node, 'scheduled')}"
 
         for payment_id in PAYEES:

@@ -3,6 +3,7 @@
 
 Node 0's syncs hang, so node 1 writes alone. After node 1 restarts with its intact disk, each node waits for the other.
 --control swaps the two nodes, so that the sole writer wins the tie.
+With --empty-disk, node 1 loses its disk instead. --control then also ends the hang.
 """
 
 import itertools
@@ -16,7 +17,8 @@ sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."
 from cluster import Cluster, require_value, run_reproduction, wait_until
 
 SYNC_DELAY_US = 300_000_000
-TIMEOUT_SECONDS = 40
+IS_DISK_LOST = "--empty-disk" in sys.argv
+TIMEOUT_SECONDS = 20 if IS_DISK_LOST else 40
 ID_COUNTER = itertools.count()
 
 
@@ -44,6 +46,10 @@ def reproduce_fault():
         try:
             require_value(wait_until(is_writing_alone, 30), f"node {writer.replica} writes alone within 30 s")
             writer.kill()
+            if IS_DISK_LOST:
+                writer.replace_disk()
+                if "--control" in sys.argv:
+                    tracer.kill()
             writer.start()
             if wait_until(lambda: can_pay(writer), TIMEOUT_SECONDS, 0.5):
                 return None

@@ -2,6 +2,7 @@
 
 Needs KUPARI_OLD_BINARY. Under 0.1.0, the ledger is backed up after statement 1, and loses its disk after statement 3. The network
 upgrades and restores the ledger. With --control, the disk is lost only after the upgraded nodes have fetched a block.
+--unique-numbers does not accept a reused number even with that event.
 """
 
 from operator_support import *
@@ -44,7 +45,7 @@ def reproduce_bug():
         )
         actual = list_figures(node)
         is_changed = any(actual.get(number, row) != row for number, row in expected.items())
-        if is_changed and not list_events(node, "statement.discarded"):
+        if is_changed and ("--unique-numbers" in sys.argv or not list_events(node, "statement.discarded")):
             return f"(opening_minor, closing_minor) by statement number was {expected}, and is now {actual}"
 
 

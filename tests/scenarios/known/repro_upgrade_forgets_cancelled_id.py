@@ -1,7 +1,7 @@
 """An id is cancelled before the upgrade, and again after it (200 both times). The member then loses its disk, and a retry is paid.
 
 Needs KUPARI_OLD_BINARY. `--restore` restores a backup from before the cancellation instead of starting with an empty disk.
-With `--control`, only the cancellation after the upgrade is made.
+With `--control`, only the cancellation after the upgrade is made. With `--not-repeated`, only the one before it is.
 """
 
 from support import *
@@ -21,7 +21,8 @@ def reproduce_bug():
             server.start()
             time.sleep(1.5)
         require_value(cluster.wait_until_ready(cluster.nodes, 60), "the upgraded nodes are ready")
-        require_value(cancel_payment(node, "cancelled").status == 200, "the cancellation after the upgrade gets 200")
+        if IS_CONTROL or "--not-repeated" not in sys.argv:
+            require_value(cancel_payment(node, "cancelled").status == 200, "the cancellation after the upgrade gets 200")
         submit_saved_payment(cluster.nodes[2], "funds", "member-0", 10)
         if "--restore" in sys.argv:
             restore_member(cluster, 0, backup_directory)
@@ -37,7 +38,7 @@ def reproduce_bug():
             get_member_status(node).get("failed_ids_lost"),
         )
         if wait_until(lambda: "cancelled" in list_received_ids(payee), 2, 0.5):
-            return "an id was paid although its cancellation got 200 from the upgraded member"
+            return "an id was paid although its cancellation got 200"
 
 
 run_reproduction(reproduce_bug)

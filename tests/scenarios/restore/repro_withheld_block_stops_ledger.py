@@ -2,6 +2,7 @@
 
 Only member 3 fetches the block of its deposit. It is offline while the ledger is restored, and then returns. The ledger is
 started again whenever it exits, as its service does. With --at-once, member 3 reaches the restored ledger before any other.
+--without-exit also requires that the ledger does not exit. With --control, every member fetches that block.
 """
 
 from restore_support import *
@@ -14,10 +15,13 @@ def reproduce_bug() -> str | None:
         holder = network.find_leader(3)
         require_value(network.credit_wallet(3, AMOUNT, "credit-1").returncode == 0, "the credit succeeds")
         network.wait_for_blocks(2)
-        network.set_ledger_link(range(3), False)
+        network.set_ledger_link(range(3), IS_CONTROL)
         network.wait_for_blocks(4)
         require_value(network.deposit_funds(3, AMOUNT, "deposit-1").returncode == 0, "the deposit succeeds")
         require_value(wait_until(lambda: get_saved_balance(holder) > OPENING_DEPOSIT, 15), "member 3 sees its deposit")
+        if IS_CONTROL:
+            network.set_ledger_link([3], False)
+            network.wait_for_blocks(4)
         holder.kill()
         network.ledger.replace_disk()
         network.set_ledger_link(range(3), True)
@@ -26,7 +30,10 @@ def reproduce_bug() -> str | None:
         network.ledger.start()
         network.wait_for_blocks(2)
         holder.start()
-        require_value(wait_until(lambda: has_exited(network.ledger), 15), "member 3 stops the ledger")
+        is_stopped = wait_until(lambda: has_exited(network.ledger), 15)
+        if "--without-exit" in sys.argv:
+            return "the ledger exited when one member presented its block" if is_stopped else None
+        require_value(is_stopped or IS_CONTROL, "member 3 stops the ledger")
         network.set_ledger_link(range(3), True)
 
         def has_deposit() -> bool:

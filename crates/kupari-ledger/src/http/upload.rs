@@ -65,6 +65,7 @@ impl Upload {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::{StreamExt, stream};
     use tokio::io::AsyncWriteExt;
     use tokio_util::io::ReaderStream;
 
@@ -85,6 +86,31 @@ mod tests {
         assert_eq!(new_result.unwrap(), [7; 1_000]);
         drop(new);
         assert_eq!(memory.get_used_units(), 0);
+    }
+
+    /// Uploads 256 kB, the size of a full batch of locks, at a steady `bytes_per_second`.
+    async fn assert_upload_arrives(bytes_per_second: usize) {
+        const BODY_BYTES: usize = 256_000;
+        let chunks = stream::iter(0..BODY_BYTES / bytes_per_second).then(move |_| async move {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            std::io::Result::Ok(vec![0; bytes_per_second])
+        });
+        let upload = Upload::new(&Capacity::new(1 << 20), Reader(None));
+        let result = upload.read_body(Body::from_stream(chunks), BODY_BYTES).await;
+        assert!(!matches!(result, Err(ApiError::BodyTimeout)), "a steady upload times out");
+        assert_eq!(result.unwrap().len(), BODY_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_upload_arrives_at_2000_bytes_per_second() {
+        assert_upload_arrives(2_000).await;
+    }
+
+    /// A known issue: a slower body lags behind `compute_transfer_time`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a steady upload times out")]
+    async fn large_upload_arrives_at_1000_bytes_per_second() {
+        assert_upload_arrives(1_000).await;
     }
 
     #[tokio::test]

@@ -85,11 +85,16 @@ impl WitnessMember {
     }
 
     /// Gives the running nodes other than `replica` an agreed exclusion of it.
-    fn exclude_node(&mut self, replica: u8) {
+    fn agree_on_exclusion(&mut self, replica: u8) {
         let others = (0..).zip(&mut self.nodes).filter(|(index, _)| *index != replica);
         for node in others.filter_map(|(_, node)| node.as_mut()) {
             node.set_exclusion(Some(Exclusion { replica, index: 0, is_agreed: true }));
         }
+    }
+
+    /// Like `agree_on_exclusion`, and lets those nodes exchange their tables.
+    fn exclude_node(&mut self, replica: u8) {
+        self.agree_on_exclusion(replica);
         self.run_until_idle(0, VecDeque::new());
     }
 
@@ -165,6 +170,23 @@ fn partner_refills_a_wiped_node_with_what_it_confirmed_with_the_excluded_node() 
     assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), []);
     member.exclude_node(2);
     assert_eq!(member.call_node(0, WitnessRequest::Prepare(6)), [(true, 5)]);
+}
+
+/// A known issue: the agreement does not wait for the exchange of tables.
+#[test]
+#[should_panic(expected = "a complete reply lacks a confirmed record")]
+fn witness_keeps_a_record_if_a_disk_is_lost_right_after_an_exclusion() {
+    let mut member = WitnessMember::start(3);
+    let disconnected = member.nodes[0].take();
+    assert_eq!(member.call_node(1, create_store(5)), [(true, 5)]);
+    (member.nodes[0], member.nodes[2]) = (disconnected, None);
+    member.agree_on_exclusion(2);
+
+    member.disks[1] = WitnessTable::default();
+    member.restart_node(1);
+    member.exclude_node(2);
+    let replies = member.call_node(0, WitnessRequest::Prepare(6));
+    assert!(!replies.contains(&(true, 0)), "a complete reply lacks a confirmed record");
 }
 
 #[test]

@@ -68,6 +68,48 @@ fn restored_payee_does_not_report_a_known_payment_as_a_sum_while_its_payer_is_of
     Ok(())
 }
 
+/// A known issue: the event of a sum has a new id, so a client that skips known ids credits it again.
+#[test]
+#[should_panic(expected = "a known payment returns as a sum")]
+fn known_payment_keeps_its_event_after_both_parties_lose_their_disks() {
+    let mut simulation = start_without_retention().unwrap();
+    simulation.pay_and_wait(PAYER, PAYEE).unwrap();
+    let has_event = |simulation: &Simulation| simulation.count_reports("payment received") > 0;
+    simulation.wait_for("the payee's event", has_event).unwrap();
+    simulation.restart_with_empty_disks(PAYER).unwrap();
+    simulation.restart_with_empty_disks(PAYEE).unwrap();
+    simulation.finish().unwrap();
+    assert_eq!(simulation.count_reports("range missing"), 0, "a known payment returns as a sum");
+}
+
+/// Has [`PAYER`] pay [`PAYEE`] while that is down, and stop for good before it returns.
+fn receive_from_absent_payer(is_disk_lost: bool) -> Outcome {
+    let mut simulation = start_without_retention()?;
+    simulation.crash_member(PAYEE);
+    let amount = simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.crash_member(PAYER);
+    match is_disk_lost {
+        true => simulation.restart_with_empty_disks(PAYEE)?,
+        false => simulation.start_member(PAYEE)?,
+    }
+    simulation.run_for(10 * simulation.config.tuning.details_timeout_ms)?;
+    let reported_amount = simulation.groups[PAYEE.index()].client.feed.get_received_total(PAYER);
+    assert_eq!(reported_amount, amount, "the payment has no event");
+    Ok(())
+}
+
+#[test]
+fn restarted_payee_reports_a_payment_whose_payer_never_returns() -> Outcome {
+    receive_from_absent_payer(false)
+}
+
+/// A known issue: after a rollback, the wait for a payer's receipts has no timeout.
+#[test]
+#[should_panic(expected = "the payment has no event")]
+fn restored_payee_reports_a_payment_whose_payer_never_returns() {
+    receive_from_absent_payer(true).unwrap();
+}
+
 #[test]
 fn late_details_have_one_event_each_and_details_in_between_have_none() -> Outcome {
     let mut simulation = start_without_retention()?;

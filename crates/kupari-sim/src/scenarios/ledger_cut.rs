@@ -207,6 +207,43 @@ fn member_that_restarts_in_a_ledger_outage_pays_until_half_the_closing_window() 
     simulation.pay_and_wait(payer, MemberId(1)).map(drop)
 }
 
+/// Pauses every honest node until [`BYZANTINE`] has its deposit released, and then has it spend that.
+fn spend_released_funds_after_pause(is_pause_hidden: bool) -> Outcome {
+    let (mut simulation, endorsers) = (start_with_open_chains(4, 1)?, list_members(1..4));
+    let hosts = Vec::from_iter(endorsers.iter().flat_map(|&member| simulation.get_hosts(member)));
+    simulation.ledger.disconnected_hosts.extend(hosts.iter().copied());
+    hosts.iter().for_each(|&host| simulation.set_paused(host, true));
+    let batch = create_next_batch(&mut simulation, BYZANTINE, &[(endorsers[0], DEPOSIT)]);
+    let paused_ms = simulation.queue.now_ms();
+    simulation.submit_as_member(BYZANTINE, Transaction::CloseAccount);
+    simulation.wait_for("the release", |simulation| {
+        simulation.ledger.view().get_account(BYZANTINE).released == u128::from(DEPOSIT)
+    })?;
+    for host in hosts {
+        if is_pause_hidden {
+            simulation.hide_pause(host, simulation.queue.now_ms() - paused_ms);
+        }
+        simulation.set_paused(host, false);
+    }
+    simulation.run_for(5_000)?;
+    let bundle = simulation.propose_bundle(BYZANTINE, vec![batch], &endorsers);
+    simulation.run_for(300)?;
+    assert!(simulation.create_certificate(&bundle).is_none(), "a quorum endorses released funds");
+    Ok(())
+}
+
+#[test]
+fn members_endorse_no_released_funds_after_a_pause() -> Outcome {
+    spend_released_funds_after_pause(false)
+}
+
+/// A known issue: only the monotonic clock tells a node the age of its view.
+#[test]
+#[should_panic(expected = "quorums endorsed two chains of payer 0")]
+fn members_endorse_no_released_funds_after_a_hidden_pause() {
+    spend_released_funds_after_pause(true).unwrap();
+}
+
 /// Rebuilds the ledger from its latest view, as after the loss of its disk.
 fn restore_ledger(simulation: &mut Simulation) -> Outcome {
     simulation.ledger.is_down = true;

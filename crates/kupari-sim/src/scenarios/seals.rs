@@ -209,6 +209,41 @@ fn payer_whose_locks_split_pays_again_after_its_payee_restarts() -> Outcome {
     simulation.finish()
 }
 
+/// Has a seal execute a payment whose id only [`PAYEE`] has.
+fn seal_forgotten_payment(is_payee_offline: bool) -> Outcome {
+    let mut simulation = start_members(10)?;
+    let [payment, skip] = simulation.forget_payment()?;
+    simulation.collect_shares(&payment, &list_members(2..6))?;
+    if is_payee_offline {
+        simulation.crash_member(PAYEE);
+    }
+    simulation.collect_shares(&skip, &list_members(6..10))?;
+    simulation.network.filter = None;
+    simulation.wait_for_seal(PAYER)?;
+    simulation.run_for(10_000)?;
+    assert!(simulation.checker.chains.is_certified(payment.header()));
+    if is_payee_offline {
+        simulation.start_member(PAYEE)?;
+    }
+    simulation.run_for(3 * simulation.config.tuning.details_timeout_ms)?;
+    let feed = &simulation.groups[PAYEE.index()].client.feed;
+    assert!(feed.get_received_total(PAYER) > 0);
+    assert!(feed.has_all_details(), "the payee reports the payment without its id");
+    Ok(())
+}
+
+#[test]
+fn payee_that_follows_a_seal_keeps_the_forgotten_id() -> Outcome {
+    seal_forgotten_payment(false)
+}
+
+/// A known issue: the seal's header is the payment's only certificate, and a later head replaces it.
+#[test]
+#[should_panic(expected = "the payee reports the payment without its id")]
+fn payee_that_is_offline_during_a_seal_keeps_the_forgotten_id() {
+    seal_forgotten_payment(true).unwrap();
+}
+
 /// Certifies `skip_count` skips in a row over a forgotten payment, which a seal then executes. The
 /// payer sees their certificates, and no other honest member does.
 fn execute_payment_instead_of_skips(skip_count: usize) -> Outcome {

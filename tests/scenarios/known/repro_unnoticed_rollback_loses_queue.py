@@ -1,0 +1,53 @@
+"""A rollback that the node cannot notice loses an accepted payment, and the feed has no `member.rolled_back`.
+
+A member's only node accepts a payment without a quorum, so no header follows it. Its volume is then reverted to a snapshot.
+--power-loss reverts only `durable-end`, as a power loss can, and zeroes the log's later frames.
+With --control, the snapshot is a plain copy, or `durable-end` is not reverted.
+"""
+
+from support import *
+
+
+def destroy_log_end(node: Server, snapshot_directory: str) -> None:
+    """Overwrites the files in place, so that the node does not take them for a copy."""
+    node.kill()
+    for name in ["log-0", "log-1"] + ["durable-end"] * (not IS_CONTROL):
+        path = pathlib.Path(node.data_directory, name)
+        if path.exists():
+            contents = pathlib.Path(snapshot_directory, name).read_bytes().ljust(path.stat().st_size, b"\0")
+            with path.open("r+b") as data_file:
+                data_file.write(contents)
+
+
+def submit_unfunded_payment(node: Server, payment_id: str) -> None:
+    require_value(
+        wait_until(lambda: node.submit_payment(payment_id, "member-1", 2 * DEPOSIT).status == 202, 30, 0.2),
+        f"{payment_id} is accepted",
+    )
+
+
+def reproduce_bug() -> str | None:
+    with create_cluster() as cluster:
+        node = cluster.nodes[0]
+        submit_saved_payment(node, "first", "member-1", 1)
+        cluster.partition_members([0], [1, 2, 3])
+        require_value(
+            wait_until(lambda: get_member_status(node).get("connected_member_count") == 1, 30), "member 0 is isolated"
+        )
+        # The commit of this payment also makes every earlier header and endorsement durable.
+        submit_unfunded_payment(node, "earlier")
+        snapshot_directory = cluster.copy_disks(0)[0]
+        submit_unfunded_payment(node, "lost")
+        if "--power-loss" in sys.argv:
+            destroy_log_end(node, snapshot_directory)
+        else:
+            node.replace_disk(snapshot_directory, is_volume_snapshot=not IS_CONTROL)
+        cluster.partition_members()
+        node.start()
+        require_value(cluster.wait_until_ready([node], 60), "member 0 is ready")
+        if node.get_payment_status("lost") == "not_found" and not list_events(node, "member.rolled_back"):
+            return "a payment that got 202 is not_found, and the feed has no member.rolled_back"
+        return None
+
+
+run_reproduction(reproduce_bug)

@@ -1,0 +1,44 @@
+"""Nothing settles after a restore of the ledger if nobody has the batch that a settled seal executed.
+
+Member 3 of 4 is Byzantine. While only one node of member 0 runs, it closes and gives the seal a batch that no member has seen. That batch
+settles. The ledger then loses its disk without a backup, and the node loses its file `ledger-cut`. With --control, it keeps that file.
+"""
+
+from seal_support import *
+from support import get_settled_balances, wait_for_settlement
+
+PAYER, DEPOSIT, AMOUNT = 3, 100_000, 700
+OPTIONS = f"--replicas 2 --block-interval 300ms --closing-window 6s --deposit {DEPOSIT}".split()
+TIMEOUT_SECONDS = int(get_argument("--timeout", 10))  # Longer than the closing window of the repeated seal.
+
+
+def reproduce_fault() -> str | None:
+    with ByzantineCluster(4, 1, OPTIONS) as cluster:
+        survivor = cluster.nodes[0]
+        skip = cluster.open_chain(PAYER)
+        cluster.send_command("submit_checkpoint", sender=PAYER, batch=skip)
+        for node in cluster.nodes:
+            node.kill()
+        survivor.start()
+        batch = cluster.send_command("sign_batch", payer=PAYER, batch=skip, payments=[[0, AMOUNT]])
+        cluster.send_command("close_account", sender=PAYER)
+        cluster.send_command("submit_locks", sender=PAYER, batch=skip, locks=[batch])
+        require_value(wait_until(lambda: get_settled_balances(cluster)[0] > DEPOSIT, 60), "the batch settles")
+        wait_for_blocks(cluster, 3)
+        survivor.kill()
+        cluster.ledger.replace_disk()
+        if not IS_CONTROL:
+            os.remove(os.path.join(survivor.data_directory, "ledger-cut"))
+        for node in cluster.nodes:
+            node.start()
+        result = cluster.run_command("ledger", "restore", "--config", cluster.ledger.config_file)
+        require_value(result.returncode == 0, f"ledger restore: {result.stderr}")
+        cluster.ledger.start()
+        require_value(cluster.wait_until_ready(cluster.members[1], 60), "member 1 is ready")
+        submit_saved_payment(cluster.members[1][0], "unrelated", "member-2", 5)
+        if not wait_for_settlement(cluster.nodes, lambda: DEPOSIT + 5 in get_settled_balances(cluster), TIMEOUT_SECONDS):
+            return f"a payment between two other members does not settle within {TIMEOUT_SECONDS} s"
+        return None
+
+
+run_reproduction(reproduce_fault)
