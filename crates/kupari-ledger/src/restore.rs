@@ -62,7 +62,7 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
         "the member count is {required_count}, but must be 1 to {max_count}"
     );
     let restore = Restore::open(config, committee.into(), keys)?;
-    let election = Arc::new(Mutex::new(restore.create_election()));
+    let election = Arc::new(Mutex::new(restore.create_election()?));
     let count_members = |election: &ChainElection| match options.member_count {
         None if election.is_decided() => election.count_voters(),
         _ => election.find_winner().map_or(0, |(_, n)| n),
@@ -75,14 +75,14 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
 /// stopped the ledger. Returns `None` otherwise. Any member may withhold such a block, so this needs
 /// no operator while a quorum follows the directory's chain, which shows that it is no stale copy.
 pub(crate) async fn repeat_restore(config: &Config) -> Result<Option<RestoreSummary>> {
-    let Some(lost_view) = RollbackDetector::new(config).read_lost_view() else { return Ok(None) };
+    let Some(lost_view) = RollbackDetector::new(config).read_lost_view()? else { return Ok(None) };
     let (committee, keys) = config.load_identity()?;
     let restore = Restore::open(config, committee.into(), keys)?;
     let view = restore.stored.as_ref().map(Contract::create_view);
     let Some(view) = view.filter(|view| is_missed_by_restore(view, &lost_view)) else {
         return Ok(None);
     };
-    let election = Arc::new(Mutex::new(restore.create_election()));
+    let election = Arc::new(Mutex::new(restore.create_election()?));
     let count_members = |election: &ChainElection| election.count_supporters(&view);
     let votes =
         run_election(config, &restore, &election, restore.committee.quorum_size(), count_members);
@@ -119,11 +119,11 @@ impl Restore {
     }
 
     /// Returns an election whose candidates are the views in the directory.
-    fn create_election(&self) -> ChainElection {
+    fn create_election(&self) -> Result<ChainElection> {
         let mut election = ChainElection::new(self.committee.member_count());
         let views = self.stored.iter().map(Contract::create_view);
-        views.chain(self.rollback.read_lost_view()).for_each(|view| election.add_candidate(view));
-        election
+        views.chain(self.rollback.read_lost_view()?).for_each(|view| election.add_candidate(view));
+        Ok(election)
     }
 
     /// Makes the directory continue the winner of `election`, and discards the other candidates.
@@ -223,7 +223,7 @@ impl Restore {
         let fork_height = stored_view.as_ref().map(|fork| find_fork_height(view, fork));
         let mut transfers = match &self.stored {
             Some(stored) => stored.transfers().to_vec(),
-            None => self.storage.read_intact_transfers(view),
+            None => self.storage.read_intact_transfers(view)?,
         };
         transfers.retain(|transfer| transfer.height < fork_height.unwrap_or(view.height + 1));
         let mut view = view.clone();

@@ -64,9 +64,10 @@ impl RollbackDetector {
         Ok(())
     }
 
-    /// Returns the view of the block that an earlier run found lost, if that is readable.
-    pub(crate) fn read_lost_view(&self) -> Option<LedgerView> {
-        decode_checked(&self.marker_path, &std::fs::read(&self.marker_path).ok()?).ok()
+    /// Returns the view of the block that an earlier run found lost, if the marker has an intact one.
+    pub(crate) fn read_lost_view(&self) -> Result<Option<LedgerView>> {
+        let bytes = read_file_if_present(&self.marker_path)?;
+        Ok(bytes.and_then(|bytes| decode_checked(&self.marker_path, &bytes).ok()))
     }
 
     pub(crate) fn remove_marker(&self) -> Result<()> {

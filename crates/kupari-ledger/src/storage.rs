@@ -11,7 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use borsh::BorshDeserialize;
 use kupari_contract::{Contract, ContractState, v1};
 use kupari_files::{
@@ -176,21 +176,17 @@ impl Storage {
         committee: &Arc<Committee>,
         keys: &Arc<SecretKeys>,
     ) -> Result<Option<Contract>> {
-        match self.read_contract(committee, keys) {
-            Err(error) if !error.is::<ForeignState>() => {
-                tracing::warn!(error = format!("{error:#}"), "ignoring the stored state");
-                Ok(None)
-            }
-            result => result.map(Some),
-        }
+        ignore_damage(self.read_contract(committee, keys), "the stored state")
     }
 
-    /// Returns the readable transfers that precede the recent ones of `view`. Without a state, only
+    /// Returns the intact transfers that precede the recent ones of `view`. Without a state, only
     /// `view` can show that the last block in the files was committed.
-    pub(crate) fn read_intact_transfers(&self, view: &LedgerView) -> Vec<WalletTransfer> {
-        let indexes = 0..(view.transfer_count as usize).div_ceil(TRANSFERS_PER_FILE);
-        let files = indexes.filter_map(|index| self.read_transfer_file(index).ok());
-        let mut transfers: Vec<_> = files.flatten().collect();
+    pub(crate) fn read_intact_transfers(&self, view: &LedgerView) -> Result<Vec<WalletTransfer>> {
+        let mut transfers = Vec::new();
+        for index in 0..(view.transfer_count as usize).div_ceil(TRANSFERS_PER_FILE) {
+            let contents = ignore_damage(self.read_transfer_file(index), "a file of transfers")?;
+            transfers.extend(contents.unwrap_or_default());
+        }
         let first_recent = view.recent_transfers.first();
         match transfers.iter().position(|transfer| Some(transfer) == first_recent) {
             Some(index) => transfers.truncate(index),
@@ -199,7 +195,7 @@ impl Storage {
                 transfers.retain(|transfer| transfer.height < end_height);
             }
         }
-        transfers
+        Ok(transfers)
     }
 
     /// Prepares to commit a contract that does not continue the stored one. `fork` is the stored
@@ -225,11 +221,13 @@ impl Storage {
     }
 
     /// Returns whether a block after the first was written, which implies a committed state.
-    fn has_later_blocks(&self) -> io::Result<bool> {
+    fn has_later_blocks(&self) -> Result<bool> {
         let first_path = self.blocks.get_path(1);
         let is_later =
             |path: PathBuf| path.extension() == first_path.extension() && path != first_path;
-        Ok(fs::read_dir(&self.blocks.0)?.flatten().any(|entry| is_later(entry.path())))
+        let entries: Vec<_> = (fs::read_dir(&self.blocks.0).and_then(Iterator::collect))
+            .with_context(|| format!("cannot read {}", self.blocks.0.display()))?;
+        Ok(entries.iter().any(|entry| is_later(entry.path())))
     }
 
     /// Makes the block at `height` and the `contract` after it durable, atomically.
@@ -289,6 +287,18 @@ impl Storage {
     }
 }
 
+/// Returns `None` if `result` failed because a file of `subject` is missing or corrupt. Any other I/O
+/// error may be transient, and the file may have the only copy of a confirmed transfer.
+fn ignore_damage<T>(result: Result<T>, subject: &str) -> Result<Option<T>> {
+    let Err(error) = result else { return result.map(Some) };
+    let io_error_kind = error.downcast_ref().map(io::Error::kind);
+    if error.is::<ForeignState>() || io_error_kind.is_some_and(|kind| kind != ErrorKind::NotFound) {
+        return Err(error);
+    }
+    tracing::warn!(error = format!("{error:#}"), "ignoring {subject}");
+    Ok(None)
+}
+
 fn check_format_version(directory: &Path) -> Result<()> {
     ensure!(
         directory.join(STATE_FILE_NAME).exists() || !directory.join("log-0").exists(),
@@ -339,8 +349,9 @@ pub(crate) fn replace_checked_file(path: &Path, payload: &[u8]) -> Result<()> {
 
 /// Decodes the `bytes` that [`replace_checked_file`] wrote to `path`.
 pub(crate) fn decode_checked<T: BorshDeserialize>(path: &Path, bytes: &[u8]) -> Result<T> {
+    // The decoder returns an `io::Error`, which `ignore_damage` must not take for a failed read.
     decode(verify_checksum(path, bytes)?)
-        .with_context(|| format!("cannot decode {}", path.display()))
+        .map_err(|error| anyhow!("cannot decode {}: {error}", path.display()))
 }
 
 fn verify_checksum<'a>(path: &Path, bytes: &'a [u8]) -> Result<&'a [u8]> {

@@ -1,12 +1,14 @@
 //! Restores of a real directory, with the members' votes given directly.
 
 use kupari_contract::AuthenticatedTransaction;
+use kupari_types::encoding::encode;
 use kupari_types::ledger::{AccountStatus, SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{Digest, Domain, Genesis, MemberId};
 use tempfile::TempDir;
 
 use super::*;
+use crate::storage::replace_checked_file;
 
 const LEDGER_SEED: [u8; 32] = [9; 32];
 
@@ -34,8 +36,12 @@ impl Directory {
     }
 
     fn open(&self) -> Restore {
+        self.try_open().unwrap()
+    }
+
+    fn try_open(&self) -> Result<Restore> {
         let keys = SecretKeys::from_seed(&LEDGER_SEED);
-        Restore::open(&self.config, self.committee.clone(), keys.into()).unwrap()
+        Restore::open(&self.config, self.committee.clone(), keys.into())
     }
 
     /// Runs the ledger for one block, which credits 1 to member 0 under each of `ids`.
@@ -66,8 +72,8 @@ impl Directory {
 
     /// Restores the directory, while each member presents its entry of `views`.
     fn restore(&self, views: [&LedgerView; 4], may_forget_ids: bool) -> Result<RestoreSummary> {
-        let restore = self.open();
-        let mut election = restore.create_election();
+        let restore = self.try_open()?;
+        let mut election = restore.create_election()?;
         for (member, view) in self.committee.members().zip(views) {
             if !election.add_vote(member, view.get_block_id(), true) {
                 election.add_candidate(view.clone());
@@ -90,6 +96,31 @@ fn ids_beyond_the_recent_ones_come_from_the_directory_or_are_forgotten_explicitl
     assert_eq!(directory.restore([&view; 4], false).unwrap().forgotten_id_count, 0);
     directory.execute_credits(0..10);
     assert_eq!(directory.execute_credits(1_090..1_101).accounts[0].wallet, 1_101);
+}
+
+#[test]
+fn failed_read_stops_a_restore_and_its_repeat_loses_nothing() {
+    for (name, is_state_damaged) in
+        [("state", false), ("transfers/0", false), ("transfers/0", true), ("lost-block", false)]
+    {
+        let directory = Directory::new();
+        let get_path = |name| directory.config.data_directory.join(name);
+        let view = directory.execute_credits(0..1);
+        let later_view = directory.execute_credits(1..2);
+        replace_checked_file(&get_path("lost-block"), &encode(&*later_view)).unwrap();
+        if is_state_damaged {
+            replace_checked_file(&get_path("state"), b"invalid encoding").unwrap();
+        }
+        // A read of a link to itself fails with ELOOP, but a rename can replace it.
+        std::fs::rename(get_path(name), get_path("original")).unwrap();
+        std::os::unix::fs::symlink(get_path(name), get_path(name)).unwrap();
+        let error = directory.restore([&view; 4], true).expect_err(name);
+        assert_eq!(error.to_string(), format!("cannot read {}", get_path(name).display()));
+
+        std::fs::rename(get_path("original"), get_path(name)).unwrap();
+        directory.restore([&view; 4], false).unwrap();
+        assert_eq!(directory.execute_credits(0..1).accounts[0].wallet, 2, "{name}");
+    }
 }
 
 #[test]
@@ -150,7 +181,7 @@ fn unsigned_view_counts_once_an_honest_member_must_have_attested_it() {
     let mut invented_view = view.clone();
     invented_view.accounts[0].wallet += 1;
     let restore = directory.open();
-    let mut election = restore.create_election();
+    let mut election = restore.create_election().unwrap();
     let mut attest_view = |member, view: &LedgerView| {
         election.add_vote(MemberId(member), view.get_block_id(), true);
         election.add_attestation(&directory.committee, MemberId(member), view.clone());
@@ -248,7 +279,7 @@ fn restore_is_unseen_only_if_a_quorum_names_earlier_blocks_within_half_the_closi
     let max_age_ms = parameters.closing_window_blocks / 2 * parameters.block_interval_ms;
     let (height, _) = directory.open().height_store.read_height().unwrap();
     let is_unseen = |votes: &[&LedgerView], restore_age| {
-        let mut election = directory.open().create_election();
+        let mut election = directory.open().create_election().unwrap();
         for (member, vote) in directory.committee.members().zip(votes) {
             election.add_vote(member, earlier_view.get_block_id(), true);
             election.add_vote(member, vote.get_block_id(), false);
@@ -284,7 +315,7 @@ fn longer_fork_that_one_node_fetched_does_not_outvote_its_member() {
     let (directory, fork_directory) = (Directory::new(), Directory::new());
     let view = directory.execute_credits(0..1);
     let fork = [1..2, 2..3].map(|ids| fork_directory.execute_credits(ids))[1].clone();
-    let mut election = directory.open().create_election();
+    let mut election = directory.open().create_election().unwrap();
     election.add_candidate(LedgerView::clone(&fork));
     for member in directory.committee.members() {
         election.add_vote(member, fork.get_block_id(), false);
