@@ -20,7 +20,7 @@ pub fn find_running_sibling(setup: &Setup) -> Result<Option<ReplicaId>> {
 /// its peer address decides only if its release holds no lock that shows it.
 pub fn is_own_node_running(setup: &Setup) -> Result<bool> {
     let directory = &setup.config.data_directory;
-    Ok(is_node_running(directory)
+    Ok(is_node_running(directory)?
         || !has_end_record(directory)
             && find_listening_replica(setup, |replica| replica == setup.config.replica)?.is_some())
 }

@@ -216,7 +216,7 @@ pub fn read_complete_log(
     cancellation: &CancellationToken,
 ) -> Result<StoredLog, StorageError> {
     let (start, not_in_sync) = (Instant::now(), StorageError::NotInSync { path: directory.into() });
-    while LagFlag::is_raised_in(directory) {
+    while LagFlag::is_raised_in(directory)? {
         if start.elapsed() >= SYNC_TIMEOUT {
             return Err(not_in_sync);
         }

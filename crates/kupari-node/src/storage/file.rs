@@ -162,8 +162,12 @@ pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
 }
 
 /// Returns whether an open file holds a lock on `path`.
-pub(super) fn is_locked(path: &Path) -> bool {
-    File::open(path).is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+pub(super) fn is_locked(path: &Path) -> io::Result<bool> {
+    match File::open(path) {
+        Ok(file) => Ok(matches!(file.try_lock(), Err(TryLockError::WouldBlock))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(describe_error("open", path)(error)),
+    }
 }
 
 /// Takes or releases a shared lock on `file` without blocking. Returns whether it is held afterwards.

@@ -50,9 +50,9 @@ pub fn wait_for_heartbeats(
     cancellation: &CancellationToken,
 ) -> Result<(), StorageError> {
     let (start, path) = (Instant::now(), directory.join(HISTORY_FILE));
-    let was_locked = is_locked(&path);
+    let was_locked = is_locked(&path)?;
     for expected in [!was_locked, was_locked] {
-        while is_locked(&path) != expected && is_node_running(directory) {
+        while is_locked(&path)? != expected && is_node_running(directory)? {
             if start.elapsed() >= timeout {
                 return Err(StorageError::NotInSync { path: directory.into() });
             }
@@ -61,4 +61,25 @@ pub fn wait_for_heartbeats(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::directory::{END_RECORD_FILE, FORMAT_FILE};
+
+    #[test]
+    fn failed_open_is_not_taken_for_a_released_lock() {
+        for name in [HISTORY_FILE, END_RECORD_FILE, FORMAT_FILE] {
+            let directory = tempfile::tempdir().unwrap();
+            let check_node =
+                || wait_for_heartbeats(directory.path(), Duration::ZERO, &CancellationToken::new());
+            check_node().unwrap();
+            // Opening a link to itself fails with ELOOP.
+            let path = directory.path().join(name);
+            std::os::unix::fs::symlink(&path, &path).unwrap();
+            let message = check_node().expect_err(name).to_string();
+            assert!(message.contains(&format!("cannot open {}", path.display())), "{message}");
+        }
+    }
 }

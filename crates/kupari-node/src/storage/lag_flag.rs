@@ -27,7 +27,7 @@ impl LagFlag {
     }
 
     /// Returns whether a running node has raised the flag of `directory`.
-    pub(super) fn is_raised_in(directory: &Path) -> bool {
+    pub(super) fn is_raised_in(directory: &Path) -> io::Result<bool> {
         is_locked(&directory.join(FORMAT_FILE))
     }
 
@@ -41,8 +41,8 @@ impl LagFlag {
 
 /// Returns whether a node has the log of `directory` open, or else has raised its flag. A test of the
 /// directory's own lock could make a starting node exit.
-pub fn is_node_running(directory: &Path) -> bool {
-    is_locked(&directory.join(END_RECORD_FILE)) || LagFlag::is_raised_in(directory)
+pub fn is_node_running(directory: &Path) -> io::Result<bool> {
+    Ok(is_locked(&directory.join(END_RECORD_FILE))? || LagFlag::is_raised_in(directory)?)
 }
 
 /// Returns whether `directory` has the file that [`is_node_running`] tests. Formats 2 and 3 lack it.
