@@ -13,4 +13,4 @@ and released the amount to the payer.
 
 **Tests.** `closing_of_a_discarded_fork_waits_for_the_only_holder_of_its_lock`.
 
-The bug was found only by reading, and the test has not run without the fix.
+The bug was found only by reading. Without the fix the test fails, because the seal has ended when the lock arrives.

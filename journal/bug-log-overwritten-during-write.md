@@ -14,4 +14,4 @@
 
 **Test.** `log_that_is_overwritten_during_a_write_stops_commits`.
 
-The bug was found only by reading, and the test has not run without the fix.
+The bug was found only by reading. Without the read, or without its comparison, the commit succeeds and the test fails.

@@ -12,4 +12,5 @@
 
 **Tests.** `second_restore_keeps_the_pending_deposit_of_its_backup`.
 
-The bug was found only by reading, and the test has not run without the fix.
+The bug was found only by reading. Once the view listed the deposit, the test passed without this fix. It now restores from a view without that list,
+as of data version 5, and fails without the fix: 1,000 is deposited instead of 2,000.

@@ -5,6 +5,8 @@ the promises and `docs/` by a model that wrote none of the code. It is a Python 
 line, `devnet.json` and HTTP, and is kept outside the repository so that it stays independent.
 
 CI runs a similar check of a record, by another model, as the scenario `history/record_under_overlapping_faults`.
+With `--self-test`, its checker must detect 13 corruptions of the record. A review found two that it missed: a failure that only a read had shown could be paid after a
+rollback, as in the checkers of the simulator and the fault test, and a rollback at any time excused two statement numbers. These exemptions are removed.
 
 ## What it checks
 

@@ -42,8 +42,6 @@ pub(crate) struct Call {
     pub sent_ms: u64,
     /// The member's rollbacks before `sent_ms`.
     rollback_count: u32,
-    /// The member reports a failure to this request only once a quorum has a backup of it.
-    backs_up_failures: bool,
     kind: CallKind,
 }
 
@@ -297,7 +295,6 @@ impl Simulation {
         let call = Call {
             sent_ms: self.queue.now_ms(),
             rollback_count: self.checker.get_rollback_count(self.groups[group].member),
-            backs_up_failures: matches!(request, Request::Submit { .. } | Request::Cancel { .. }),
             kind,
         };
         for host in hosts {

@@ -44,11 +44,6 @@ def is_possible_duplicate(view):
     return view.get("refusal_reason") == "possible_duplicate"
 
 
-def is_backed_up(observation):
-    """Returns whether a failure in `observation` must survive a rollback. Reads do not wait for its backup."""
-    return observation["kind"] in ("submit", "bulk", "cancel")
-
-
 def describe_observation(observation):
     view = observation["view"]
     values = [observation[name] for name in ("id", "kind", "node", "status")] + [
@@ -160,12 +155,7 @@ class Checker:
         if self.has_rollback(member, earlier["start"], later["end"]):
             if before in PAID and (after == "not_found" or after in FAILED and not is_possible_duplicate(new_view)):
                 self.add_violation("saved payment is denied after a rollback", *detail)
-            if (
-                before in FAILED
-                and is_backed_up(earlier)
-                and not is_possible_duplicate(old_view)
-                and after in ("pending", *PAID)
-            ):
+            if before in FAILED and not is_possible_duplicate(old_view) and after in ("pending", *PAID):
                 self.add_violation("failed payment is paid after a rollback", *detail, payment["confirm_times"])
         elif later["kind"] == "event":
             pass
@@ -239,8 +229,7 @@ class Checker:
                     or observation["kind"] == "cancel"
                     and observation["status"] == "not_found"
                 )
-                is_binding = is_backed_up(observation) or not self.has_rollback(member, observation["start"])
-                if is_denied and is_binding and payment_id in self.paid:
+                if is_denied and payment_id in self.paid:
                     self.add_violation(
                         "failed id is paid" + " across a rollback" * self.has_rollback(member, payment["created"]),
                         describe_observation(observation),
@@ -532,11 +521,16 @@ class Checker:
         # Maps a member and the number of a settlement that the ledger lost to the statement that covers it.
         covering_numbers = {}
 
-        def is_same_statement(first, second):
-            """Compares two pairs of a member and a statement number."""
-            if first[0] == second[0] and not self.has_rollback(first[0], 0):
-                return first[1] == second[1]
-            return first[1] == second[1] or any(
+        def is_same_statement(first, call, second, exports):
+            """Compares two pairs of a member and a statement number, which `call` and `exports` returned."""
+            if first[1] == second[1]:
+                return True
+            if first[0] == second[0] and not all(
+                self.has_rollback(first[0], min(call["start"], export["start"]), max(call["end"], export["end"]))
+                for export in exports
+            ):
+                return False
+            return any(
                 covering_numbers.get((own[0], other[1])) == own[1]
                 for own, other in ((first, second), (second, first))
             )
@@ -598,12 +592,13 @@ class Checker:
                         member if entry["direction"] == "outgoing" else get_index(entry["counterparty"]),
                         entry["sequence"],
                     )
-                    numbers.setdefault(key, set()).add((member, number, entry["amount_minor"]))
+                    numbers.setdefault(key, {}).setdefault((member, number, entry["amount_minor"]), []).append(export)
                     if not all(
-                        is_same_statement((member, number), other) and other[2] == entry["amount_minor"]
-                        for other in numbers[key]
+                        is_same_statement((member, number), export, other, exports)
+                        and other[2] == entry["amount_minor"]
+                        for other, exports in numbers[key].items()
                     ):
-                        self.add_violation("payment is in two statements", export["node"], number, entry, numbers[key])
+                        self.add_violation("payment is in two statements", export["node"], number, entry, *numbers[key])
             if balance != int(body["summary"]["closing_minor"]):
                 self.add_violation("entries do not sum to the closing", export["node"], number)
         for payment_id, observations in self.observations.items():
@@ -612,7 +607,10 @@ class Checker:
                 statement = (key[0], observation["view"].get("statement"))
                 if (
                     observation["status"] == "settled"
-                    and not all(is_same_statement(statement, other) for other in numbers.get(key, [(None, None)]))
+                    and not all(
+                        is_same_statement(statement, observation, other, exports)
+                        for other, exports in numbers.get(key, {(None, None): []}).items()
+                    )
                     and (key in numbers or not self.has_rollback(key[0], observation["start"]))
                 ):
                     self.add_violation(
@@ -621,7 +619,7 @@ class Checker:
                         else f"settled without a statement in a {observation['kind']}",
                         describe_observation(observation),
                         observation["view"].get("statement"),
-                        numbers.get(key),
+                        list(numbers.get(key, ())),
                     )
 
     def check_ledger(self):

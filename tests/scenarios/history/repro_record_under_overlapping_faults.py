@@ -2,6 +2,7 @@
 
 Clients pay, withdraw, deposit, cancel and read, while nodes and the ledger are killed, paused and cut off, and nodes lose disks. The ledger
 is restored from the members, one member is restored from a backup, and one closes. `--control` injects no fault.
+With `--self-test`, the checker must also detect each corruption of the record in record_corruptions.py.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import time
 from fault_cluster import FaultCluster, require_value, run_reproduction
 from fault_injector import Injector
 from record_checker import check_record
+from record_corruptions import list_undetected_corruptions
 from recorded_workload import OPENING_DEPOSIT, Workload, collect_final_state
 
 OPTIONS = [
@@ -82,6 +84,7 @@ def reproduce_fault():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0, help="selects the requests and faults, but not their timing")
     parser.add_argument("--control", action="store_true")
+    parser.add_argument("--self-test", action="store_true")
     parser.add_argument("--output-directory", help="keeps the logs and the record")
     arguments = parser.parse_args()
     record = record_history(arguments)
@@ -109,6 +112,8 @@ def reproduce_fault():
         require_value(
             any(account["status"] == "closed" for account in record["final_accounts"]["data"]), "an account is closed"
         )
+    if arguments.self_test and (names := list_undetected_corruptions(record)):
+        return f"the checker misses the corruptions {names}"
 
 
 run_reproduction(reproduce_fault)

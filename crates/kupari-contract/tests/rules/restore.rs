@@ -33,6 +33,7 @@ fn rebuild_and_update(
     );
     update_contract(&mut contract, fixture.ledger.contract());
     fixture.ledger = MemoryLedger::from_contract(committee, contract);
+    fixture.is_restored = true;
     assert!(fixture.produce_block().view.may_follow(view));
 }
 
@@ -416,7 +417,11 @@ fn head_that_spends_a_redeposited_withdrawal_is_accepted_with_the_deposit() {
 fn second_restore_keeps_the_pending_deposit_of_its_backup() {
     let mut fixture = Fixture::new(4);
     let cut = discard_redeposit(&mut fixture);
-    let view = fixture.ledger.view().clone();
+    // A view of data version 5 does not list pending deposits.
+    let view = LedgerView {
+        discarded_funds: DiscardedFunds::default(),
+        ..LedgerView::clone(fixture.ledger.view())
+    };
     rebuild_and_update(&mut fixture, &view, |contract, backup| {
         contract.keep_backup_heads(backup, &view, view.height + 1)
     });

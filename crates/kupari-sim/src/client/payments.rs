@@ -23,7 +23,7 @@ pub(crate) struct TrackedPayment {
     pub status: Option<PaymentStatus>,
     /// The most advanced status in the answers to calls that followed this number of rollbacks.
     latest_answer: Option<(u32, PaymentStatus)>,
-    /// A submission or a cancellation has reported a failure, which no rollback may undo.
+    /// An answer or an event has reported a failure, which no rollback may undo.
     is_failure_backed_up: bool,
     pub is_cancel_requested: bool,
     /// Its expiry time had passed when the client created it, so it must never be paid.
@@ -186,7 +186,6 @@ impl Simulation {
                 payment.denied_ms = payment.denied_ms.max(call.sent_ms);
                 continue;
             };
-            payment.is_failure_backed_up |= call.backs_up_failures && is_unpaid(view.status);
             self.check_payment_view(group, index, &view, is_binding)?;
             if is_binding
                 && get_rank(Some(view.status)) >= get_rank(self.get_binding_status(group, index))
@@ -207,7 +206,9 @@ impl Simulation {
         is_binding: bool,
     ) -> Outcome {
         let member = self.groups[group].member;
-        let is_redirected = view.payee != self.groups[group].client.payments[index].request.payee;
+        let payment = &mut self.groups[group].client.payments[index];
+        payment.is_failure_backed_up |= is_unpaid(view.status);
+        let is_redirected = view.payee != payment.request.payee;
         if is_redirected && !self.checker.is_intact(member) {
             require!(
                 matches!(get_decision(view.status), None | Some(Err(Failure::PossibleDuplicate)))

@@ -28,7 +28,7 @@ impl Checker<'_> {
             }
             self.check_single_acceptance(terms, calls);
             if outcomes.payments[terms.index as usize].is_saved() {
-                self.check_paid_id(terms, calls);
+                self.check_paid_id(calls);
             }
         }
     }
@@ -127,10 +127,8 @@ impl Checker<'_> {
         }
     }
 
-    /// A member that said that it will never pay an id does not, unless it lost its disks since and
-    /// a client then asked for the payment again. A cancellation or a submission has no such exception.
-    fn check_paid_id(&mut self, terms: &PaymentTerms, calls: &[&Call]) {
-        let member = &self.transcript.members[usize::from(terms.payer)];
+    /// A member that said that it will never pay an id does not, even after a rollback.
+    fn check_paid_id(&mut self, calls: &[&Call]) {
         for call in calls {
             let is_denial = match &call.answer {
                 Answer::Payment(payment) => {
@@ -138,20 +136,7 @@ impl Checker<'_> {
                 }
                 answer => *answer == Answer::NotFound && call.operation == Operation::Cancel,
             };
-            let is_excused = member.find_undoing_rollback(&call.exchange).is_some_and(|rollback| {
-                calls.iter().any(|later| {
-                    matches!(later.operation, Operation::Submit { .. } | Operation::Confirm)
-                        && later.exchange.answered_ms >= rollback.stopped_ms
-                })
-            });
-            require!(
-                self,
-                !is_denial
-                    || is_excused
-                        && !matches!(call.operation, Operation::Cancel | Operation::Submit { .. }),
-                FailedButReceived,
-                "the id was paid in spite of {call:?}"
-            );
+            require!(self, !is_denial, FailedButReceived, "the id was paid in spite of {call:?}");
         }
     }
 }

@@ -242,14 +242,11 @@ fn status_without_its_cause_is_found() {
 }
 
 #[test]
-fn paid_id_that_was_denied_needs_a_rollback_and_a_new_request() {
-    for (operation, stopped_ms, expected) in [
-        (Operation::Lookup, 8, &[][..]),
-        (Operation::Lookup, 15, &[FailedButReceived]),
-        (SUBMIT, 8, &[FailedButReceived]),
-        (SUBMIT, 15, &[FailedButReceived]),
-    ] {
-        assert_violations(expected, |transcript| {
+fn no_rollback_excuses_a_paid_id_that_was_reported_as_failed() {
+    for (operation, stopped_ms) in
+        [(Operation::Lookup, 8), (Operation::Lookup, 15), (SUBMIT, 8), (SUBMIT, 15)]
+    {
+        assert_violations(&[FailedButReceived], |transcript| {
             add_call(transcript, 2, PAID, Operation::Cancel, Answer::Unknown);
             add_call(transcript, 2, PAID, operation, create_answer(PAID, Status::Cancelled));
             add_rollback(transcript, 0, stopped_ms);
