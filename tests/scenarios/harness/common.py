@@ -160,18 +160,24 @@ def set_clock_offset(offset_file, offset):
     os.replace(offset_file + ".tmp", offset_file)
 
 
+def get_faketime_library() -> str:
+    """Does not ask the `faketime` command, which fails if a killed process with its process id has left a semaphore."""
+    path = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1"
+    assert os.path.exists(path), "libfaketime is missing: apt-get install faketime"
+    return path
+
+
 @contextlib.contextmanager
 def preload_faketime(offset_file):
     """Child processes read their wall-clock offset from offset_file. The system clock is unchanged."""
     set_clock_offset(offset_file, "+0")
     variables = {
-        "LD_PRELOAD": "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1",
+        "LD_PRELOAD": get_faketime_library(),
         "FAKETIME_TIMESTAMP_FILE": offset_file,
         "FAKETIME_NO_CACHE": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         "NO_FAKE_STAT": "1",
     }
-    assert os.path.exists(variables["LD_PRELOAD"]), "libfaketime is missing: apt-get install faketime"
     os.environ.update(variables)
     try:
         yield

@@ -7,7 +7,6 @@ import os
 import random
 import re
 import select
-import shutil
 import signal
 import socket
 import subprocess
@@ -18,6 +17,7 @@ import time
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "harness"))
 from cluster import Cluster, SetupError, format_time, require_value, run_reproduction, wait_until
+from common import get_faketime_library
 from scenario import create_backup, kill_member, restore_node, start_member, submit_saved_payment
 
 
@@ -215,17 +215,8 @@ class FaultCluster(Cluster):
         with open(path + ".new", "w") as offset_file:
             offset_file.write("%+d\n" % offset_seconds)
         os.replace(path + ".new", path)
-        command = [
-            require_value(shutil.which("faketime"), "faketime is installed"),
-            "-m",
-            "-f",
-            "+0",
-            "printenv",
-            "LD_PRELOAD",
-        ]
-        library = server.environment.get("LD_PRELOAD") or subprocess.check_output(command, text=True).strip()
         server.environment.update(
-            LD_PRELOAD=library,
+            LD_PRELOAD=get_faketime_library(),
             FAKETIME_TIMESTAMP_FILE=path,
             FAKETIME_CACHE_DURATION="1",
             FAKETIME_DONT_FAKE_MONOTONIC="1",

@@ -10,6 +10,9 @@ import datetime
 
 from ledger_network import *
 
+# isort: split
+from common import get_faketime_library
+
 MAX_ERROR_SECONDS = 8
 
 
@@ -18,10 +21,7 @@ class ClockedNetwork(Network):
         super().__init__()
         self.offset_file = os.path.join(self.root_directory, "offset")
         self.set_clock_offset(offset_seconds)
-        library = (
-            require_value(shutil.which("faketime"), "faketime is installed")
-            and subprocess.check_output(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], text=True).strip()
-        )
+        library = get_faketime_library()
         self.ledger.binary = os.path.join(self.root_directory, "ledger-wrapper")
         with open(self.ledger.binary, "w") as script:
             script.write(
