@@ -1,6 +1,6 @@
 # The speed of a catch-up
 
-After [an hour's absence](../docs/one-hour.md#return-after-an-hour) the busiest payee needed 228 s for its feed, against a goal of 60 s. Its
+After [an hour's absence](measurements-0.1.0.md#one-hour) the busiest payee needed 228 s for its feed, against a goal of 60 s. Its
 leader's one thread was the limit.
 
 ## Reproduction

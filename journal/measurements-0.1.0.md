@@ -42,14 +42,16 @@ Each figure is one run of 20 s with `--no-settle` and steal under one core, unle
 | Memory of a node | flat over an hour | 50 MB | Median 30 MB after 5 minutes and 35 MB after 60; largest 50 and 62 MB | Levels off as caches fill. Goal met by the median node, not the busiest |
 | Disk for an hour | 40 GB | 15 GB | 36.9 GB with 23 members absent | Goal missed |
 
-The last four rows are from [one hour at peak load](../docs/one-hour.md), on commit `da0e3e9`. The rows with killed or paused members use
+The last four rows are from [one hour at peak load](#one-hour), on commit `da0e3e9`. The rows with killed or paused members use
 `--faults FILE`. Payments to or from a member that stays offline are not in their figures.
 
 The counts of runs at the highest rates include the series of finality against load.
 
 ## One hour
 
-[The run](../docs/one-hour.md) is of commit `da0e3e9`. Leaders with large histories used 55 to 57 MB, so the busiest nodes missed the goal of 50 MB. With what
+On commit `da0e3e9`, with bundles as shards, [the run](../docs/one-hour.md) saved and settled all 23,130,000 payments on 22 cores, with a p50 of 351 ms, a p99 of 574 ms
+and a maximum of 1,117 ms. Returning members paid after 2.0 to 2.3 s, and had their feeds after 48 s, or 228 s for the busiest payee.
+Leaders with large histories used 55 to 57 MB, so the busiest nodes missed the goal of 50 MB. With what
 the three returning members fetched, the hour took about 39.5 GB, so 40 GB holds it with little to spare. The proofs in receipts
 [keep the goal of 15 GB out of reach](history-size.md).
 

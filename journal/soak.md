@@ -18,7 +18,7 @@ the median was 25.6 MB after 0.7 million payments and 26.8 MB after 4.3 million.
 
 ## The hour
 
-It passed at the first attempt; `docs/one-hour.md` has the figures.
+It passed at the first attempt; `measurements-0.1.0.md` has the figures.
 
 - **Idle priority did not protect the measurement.** With builds under `SCHED_IDLE`, a trial got 7 cores and a p99 of 14.6 s. Linux groups
   tasks by terminal session, and shares the cores equally between groups. With a raised group priority, the same trial had a p99 of 358 ms.
