@@ -206,6 +206,9 @@ impl Contract {
             transfer_count: self.transfers().len() as u64,
             recent_transfers: self.transfers.get_recent_transfers().to_vec(),
             discarded_funds: self.collect_discarded_funds(),
+            max_seal_outflows: (self.committee.members())
+                .filter_map(|payer| Some((payer, self.find_max_seal_outflow(payer)?)))
+                .collect(),
         }
     }
 

@@ -59,8 +59,12 @@ impl RestoreState {
             ..Self::default()
         };
         for (payer, account) in accounts.filter(|(_, account)| account.generation > 0) {
-            state.sealed_outflows.insert(payer, account.accepted_outflow);
-            state.interrupted_payers.extend(account.seal.as_ref().map(|_| payer));
+            let max_outflow = view.max_seal_outflows.get(&payer).copied();
+            let outflow = account.accepted_outflow.max(max_outflow.unwrap_or(0));
+            state.sealed_outflows.insert(payer, outflow);
+            if account.seal.is_some() && max_outflow.is_none() {
+                state.interrupted_payers.push(payer);
+            }
         }
         state
     }
@@ -131,8 +135,8 @@ impl Contract {
         let entries = self.committee.members().filter_map(get_entry);
         self.state.restore.backup_entries = entries.filter(is_accepted).collect();
         // A view of data version 5 does not list pending transfers. One whose id is forgotten would be
-        // executed twice.
-        if self.count_forgotten_ids() == 0 {
+        // executed twice. Those of a fork may be parts of a deposit, which only `discard_fork` matches.
+        if is_ancestor && self.count_forgotten_ids() == 0 {
             for &transfer in &backup.state.restore.pending_transfers {
                 self.state.restore.add_pending_transfer(transfer);
             }

@@ -49,6 +49,11 @@ impl Publication {
         let view = contract.create_view();
         let signed_view = Arc::new(LedgerSigned::sign(committee, keys, view.clone()));
         let unchanged = previous.filter(|previous| previous.view.has_same_state(&view));
+        // An earlier version may have published the stored block without these fields.
+        let may_differ = previous.is_none()
+            && (view.discarded_funds != Default::default() || !view.max_seal_outflows.is_empty());
+        let unchanged_height = unchanged
+            .map_or(view.height + u64::from(may_differ), |previous| previous.unchanged_height);
         let mut deposits = previous.map(|previous| previous.deposits.clone()).unwrap_or_default();
         deposits.extend(committee, &view, contract.transfers());
         Ok(Arc::new(Self {
@@ -57,7 +62,7 @@ impl Publication {
             accounts_json: serde_json::to_vec(&AccountList::from_view(committee, &view))?.into(),
             signed_view,
             accepted: contract.accepted_cut().clone(),
-            unchanged_height: unchanged.map_or(view.height, |previous| previous.unchanged_height),
+            unchanged_height,
             view: view.into(),
         }))
     }
@@ -197,13 +202,11 @@ impl Producer {
     /// made up. So a window of k blocks lasts at least k intervals, which closing relies on.
     pub(crate) async fn run(mut self) -> Result<()> {
         let interval_ms = self.shared.committee.genesis().parameters.block_interval_ms;
-        let (interval, view) = (Duration::from_millis(interval_ms), self.contract.create_view());
-        let age_ms = Reading::read_system_clock().unix_ms.saturating_sub(view.time_ms);
-        let mut delay = Duration::from_millis(interval_ms.saturating_sub(age_ms));
-        if view.height > 0 {
-            // Nodes prove a rollback and report their clocks before there is a new block.
-            delay = delay.max(RECONNECT_TIME.min(interval));
-        }
+        let interval = Duration::from_millis(interval_ms);
+        // Only a wall clock could tell the age of the stored block. Nodes also prove a rollback and
+        // report their clocks during this delay.
+        let has_blocks = self.shared.get_publication().view.height > 0;
+        let delay = if has_blocks { interval } else { Duration::ZERO };
         let mut start = Instant::now() + delay;
         loop {
             sleep_until(start).await;

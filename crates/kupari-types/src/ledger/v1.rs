@@ -80,6 +80,7 @@ impl LedgerView {
             transfer_count: 0,
             recent_transfers: Vec::new(),
             discarded_funds: DiscardedFunds::default(),
+            max_seal_outflows: Default::default(),
         }
     }
 }

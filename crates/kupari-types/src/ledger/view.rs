@@ -1,5 +1,6 @@
 //! The public state of the ledger after one block.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,10 +11,11 @@ use super::{
 use crate::encoding::create_decode_error;
 use crate::{Committee, Digest, MemberId};
 
-/// Bits of the byte that encodes `is_halted`. An empty `discarded_funds` is omitted, so the views that
-/// data versions 3 to 5 stored keep their encoding and their signatures.
+/// Bits of the byte that encodes `is_halted`. An empty `discarded_funds` or `max_seal_outflows` is
+/// omitted, so the views that data versions 3 to 5 stored keep their encoding and their signatures.
 const HALTED_FLAG: u8 = 1;
 const DISCARDED_FUNDS_FLAG: u8 = 2;
+const MAX_SEAL_OUTFLOWS_FLAG: u8 = 4;
 
 /// The public state of the ledger after one block. A ledger that has lost its disk is rebuilt from
 /// this and a member's cut.
@@ -43,18 +45,25 @@ pub struct LedgerView {
     pub recent_transfers: Vec<WalletTransfer>,
     /// What discarded forks have left to later blocks.
     pub discarded_funds: DiscardedFunds,
+    /// For each closed account whose seal is being repeated, the outflow with which that seal had ended.
+    pub max_seal_outflows: BTreeMap<MemberId, u128>,
 }
 
 impl BorshSerialize for LedgerView {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let has_funds = self.discarded_funds != DiscardedFunds::default();
-        let flags =
-            (u8::from(self.is_halted) * HALTED_FLAG) | (u8::from(has_funds) * DISCARDED_FUNDS_FLAG);
+        let has_outflows = !self.max_seal_outflows.is_empty();
+        let flags = (u8::from(self.is_halted) * HALTED_FLAG)
+            | (u8::from(has_funds) * DISCARDED_FUNDS_FLAG)
+            | (u8::from(has_outflows) * MAX_SEAL_OUTFLOWS_FLAG);
         (self.get_stamp(), self.checkpoint_height, self.settlement_count, flags)
             .serialize(writer)?;
         (self.forfeited, &self.accounts, &self.lineage).serialize(writer)?;
         (self.transfer_count, &self.recent_transfers).serialize(writer)?;
-        if has_funds { self.discarded_funds.serialize(writer) } else { Ok(()) }
+        if has_funds {
+            self.discarded_funds.serialize(writer)?;
+        }
+        if has_outflows { self.max_seal_outflows.serialize(writer) } else { Ok(()) }
     }
 }
 
@@ -70,7 +79,13 @@ impl BorshDeserialize for LedgerView {
             true => DiscardedFunds::deserialize_reader(reader)?,
             false => DiscardedFunds::default(),
         };
-        if flags > (HALTED_FLAG | DISCARDED_FUNDS_FLAG)
+        let has_outflows = flags & MAX_SEAL_OUTFLOWS_FLAG != 0;
+        let max_seal_outflows = match has_outflows {
+            true => BTreeMap::deserialize_reader(reader)?,
+            false => BTreeMap::new(),
+        };
+        if flags > (HALTED_FLAG | DISCARDED_FUNDS_FLAG | MAX_SEAL_OUTFLOWS_FLAG)
+            || has_outflows && max_seal_outflows.is_empty()
             || has_funds && discarded_funds == DiscardedFunds::default()
         {
             return Err(create_decode_error("a view has invalid flags"));
@@ -88,6 +103,7 @@ impl BorshDeserialize for LedgerView {
             transfer_count,
             recent_transfers,
             discarded_funds,
+            max_seal_outflows,
         })
     }
 }
@@ -136,6 +152,7 @@ impl LedgerView {
             transfer_count: 0,
             recent_transfers: Vec::new(),
             discarded_funds: DiscardedFunds::default(),
+            max_seal_outflows: BTreeMap::new(),
         }
     }
 
