@@ -12,7 +12,10 @@ starts one for the accepted cut. Until then a member keeps the view of 0.1.0 as 
 
 **Cost.** One more statement for every member, which is empty for those that had the lost one.
 
-**Still open.** A halted ledger settles nothing, so there the payment stays `saved`. Two fixes were considered and not built. Settling the accepted cut would
-pay out what the halt stops, and the contract keeps no earlier cut. Calling the payment `settled` would leave it without a statement.
+**A halted ledger** settled nothing, so there the payment stayed `saved`. Settling the accepted cut would pay out what the halt stops. The ledger now finds
+the `.cut` file that equals the matured cut, and repeats that settlement under the next number, which moves no funds.
 
-**Tests.** The scenario `known/damaged_settlement_leaves_payment_saved`, also with `--upgrade`. With `--halt` it is an expected failure.
+**Still open.** If a halted ledger loses that `.cut` file, it has no totals per pair. A second copy would not survive the loss of the disk, and calling the payment
+`settled` would leave it without a statement. Neither was built.
+
+**Tests.** The scenario `known/damaged_settlement_leaves_payment_saved`, also with `--upgrade` and `--halt`. With `--halt --lost-cuts` it is an expected failure.

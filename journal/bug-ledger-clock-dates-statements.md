@@ -16,5 +16,6 @@ because requests that were queued while the ledger was paused have old readings.
 because statements never change and each day's are consecutive. `--without-members` shows that as an expected failure: the clock is a day ahead from the first block,
 a deposit settles before any node starts, and a later statement was 86,393 s ahead. An earlier attempt failed to show it, because it changed the clock only at a restart,
 where the previous block's time outvotes it. A ledger with no other source cannot know that its clock is wrong, and waiting for a majority would end settlement by one member.
+Nor can later settlements return to the true date: a statement of tomorrow makes today `complete`, and a complete day never changes.
 
 **Tests.** Those of `clock.rs`, and the scenario `ledger_clock_dates_statements`.

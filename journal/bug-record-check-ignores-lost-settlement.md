@@ -11,4 +11,8 @@ That member's next statement covers both periods, as docs/treasury.md says. The 
 and the member must have no durable copy. The parties' numbers still differ in that case, since members do not exchange their settlements.
 
 **Tests.** Three records with a forced gap failed the old checker in the same way, and pass the new one. `known/parties_name_different_statements` is the
-expected failure for the differing numbers, for which no fix was tried.
+expected failure for the differing numbers.
+
+**Why that stays open.** A view has only the latest settlement's boundaries. If the ledger loses two settlements and their only holder is offline, nothing else shows which of them had a
+payment, so the payee could only guess, or wait for that member without a bound. A member that is online could return its part, but it stores that without the ledger's signature,
+so it could invent another member's statement. Storing and returning signed settlements would cover that case, and was not built.

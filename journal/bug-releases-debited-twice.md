@@ -12,5 +12,7 @@ only after a rollback would be wrong whenever one settlement covers two. A halte
 **Cost.** These events come up to one challenge window later. The balance changes at once, as before. The state has one more option.
 
 **Still open.** If the ledger has lost a settlement and the member its copy, no record of the division is left. The documented counting covers that.
+No choice of ids can: releases of 100,000 and 5, and of 100,003 and 2, then leave the same data, so they get the same feed. A client that knows only the first event needs
+that event's id and amount in the feed, and one that has both 100,000 and 100,003 exceeds the total.
 
 **Tests.** `release_is_reported_by_its_settlement_or_by_a_halt`, and the scenario `known/releases_debited_twice`. With `--lost-settlements` it is an expected failure.

@@ -16,6 +16,7 @@ A single member's unsigned view was rejected, even with `--members 1`: it could 
 **Cost.** 65 bytes in the log for each block.
 
 **Not covered.** If all members have only views that an earlier release stored, those are newer than the ledger's backup, and no f + 1 have the same state, the
-restore does not end (`old_ledger_at_upgrade --distinct-views`).
+restore does not end (`old_ledger_at_upgrade --distinct-views`). Taking a view whose counters f others equal or exceed was considered and not built:
+a dishonest member could lower any counter, such as another member's deposits, and still pass.
 
 **Tests.** `restore/tests.rs`, and the scenarios `restore_outvoted_by_stale_followers`, `restore_from_node_backups`, `unsigned_discarded_block` and `old_ledger_at_upgrade`.

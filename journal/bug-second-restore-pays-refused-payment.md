@@ -8,8 +8,9 @@
 
 **Fix.** A seal with a maximum outflow is not marked, because no lost block can have saved a payment above it.
 
-**Cost.** None.
+A view did not have that maximum, so a second disk loss during the repeated seal still removed it. The signed view now lists it in `max_seal_outflows`.
 
-**Tests.** The scenario `known/reseal_executes_refused_payment --second-restore`.
+**Cost.** The view has a new optional field, of 18 bytes per closed account, while such seals run. Other views keep their encoding. A ledger that starts with a view that has an
+optional field sends it whole, because an earlier version may have published that block without the field.
 
-**What remains.** A view does not have that maximum, so a second disk loss during the repeated seal still removes it. A fix needs a new field in the signed view, and was not attempted. The same scenario with `--second-disk-loss` is an expected failure.
+**Tests.** The scenario `known/reseal_executes_refused_payment`, with `--second-restore` and with `--second-disk-loss`.

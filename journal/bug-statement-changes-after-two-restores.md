@@ -12,9 +12,11 @@ under the same event id and without `statement.discarded`. A client that importe
 
 **Cost.** The event also appears without a rollback, which a member cannot always notice. It then names only numbers that no client has seen.
 
-**Still open.** If a lost file is put back on the ledger, and the member is rolled back after that, the periods separate again under new ids but without a discard.
-The member has forgotten the gap by then. Two fixes were considered and not built. A discard after every rollback would change the ids of all statements.
-A ledger that never again serves a settlement that it once left out would turn a temporary read error into lost data.
+**A file that returns.** If a lost file was put back on the ledger, and the member was rolled back after that, the periods separated again under new ids but without a discard.
+The member has forgotten the gap by then. A discard after every rollback would change the ids of all statements, and never serving that settlement again would turn a
+temporary read error into lost data for everyone. So the ledger stores the numbers per member, in `MEMBER.omitted`, before it sends that member a later settlement without them.
+Only the member's own credential causes that. The cost is one small file per member and gap, and a combined statement if that answer never arrived.
+If that file is lost too, nothing records the gap.
 
-**Tests.** `statement_after_a_gap_has_a_revision_that_depends_on_its_numbers`, and the scenario `known/statement_changes_after_two_restores`.
-`known/gap_discards_later_statements --returned-file` is an expected failure.
+**Tests.** `statement_after_a_gap_has_a_revision_that_depends_on_its_numbers`, `returned_files_stay_omitted_only_for_a_member_that_got_a_later_settlement`,
+and the scenarios `known/statement_changes_after_two_restores` and `known/gap_discards_later_statements --returned-file`.

@@ -100,6 +100,8 @@ pub struct Contract {
     pub(crate) verifier: CertificateVerifier,
     pub(crate) state: ContractState,
     pub(crate) transfers: TransferLog,
+    /// The argument of [`Contract::repeat_halted_settlement`], until the next block.
+    repeated_checkpoint_height: Option<u64>,
 }
 
 impl Contract {
@@ -153,7 +155,14 @@ impl Contract {
         transfers: Vec<WalletTransfer>,
     ) -> Self {
         let verifier = CertificateVerifier::new(committee.clone(), VERIFIED_CERTIFICATE_CAPACITY);
-        Self { committee, signer, verifier, state, transfers: TransferLog::new(transfers) }
+        Self {
+            committee,
+            signer,
+            verifier,
+            state,
+            transfers: TransferLog::new(transfers),
+            repeated_checkpoint_height: None,
+        }
     }
 
     /// Returns the state, for storage.
@@ -185,6 +194,12 @@ impl Contract {
     pub fn repeat_settlement(&mut self) {
         let settlements = &mut self.state.settlements;
         settlements.is_window_due |= settlements.pending.is_empty();
+    }
+
+    /// Makes the next block of a halted ledger settle the matured cut once more, which moves no funds.
+    /// The block at `checkpoint_height` accepted that cut.
+    pub fn repeat_halted_settlement(&mut self, checkpoint_height: u64) {
+        self.repeated_checkpoint_height = self.state.is_halted.then_some(checkpoint_height);
     }
 
     /// Returns the public state after the latest block.
@@ -248,6 +263,9 @@ impl Contract {
             self.finish_seals(previous_view.has_lost_cut());
             matured = self.pay_out_funds();
             has_started_window = self.start_window(&previous_view, matured.is_some());
+        } else if let Some(checkpoint_height) = self.repeated_checkpoint_height.take() {
+            self.state.settlements.count_settlement(time_ms);
+            matured = Some(self.create_matured_cut(checkpoint_height));
         }
         let view = Arc::new(self.create_view());
         ExecutedBlock { block, view, statuses, has_started_window, matured }
@@ -384,7 +402,7 @@ impl Contract {
 
     /// Matures the cut whose window ends in this block, and releases the funds of closed accounts.
     fn pay_out_funds(&mut self) -> Option<MaturedCut> {
-        let ContractState { height, time_ms, block_digest, .. } = self.state;
+        let ContractState { height, time_ms, .. } = self.state;
         let ContractState { accounts, accepted, settlements, .. } = &mut self.state;
         let cut = settlements.pop_matured_cut(height, time_ms);
         for (member, account) in self.committee.members().zip(accounts.iter_mut()) {
@@ -393,12 +411,17 @@ impl Contract {
             }
             account.release_funds(height, accepted.get_outflow(member));
         }
-        let SettlementQueue { count: number, time_ms, .. } = *settlements;
-        let checkpoint_height = cut?.checkpoint_height;
-        Some(MaturedCut {
+        Some(self.create_matured_cut(cut?.checkpoint_height))
+    }
+
+    /// Returns this block's settlement, of the cut that the block at `checkpoint_height` accepted.
+    fn create_matured_cut(&self, checkpoint_height: u64) -> MaturedCut {
+        let ContractState { height, block_digest, .. } = self.state;
+        let SettlementQueue { count: number, time_ms, .. } = self.state.settlements;
+        MaturedCut {
             block: SettlementBlock { number, height, time_ms, block_digest, checkpoint_height },
-            accounts: accounts.iter().map(Account::create_settled_account).collect(),
-        })
+            accounts: self.state.accounts.iter().map(Account::create_settled_account).collect(),
+        }
     }
 
     /// Starts a challenge window if the accepted cut has advanced, or if funds have moved since

@@ -50,9 +50,14 @@ impl SettlementQueue {
     /// starts at most one window and all are equally long, so at most one ends.
     pub(crate) fn pop_matured_cut(&mut self, height: u64, time_ms: u64) -> Option<PendingCut> {
         let cut = self.pending.pop_front_if(|cut| cut.maturity_height <= height)?;
+        self.count_settlement(time_ms);
+        Some(cut)
+    }
+
+    /// Counts a settlement in the block at `time_ms`.
+    pub(crate) fn count_settlement(&mut self, time_ms: u64) {
         self.count += 1;
         self.time_ms = self.time_ms.max(time_ms);
-        Some(cut)
     }
 
     /// Starts the window of `accepted` at `height`, if one is due and within the quota. Returns

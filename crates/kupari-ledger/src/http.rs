@@ -193,6 +193,7 @@ fn create_member_error(member_count: usize) -> ApiError {
 
 async fn list_settlements(
     State(server): ServerState,
+    Extension(Reader(reader)): Extension<Reader>,
     query: Result<Query<SettlementQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Query(query) = query?;
@@ -212,6 +213,11 @@ async fn list_settlements(
             tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
             ApiError::UnreadableSettlement
         })?;
+        if reader.is_some_and(|member| member.0 == query.member)
+            && let Err(error) = shared.settlements.record_omissions(&list, &view)
+        {
+            tracing::error!(error = format!("{error:#}"), "cannot record omitted settlements");
+        }
         let latest_number = list.settlements.first().map_or(0, |latest| latest.block.number);
         if latest_number < view.settlement_count && view.settlement_count <= query.last {
             shared.request_settlement_check();

@@ -233,19 +233,26 @@ impl Producer {
     }
 
     /// Settles again if the latest settlement is lost, so that its payments get a statement.
-    fn repeat_lost_settlement(&mut self) {
-        if self.shared.is_settlement_check_due.swap(false, Ordering::Relaxed) {
-            match self.shared.settlements.is_latest_lost(&self.shared.get_publication().view) {
-                Ok(true) => self.contract.repeat_settlement(),
-                Ok(false) => {}
-                Err(_) => self.shared.request_settlement_check(),
-            }
+    fn repeat_lost_settlement(&mut self) -> Result<()> {
+        let (settlements, view) = (&self.shared.settlements, &self.shared.get_publication().view);
+        if !settlements.is_latest_lost(view)? {
+            return Ok(());
         }
+        if !view.is_halted {
+            self.contract.repeat_settlement();
+        } else if let Some(checkpoint_height) = settlements.find_matured_height(view)? {
+            self.contract.repeat_halted_settlement(checkpoint_height);
+        }
+        Ok(())
     }
 
     pub(crate) fn produce_block(mut self, time_ms: u64) -> Result<Self> {
         self.update_run(time_ms);
-        self.repeat_lost_settlement();
+        if self.shared.is_settlement_check_due.swap(false, Ordering::Relaxed)
+            && self.repeat_lost_settlement().is_err()
+        {
+            self.shared.request_settlement_check();
+        }
         let Shared { committee, keys, settlements, .. } = &*self.shared;
         let start = Instant::now();
         let forks = std::mem::take(&mut self.shared.lock_discarded_views().queued);
@@ -259,6 +266,10 @@ impl Producer {
         settlements.record_block(committee, &executed, self.contract.accepted_cut())?;
         self.storage.commit_block(height, &block, &self.contract)?;
         let previous = self.shared.get_publication();
+        // A halt cancels the window that was to replace a lost settlement.
+        if executed.view.is_halted && !previous.view.is_halted {
+            self.shared.request_settlement_check();
+        }
         let publication = Publication::new(committee, keys, &self.contract, Some(&previous))?;
         // Under one lock, so a client that sees either the view or an outcome can see the other.
         let mut mempool = self.shared.lock_mempool();

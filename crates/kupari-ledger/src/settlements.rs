@@ -5,8 +5,10 @@
 //!
 //! A settlement with a missing or damaged file is left out of every answer. The sums are
 //! cumulative, so a member that has no copy of it gets one statement for it and the next. If it is the
-//! latest, the ledger settles again, because an idle network has no next one.
+//! latest, the ledger settles again, because an idle network has no next one. A settlement that was left out
+//! for a member stays so, even if its file returns, because a rollback must not split that statement.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -23,7 +25,8 @@ use crate::block_files::BlockFiles;
 /// Each payer's next sequence number and totals in an accepted cut.
 type CutTotals = Vec<(u64, Totals)>;
 
-/// Holds `HEIGHT.cut` for each block that accepted a cut with a window, and `NUMBER.settlement`.
+/// Holds `HEIGHT.cut` for each block that accepted a cut with a window, `NUMBER.settlement`, and
+/// `MEMBER.omitted` with the numbers that were left out for that member.
 #[derive(Clone)]
 pub(crate) struct SettlementDirectory(BlockFiles);
 
@@ -69,6 +72,10 @@ impl SettlementDirectory {
         let limit =
             query.limit.min(if query.with_pairs { MAX_PAIRED_SETTLEMENT_LIMIT } else { max_limit });
         let (mut number, mut before_ms) = (query.last.min(view.settlement_count), query.before_ms);
+        let omitted_numbers = match query.with_pairs {
+            true => self.read_omitted_numbers(view, query.member)?,
+            false => BTreeSet::new(),
+        };
         let mut settlements = Vec::new();
         while (settlements.len() as u64) < limit {
             if let Some(time_ms) = before_ms {
@@ -78,6 +85,9 @@ impl SettlementDirectory {
                 break;
             };
             number = block.number - 1;
+            if omitted_numbers.contains(&block.number) {
+                continue;
+            }
             let mut pairs = Vec::new();
             if query.with_pairs {
                 let Some(chains) = self.read_cut_totals(view, block.checkpoint_height)? else {
@@ -89,6 +99,44 @@ impl SettlementDirectory {
             before_ms = query.is_daily.then(|| block.get_day_start_ms());
         }
         Ok(SettlementList { query: *query, settlements })
+    }
+
+    /// Durably records the settlements that `list` leaves out below one that it has, if its member
+    /// builds statements from it.
+    pub(crate) fn record_omissions(&self, list: &SettlementList, view: &LedgerView) -> Result<()> {
+        let mut numbers = collect_omitted_numbers(list);
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        numbers.extend(self.read_omitted_numbers(view, list.query.member)?);
+        self.0.write_file(&format!("{}.omitted", list.query.member), view, &numbers)
+    }
+
+    fn read_omitted_numbers(&self, view: &LedgerView, member: u16) -> Result<BTreeSet<u64>> {
+        Ok(self.0.read_file(&format!("{member}.omitted"), view)?.unwrap_or_default())
+    }
+
+    /// Returns the latest block that accepted the matured cut of `view`, if its file is intact.
+    pub(crate) fn find_matured_height(&self, view: &LedgerView) -> Result<Option<u64>> {
+        let mut heights = BTreeSet::new();
+        for entry in std::fs::read_dir(self.get_path())? {
+            let name = entry?.file_name();
+            let parts = name.to_str().and_then(|name| name.split_once(".cut"));
+            heights.extend(parts.and_then(|(height, _)| height.parse::<u64>().ok()));
+        }
+        let matured = view.accounts.iter().map(|it| (it.settled_next_sequence, it.settled_outflow));
+        for height in heights.into_iter().rev() {
+            let Some(chains) = self.read_cut_totals(view, height)? else { continue };
+            let stored = chains.iter().map(|(next_sequence, totals)| {
+                (*next_sequence, totals.iter().map(|(_, total)| u128::from(total)).sum::<u128>())
+            });
+            // Accepted cuts only grow, so the search ends at the first that is not larger.
+            let order = stored.cmp(matured.clone());
+            if order.is_le() {
+                return Ok(order.is_eq().then_some(height));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns whether a file of the latest settlement of `view` is missing or damaged.
@@ -149,6 +197,25 @@ impl SettlementDirectory {
     }
 }
 
+/// Returns the numbers that a statement from `list` covers in addition to its own.
+fn collect_omitted_numbers(list: &SettlementList) -> BTreeSet<u64> {
+    let SettlementQuery { last, limit, with_pairs, is_daily, before_ms, .. } = list.query;
+    if !with_pairs || is_daily || before_ms.is_some() || limit > MAX_PAIRED_SETTLEMENT_LIMIT {
+        return BTreeSet::new();
+    }
+    let page_start = last.saturating_sub(limit);
+    // A member's latest statement precedes a partial page directly, but a full one may follow a gap.
+    let is_gap_visible = (list.settlements.len() as u64) < limit
+        || list.settlements.last().is_some_and(|oldest| oldest.block.number <= page_start);
+    let min_opening =
+        if limit == MAX_PAIRED_SETTLEMENT_LIMIT && is_gap_visible { 0 } else { page_start };
+    let numbers = list.settlements.iter().map(|settlement| settlement.block.number);
+    let periods = numbers.clone().zip(numbers.skip(1).chain([0]));
+    (periods.filter(|&(number, _)| number > page_start))
+        .flat_map(|(number, opening)| opening.max(min_opening) + 1..number)
+        .collect()
+}
+
 #[cfg(test)]
 mod tests {
     use kupari_contract::{AuthenticatedTransaction, Contract};
@@ -192,6 +259,53 @@ mod tests {
         assert_eq!(list_numbers(Some(3 * DAY_MS), 10), [5, 2]);
         assert_eq!(list_numbers(Some(DAY_MS), 10), [2]);
         assert_eq!(list_numbers(Some(0), 10), [0; 0]);
+    }
+
+    #[test]
+    fn returned_files_stay_omitted_only_for_a_member_that_got_a_later_settlement() {
+        for lost_numbers in [1..2, 2..4, 2..35, 40..41, 0..0] {
+            let (network, directory) = (TestNetwork::new(4, 0), tempfile::tempdir().unwrap());
+            let settlements = SettlementDirectory::new(directory.path().into());
+            let view =
+                LedgerView { settlement_count: 40, ..LedgerView::from_genesis(&network.committee) };
+            let totals = Cut::new(&network.committee).get_totals(MemberId(0)).clone();
+            settlements.0.write_file("0.cut", &view, &vec![(1_u64, totals); 4]).unwrap();
+            let write_settlement = |number| {
+                let block = SettlementBlock {
+                    number,
+                    height: number,
+                    time_ms: 0,
+                    block_digest: Default::default(),
+                    checkpoint_height: 0,
+                };
+                let cut = MaturedCut { block, accounts: vec![Default::default(); 4] };
+                settlements.0.write_file(&format!("{number}.settlement"), &view, &cut).unwrap();
+            };
+            let copy_numbers = |member| {
+                let mut numbers = BTreeSet::<u64>::new();
+                for last in [16, 32, 40] {
+                    let limit =
+                        MAX_PAIRED_SETTLEMENT_LIMIT.min(last - numbers.last().unwrap_or(&0));
+                    let query = SettlementQuery {
+                        member,
+                        last,
+                        limit,
+                        with_pairs: true,
+                        ..Default::default()
+                    };
+                    let list = settlements.read_settlements(&query, &view).unwrap();
+                    settlements.record_omissions(&list, &view).unwrap();
+                    numbers.extend(list.settlements.iter().map(|it| it.block.number));
+                }
+                numbers
+            };
+            (1..=40).filter(|number| !lost_numbers.contains(number)).for_each(write_settlement);
+            let mut expected = copy_numbers(0);
+            lost_numbers.clone().for_each(write_settlement);
+            expected.insert(40);
+            assert_eq!(copy_numbers(0), expected, "{lost_numbers:?}");
+            assert_eq!(copy_numbers(1).len(), 40);
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@ Member 0 is down while its payment settles. One byte of the settlement's file is
 settlement intervals pass. With `--ledger-link`, member 0 only loses its link to the ledger, and every member then requests
 checkpoints. With `--upgrade`, member 0 stays up under 0.1.0 (KUPARI_OLD_BINARY) and reports `settled`, and the network is
 upgraded after the corruption. `--halt` adds to `--ledger-link` a double spend that halts the ledger before the corruption.
-`--control` leaves the file unchanged.
+`--lost-cuts` corrupts the files of the cuts instead. `--control` leaves the file unchanged.
 """
 
 from operator_support import *
@@ -53,7 +53,8 @@ def reproduce_bug():
             require_value(wait_until(lambda: payer.get_payment_status("invoice") == "settled", 20), "0.1.0 settles")
         if is_halted:
             halt_ledger(cluster)
-        settlement_files = list(pathlib.Path(cluster.ledger.data_directory).glob("settlements/*.settlement"))
+        pattern = "settlements/*.cut" if "--lost-cuts" in sys.argv else "settlements/*.settlement"
+        settlement_files = list(pathlib.Path(cluster.ledger.data_directory).glob(pattern))
         require_value(settlement_files, "the ledger has a settlement file")
         if not IS_CONTROL:
             for path in settlement_files:
