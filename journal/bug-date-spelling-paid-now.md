@@ -9,10 +9,11 @@
 **Fix.** A cell without a reading is read again without its weekday. Month names of four or more letters match without diacritics, and 20 more locales add their full names.
 
 The full names of 56 further locales, which may have several words, count only between a day and a year. In a column named like `Datum`, any other name counts as
-1 January, which stops a date in a later year. Taking any word for a month in any column would refuse `15 pallets 2028`.
+31 December. The first attempt, 1 January, ignored a date of the current year. Taking any word for a month in any column would refuse `15 pallets 2028`.
 
 **Cost.** [Some identifiers](bug-order-number-read-as-date.md) count as dates, and so do `to 31.03.2027` (a Finnish weekday) and `Marco 2027` (a Portuguese month).
+A past date of the current year with an unknown month is refused in a column named like `Datum`.
 
-**Limit.** A date of the current year in none of these languages is still ignored, unless its column is named like `execution date`.
+**Still open.** A date in none of these languages is ignored if its column is not named like a date. `known/unknown_month_paid_now` is an expected failure.
 
 **Tests.** `known/date_spelling_paid_now`, also with `--other-language`, and the tests in `dates.rs` and `constraints.rs`.

@@ -11,6 +11,6 @@
 
 **Cost.** Hundreds of lookups for each such id. A dry run of 2,000 took 1.8 s with seconds and 13 s without, instead of 0.1 s.
 
-**Limit.** An id that has lost its whole time of day is traced only to midnight.
+**Replaced.** These lookups missed other formats, and ids without any time. [A search](bug-truncated-timestamp-id-paid-twice.md) finds both.
 
 **Tests.** `known/timestamp_id_paid_twice` and the tests in `converted_ids.rs`.

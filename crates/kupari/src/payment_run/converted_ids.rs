@@ -1,16 +1,17 @@
 //! Rows that were submitted before a spreadsheet took their ids for dates, and reformatted them.
 //!
 //! An id such as `12/01/2027` may also be intended. So its form decides nothing: the member is asked for
-//! each id that it can have been.
+//! each date that it can have been. Times of day have too many spellings, so those are found by a search.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use jiff::civil::{DateTime, Time};
 use jiff::tz::Offset;
-use jiff::{SignedDuration, Timestamp, ToSpan};
+use jiff::{SignedDuration, Timestamp};
 use kupari_client::MemberClient;
-use kupari_client::api::{NewPayment, PaymentCheck};
+use kupari_client::api::{Direction, NewPayment, PaymentCheck, PaymentQuery};
 
 use super::Row;
 use super::calendar_names::{get_month_abbreviation, parse_month_name};
@@ -22,33 +23,11 @@ const CHUNK_ROW_COUNT: usize = 256;
 /// Bounds the lookups for a file with sequential ids, most of which could be a date's serial number.
 const MAX_SERIAL_DISTANCE_YEARS: u16 = 2;
 const SECONDS_PER_DAY: f64 = 86_400.0;
-/// The formats of the time of day in an original id, after the separator of the dates that they may follow.
-const TIME_SUFFIX_FORMATS: [(char, &[&str]); 3] = [
-    ('-', &[" %H:%M", " %H:%M:%S", " %H:%M:%S%.3f", "T%H:%M", "T%H:%M:%S", "T%H:%M:%S%.3f"]),
-    (
-        '/',
-        &[
-            " %H:%M",
-            " %H:%M:%S",
-            " %-H:%M",
-            " %-H:%M:%S",
-            " %-I:%M %p",
-            " %-I:%M:%S %p",
-            " %I:%M %p",
-            " %I:%M:%S %p",
-        ],
-    ),
-    ('.', &[" %H:%M", " %H:%M:%S", " %-H:%M", " %-H:%M:%S", " %-H.%M", " %-H.%M.%S"]),
-];
-/// The formats of the original ids that are tried with every second, because a spreadsheet omits the seconds.
-const TRUNCATED_ID_FORMATS: [&str; 6] = [
-    "%Y-%m-%d %H:%M:%S",
-    "%Y-%m-%dT%H:%M:%S",
-    "%d.%m.%Y %H:%M:%S",
-    "%d/%m/%Y %H:%M:%S",
-    "%m/%d/%Y %H:%M:%S",
-    "%-m/%-d/%Y %-I:%M:%S %p",
-];
+/// The largest `limit` of a search.
+const SEARCH_LIMIT: u32 = 1_000;
+
+/// A date as an id spells it, and the times of that day that a spreadsheet may save as that id.
+type TimeRange = (String, RangeInclusive<Time>);
 
 /// Sets `duplicate_of` for each new row whose payee and amount were submitted under another
 /// spelling of the date in its id, unless the file has that spelling too.
@@ -59,14 +38,29 @@ pub async fn mark_converted_rows(
 ) -> Result<()> {
     let file_ids: HashSet<_> = rows.iter().map(|row| &row.payment.id).collect();
     let current_year = Offset::UTC.to_datetime(Timestamp::now()).year();
+    let mut payments_by_payee = BTreeMap::<_, Vec<_>>::new();
+    for (Row { payment, .. }, check) in rows.iter().zip(&*checks) {
+        if *check == PaymentCheck::default() {
+            for range in list_time_ranges(&payment.id, current_year) {
+                payments_by_payee.entry(&payment.payee).or_default().push((payment, range));
+            }
+        }
+    }
+    let mut timestamp_ids = HashMap::new();
+    for (payee, payments) in payments_by_payee {
+        timestamp_ids.extend(find_timestamp_ids(client, payee, &payments, &file_ids).await?);
+    }
     for (rows, checks) in rows.chunks(CHUNK_ROW_COUNT).zip(checks.chunks_mut(CHUNK_ROW_COUNT)) {
         let (mut row_indexes, mut original_rows) = (Vec::new(), Vec::new());
         for (index, Row { line, payment }) in rows.iter().enumerate() {
             if checks[index] != PaymentCheck::default() {
                 continue;
             }
-            let original_ids = list_original_timestamps(&payment.id, current_year);
-            for id in original_ids.into_iter().filter(|id| !file_ids.contains(id)) {
+            let original_ids = (list_time_ranges(&payment.id, current_year).into_iter())
+                .filter(|(_, times)| times.contains(&Time::MIN))
+                .flat_map(|(date, _)| list_original_ids(&date))
+                .chain(timestamp_ids.remove(&payment.id));
+            for id in original_ids.filter(|id| !file_ids.contains(id)) {
                 // For a cancelled id without a payment, `existing` echoes the request, and must not match.
                 let amount_minor = if payment.amount_minor == 1 { 2 } else { 1 };
                 let payee = payment.payee.clone();
@@ -91,49 +85,90 @@ pub async fn mark_converted_rows(
     Ok(())
 }
 
-/// Reads `id` as a serial number near `current_year`, whose optional fraction is the time of day.
-fn parse_serial_id(id: &str, current_year: i16) -> Option<DateTime> {
-    let (days, fraction) = id.split_once(['.', ',']).unwrap_or((id, "0"));
-    let date = parse_serial_date(days)
-        .filter(|date| date.year().abs_diff(current_year) <= MAX_SERIAL_DISTANCE_YEARS)?;
-    let fraction = format!("0.{fraction}").parse().ok().filter(|fraction: &f64| *fraction < 1.0)?;
-    date.checked_add(SignedDuration::from_secs((fraction * SECONDS_PER_DAY).round() as i64)).ok()
-}
-
-/// Like [`list_original_ids`], but either id may have a time of day, and `id` may be a serial number.
-fn list_original_timestamps(id: &str, current_year: i16) -> BTreeSet<String> {
-    let (date, time) = match (parse_serial_id(id, current_year), split_time_of_day(id)) {
-        (Some(time), _) => (time.date().to_string(), time.time()),
-        (None, Some((date, time))) => (date.to_owned(), time),
-        (None, None) => (id.to_owned(), Time::MIN),
-    };
-    let lacks_seconds =
-        id.strip_prefix(&date).is_some_and(|time| time.matches([':', '.']).count() == 1);
-    let (dates, mut ids) = (list_original_ids(&date), BTreeSet::new());
-    // Sequential ids are common, so an integer is combined with times in one notation only.
-    let is_integer = id.bytes().all(|byte| byte.is_ascii_digit());
-    let prefixes = Vec::from_iter(dates.iter().filter(|&other| !is_integer || *other == date));
-    for (separator, formats) in TIME_SUFFIX_FORMATS {
-        // A format that omits a part of `time` gives another instant.
-        let suffixes = Vec::from_iter(formats.iter().filter_map(|format| {
-            let suffix = time.strftime(format).to_string();
-            (Time::strptime(format, &suffix).ok() == Some(time)).then_some(suffix)
-        }));
-        for date in prefixes.iter().filter(|date| date.matches(separator).count() == 2) {
-            ids.extend(suffixes.iter().map(|suffix| format!("{date}{suffix}")));
+/// Maps the ids of `payments` to an earlier id with a time of day in their range, and with their
+/// `payee` and amount. It ignores the payments with `file_ids`.
+async fn find_timestamp_ids<'a>(
+    client: &MemberClient,
+    payee: &str,
+    payments: &[(&'a NewPayment, TimeRange)],
+    file_ids: &HashSet<&String>,
+) -> Result<HashMap<&'a String, String>> {
+    let mut ids_by_time: HashMap<_, _> = (payments.iter())
+        .map(|(payment, (date, _))| ((date, payment.amount_minor), BTreeMap::new()))
+        .collect();
+    let mut converted_dates = HashMap::<_, Vec<_>>::new();
+    for date in BTreeSet::from_iter(payments.iter().map(|(_, (date, _))| date)) {
+        for original_date in list_original_ids(date).into_iter().chain([date.clone()]) {
+            converted_dates.entry(original_date).or_default().push(date);
         }
     }
-    for format in TRUNCATED_ID_FORMATS.into_iter().filter(|_| lacks_seconds) {
-        let minutes = Vec::from_iter(ids.iter().filter_map(|id| {
-            DateTime::strptime(format, id)
-                .ok()
-                .filter(|minute| minute.strftime(format).to_string() == *id)
-        }));
-        let times = minutes.iter().flat_map(|minute| minute.series(1.second()).take(60));
-        ids.extend(times.map(|time| time.strftime(format).to_string()));
+    let mut query = PaymentQuery {
+        counterparty: Some(payee.to_owned()),
+        direction: Some(Direction::Outgoing),
+        limit: Some(SEARCH_LIMIT),
+        ..PaymentQuery::default()
+    };
+    loop {
+        let page = client.call(|node| node.list_payments(&query)).await?;
+        for earlier in page.data {
+            let Some(id) = earlier.id.filter(|id| !file_ids.contains(id)) else { continue };
+            let Some((original_date, time)) = split_time_of_day(&id) else { continue };
+            for &date in converted_dates.get(original_date).into_iter().flatten() {
+                if let Some(ids) = ids_by_time.get_mut(&(date, earlier.amount_minor)) {
+                    ids.entry(time).or_insert_with(|| id.clone());
+                }
+            }
+        }
+        query.cursor = page.next_cursor;
+        if query.cursor.is_none() {
+            break;
+        }
     }
-    ids.extend(dates.into_iter().filter(|_| time == Time::MIN));
-    ids
+    let matches = payments.iter().filter_map(|(payment, (date, times))| {
+        let (_, id) = ids_by_time[&(date, payment.amount_minor)].range(times.clone()).next()?;
+        Some((&payment.id, id.clone()))
+    });
+    Ok(matches.collect())
+}
+
+/// Reads `id` as a serial number near `current_year`, whose optional fraction is the time of day.
+/// Returns the first and last instants that are rounded to it. An integer also covers its whole day.
+fn parse_serial_id(id: &str, current_year: i16) -> Option<(DateTime, DateTime)> {
+    let (days, digits) = id.split_once(['.', ',']).unwrap_or((id, ""));
+    let date = parse_serial_date(days)
+        .filter(|date| date.year().abs_diff(current_year) <= MAX_SERIAL_DISTANCE_YEARS)
+        .filter(|_| digits.bytes().all(|byte| byte.is_ascii_digit()))?;
+    let seconds = format!("0.{digits}").parse::<f64>().ok()? * SECONDS_PER_DAY;
+    let max_error = (SECONDS_PER_DAY / 10_f64.powi(digits.len() as i32)).max(1.0) / 2.0;
+    let add_seconds = |seconds| date.checked_add(SignedDuration::from_secs_f64(seconds)).ok();
+    let end = if digits.is_empty() { date.end_of_day() } else { add_seconds(seconds + max_error)? };
+    Some((add_seconds(seconds - max_error)?, end))
+}
+
+/// Returns the times that a spreadsheet may save as `id`, or none if `id` is not a date.
+fn list_time_ranges(id: &str, current_year: i16) -> Vec<TimeRange> {
+    if let Some((start, end)) = parse_serial_id(id, current_year) {
+        let days = BTreeSet::from([start.start_of_day(), end.start_of_day()]);
+        return Vec::from_iter(days.into_iter().map(|day| {
+            (day.date().to_string(), start.max(day).time()..=end.min(day.end_of_day()).time())
+        }));
+    }
+    let (date, times) = match split_time_of_day(id) {
+        None => (id, Time::MIN..=Time::MAX),
+        Some((date, time)) => {
+            let compute_end = |seconds| time.saturating_add(SignedDuration::new(seconds, -1));
+            // Omitted seconds are truncated. Their omitted fraction may also be rounded.
+            let times = match id[date.len()..].matches([':', '.']).count() {
+                1 => time..=compute_end(60),
+                2 => time.saturating_sub(SignedDuration::from_millis(500))..=compute_end(1),
+                _ => time..=time,
+            };
+            (date, times)
+        }
+    };
+    let is_date = parse_fields(date)
+        .is_some_and(|(fields, notation)| !list_field_orders(&fields, &notation).is_empty());
+    Vec::from_iter(is_date.then(|| (date.to_owned(), times)))
 }
 
 /// Splits `id` into its runs of digits, of letters and of other characters.
@@ -237,20 +272,33 @@ mod tests {
             ("2027-01-18 09:30:45", "46405,39635", true),
             ("2027-01-18 00:00:00", "46405", true),
             ("2027-01-18", "18.01.2027 0.00", true),
+            ("2027/01/18 09:30:45", "2027/1/18 9:30", true),
+            ("2027-01-18 23:59:59.9", "18/01/2027 23:59", true),
+            ("2027-01-18 09:30:45.7", "18/01/2027 09:30:46", true),
+            ("2027-01-18 21:30:45", "18/01/2027", true),
+            ("2027-01-18 21:30:45", "46406", true),
+            ("18/01/2027 09:30", "46405.4", true),
+            ("2027-01-18 11:00", "46405.4", false),
+            ("2027-01-18 09:30:46", "46405,39635", false),
+            ("2027-01-18 09:30:46", "18/01/2027 09:30:45", false),
+            ("2027-01-18 21:30:45", "19/01/2027", false),
+            ("2027-01-18", "46406", false),
+            ("2027-01-18", "46405.1", false),
             ("2027-01-18", "18/01/2027 09:30", false),
             ("2027-01-18 09:31:00", "18/01/2027 09:30", false),
             ("2027-01-18 09:30:45", "2027-01-18 09:30:00", false),
             ("2027-01-18 09:30", "2027-01-18 09:30:45", false),
             ("01/02/2027 09:30", "02/01/2027 09:30", false),
         ] {
-            assert_eq!(
-                list_original_timestamps(id, 2027).contains(original_id),
-                expected,
-                "{original_id} {id}"
-            );
+            let (original_date, time) =
+                split_time_of_day(original_id).unwrap_or((original_id, Time::MIN));
+            let is_match = list_time_ranges(id, 2027).iter().any(|(date, times)| {
+                list_original_ids(date).contains(original_date) && times.contains(&time)
+            });
+            assert_eq!(is_match, expected, "{original_id} {id}");
         }
         for id in ["INV 9.30", "T10:15", "46405.1e9", "2027-01-18T09:30:00Z"] {
-            assert!(list_original_timestamps(id, 2027).is_empty(), "{id}");
+            assert!(list_time_ranges(id, 2027).is_empty(), "{id}");
         }
     }
 

@@ -39,6 +39,18 @@ const PARTY_NAME_PREFIXES: [&str; 17] = [
     "betalare",
     "betaler",
 ];
+/// A metadata key that starts with one of these may name a third party, such as a consignor. Unlike a column, it
+/// cannot be renamed once a row is paid.
+const THIRD_PARTY_KEY_PREFIXES: [&str; 8] = [
+    "sender",
+    "sending",
+    "sentby",
+    "sentfrom",
+    "debitnote",
+    "ordering",
+    "originator",
+    "auftraggeber",
+];
 /// Each value of these columns must be a date.
 pub const DATE_COLUMNS: [&str; 5] =
     ["executiondate", "requestedexecutiondate", "paymentdate", "paydate", "valuedate"];
@@ -111,10 +123,10 @@ impl DateColumn {
         if latest.is_some() || !self.has_date_name || self.is_required {
             return latest;
         }
-        // The month's name is unknown, but the year may show that the date is in the future.
+        // The month's name is unknown, so the date may be as late as the end of its year.
         let date =
             split_written_date(text).filter(|date| date.year <= now.year() + MAX_FUTURE_YEARS)?;
-        Some(Date::new(date.year, 1, 1).ok()?.into())
+        Some(Date::new(date.year, 12, 31).ok()?.into())
     }
 
     /// `format_mask` is 0 if the column has conflicting formats.
@@ -316,10 +328,12 @@ fn is_payer_name(name: &str) -> bool {
         || has_prefix(name, &PARTY_NAME_PREFIXES)
 }
 
-/// Returns whether `name` is that of the payer or of the date of payment.
+/// Returns whether the metadata key `name` is that of the payer or of the date of payment.
 pub fn is_constraint_name(name: &str) -> bool {
     let name = &&*normalize_column_name(name);
-    is_payer_name(name) || DATE_COLUMNS.contains(name) || DATE_LABELS.contains(name)
+    is_payer_name(name) && !has_prefix(name, &THIRD_PARTY_KEY_PREFIXES)
+        || DATE_COLUMNS.contains(name)
+        || DATE_LABELS.contains(name)
 }
 
 /// Returns whether the lower-case `words` of a name show that its date is not that of the payment.
@@ -412,6 +426,20 @@ mod tests {
         for (name, is_valid) in [("Sender", true), ("Debit account", true), ("Paid by", false)] {
             let file = validate_text(&format!("id,{name},payee,amount\na,acme,ACME,1\n")).unwrap();
             assert_eq!(file.errors.is_empty(), is_valid, "{name}");
+        }
+    }
+
+    #[test]
+    fn only_an_ambiguous_metadata_key_may_name_a_third_member() {
+        for (key, is_valid) in [
+            ("sender", true),
+            ("ordering_party", true),
+            ("debit_note_from", true),
+            ("debit_account", false),
+            ("paid_from", false),
+        ] {
+            let text = format!("id,metadata.{key},payee,amount\na,beta,Acme,1\n");
+            assert_eq!(validate_text(&text).unwrap().errors.is_empty(), is_valid, "{key}");
         }
     }
 
@@ -521,6 +549,8 @@ mod tests {
             ("pay date", "5 Márta 2027 13:00,", false),
             ("pay date", "15 Martius 2027,", false),
             ("Datum", "15 Martius 2028,", false),
+            ("Datum", "15 Martius 2027,", false),
+            ("Datum", "15 Martius 2026,", true),
             ("Datum", "5 มกราคม 2570,", true),
             ("Goods", "15 pallets 2028,", true),
             ("metadata.pay_on", "2031-03-15,", false),
