@@ -2,7 +2,7 @@
 //!
 //! A block is never observed before its timestamp, so each one gives a lower bound on the ledger's
 //! time, which then advances with the monotonic clock. No member can influence it, and it keeps
-//! running while the ledger is down. Only the choice of aggregator depends on it.
+//! running while the ledger is down.
 
 use std::collections::VecDeque;
 
@@ -38,6 +38,13 @@ impl LedgerClock {
 
     pub fn is_set(&self) -> bool {
         !self.samples.is_empty()
+    }
+
+    /// Returns whether the samples also bound the Unix time from above. The first ones may be early by
+    /// a whole outage: a restarted ledger serves its last block, and continues that block's time until
+    /// members have reported their clocks.
+    pub fn has_upper_bound(&self) -> bool {
+        self.samples.len() == SAMPLE_COUNT
     }
 
     /// Returns the time nearest to `unix_ms` that the ledger's clock could show at `monotonic_ms`.

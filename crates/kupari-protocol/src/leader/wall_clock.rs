@@ -4,6 +4,8 @@
 //! passed only if two sources say so, and is still ahead only if two say that. With all three that is
 //! their median, which lies between the two right ones. With two that disagree, a payment that depends
 //! on the difference waits. The other sources advance with the monotonic clock between samples.
+//!
+//! While the ledger's time has no upper bound, the members' clocks, including this node's, provide it.
 
 use std::collections::BTreeMap;
 
@@ -35,6 +37,8 @@ pub(super) struct WallClock {
     min_peer_count: usize,
     /// Their lower and upper median.
     median_origins: Option<[u64; 2]>,
+    /// The lowest origin that a quorum of peers does not exceed.
+    quorum_origin: Option<u64>,
     /// The time of the member's latest record when this leader started.
     inherited_ms: u64,
     next_broadcast_ms: u64,
@@ -47,6 +51,7 @@ impl WallClock {
             peer_origins: BTreeMap::new(),
             min_peer_count: committee.quorum_size() - 1,
             median_origins: None,
+            quorum_origin: None,
             inherited_ms,
             next_broadcast_ms: 0,
         }
@@ -65,6 +70,8 @@ impl WallClock {
                 [(count - 1) / 2, count / 2].map(|index| *origins.select_nth_unstable(index).1),
             );
         }
+        self.quorum_origin = (count > self.min_peer_count)
+            .then(|| *origins.select_nth_unstable(self.min_peer_count).1);
     }
 
     /// Returns the message for all peers if it is due. It sets no timer, because any later step will do.
@@ -75,13 +82,36 @@ impl WallClock {
         })
     }
 
+    /// Returns the peers' lower and upper median. Half the samples may be Byzantine, and so one of the two.
+    fn get_peer_times(&self, now: Time) -> Option<[u64; 2]> {
+        Some(self.median_origins?.map(|origin_ms| origin_ms.saturating_add(now.monotonic_ms)))
+    }
+
+    /// Returns the peers' time while the ledger cannot outvote a fast upper median: the time between
+    /// the two medians that is nearest to the later of the other sources.
+    fn estimate_peer_ms(&self, now: Time) -> Option<u64> {
+        let [low_ms, high_ms] = self.get_peer_times(now)?;
+        let later_ms = now.unix_ms.max(self.ledger.clamp_time(now.monotonic_ms, 0));
+        (!self.ledger.has_upper_bound()).then(|| later_ms.clamp(low_ms, high_ms))
+    }
+
     pub fn get_bounds(&self, now: Time) -> TimeBounds {
         let [peer_low_ms, peer_high_ms] =
-            [0, 1].map(|index| Some(self.median_origins?[index].saturating_add(now.monotonic_ms)));
+            [0, 1].map(|index| Some(self.get_peer_times(now)?[index]));
+        // A node whose own clock is slow cannot tell which median is wrong.
+        let peer_high_ms = (self.estimate_peer_ms(now))
+            .filter(|peer_ms| peer_ms.saturating_sub(now.unix_ms) <= TIMESTAMP_TOLERANCE_MS)
+            .or(peer_high_ms);
+        let ledger_low_ms =
+            self.ledger.is_set().then(|| self.ledger.clamp_time(now.monotonic_ms, 0));
         // A block may have been old when it arrived, so the ledger's time is a range.
-        let [ledger_low_ms, ledger_high_ms] = [0, peer_high_ms.unwrap_or(0)].map(|unix_ms| {
-            self.ledger.is_set().then(|| self.ledger.clamp_time(now.monotonic_ms, unix_ms))
-        });
+        let ledger_high_ms = if self.ledger.has_upper_bound() {
+            Some(self.ledger.clamp_time(now.monotonic_ms, peer_high_ms.unwrap_or(0)))
+        } else if self.ledger.is_set() {
+            ledger_low_ms.max(peer_high_ms)
+        } else {
+            self.quorum_origin.map(|origin_ms| origin_ms.saturating_add(now.monotonic_ms))
+        };
         let select_median = |[first_ms, second_ms]: [u64; 2]| {
             now.unix_ms
                 .clamp(first_ms.min(second_ms), first_ms.max(second_ms).saturating_add(DELIVERY_MS))
@@ -99,13 +129,9 @@ impl WallClock {
     /// Returns the time for records and answers. In doubt it is the later one, because a payment's
     /// default expiry counts from it.
     pub fn get_timestamp_ms(&self, now: Time) -> u64 {
-        let latest_ms = match self.median_origins {
-            // Half the samples may be Byzantine, and only the ledger would bound their upper median.
-            Some([low_origin_ms, _]) if !self.ledger.is_set() => {
-                now.unix_ms.max(low_origin_ms.saturating_add(now.monotonic_ms))
-            }
-            _ => self.get_bounds(now).latest_ms,
-        };
+        let limit_ms =
+            self.estimate_peer_ms(now).map_or(u64::MAX, |peer_ms| peer_ms.max(now.unix_ms));
+        let latest_ms = self.get_bounds(now).latest_ms.min(limit_ms);
         if now.unix_ms.abs_diff(latest_ms) <= TIMESTAMP_TOLERANCE_MS {
             now.unix_ms
         } else {
@@ -122,26 +148,67 @@ mod tests {
 
     const TRUE_MS: u64 = 1_800_000_000_000;
 
-    /// Returns the bounds of a node that has heard of `ledger_ms` and `peer_times`.
-    fn compute_bounds(own_ms: u64, ledger_ms: Option<u64>, peer_times: &[u64]) -> TimeBounds {
+    /// Returns the clock of a node that has heard of `block_times` and `peer_times`.
+    fn create_clock(own_ms: u64, block_times: &[u64], peer_times: &[u64]) -> (WallClock, Time) {
         let mut clock = WallClock::new(&TestNetwork::new(4, 0).committee, 0);
         let now = Time { monotonic_ms: 7, unix_ms: own_ms };
-        ledger_ms
-            .into_iter()
-            .for_each(|time_ms| clock.ledger.handle_block(now.monotonic_ms, time_ms));
+        block_times
+            .iter()
+            .for_each(|&time_ms| clock.ledger.handle_block(now.monotonic_ms, time_ms));
         for (peer, &unix_ms) in (1..).map(MemberId).zip(peer_times) {
             clock.handle_peer_time(now, peer, unix_ms);
         }
+        (clock, now)
+    }
+
+    fn compute_bounds(own_ms: u64, ledger_ms: Option<u64>, peer_times: &[u64]) -> TimeBounds {
+        let (clock, now) = create_clock(own_ms, ledger_ms.as_slice(), peer_times);
         clock.get_bounds(now)
+    }
+
+    /// Checks that the upper bound and the timestamp are the true time.
+    #[track_caller]
+    fn assert_true_time(own_ms: u64, block_times: &[u64], peer_times: &[u64]) {
+        let (clock, now) = create_clock(own_ms, block_times, peer_times);
+        let TimeBounds { earliest_ms, latest_ms } = clock.get_bounds(now);
+        assert!(earliest_ms <= latest_ms);
+        for time_ms in [latest_ms, clock.get_timestamp_ms(now)] {
+            assert!((TRUE_MS..=TRUE_MS + DELIVERY_MS).contains(&time_ms), "time_ms is {time_ms}");
+        }
+    }
+
+    #[test]
+    fn blocks_from_before_an_outage_confirm_no_slow_clock() {
+        let stale_ms = TRUE_MS - 600_000;
+        for block_count in 1..=3 {
+            let block_times = Vec::from_iter(stale_ms..stale_ms + block_count);
+            for slow_ms in [1, stale_ms, TRUE_MS - 60_000] {
+                assert_true_time(slow_ms, &block_times, &[TRUE_MS; 2]);
+                assert_true_time(TRUE_MS, &block_times, &[slow_ms, TRUE_MS]);
+            }
+        }
+    }
+
+    #[test]
+    fn members_outvote_one_wrong_clock_without_the_ledger() {
+        for wrong_ms in [1, TRUE_MS - 60_000, TRUE_MS + 60_000, u64::MAX] {
+            assert_true_time(TRUE_MS, &[], &[wrong_ms, TRUE_MS]);
+            assert_true_time(TRUE_MS, &[], &[wrong_ms, TRUE_MS, TRUE_MS]);
+            assert_true_time(wrong_ms, &[], &[TRUE_MS; 3]);
+        }
+        // Slow peers that are no quorum do not outvote the node.
+        assert_true_time(TRUE_MS, &[], &[1, 1, TRUE_MS]);
     }
 
     #[test]
     fn one_wrong_source_of_three_is_outvoted() {
         for wrong_ms in [1, TRUE_MS - 60_000, TRUE_MS + 60_000, u64::MAX / 2] {
+            let block_times = [3, 2, 1, 0].map(|age_ms| TRUE_MS - age_ms);
+            let (clock, now) = create_clock(TRUE_MS, &block_times, &[wrong_ms, wrong_ms, u64::MAX]);
             for bounds in [
                 compute_bounds(wrong_ms, Some(TRUE_MS), &[TRUE_MS; 2]),
                 compute_bounds(TRUE_MS, Some(wrong_ms), &[TRUE_MS; 2]),
-                compute_bounds(TRUE_MS, Some(TRUE_MS), &[wrong_ms, wrong_ms, u64::MAX]),
+                clock.get_bounds(now),
                 compute_bounds(wrong_ms, Some(TRUE_MS), &[TRUE_MS, wrong_ms, TRUE_MS]),
             ] {
                 assert!((TRUE_MS..TRUE_MS + 2_000).contains(&bounds.latest_ms), "{bounds:?}");
