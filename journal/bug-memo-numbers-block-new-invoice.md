@@ -1,4 +1,4 @@
-# Numbers in a memo mark a new invoice as a duplicate
+# Numbers in a memo mark a new invoice as a duplicate (open)
 
 **Found by** a model that tested the fixes of payment files.
 
@@ -6,9 +6,7 @@
 
 **Cause.** To find [listed invoices with spaces](bug-listed-invoice-escapes-check.md), the member joined adjacent numbers, and accepted any leading number.
 
-**Fix.** Words without a letter count only beside another item of a list. A leading number counts by itself only with a letter or six digits. A pain.001 run
-[records](bug-omitted-invoice-paid-twice.md) whatever these rules miss.
+**Tried and reverted** (b58dbcc). Words without a letter counted only beside another item of the same pattern, and a leading number only with a letter or six digits.
+That [let listed invoices be paid twice](bug-narrowed-memo-pays-invoice-twice.md): `100 pallets on 5 Jan` and `1001 freight for week 2` have the same form.
 
-**Cost.** The search index is rebuilt once. A typed or earlier memo such as `1001 freight for week 2` no longer marks invoice 1001. `Trucks 12 14` still marks invoice 12, because it looks like a list.
-
-**Tests.** `known/memo_numbers_block_new_invoice`, and `memo_lists_invoices_but_not_quantities_ranges_or_dates`.
+**Tests.** `known/memo_numbers_block_new_invoice`, an expected failure.

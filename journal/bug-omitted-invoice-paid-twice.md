@@ -17,3 +17,4 @@ holds any list, but after a long one it can mark every later invoice of the paye
 other metadata if the member loses all its disks. Nobody has the numbers that an earlier version left out.
 
 **Tests.** `known/pain_invoice_list_paid_twice --overflow`, and `every_listed_invoice_is_recognized_or_the_row_is_suspect`.
+With `--full-metadata`, or `--overflow --lost-disk`, the scenario is an expected failure. Omission by an earlier version has no test, because 0.1.0, the only one in CI, refuses such a file.

@@ -28,7 +28,7 @@ use kupari_client::{MemberClient, NodeClient};
 use kupari_files::table::{decode_text, read_bytes};
 
 use self::preview::Preview;
-use self::results::{ResultFile, Summary, read_unpaid_ids};
+use self::results::{ResultFile, Summary, read_interrupted_ids, read_unpaid_ids};
 pub use self::submit::{Accepted, interpret_replayed};
 pub use self::time_zone::find_offset_zone;
 use self::validate::Validator;
@@ -128,11 +128,21 @@ pub async fn execute_run(
     }
     duplicates::check_listed_invoices(client, &rows, invoice_rows, &mut checks).await?;
     if !is_xml {
+        // Another leg in the file excuses a row, so the original of a converted id takes precedence.
+        let matches = Vec::from_iter(checks.iter_mut().map(|check| check.duplicate_of.take()));
         converted_ids::mark_converted_rows(client, &rows, &mut checks).await?;
+        for (check, earlier) in checks.iter_mut().zip(matches) {
+            check.duplicate_of = check.duplicate_of.take().or(earlier);
+        }
     }
     print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
     print_messages("warning", &preview::describe_duplicate_rows(&rows, &checks));
-    let duplicate_lines = duplicates::list_duplicate_lines(&rows, &checks, &suspect_lines);
+    let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));
+    let result_encoding = args.encoding.unwrap_or(UTF_8);
+    // An unreadable result file exempts no row from the duplicate check.
+    let interrupted_ids = read_interrupted_ids(&result_path, result_encoding).unwrap_or_default();
+    let duplicate_lines =
+        duplicates::list_duplicate_lines(&rows, &checks, &suspect_lines, &interrupted_ids);
     let preview = Preview::new(payer, currency, &rows, &checks, duplicate_lines.len());
     if let Some(expected) =
         args.control_total.filter(|&expected| u128::from(expected) != preview.total_minor)
@@ -142,14 +152,13 @@ pub async fn execute_run(
             format_decimal(expected)
         );
     }
-    let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));
     if !args.confirm_rolled_back {
         // Earlier versions replaced any extension.
         let earlier_path = match args.result_file.is_some() || result_path.exists() {
             true => result_path.clone(),
             false => path.with_extension(RESULT_EXTENSION),
         };
-        reject_rolled_back_rows(&rows, &checks, &earlier_path, args.encoding.unwrap_or(UTF_8))?;
+        reject_rolled_back_rows(&rows, &checks, &earlier_path, result_encoding)?;
     }
     let available = client.call(NodeClient::get_balance).await?.available_minor;
     if preview.new_minor > available {

@@ -2,7 +2,8 @@
 
 Its ids are TRUCK-DAY with one daily rate, so the member takes `T131-1` for a repeat of the file's own row `T13-11`.
 The check within the file does not. `--control` leaves the interruption out. With `--priorities`, the last row is `high`,
-and so is in the first request.
+and so is in the first request. With `--no-result-file`, that file is missing, as after a killed command.
+With `--across-columns`, the only match is that the last row's reference is the first row's id.
 """
 
 from client_support import *
@@ -16,6 +17,9 @@ def reproduce_bug():
         text = "id,payee,amount\n" + "".join(f"{key},member-1,0.10\n" for key in IDS)
         if "--priorities" in sys.argv:
             text = text.replace("amount", "amount,priority").rstrip() + ",high\n"
+        if "--across-columns" in sys.argv:
+            rows = [f"row-{index},member-1,0.10," for index in range(len(IDS))]
+            text = "\n".join(["id,payee,amount,reference", *rows]) + "row-0\n"
         path = write_file(cluster, "run.csv", text)
         arguments = ["pay", "--file", path, "--yes", "--retry-timeout", "1s"]
 
@@ -30,7 +34,11 @@ def reproduce_bug():
         result = run_client(cluster, [node], *arguments, "--url", proxy.url)
         require_value("warning" not in result.stderr, f"the first run has no warning: {result.stderr}")
         require_value((result.returncode == 0) == IS_CONTROL, "only the interrupted run fails")
+        if "--no-result-file" in sys.argv:
+            path.with_suffix(".result.csv").unlink()
         result = run_client(cluster, [node], *arguments)
+        is_refused = "may pay an invoice twice; nothing was submitted" in result.stderr
+        require_value(result.returncode == 0 or is_refused, f"the repeat has no other error: {result.stderr[-300:]}")
         paid_count = (DEPOSIT - get_saved_balance(node)) // 10
         if result.returncode != 0 or paid_count != len(IDS):
             return (

@@ -1,6 +1,8 @@
 """A file's submitted rows must neither hide a payment outside the file, nor make its new row a duplicate.
 
 Each case checks a file whose last rows are new, before and after an older manual payment of their invoice is cancelled.
+The result file shows that the run of the punctuation case was interrupted.
+With `--old-node`, a proxy rejects /v1/payment-checks/duplicates, as a node of an earlier version does.
 """
 
 import json
@@ -34,10 +36,21 @@ CASES = {
 }
 
 
+def reject_duplicates_route(data: bytes) -> bytes | None:
+    if data.startswith(b"POST /v1/payment-checks/duplicates"):
+        problem = {"title": "Not Found", "status": 404, "code": "unknown_route", "detail": "unknown path"}
+        body = json.dumps({**problem, "retryable": False})
+        return f"HTTP/1.1 404 Not Found\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+
+
 def reproduce_bug() -> str:
     violations = []
     with create_cluster() as cluster:
         node = cluster.nodes[0]
+        url = get_url(node)
+        if "--old-node" in sys.argv:
+            proxy = Proxy(url)
+            proxy.request_filter, url = reject_duplicates_route, proxy.url
 
         def run_command(*arguments: object) -> str:
             result = run_client(cluster, [node], *arguments)
@@ -48,13 +61,18 @@ def reproduce_bug() -> str:
             path = write_file(cluster, "run.txt", text)
             return run_command("pay", "--file", path, "--process-after", DUE_TIME, *options)
 
-        def count_duplicates(text: str) -> int:
-            return json.loads(schedule_file(text, "--dry-run", "--json"))["duplicate_count"]
+        def count_duplicates(text: str) -> int | str:
+            """Returns the count, or the error if the command requires the missing route."""
+            options = ["--process-after", DUE_TIME, "--dry-run", "--json", "--url", url]
+            result = run_client(cluster, [node], "pay", "--file", write_file(cluster, "run.txt", text), *options)
+            require_value(result.returncode == 0 or "unknown_route" in result.stderr, result.stderr[-300:])
+            return result.stderr if result.returncode else json.loads(result.stdout)["duplicate_count"]
 
         for name, (fields, create_file, submitted_rows, new_rows) in CASES.items():
             options = [f"--{field}={value}" for field, value in fields.items()]
             run_command("pay", "--id", name, "--payee=member-1", "--amount=0.01", "--process-after", DUE_TIME, *options)
             schedule_file(create_file(submitted_rows), "--yes", "--allow-duplicates")
+            write_file(cluster, "run.result.csv", "id,status\nT131-1,unknown\n")
             text = create_file(submitted_rows + new_rows)
             count_before = count_duplicates(text)
             run_command("cancel", "--id", name)

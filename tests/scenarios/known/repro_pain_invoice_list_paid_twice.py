@@ -3,6 +3,8 @@
 Each case sends a file, and then one that has the same invoice under a new EndToEndId.
 `--control` keeps only the first RfrdDocInf of each transaction.
 With `--overflow`, the repeated invoice is the last of more than the reference and the memo hold.
+With `--full-metadata`, the list also exceeds `listed_invoices`, and is paid with `--allow-duplicates`.
+With `--lost-disk`, the payer loses its only disk between the two files.
 """
 
 from client_support import *
@@ -15,6 +17,10 @@ CASES = {
 }
 if "--overflow" in sys.argv:
     CASES = {"overflow": ([f"INVOICE-{number}" for number in range(1000, 1200)], ["INVOICE-1199"])}
+FIRST_OPTIONS = []
+if "--full-metadata" in sys.argv:
+    CASES = {"full_metadata": ([f"INVOICE-{number}" for number in range(1000, 1700)], ["INVOICE-1699"])}
+    FIRST_OPTIONS = ["--allow-duplicates"]
 
 
 def create_document(payment_id, invoices):
@@ -34,13 +40,18 @@ def reproduce_bug():
     with create_cluster() as cluster:
         node = cluster.nodes[0]
 
-        def pay_invoices(payment_id, invoices):
+        def pay_invoices(payment_id, invoices, *options):
             path = write_file(cluster, f"{payment_id}.xml", create_document(payment_id, invoices))
-            return run_client(cluster, [node], "pay", "--file", path, "--yes")
+            return run_client(cluster, [node], "pay", "--file", path, "--yes", *options)
 
         for name, (first_invoices, second_invoices) in CASES.items():
-            result = pay_invoices(f"{name}-first", first_invoices)
+            result = pay_invoices(f"{name}-first", first_invoices, *FIRST_OPTIONS)
             require_value(result.returncode == 0, f"the first file of {name} is paid: {result.stderr}")
+            if "--lost-disk" in sys.argv:
+                node.replace_disk()
+                start_member(cluster, 0)
+                is_recovered = wait_until(lambda name=name: node.get_payment_status(f"{name}-first") in PAID_STATUSES, 30)
+                require_value(is_recovered, "the first payment is recovered")
             result = pay_invoices(f"{name}-second", second_invoices)
             print_log(name, result.returncode, repr(result.stderr[:120]))
             if node.get_payment_status(f"{name}-second") in PAID_STATUSES:

@@ -15,8 +15,6 @@ pub const INVOICE_LIST_KEY: &str = "listed_invoices";
 /// The length of an invoice number such as `RE 2027 / 001` in a memo.
 const MAX_INVOICE_WORD_COUNT: usize = 4;
 const MAX_INVOICE_CHARS: usize = REMITTANCE_TEXTS[INVOICE_INDEX].1;
-/// A number at the start of a memo with more digits is taken for an invoice.
-const MAX_QUANTITY_DIGITS: usize = 5;
 
 /// Returns what may be the invoice numbers of a payment that lists several.
 pub fn list_invoices(remittance: &Remittance, metadata: &BTreeMap<String, String>) -> Vec<String> {
@@ -99,40 +97,20 @@ fn list_memo_invoices(remittance: &Remittance) -> Vec<String> {
 }
 
 /// Returns whether the `words` of a memo from `start` to `end` may be an item of a list of invoices.
-/// Without a letter they may also be a quantity, a range or a date, so they need an adjacent item.
+/// A quantity, a range or a date can have the same form, and is accepted so that no invoice is missed.
 fn may_be_invoice(words: &[&str], Range { start, end }: Range<usize>) -> bool {
     let parts = &words[start..end];
-    let digit_count: usize = parts.iter().map(|part| part.matches(is_digit).count()).sum();
-    let outer_words = [words[start], words[end - 1]];
-    if digit_count == 0 || !outer_words.iter().all(|word| word.contains(char::is_alphanumeric)) {
+    let has_digit = |word: &&str| word.contains(is_digit);
+    if !parts.iter().any(has_digit) {
         return false;
     }
-    let has_letter = parts.iter().any(|part| part.contains(char::is_alphabetic));
-    let is_leading_identifier = start == 0 && (has_letter || digit_count > MAX_QUANTITY_DIGITS);
-    let mut adjacent_numbers = (words[..start].last().into_iter().chain(words.get(end)))
-        .filter(|word| word.contains(is_digit));
-    // Whether `gap` words separate `parts` from words that differ only in their digits.
-    let is_repeated = |gap: usize| {
-        let other_starts = start.checked_sub(gap + parts.len()).into_iter().chain([end + gap]);
-        other_starts.filter_map(|index| words.get(index..index + parts.len())).any(|others| {
-            others.iter().zip(parts).all(|(other, part)| mask_digits(other) == mask_digits(part))
-        })
-    };
-    let is_year = |word: &str| word.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
-    if let [word] = parts {
-        let is_year_and_count = |left: &str, right: &str| is_year(left) && right.len() < left.len();
-        is_leading_identifier
-            || adjacent_numbers
-                .any(|other| !is_year_and_count(word, other) && !is_year_and_count(other, word))
-            || start == 0 && is_repeated(1)
-    } else if has_letter {
-        true
-    } else if parts.iter().any(|part| is_year(part)) {
-        is_leading_identifier || adjacent_numbers.next().is_some() || is_repeated(1)
-    } else {
-        // `12 / 14 12 / 15` may be two invoices, but `12 14` is not invoice 1214.
-        parts.iter().any(|part| !part.contains(is_digit)) && is_repeated(0)
+    if parts.len() == 1 {
+        return start == 0 || has_digit(&words[start - 1]) || words.get(end).is_some_and(has_digit);
     }
+    let is_year = |word: &str| word.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
+    // `2027 001` and `RE27 001` may be one invoice, but `12 14` is not invoice 1214.
+    parts.iter().any(|part| !has_digit(part) || is_year(part) || part.contains(char::is_alphabetic))
+        && [words[start], words[end - 1]].iter().all(|word| word.contains(char::is_alphanumeric))
 }
 
 #[cfg(test)]
@@ -140,7 +118,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn memo_lists_invoices_but_not_quantities_ranges_or_dates() {
+    fn memo_lists_every_possible_invoice() {
         for (memo, invoice, expected) in [
             ("88 89", "89", true),
             ("Invoices 88, 89", "88,", true),
@@ -156,15 +134,12 @@ mod tests {
             ("12 / 14 12 / 15", "12 / 15", true),
             ("501 A 501 B", "501 B", true),
             ("Trucks 12 14", "12 14", false),
-            ("Weeks 27 - 30", "27 - 30", false),
-            ("Weeks 27 - 30 2026", "27 - 30", false),
-            ("Weeks 27 - 30 and 32 - 35", "27 - 30", false),
-            ("Loads 10, 11 & 12", "11 & 12", false),
-            ("100 pallets on 5 Jan", "100", false),
-            ("24000 kg in 2 trucks", "24000", false),
-            ("Delivered 5 Jan 2024 14 pallets", "2024 14", false),
-            ("Delivered 5 Jan 2024 14 pallets", "2024", false),
-            ("Delivered 5 Jan 2024 14 pallets", "14", false),
+            ("RE27 001 RE27 002", "RE27 002", true),
+            ("987 2013", "987", true),
+            ("2031 77 2032", "2032", true),
+            ("27 / 99 27 / 100", "27 / 100", true),
+            ("4711 / 1 815 / 2", "815 / 2", true),
+            ("1001 freight for week 2", "1001", true),
         ] {
             let texts = ["", memo, "", "", ""].map(str::to_owned);
             let invoices = list_memo_invoices(&Remittance::from_texts("id".to_owned(), texts));

@@ -5,7 +5,8 @@ use std::collections::{HashMap, HashSet};
 use anyhow::Result;
 use kupari_client::MemberClient;
 use kupari_client::api::{NewPayment, PaymentCheck};
-use kupari_types::text::{is_same_identifier, simplify_text};
+use kupari_client::spreadsheet::escape_formulas;
+use kupari_types::text::{is_same_identifier, normalize_text, simplify_text};
 
 use super::Row;
 use super::preview::check_rows;
@@ -43,12 +44,14 @@ pub async fn check_listed_invoices(
 
 /// Returns the lines of the new rows in `suspect_lines`, and of the new or held rows that repeat
 /// another payment.
-/// A row of the file with another shipment, leg or punctuation is no such payment, as in the check
-/// within the file, so an interrupted run resumes.
+/// A row of the file with another shipment or leg is no such payment, as in the check within the
+/// file, so an interrupted run resumes. Nor is one with other punctuation, but only for
+/// `interrupted_ids`, because an appended row may have a typing error.
 pub fn list_duplicate_lines(
     rows: &[Row],
     checks: &[PaymentCheck],
     suspect_lines: &HashMap<String, u64>,
+    interrupted_ids: &HashSet<String>,
 ) -> Vec<u64> {
     // A run submits in order. A conflicting id, or a new one before a used one, shows a changed file.
     let is_unchanged = checks.iter().all(|check| check.error.is_none())
@@ -58,11 +61,14 @@ pub fn list_duplicate_lines(
         .filter_map(|(row, check)| Some((&check.existing.as_ref()?.id, &row.payment)))
         .collect();
     let simplify_leg = |payment: &NewPayment| [&*payment.shipment, &payment.leg].map(simplify_text);
+    let is_interrupted =
+        |id: &str| interrupted_ids.contains(&*normalize_text(&escape_formulas(id)));
     let is_duplicate = |(row, check): &(&Row, &PaymentCheck)| {
         let repeats_other_payment = check.duplicate_of.as_ref().is_some_and(|earlier| {
             (payments_by_id.get(&earlier.id)).is_none_or(|earlier| {
                 simplify_leg(earlier) == simplify_leg(&row.payment)
-                    && !has_moved_punctuation(earlier, &row.payment)
+                    && !(is_interrupted(&row.payment.id)
+                        && has_moved_punctuation(earlier, &row.payment))
             })
         });
         check.error.is_none()

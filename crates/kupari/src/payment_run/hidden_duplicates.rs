@@ -6,8 +6,11 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
-use kupari_client::MemberClient;
-use kupari_client::api::{ListedPayment, NewPayment, PaymentCheck};
+use kupari_client::api::{
+    Direction, ErrorCode, ListedPayment, NewPayment, PaymentCheck, PaymentPage, PaymentQuery,
+    RefusalReason,
+};
+use kupari_client::{MemberClient, NodeError};
 use kupari_node::reports::{Fingerprint, FingerprintSet};
 use kupari_types::{MemberId, Remittance};
 
@@ -17,6 +20,8 @@ use super::submit::compute_chunk_row_count;
 
 /// The payee of every fingerprint, because each payee is searched alone.
 const PAYEE: MemberId = MemberId(0);
+/// The largest `limit` of a search.
+const SEARCH_LIMIT: u32 = 1_000;
 
 /// Replaces each `duplicate_of` that is one of `rows` with a payment outside them, if
 /// there is one. `chunks` has the indexes of the rows of each request.
@@ -85,7 +90,7 @@ async fn find_external_matches(
             }
             let queries =
                 Vec::from_iter(unmatched.iter().map(|payment| create_query(payment, &searched)));
-            let page = client.call(|node| node.list_duplicates(&queries, cursor.clone())).await?;
+            let page = fetch_candidates(client, &queries, cursor).await?;
             for earlier in page.data {
                 if earlier.id.as_ref().is_some_and(|id| submitted_rows.contains_key(id)) {
                     continue;
@@ -100,6 +105,32 @@ async fn find_external_matches(
         searched.extend(unmatched.into_iter().flat_map(list_fingerprints));
     }
     Ok(matches)
+}
+
+/// Returns a page of the payments that `queries`, which have one payee, may repeat. A node of an
+/// earlier version lacks that route, and lists all payments to the payee. Both use the same cursors.
+async fn fetch_candidates(
+    client: &MemberClient,
+    queries: &[NewPayment],
+    cursor: Option<String>,
+) -> Result<PaymentPage, NodeError> {
+    match client.call(|node| node.list_duplicates(queries, cursor.clone())).await {
+        Err(error) if error.code() == Some(ErrorCode::UnknownRoute) => {}
+        result => return result,
+    }
+    let query = PaymentQuery {
+        counterparty: queries.first().map(|payment| payment.payee.clone()),
+        direction: Some(Direction::Outgoing),
+        cursor,
+        limit: Some(SEARCH_LIMIT),
+        ..PaymentQuery::default()
+    };
+    let mut page = client.call(|node| node.list_payments(&query)).await?;
+    page.data.retain(|payment| {
+        !payment.status.is_failed()
+            || payment.refusal_reason == Some(RefusalReason::PossibleDuplicate)
+    });
+    Ok(page)
 }
 
 fn find_match<'a>(matches: &'a Matches, payment: &NewPayment) -> Option<&'a ListedPayment> {

@@ -22,11 +22,28 @@ use crate::output_file::OutputFile;
 
 const HEADER: [&str; 9] =
     ["line", "id", "payee", "amount", "reference", "status", "sequence", "replayed", "detail"];
+/// The status of a row that no node has answered.
+const UNKNOWN_STATUS: &str = "unknown";
 
-/// Returns the ids, escaped and normalized, that the result file at `path` shows as accepted
-/// and not saved. A spreadsheet may have saved that file again, in `encoding`. Any other file has
-/// no ids.
+/// Returns the ids that the result file at `path` shows as accepted and not saved.
 pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashSet<String>> {
+    read_ids(path, encoding, |text| {
+        text.parse().is_ok_and(|status: PaymentStatus| !status.is_saved())
+    })
+}
+
+/// Returns the ids for which the interrupted run that wrote the result file at `path` got no response.
+pub fn read_interrupted_ids(path: &Path, encoding: &'static Encoding) -> Result<HashSet<String>> {
+    read_ids(path, encoding, |status| status == UNKNOWN_STATUS)
+}
+
+/// Returns the ids, escaped and normalized, whose status in the result file at `path` `is_selected`.
+/// A spreadsheet may have saved that file again, in `encoding`. Any other file has no ids.
+fn read_ids(
+    path: &Path,
+    encoding: &'static Encoding,
+    is_selected: fn(&str) -> bool,
+) -> Result<HashSet<String>> {
     let is_file = path.try_exists()? && path.metadata()?.is_file();
     let text = if is_file { decode_text(&read_bytes(path)?, encoding)? } else { String::new() };
     let mut ids = HashSet::new();
@@ -35,10 +52,8 @@ pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashS
         let Some(header) = records.next() else { continue };
         let find_column = |name| header.iter_fields().position(|field| field == name);
         let Some((id, status)) = find_column("id").zip(find_column("status")) else { continue };
-        let unpaid_records = records.filter(|record| {
-            record.get_field(status).parse().is_ok_and(|status: PaymentStatus| !status.is_saved())
-        });
-        ids.extend(unpaid_records.map(|record| normalize_text(record.get_field(id)).into_owned()));
+        let selected = records.filter(|record| is_selected(record.get_field(status)));
+        ids.extend(selected.map(|record| normalize_text(record.get_field(id)).into_owned()));
     }
     Ok(ids)
 }
