@@ -10,6 +10,6 @@ so the totals no longer showed that the fork's deposit was the same one.
 
 **Fix.** Only an ancestor's pending transfers are copied. The backup's view, or a later one of its fork, is a candidate of the restore, so `discard_fork` adds the deposit as a whole.
 
-**Cost.** A view of data version 5 lists no pending deposits. If the fork's latest view is one of those and follows the backup, a deposit that is pending in it has to be repeated with its id.
+**Cost.** None, after the fix of [a regression](bug-fork-backup-drops-pending-deposit.md) with views of data version 5.
 
 **Tests.** The scenario `known/fork_backup_repeats_split_deposit`, also with `--pending-part`.

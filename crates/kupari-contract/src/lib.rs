@@ -27,3 +27,4 @@ pub use memory_ledger::MemoryLedger;
 pub use mempool::Mempool;
 pub use settlement::{MaturedCut, compute_max_maturity_height};
 pub use transaction::{AdmissionError, AuthenticatedTransaction};
+pub use transfers::get_transfer_key;

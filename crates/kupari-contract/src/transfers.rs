@@ -27,7 +27,8 @@ const FORGOTTEN_TRANSFER: WalletTransfer = WalletTransfer {
 /// Identifies a transfer within one chain.
 pub(crate) type TransferKey = (MemberId, TransferKind, Digest);
 
-pub(crate) fn get_transfer_key(transfer: &WalletTransfer) -> TransferKey {
+/// Returns the member, kind and id of `transfer`, which identify it within one chain.
+pub fn get_transfer_key(transfer: &WalletTransfer) -> TransferKey {
     (transfer.member, transfer.kind, transfer.id)
 }
 

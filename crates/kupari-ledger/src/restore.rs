@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kupari_contract::Contract;
+use kupari_contract::{Contract, get_transfer_key};
 use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_types::Committee;
 use kupari_types::crypto::SecretKeys;
-use kupari_types::ledger::{BlockId, LedgerView};
+use kupari_types::ledger::{BlockId, LedgerView, WalletTransfer};
 use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
@@ -200,17 +200,23 @@ impl Restore {
 
     /// Returns `fork` with the earlier transfers that the directory has of it in `recent_transfers`,
     /// and an upper bound on the number of those that neither it nor the chain of `view` has then.
+    /// If the directory is a backup of that fork, its pending deposits are added too.
     fn complete_fork(&self, view: &LedgerView, fork: &LedgerView) -> (LedgerView, u64) {
         let (mut fork, fork_height) = (fork.clone(), find_fork_height(view, fork));
         let earlier_count = fork.transfer_count.saturating_sub(fork.recent_transfers.len() as u64);
         let mut known_count =
             count_transfers_below(view, fork_height).max(count_transfers_below(&fork, fork_height));
         if let Some(stored) = &self.stored {
-            let end_height = find_fork_height(&stored.create_view(), &fork);
+            let stored_view = stored.create_view();
+            let end_height = find_fork_height(&stored_view, &fork);
             let transfers = stored.transfers().iter().take(earlier_count as usize);
             let transfers = Vec::from_iter(transfers.take_while(|it| it.height < end_height));
             known_count = known_count.max(transfers.len() as u64);
             fork.recent_transfers.splice(..0, transfers.into_iter().copied());
+            if fork.contains_block(stored_view.get_block_id()) && stored_view.height >= fork_height
+            {
+                add_unlisted_deposits(&mut fork, stored_view.discarded_funds.pending_deposits);
+            }
         }
         // The restore that discarded a block has reported its lost transfers.
         let is_discarded = view.has_discarded_block(fork.get_block_id());
@@ -276,6 +282,20 @@ async fn run_election(
     tokio::select! {
         never = endpoint.serve(router) => match never {},
         () = wait_for_votes => Ok(()),
+    }
+}
+
+/// Lists `deposits`, which were pending in an earlier block of `fork`, unless it has executed them.
+/// A view of data version 5 lists no pending deposit, and only its complete transfers show which remain.
+fn add_unlisted_deposits(fork: &mut LedgerView, mut deposits: Vec<WalletTransfer>) {
+    let executed = &fork.recent_transfers;
+    if fork.discarded_funds.pending_deposits.is_empty()
+        && executed.len() as u64 >= fork.transfer_count
+    {
+        deposits.retain(|deposit| {
+            executed.iter().all(|it| get_transfer_key(it) != get_transfer_key(deposit))
+        });
+        fork.discarded_funds.pending_deposits = deposits;
     }
 }
 

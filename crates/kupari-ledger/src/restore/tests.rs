@@ -2,7 +2,9 @@
 
 use kupari_contract::AuthenticatedTransaction;
 use kupari_types::encoding::encode;
-use kupari_types::ledger::{AccountStatus, SignedTransaction, Transaction};
+use kupari_types::ledger::{
+    AccountStatus, SignedTransaction, Transaction, TransferKind, WalletTransfer,
+};
 use kupari_types::testing::TestNetwork;
 use kupari_types::{Digest, Domain, Genesis, MemberId};
 use tempfile::TempDir;
@@ -340,6 +342,43 @@ fn earlier_transfers_of_a_discarded_fork_come_from_the_directory_or_are_lost_exp
 
     assert_eq!(original.restore(views, false).unwrap().lost_transfer_count, 0);
     assert_eq!(original.execute_credits(0..0).accounts[0].wallet, 1_100);
+}
+
+#[test]
+fn pending_deposit_in_the_backup_of_a_discarded_fork_is_executed_once() {
+    // After the backup, the fork's credits fund none, a part or all of the deposit of 5.
+    // Data version 5 never executes a part.
+    for (credit_count, is_version_5) in [(0, true), (5, true), (0, false), (2, false), (5, false)] {
+        let [lost, winner, fork, backup] = [(); 4].map(|()| Directory::new());
+        let common_view = lost.execute_credits(0..0);
+        let mut lost_view = LedgerView::clone(&lost.execute_credits(0..0));
+        lost_view.discarded_funds.pending_deposits.push(WalletTransfer {
+            height: lost_view.height,
+            member: MemberId(0),
+            kind: TransferKind::Deposit,
+            id: Digest::compute(Domain::DepositId, &0u64),
+            amount: 5,
+        });
+        let [view, first_fork_view] = [&winner, &fork].map(|directory| {
+            directory.restore([&common_view; 4], false).unwrap();
+            directory.execute_credits(0..0)
+        });
+        let votes = [&*first_fork_view, &first_fork_view, &first_fork_view, &lost_view];
+        fork.restore(votes, false).unwrap();
+        backup.copy_files(&fork, &["state"]);
+        // A block executes pending deposits before its own transactions.
+        fork.execute_credits(0..credit_count);
+        let mut fork_view = LedgerView::clone(&fork.execute_credits(0..0));
+        assert_eq!(fork_view.accounts[0].deposited, u128::from(credit_count));
+        if is_version_5 {
+            fork_view.discarded_funds = Default::default();
+        }
+
+        backup.restore([&view, &view, &view, &fork_view], false).unwrap();
+        backup.execute_credits(0..20);
+        let deposited = backup.execute_credits(0..0).accounts[0].deposited;
+        assert_eq!(deposited, 5, "credit_count {credit_count}, is_version_5 {is_version_5}");
+    }
 }
 
 #[test]
