@@ -7,8 +7,8 @@
 **Cause.** Requests took the rows in file order, and each was paid before the next was sent.
 
 **Fix.** Rows are assigned to requests by priority. Within a request they keep their order, so a short file is submitted as before. The test for a changed
-file uses the same order.
+file [allows for that order](bug-appended-priority-blocks-run.md).
 
-**Cost.** The sequence numbers of a long file with several priorities no longer follow its lines. If an earlier version has paid part of such a file, its remaining legs can be reported as duplicates.
+**Cost.** The sequence numbers of a long file with several priorities no longer follow its lines.
 
 **Test.** `known/long_file_ignores_priority`.

@@ -16,6 +16,7 @@ use kupari_client::api::{Direction, NewPayment, PaymentCheck, PaymentQuery};
 use super::Row;
 use super::calendar_names::{get_month_abbreviation, parse_month_name};
 use super::csv_file::dates::{parse_serial_date, split_time_of_day};
+use super::hidden_duplicates::SEARCH_LIMIT;
 use super::preview::check_rows;
 
 /// Bounds the memory of the lookups.
@@ -23,8 +24,6 @@ const CHUNK_ROW_COUNT: usize = 256;
 /// Bounds the lookups for a file with sequential ids, most of which could be a date's serial number.
 const MAX_SERIAL_DISTANCE_YEARS: u16 = 2;
 const SECONDS_PER_DAY: f64 = 86_400.0;
-/// The largest `limit` of a search.
-const SEARCH_LIMIT: u32 = 1_000;
 
 /// A date as an id spells it, and the times of that day that a spreadsheet may save as that id.
 type TimeRange = (String, RangeInclusive<Time>);

@@ -11,7 +11,7 @@ use kupari_types::text::{is_same_identifier, normalize_text, simplify_text};
 use super::Row;
 use super::preview::check_rows;
 use super::rollback::is_hold;
-use super::submit::list_submission_order;
+use super::submit::list_skipped_rows;
 
 /// Sets `duplicate_of` for the rows that pay several invoices. Each of `invoice_rows` has an index into `checks`.
 pub async fn check_listed_invoices(
@@ -53,16 +53,16 @@ pub fn list_duplicate_lines(
     suspect_lines: &HashMap<String, u64>,
     interrupted_ids: &HashSet<String>,
 ) -> Vec<u64> {
+    let is_interrupted =
+        |id: &str| interrupted_ids.contains(&*normalize_text(&escape_formulas(id)));
     // A run submits in order. A conflicting id, or a new one before a used one, shows a changed file.
     let is_unchanged = checks.iter().all(|check| check.error.is_none())
-        && list_submission_order(rows).is_sorted_by_key(|&index| checks[index].existing.is_none());
+        && list_skipped_rows(rows, checks).iter().all(|row| is_interrupted(&row.payment.id));
     let submitted_rows = rows.iter().zip(checks).filter(|_| is_unchanged);
     let payments_by_id: HashMap<_, _> = submitted_rows
         .filter_map(|(row, check)| Some((&check.existing.as_ref()?.id, &row.payment)))
         .collect();
     let simplify_leg = |payment: &NewPayment| [&*payment.shipment, &payment.leg].map(simplify_text);
-    let is_interrupted =
-        |id: &str| interrupted_ids.contains(&*normalize_text(&escape_formulas(id)));
     let is_duplicate = |(row, check): &(&Row, &PaymentCheck)| {
         let repeats_other_payment = check.duplicate_of.as_ref().is_some_and(|earlier| {
             (payments_by_id.get(&earlier.id)).is_none_or(|earlier| {

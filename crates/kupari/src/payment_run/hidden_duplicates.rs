@@ -21,7 +21,7 @@ use super::submit::compute_chunk_row_count;
 /// The payee of every fingerprint, because each payee is searched alone.
 const PAYEE: MemberId = MemberId(0);
 /// The largest `limit` of a search.
-const SEARCH_LIMIT: u32 = 1_000;
+pub const SEARCH_LIMIT: u32 = 1_000;
 
 /// Replaces each `duplicate_of` that is one of `rows` with a payment outside them, if
 /// there is one. `chunks` has the indexes of the rows of each request.

@@ -54,15 +54,33 @@ pub fn compute_chunk_row_count(rows: &[Row]) -> usize {
 
 /// Returns the indexes of `rows` by descending priority, because each request takes its funds before the next
 /// is sent. Within a request the member applies the priorities, so those rows keep their order.
-pub fn list_submission_order(rows: &[Row]) -> Vec<usize> {
+fn list_submission_order(rows: &[Row]) -> Vec<usize> {
     let mut indexes = Vec::from_iter(0..rows.len());
-    indexes.sort_by_key(|&index| match rows[index].payment.priority {
+    indexes.sort_by_key(|&index| get_priority_rank(&rows[index]));
+    indexes.chunks_mut(compute_chunk_row_count(rows)).for_each(<[usize]>::sort_unstable);
+    indexes
+}
+
+fn get_priority_rank(row: &Row) -> u8 {
+    match row.payment.priority {
         Priority::High => 0,
         Priority::Normal => 1,
         Priority::Low => 2,
-    });
-    indexes.chunks_mut(compute_chunk_row_count(rows)).for_each(<[usize]>::sort_unstable);
-    indexes
+    }
+}
+
+/// Returns the new rows that a run would have submitted before an existing one. It does not depend on the
+/// boundaries of the requests, which move if a row is appended or deleted.
+pub fn list_skipped_rows<'a>(rows: &'a [Row], checks: &[PaymentCheck]) -> Vec<&'a Row> {
+    let is_one_request = rows.len() <= compute_chunk_row_count(rows);
+    let get_rank = |row| if is_one_request { 0 } else { get_priority_rank(row) };
+    let existing_indexes = (0..rows.len()).filter(|&index| checks[index].existing.is_some());
+    let (last_rank, last_index) =
+        existing_indexes.map(|index| (get_rank(&rows[index]), index)).max().unwrap_or_default();
+    (rows[..last_index].iter().zip(checks))
+        .filter(|&(row, check)| check.existing.is_none() && get_rank(row) <= last_rank)
+        .map(|(row, _)| row)
+        .collect()
 }
 
 /// Submits `rows`, and repeats the unfinished ones until none has finished for `wait`.
