@@ -30,6 +30,10 @@ impl Simulation {
         self.start_member(member)
     }
 
+    fn wait_for_missing_range(&mut self) -> Outcome {
+        self.wait_for("a missing range", |simulation| simulation.count_reports("range missing") > 0)
+    }
+
     fn count_reports(&self, name: &str) -> u64 {
         self.report.counts.get(name).copied().unwrap_or(0)
     }
@@ -108,6 +112,56 @@ fn restarted_payee_reports_a_payment_whose_payer_never_returns() -> Outcome {
 #[should_panic(expected = "the payment has no event")]
 fn restored_payee_reports_a_payment_whose_payer_never_returns() {
     receive_from_absent_payer(true).unwrap();
+}
+
+/// Returns a network in which [`PAYEE`] has just started without the details of a payment, and [`PAYER`] is down.
+fn start_with_offline_payer() -> Outcome<Simulation> {
+    let mut simulation = start_without_retention()?;
+    simulation.crash_member(PAYEE);
+    simulation.pay_and_wait(PAYER, PAYEE)?;
+    simulation.run_for(1_000)?;
+    simulation.crash_member(PAYER);
+    simulation.start_member(PAYEE)?;
+    Ok(simulation)
+}
+
+#[test]
+#[should_panic(expected = "the failover restarted details_timeout_ms")]
+fn failover_does_not_restart_the_timeout_for_details() {
+    let [is_timely_without_failover, is_timely] = [false, true].map(|has_failover| {
+        let mut simulation = start_with_offline_payer().unwrap();
+        let interval_ms = simulation.config.tuning.details_timeout_ms * 3 / 4;
+        simulation.run_for(interval_ms).unwrap();
+        if has_failover {
+            simulation.crash_process(simulation.find_leader(PAYEE).unwrap());
+        }
+        simulation.run_for(interval_ms).unwrap();
+        let is_timely = simulation.count_reports("range missing") == 1;
+        simulation.wait_for_missing_range().unwrap();
+        is_timely
+    });
+    assert!(is_timely_without_failover);
+    assert!(is_timely, "the failover restarted details_timeout_ms");
+}
+
+#[test]
+#[should_panic(expected = "a payment of the missing range returned with another event id")]
+fn missing_range_keeps_its_event_id_after_a_rollback() {
+    let mut simulation = start_with_offline_payer().unwrap();
+    simulation.wait_for_missing_range().unwrap();
+    simulation.start_member(PAYER).unwrap();
+    simulation.run_for(5_000).unwrap();
+    assert_eq!(simulation.count_reports("payment received"), 0);
+    simulation.restart_with_empty_disks(PAYEE).unwrap();
+    let has_event = |simulation: &Simulation| {
+        simulation.count_reports("range missing") + simulation.count_reports("payment received") > 1
+    };
+    simulation.wait_for("the payment's event after the rollback", has_event).unwrap();
+    assert_eq!(
+        simulation.count_reports("payment received"),
+        0,
+        "a payment of the missing range returned with another event id"
+    );
 }
 
 #[test]

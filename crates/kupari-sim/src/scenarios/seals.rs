@@ -353,9 +353,14 @@ fn payees_of_a_forked_window_claim_one_after_the_other() -> Outcome {
     assert_eq!((account.status, account.is_slashed), (AccountStatus::Closed, true));
     for (bundle, payee, amount) in [(&window[0], PAYER, 10), (&window[2], PAYEE, 700)] {
         simulation.run_for(2_000)?;
+        assert!(simulation.get_lock(payee, BYZANTINE).is_some());
         simulation.reveal_certificate(bundle, &[payee])?;
         simulation.wait_for_settled_balance(payee, DEPOSIT + amount)?;
     }
+    simulation.wait_for("the release of both branches' locks", |simulation| {
+        (simulation.iter_honest_members())
+            .all(|member| simulation.get_lock(member, BYZANTINE).is_none())
+    })?;
     simulation.finish()
 }
 
