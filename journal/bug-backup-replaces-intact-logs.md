@@ -12,7 +12,7 @@ record was rejected: it misses the records that exist already.
 
 **Cost.** A restored sole writer waits until its sibling runs or is declared lost. If only one log of a trio is intact, a backup with a higher ballot still wins, as a reported rollback.
 Compacted logs cannot show whether that backup is from an abandoned history or is newer than a stale node: an intact node that voted in a
-recovery, and crashed before its first write, has the same lower ballot. Preferring the intact log would lose the backup's payments there. `known/abandoned_backup_outranks_intact_logs --one-intact` shows the remaining case.
+recovery, and crashed before its first write, has the same lower ballot. Preferring the intact log would lose the backup's payments there. So both queues are kept. An intact node that votes for a restored log of a higher ballot first copies its own to `discarded-log/`, and [requeues](bug-discarded-log-loses-queue.md) its payments, which need a confirmation as after any rollback. `known/abandoned_backup_outranks_intact_logs --one-intact` shows that.
 
 **Tests.** `backup_with_a_higher_ballot_does_not_replace_two_intact_logs`, `restored_log_that_an_obsolete_record_names_waits_for_its_sibling`, and the scenarios
 `abandoned_backup_outranks_intact_logs` and `stale_register_erases_intact_sibling`.

@@ -1,12 +1,13 @@
-# A new leader reserves funds that no scan had reserved (open)
+# A new leader reserved funds that no scan had reserved
 
-**Found by** the model that wrote [an earlier fix](bug-failover-drops-reservation.md).
+**Found by** the model that wrote [an earlier fix](bug-failover-drops-reservation.md). A model that tested the queue found the second trigger.
 
-**How it showed.** While an empty header lacked a quorum, a member accepted an unfunded `refuse` payment, a `low` one and a `high` one. After a failover, the `low` one was paid and the `high` one refused.
+**How it showed.** While an empty header lacked a quorum, a member accepted an unfunded `refuse` payment, a `low` one and a `high` one. After a failover, the `low` one was paid and the `high` one refused. An incoming payment before a failover also cost a payment its reservation.
 
-**Cause.** A new leader takes the time of the last scan from the payments of the pending batch. An empty header has none, so every queued payment counts as scanned.
-Nor does the queue show which payments one scan saw together, after a batch had been pending.
+**Cause.** A new leader derived the claims from the queue and the current balance, which do not show what each scan saw.
 
-**Not fixed.** Assuming no scan instead would drop real reservations. It needs the time of each scan in the log and the snapshot.
+**Fix.** The leader logs the claims that a scan changes, and snapshots have them. The derivation is removed.
 
-**Tests.** `known/failover_reserves_for_later_payment --unscanned`, an expected failure.
+**Cost.** One record per scan that changes a claim, and a snapshot field. Earlier data has no claims, so the first scan after an upgrade goes by priority.
+
+**Tests.** `failover_changes_no_outcome`, `known/failover_reserves_for_later_payment --unscanned` and `known/failover_after_receipt_drops_reservation`.

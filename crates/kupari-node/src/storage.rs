@@ -40,7 +40,9 @@ pub use backup::{
 pub(crate) use directory::LockedDirectory;
 use directory::READABLE_VERSIONS;
 pub use directory::SEARCH_INDEX_FILE;
-pub(crate) use discarded_log::{has_discarded_log, read_discarded_log, remove_discarded_log};
+pub(crate) use discarded_log::{
+    has_discarded_log, read_discarded_log, remove_discarded_log, save_current_log,
+};
 pub use heartbeat::{Heartbeat, wait_for_heartbeats};
 pub(crate) use history::read_unindexed_entry;
 pub use history::{ArchiveConfig, DiskHistory, EntryScanner, HistoryReader};

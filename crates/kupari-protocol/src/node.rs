@@ -201,6 +201,12 @@ impl<H: HistoryStore> Node<H> {
         self.replica.is_disk_intact()
     }
 
+    /// Returns whether a restored log is about to replace this node's intact one. The caller must keep a
+    /// copy before the next [`Effect`], and then requeue its payments.
+    pub fn take_is_log_outranked(&mut self) -> bool {
+        self.replica.take_is_log_outranked()
+    }
+
     /// Returns this node's promise to exclude a sibling.
     pub fn get_exclusion(&self) -> Option<Exclusion> {
         self.replica.get_exclusion()

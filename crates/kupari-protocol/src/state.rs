@@ -3,6 +3,7 @@
 mod apply;
 mod balance;
 mod chain;
+mod claims;
 mod coverage;
 mod delivery;
 mod deposits;
@@ -35,6 +36,7 @@ use kupari_types::encoding::decode;
 use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
 use kupari_types::{Committee, Cut, CutEntry, MemberId, RemittanceProof};
 
+pub(crate) use claims::{Claim, TimedClaim};
 pub(crate) use coverage::Coverage;
 use deposits::Deposits;
 pub(crate) use deposits::UsedTotals;
@@ -135,6 +137,8 @@ pub struct MemberState {
     forgotten_index: Option<u64>,
     /// The first and last number of each statement that covers lost settlements, oldest first.
     statement_gaps: Vec<(u64, u64)>,
+    /// The result of the leader's latest scan of the queue.
+    claims: BTreeMap<QueueIndex, TimedClaim>,
 }
 
 impl MemberState {
@@ -181,6 +185,7 @@ impl MemberState {
             payout_backlog: None,
             forgotten_index: None,
             statement_gaps: Vec::new(),
+            claims: BTreeMap::new(),
         }
     }
 

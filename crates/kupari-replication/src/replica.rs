@@ -127,6 +127,8 @@ pub struct Replica {
     /// A witness has shown that the member committed an entry which this log lacks.
     is_log_incomplete: bool,
     log_origin: LogOrigin,
+    /// Whether a vote may let a restored log replace this intact one, until the caller has asked.
+    is_log_outranked: bool,
     /// The index that must be durable before the disk is as intact as `log_origin` says.
     intact_index: u64,
     /// This process accepts nothing from a lower term.
@@ -170,6 +172,7 @@ impl Replica {
             is_log_incomplete: false,
             log_origin: if last.index == 0 { LogOrigin::Empty } else { LogOrigin::Intact },
             intact_index: 0,
+            is_log_outranked: false,
             promised: last.term,
             highest_ballot: last.term.ballot,
             highest_number: last.term.number,

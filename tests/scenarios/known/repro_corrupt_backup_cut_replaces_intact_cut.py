@@ -32,11 +32,18 @@ def reproduce_bug() -> str | None:
         network.require_command("backup", *options, "--output-directory", backup_directory, "--allow-incomplete")
         cut_file, backup_cut_file = (pathlib.Path(it, "ledger-cut") for it in (survivor.data_directory, backup_directory))
         intact_bytes = cut_file.read_bytes()
+
+        def list_verify_codes() -> list[int]:
+            return [network.run_command("verify", *it, "--directory", backup_directory).returncode for it in (options, [])]
+
+        if (verify_codes := list_verify_codes()) != [0, 0]:
+            return f"with and without --config, an intact backup has {verify_codes=}"
         if backup_cut_file.exists() and not IS_CONTROL:
             corrupt_bytes = bytearray(intact_bytes)
             corrupt_bytes[20] ^= 1
             backup_cut_file.write_bytes(corrupt_bytes)
-        verify_code = network.run_command("verify", *options, "--directory", backup_directory).returncode
+            if (verify_codes := list_verify_codes()) != [1, 1]:
+                return f"with and without --config, a corrupt ledger-cut has {verify_codes=}, expected [1, 1]"
         restore_code = network.run_command("restore", *options, "--backup-directory", backup_directory, "--replace").returncode
         is_intact = cut_file.read_bytes() == intact_bytes
         for node in network.nodes:
@@ -48,10 +55,10 @@ def reproduce_bug() -> str | None:
         submit_saved_payment(leaders[2], "unrelated", 0, 5)
         expected = [OPENING_DEPOSIT + 5, OPENING_DEPOSIT + 5_000, OPENING_DEPOSIT - 5, 0]
         if wait_for_settlement(leaders[:3], lambda: list_account_values(network, "settled_minor") == expected, 25):
-            print(f"{verify_code=} {restore_code=} {is_intact=}")
+            print(f"{verify_codes=} {restore_code=} {is_intact=}")
             return None
         return (
-            f"{verify_code=}, {restore_code=}, {is_intact=}; after 3 closing windows, settled_minor is "
+            f"{verify_codes=}, {restore_code=}, {is_intact=}; after 3 closing windows, settled_minor is "
             f"{list_account_values(network, 'settled_minor')}, expected {expected}"
         )
 

@@ -1,5 +1,7 @@
 //! Restores of a real directory, with the members' votes given directly.
 
+mod forgotten_ids;
+
 use kupari_contract::AuthenticatedTransaction;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::{

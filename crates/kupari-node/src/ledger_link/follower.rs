@@ -38,7 +38,9 @@ pub(super) struct Follower {
     store: ViewStore,
     /// The latest view in `store`, or genesis.
     stored: ObservedView,
-    /// The view of the cut in `store`, or genesis.
+    /// The verified cut in `store`. It replaces a file that is lost while the node runs.
+    cut: Option<Arc<SignedCut>>,
+    /// The view of `cut`, or genesis.
     cut_view: LedgerView,
     observed_views: watch::Receiver<Option<ObservedView>>,
 }
@@ -55,9 +57,11 @@ impl Follower {
             None => (LedgerView::from_genesis(&committee), None),
         };
         let stored = ObservedView { view: view.into(), signature };
-        let cut = store.read_cut().and_then(|cut| cut.verify(&committee));
-        let cut_view = cut.map_or_else(|| LedgerView::from_genesis(&committee), |(view, _)| view);
-        Self { client, committee, store, stored, cut_view, observed_views }
+        let cut = store.read_cut();
+        let verified_cut = cut.clone().and_then(|cut| cut.verify(&committee));
+        let cut_view =
+            verified_cut.map_or_else(|| LedgerView::from_genesis(&committee), |(view, _)| view);
+        Self { client, committee, store, stored, cut: cut.map(Arc::new), cut_view, observed_views }
     }
 
     /// Runs until the receiver of `inputs` is dropped.
@@ -156,13 +160,13 @@ impl Follower {
 
     /// Gives the stored cut to a restore that lacks it.
     async fn present_cut(&self) {
-        let (block, store) = (self.cut_view.get_block_id(), self.store.clone());
+        let block = self.cut_view.get_block_id();
         if block.height > 0
             && has_problem_code(&self.client.check_cut(block).await, Problem::UNKNOWN_BLOCK)
-            && let Ok(Some(cut)) = spawn_blocking(move || store.read_cut()).await
+            && let Some(cut) = &self.cut
         {
             // A restore answers with an error, and the next attempt repeats the check.
-            drop(self.client.present_cut(&cut).await);
+            drop(self.client.present_cut(cut).await);
         }
     }
 
@@ -190,9 +194,9 @@ impl Follower {
             view.height
         );
         let store = self.store.clone();
-        let result = spawn_blocking(move || store.write_cut(&cut)).await?;
-        result.context("cannot store the accepted cut in data_directory")?;
-        self.cut_view = cut_view;
+        let result = spawn_blocking(move || store.write_cut(&cut).map(|()| cut)).await?;
+        let cut = result.context("cannot store the accepted cut in data_directory")?;
+        (self.cut, self.cut_view) = (Some(cut.into()), cut_view);
         Ok(())
     }
 
@@ -247,8 +251,12 @@ impl Follower {
                 heads.verify_entries(committee, &view).ok_or(LedgerError::InvalidSignature)?;
         }
         self.store_cut(&view).await?;
-        let store = self.store.clone();
-        let result = spawn_blocking(move || store.write_view(&answer.view)).await?;
+        let (store, cut) = (self.store.clone(), self.cut.clone());
+        let write_files = move || {
+            cut.iter().for_each(|cut| store.repair_cut(cut));
+            store.write_view(&answer.view)
+        };
+        let result = spawn_blocking(write_files).await?;
         result.with_context(|| format!("cannot store block {height} in data_directory"))?;
         self.stored = ObservedView { view: view.into(), signature: Some(signature) };
         Ok(LedgerUpdate { view: self.stored.view.clone(), signature, entries })

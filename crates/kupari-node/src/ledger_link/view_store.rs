@@ -17,7 +17,7 @@ use crate::Setup;
 const VIEW_FILE: &str = "ledger-view";
 /// Holds the latest [`SignedView::Unchanged`], which applies if its signature is valid.
 const STAMP_FILE: &str = "ledger-stamp";
-/// Holds a [`SignedCut`] from the end of the latest seal or later.
+/// Holds a [`SignedCut`] from the end of the latest seal or later, and then its CRC-32.
 const CUT_FILE: &str = "ledger-cut";
 
 /// Three files in the data directory. The ledger's signature serves as their checksum.
@@ -45,14 +45,26 @@ impl ViewStore {
         stamped.into_iter().chain([whole]).max_by_key(|(view, _)| view.height)
     }
 
-    /// Returns the stored cut, which is not verified.
+    /// Returns the stored cut, if it is intact.
     pub(super) fn read_cut(&self) -> Option<SignedCut> {
-        read_stored_cut(&self.directory, None).ok().flatten()
+        read_stored_cut(&self.directory, Some(&self.committee)).ok().flatten()
     }
 
     /// Makes the verified `cut` durable.
     pub(super) fn write_cut(&self, cut: &SignedCut) -> io::Result<()> {
         write_cut_file(&self.directory, cut)
+    }
+
+    /// Writes the stored `cut` again if its file is missing or has changed.
+    pub(super) fn repair_cut(&self, cut: &SignedCut) {
+        if !fs::read(self.directory.join(CUT_FILE)).is_ok_and(|bytes| bytes == encode_cut_file(cut))
+        {
+            let result = self.write_cut(cut);
+            tracing::warn!(
+                ?result,
+                "rewriting {CUT_FILE}, which is missing, corrupt or has no checksum"
+            );
+        }
     }
 
     /// Makes the verified `view` durable.
@@ -75,7 +87,7 @@ impl ViewStore {
 }
 
 /// Returns the cut in `directory`, if it has one. Fails with `InvalidData` if that is corrupt. Without
-/// `committee`, only its encoding is checked.
+/// `committee`, it also fails if the file has no checksum, which earlier programs did not write.
 pub fn read_stored_cut(
     directory: &Path,
     committee: Option<&Committee>,
@@ -89,13 +101,19 @@ pub fn read_stored_cut(
             return Err(io::Error::new(error.kind(), format!("cannot read {name}: {error}")));
         }
     };
-    match decode::<SignedCut>(&bytes) {
-        Ok(cut) if committee.is_none_or(|it| cut.clone().verify(it).is_some()) => Ok(Some(cut)),
-        _ => Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            format!("{name} is corrupt: replace it with another node's copy, or delete it"),
-        )),
-    }
+    let contents = bytes.split_last_chunk().and_then(|(contents, checksum)| {
+        (*checksum == crc32fast::hash(contents).to_le_bytes()).then_some(contents)
+    });
+    let reason = match (decode::<SignedCut>(contents.unwrap_or(&bytes)), committee) {
+        (Ok(_), None) if contents.is_none() => {
+            "has no checksum: pass --config to verify its signature"
+        }
+        (Ok(cut), _) if committee.is_none_or(|it| cut.clone().verify(it).is_some()) => {
+            return Ok(Some(cut));
+        }
+        _ => "is corrupt: replace it with another node's copy, or delete it",
+    };
+    Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name} {reason}")))
 }
 
 /// Copies the cut of the directory `source`, unless `destination` has an intact one that is at least as
@@ -111,6 +129,12 @@ pub(crate) fn copy_stored_cut(
     cut.map_or(Ok(()), |cut| write_cut_file(destination, &cut))
 }
 
+fn encode_cut_file(cut: &SignedCut) -> Vec<u8> {
+    let mut bytes = encode(cut);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
 fn write_cut_file(directory: &Path, cut: &SignedCut) -> io::Result<()> {
-    replace_file(&directory.join(CUT_FILE), &encode(cut), PRIVATE_MODE)
+    replace_file(&directory.join(CUT_FILE), &encode_cut_file(cut), PRIVATE_MODE)
 }

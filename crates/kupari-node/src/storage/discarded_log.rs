@@ -1,4 +1,5 @@
-//! Keeps a readable log that a start gives up for lack of its history, until its queue is requeued.
+//! Keeps a readable log that the node gives up, until its queue is requeued. It has lost its history, or
+//! a restored log outranks it.
 
 use std::io;
 use std::path::Path;
@@ -23,6 +24,12 @@ pub(super) fn save_discarded_log(
     let staging = create_staging_directory(data_directory)?;
     LogFiles::create(staging.path(), 0, 1, identity, stored)?;
     rename_path(staging.path(), &data_directory.join(DISCARDED_LOG_DIRECTORY))
+}
+
+/// Like [`save_discarded_log`], for the log of the node that runs in `data_directory`.
+pub fn save_current_log(data_directory: &Path) -> io::Result<()> {
+    let log = LogScan::read_concurrently(data_directory)?.into_newest_log();
+    log.map_or(Ok(()), |(identity, stored)| save_discarded_log(data_directory, identity, &stored))
 }
 
 /// Returns whether `data_directory` keeps a log.

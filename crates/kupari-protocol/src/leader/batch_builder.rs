@@ -17,7 +17,7 @@ use super::context::Context;
 use super::failures::{decide_failure, get_decision_capacity};
 use crate::api::{Failure, FundsPolicy, Priority};
 use crate::history::{AcceptedPayment, split_payments};
-use crate::state::{MemberState, Outbox, PendingBatch, QueueIndex, Record};
+use crate::state::{Claim, MemberState, Outbox, PendingBatch, QueueIndex, Record};
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
@@ -26,9 +26,9 @@ const EXPIRY_MARGIN_MS: u64 = 3_000;
 /// Each scan reads all payments that wait for a funds check, so this many delay the next by 1 ms.
 const RESCANNED_PAYMENTS_PER_MS: u64 = 500;
 
-/// An index of the queue, so that scheduled and unfunded payments are not read for every batch. It
-/// is not replicated: a new leader builds it again. A payment that has left the queue stays in it
-/// until it is reached, or until such entries outnumber the others.
+/// An index of the queue, so that scheduled and unfunded payments are not read for every batch. Only
+/// the claims are replicated: a new leader builds the rest again. A payment that has left the queue stays
+/// in it until it is reached, or until such entries outnumber the others.
 ///
 /// A held payment drops out of the index, and [`BatchBuilder::reset`] brings it back.
 #[derive(Default)]
@@ -70,18 +70,9 @@ struct Candidate {
     /// With less available, a scan passes it over again without reading it.
     required_amount: u64,
     /// The monotonic time of the first scan in which the payment was due, plus `ready_offset_ms`.
-    /// An inherited claim has the Unix time at which it was due.
+    /// An inherited claim keeps the value from its leader.
     ready_ms: u64,
     claim: Option<Claim>,
-}
-
-/// The result of the previous scan for a payment that waits for a funds check.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Claim {
-    /// Unfunded under [`FundsPolicy::Refuse`]. Funds that arrive may be from before it was due.
-    Unfunded,
-    /// Funded, but after a payment in the funds check that was ready no later.
-    Reserved,
 }
 
 /// Queue indexes by Unix time.
@@ -112,55 +103,41 @@ pub(super) fn record_batch(
 }
 
 impl BatchBuilder {
-    /// Derives the previous leader's claims from `state`. They start with the first unfunded payment
-    /// under [`FundsPolicy::Refuse`]: a later one that a scan has funded, but not batched, was reserved.
+    /// Continues the claims that the previous leader has recorded in `state`.
     pub fn new(state: &MemberState) -> Self {
-        let (outbox, holds) = (state.outbox(), state.get_holds());
-        // There is no scan while a batch is pending.
-        let pending_payments = outbox.pending().into_iter().flat_map(|batch| batch.payments.iter());
-        let last_scan_ms = pending_payments.map(|(_, payment)| payment.get_due_ms()).max();
-        let last_scan_ms = last_scan_ms.unwrap_or(state.time_ms());
-        let mut payments = Vec::from_iter(outbox.queue().iter().filter(|&(&index, payment)| {
-            payment.get_due_ms() <= last_scan_ms
-                && holds.find_reason(index, &payment.request).is_none()
-        }));
-        payments
-            .sort_by_key(|(_, payment)| (payment.get_due_ms(), payment.request.options.priority));
-        let mut builder =
-            Self { ready_offset_ms: last_scan_ms.saturating_add(1), ..Self::default() };
-        let balance = state.get_available_balance();
-        let (mut available, mut unclaimed_amounts) = (balance, BTreeMap::<Priority, u128>::new());
-        for (&queue_index, payment) in payments {
-            let (amount, options) = (u128::from(payment.request.amount), &payment.request.options);
-            let preceding_amount =
-                unclaimed_amounts.range(..=options.priority).map(|(_, amount)| amount).sum();
-            let is_funded = amount <= available.saturating_sub(preceding_amount)
-                && !state.decided_failures().contains_key(&queue_index);
-            // No scan has seen the funded payments before the first claim, so their priorities decide.
-            if builder.ready.is_empty() && amount <= balance {
-                if is_funded {
-                    *unclaimed_amounts.entry(options.priority).or_default() += amount;
-                }
-                continue;
+        let (mut builder, holds) = (Self::default(), state.get_holds());
+        for (&queue_index, &(claim, ready_ms)) in state.claims() {
+            if let Some(payment) = state.outbox().queue().get(&queue_index)
+                && holds.find_reason(queue_index, &payment.request).is_none()
+            {
+                let (priority, claim) = (payment.request.options.priority, Some(claim));
+                builder.ready_offset_ms = builder.ready_offset_ms.max(ready_ms.saturating_add(1));
+                builder.retained_indexes.insert(queue_index);
+                builder.ready.push(Candidate {
+                    priority,
+                    queue_index,
+                    required_amount: 0,
+                    ready_ms,
+                    claim,
+                });
             }
-            let claim = if is_funded {
-                available -= amount;
-                Claim::Reserved
-            } else if options.on_insufficient_funds == FundsPolicy::Refuse {
-                Claim::Unfunded
-            } else {
-                continue;
-            };
-            builder.retained_indexes.insert(queue_index);
-            builder.ready.push(Candidate {
-                priority: options.priority,
-                queue_index,
-                required_amount: 0,
-                ready_ms: payment.get_due_ms(),
-                claim: Some(claim),
-            });
         }
         builder
+    }
+
+    /// Replicates the claims that the latest scan has changed.
+    fn record_claims(&self, context: &mut Context) {
+        let claims =
+            self.ready.iter().filter_map(|it| Some((it.queue_index, (it.claim?, it.ready_ms))));
+        let (claims, recorded_claims) = (BTreeMap::from_iter(claims), context.state().claims());
+        let removals = recorded_claims.keys().filter(|index| !claims.contains_key(index));
+        let updates =
+            claims.iter().filter(|&(index, claim)| recorded_claims.get(index) != Some(claim));
+        let mut changes = Vec::from_iter(removals.map(|&index| (index, None)));
+        changes.extend(updates.map(|(&index, &claim)| (index, Some(claim))));
+        if !changes.is_empty() {
+            context.record(Record::UpdateClaims(changes));
+        }
     }
 
     /// Makes the next scans read the whole queue. The claims remain.
@@ -189,6 +166,7 @@ impl BatchBuilder {
             None => return false,
         };
         self.undecided_failures.extend(failures);
+        self.record_claims(context);
         if queue_indexes.is_empty() {
             return false;
         }

@@ -35,6 +35,7 @@ impl MemberState {
             Record::LogFailedId(id) => self.log_failed_id(*id),
             Record::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
             Record::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
+            Record::UpdateClaims(changes) => self.update_claims(changes),
             Record::RequeueBatch => self.outbox.requeue_batch(),
             Record::EnableOmittedPayments => self.omitted_payments.is_enabled = true,
             Record::RequeueOmittedPayments => self.omitted_payments.clear(),

@@ -11,7 +11,7 @@ use kupari_types::{
 };
 
 use super::logged_batch::LoggedBatch;
-use super::{MemberState, QueueIndex, UsedTotals};
+use super::{MemberState, QueueIndex, TimedClaim, UsedTotals};
 use crate::api::{BalanceAlert, Failure, FeedCorrection, MissingRange};
 use crate::history::{AcceptedPayment, HistoryBody};
 use crate::message::{Direction, FailedId, FailureLog};
@@ -152,6 +152,8 @@ pub(crate) enum Record {
     SetPayoutBacklog(Option<[u128; 2]>),
     /// Notes that a forgotten header of the member with this index or the previous one belongs to the reported rollback.
     SetForgottenIndex(u64),
+    /// Sets or removes the claims of these queued payments.
+    UpdateClaims(Vec<(QueueIndex, Option<TimedClaim>)>),
 }
 
 impl Record {

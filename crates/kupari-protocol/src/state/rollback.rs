@@ -88,6 +88,7 @@ impl MemberState {
     pub(super) fn remove_queued_payment(&mut self, queue_index: u64) -> Arc<AcceptedPayment> {
         let payment = self.outbox.remove(queue_index);
         self.decided_failures.remove(&queue_index);
+        self.claims.remove(&queue_index);
         self.omitted_payments.remove(queue_index, payment.request.amount);
         payment
     }

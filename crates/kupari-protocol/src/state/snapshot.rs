@@ -20,8 +20,10 @@ const VERSION: u32 = 6;
 /// The empty values of the fields that version 5 appends to the state: a map, an option, a list, a map,
 /// a count and two maps.
 const VERSION_5_SUFFIX: [u8; 29] = [0; 4 + 1 + 4 + 4 + 8 + 4 + 4];
-/// The same for version 6: a flag, the omitted payments, the deposits, two options and a list.
-const VERSION_6_SUFFIX: &[u8] = &[0; 1 + 21 + 57 + 2 + 4];
+/// The same for version 6: a flag, the omitted payments, the deposits, two options, a list and a map.
+const VERSION_6_SUFFIX: &[u8] = &[0; 1 + 21 + 57 + 2 + 4 + CLAIMS_SUFFIX.len()];
+/// That map, of claims, which the first snapshots of version 6 lack.
+const CLAIMS_SUFFIX: &[u8] = &[0; 4];
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {
@@ -49,7 +51,9 @@ impl MemberState {
     ) -> io::Result<(HistoryPosition, Self)> {
         match snapshot.map(split_version).transpose()? {
             None => Ok((HistoryPosition::default(), Self::new(committee, member))),
-            Some((VERSION, bytes)) => decode(bytes),
+            Some((VERSION, bytes)) => {
+                decode(bytes).or_else(|_| decode(&[bytes, CLAIMS_SUFFIX].concat()))
+            }
             Some((5, bytes)) => decode(&[bytes, VERSION_6_SUFFIX].concat()),
             Some((4, bytes)) => decode(&[bytes, &VERSION_5_SUFFIX, VERSION_6_SUFFIX].concat()),
             Some((3, bytes)) => {

@@ -135,6 +135,9 @@ impl Replica {
         if !is_available || term < self.promised {
             return self.send(from, Body::Refusal);
         }
+        if let Some(PreVote { state, .. }) = self.siblings[&from].pre_vote {
+            self.note_candidate_log(&state);
+        }
         if term > self.promised {
             self.promise_term(term);
             self.role = Role::Leaderless { since_ms: self.clock.get_ms() };

@@ -93,6 +93,21 @@ impl Replica {
         self.log_origin = LogOrigin::Restored;
     }
 
+    /// Notes a vote for `candidate`. A restored log of another ballot may be from an abandoned history.
+    pub(super) fn note_candidate_log(&mut self, candidate: &NodeState) {
+        let last = self.log.get_last_position();
+        self.is_log_outranked |= candidate.is_restored
+            && candidate.last.term.ballot > last.term.ballot
+            && last.index > 0
+            && self.log_origin == LogOrigin::Intact;
+    }
+
+    /// Returns whether this node has voted, since the last call, for a restored log that may lack its
+    /// committed entries. The caller must keep what it needs of them before it sends that vote.
+    pub fn take_is_log_outranked(&mut self) -> bool {
+        std::mem::take(&mut self.is_log_outranked)
+    }
+
     /// Makes the log intact, and the disk too once `intact_index` is durable.
     pub(super) fn mark_log_intact(&mut self, intact_index: u64) {
         if self.log_origin != LogOrigin::Intact {

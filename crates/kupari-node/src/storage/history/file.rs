@@ -323,10 +323,32 @@ impl HistoryFile {
 
     /// Frees the disk space of the bytes that are archived.
     pub(super) fn release_archived_bytes(&self) -> io::Result<()> {
-        match self.get_archived_bytes() {
-            0 => Ok(()),
-            byte_count => self.file.punch_hole(byte_count),
+        let Some(segment) = self.lock_catalog().0.last().cloned() else { return Ok(()) };
+        // Each earlier segment was released before the next one was written.
+        let read_local = |output: &mut [u8], offset| self.file.read_at(output, offset);
+        if parse_position(read_local, segment.end_offset)?.checksum != 0 {
+            match self.verify_segment_before(segment.end_offset) {
+                Err(error) if is_corruption(&error) => self.rewrite_segment(&segment)?,
+                result => result?,
+            }
         }
+        self.file.punch_hole(segment.end_offset)
+    }
+
+    /// Copies the unreleased frames of `segment` to its file again, and verifies each.
+    fn rewrite_segment(&self, segment: &Segment) -> io::Result<()> {
+        tracing::warn!(path = %segment.path.display(), "rewriting a corrupt segment");
+        let (mut position, mut frames) = (self.read_position(segment.start_offset)?, Vec::new());
+        while position.offset < segment.end_offset {
+            let (encoded, next) = read_frame(&self.file, 0, position, UNKNOWN_END)?;
+            write_frame(&mut frames, &encoded, next);
+            position = next;
+            if frames.len() as u64 >= COPY_BYTES || next.offset >= segment.end_offset {
+                segment.rewrite_bytes(&frames, next.offset - frames.len() as u64)?;
+                frames.clear();
+            }
+        }
+        Ok(())
     }
 
     /// Follows another process's archiving. Returns whether the catalog has changed.

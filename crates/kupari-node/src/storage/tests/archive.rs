@@ -11,6 +11,7 @@ use rand::RngExt;
 use super::backup::{create_backup, restore_backup};
 use super::disk::TestDisk;
 use super::model::{IDENTITY, Model, TestNode, create_batch_entry, create_random, read_entries};
+use crate::storage::file::DataFile;
 use crate::storage::{ExistingData, LockedDirectory};
 
 const LOCAL_BYTES: u64 = 16 << 10;
@@ -238,6 +239,28 @@ fn running_node_repairs_corrupt_segments() {
             let is_used = catalog.contains(path.to_str().unwrap());
             assert_eq!(fs::read(&path).unwrap() == original, is_used, "{}", path.display());
         }
+    }
+}
+
+#[test]
+fn local_history_is_not_freed_while_its_segment_is_corrupt() {
+    for damage in SEGMENT_DAMAGES {
+        let disks = Disks::new();
+        let mut model = disks.create_archived_history();
+        let node = disks.assert_intact(&mut model);
+        let catalog = fs::read(disks.get_data_path().join("archive.json")).unwrap();
+        let segment =
+            serde_json::from_slice::<Vec<serde_json::Value>>(&catalog).unwrap().pop().unwrap();
+        let segment_path = segment["path"].as_str().unwrap();
+        let original = fs::read(segment_path).unwrap();
+        // A crash has preceded the release of the last segment.
+        let history = DataFile::open(&disks.get_data_path().join("history")).unwrap();
+        history.write_at(&original, segment["start_offset"].as_u64().unwrap()).unwrap();
+        let mut contents = original.clone();
+        damage(&mut contents);
+        fs::write(segment_path, contents).unwrap();
+        disks.archive_history(&node).unwrap();
+        assert!(fs::read(segment_path).unwrap() == original, "the only intact copy was freed");
     }
 }
 

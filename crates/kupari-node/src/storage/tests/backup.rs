@@ -66,6 +66,11 @@ fn restore_installs_the_ledger_cut_of_the_backup_unless_the_directory_has_a_late
             heads: LedgerSigned::sign(committee, &**ledger_keys, heads),
         })
     };
+    // The sources lack the checksum, as the files of earlier programs do.
+    let encode_file = |height| {
+        let bytes = encode_cut(height);
+        [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat()
+    };
     let (disk, backups) = (TestDisk::new(), TestDisk::new());
     let backup = backups.get_path().join("backup");
     let mut node = TestNode::open(disk.get_path()).unwrap();
@@ -76,10 +81,10 @@ fn restore_installs_the_ledger_cut_of_the_backup_unless_the_directory_has_a_late
         let restored = TestDisk::new();
         let path = restored.get_path().join("ledger-cut");
         if let Some(height) = existing_height {
-            fs::write(&path, encode_cut(height)).unwrap();
+            fs::write(&path, encode_file(height)).unwrap();
         }
         restore_backup(&backup, IDENTITY, restored.get_path(), ExistingData::Refuse).unwrap();
-        assert_eq!(fs::read(path).ok(), Some(encode_cut(expected_height)));
+        assert_eq!(fs::read(path).ok(), Some(encode_file(expected_height)));
     }
 
     // A corrupt cut neither outranks nor replaces an intact one, and is not copied.
@@ -93,7 +98,7 @@ fn restore_installs_the_ledger_cut_of_the_backup_unless_the_directory_has_a_late
     install_backup().unwrap();
     fs::write(backup.join("ledger-cut"), &corrupt_bytes).unwrap();
     assert!(install_backup().unwrap_err().to_string().contains("ledger-cut is corrupt"));
-    assert_eq!(fs::read(path).unwrap(), encode_cut(5));
+    assert_eq!(fs::read(path).unwrap(), encode_file(5));
     fs::write(disk.get_path().join("ledger-cut"), &corrupt_bytes).unwrap();
     let error = create_backup(disk.get_path(), IDENTITY, &backup.with_extension("2")).unwrap_err();
     assert!(error.to_string().contains("ledger-cut is corrupt"));

@@ -185,6 +185,7 @@ fn reservation_survives_a_failover_and_a_reset() {
         ];
         accept_waiting_payments(&mut builder, &mut context, &payments);
         if is_failover {
+            builder.record_claims(&mut context);
             builder = BatchBuilder::new(context.state());
         }
         builder.reset();
@@ -201,6 +202,10 @@ fn inherited_reservation_is_not_batched_before_two_clocks_show_it_due() {
     context.now.unix_ms += 60_000;
     let options = PaymentOptions { process_after_ms: Some(context.now.unix_ms), ..<_>::default() };
     accept_with_options(&mut context, "rent", BALANCE, options);
+    context.record(Record::UpdateClaims(vec![
+        (0, Some((Claim::Unfunded, 0))),
+        (1, Some((Claim::Reserved, 1))),
+    ]));
     let mut builder = BatchBuilder::new(context.state());
     accept_payment(&mut context, "fee", 1, Priority::High);
     assert!(builder.scan_queue(&context).0.is_empty());
@@ -218,4 +223,20 @@ fn refusable_payment_that_lacks_only_reserved_funds_blocks_later_ones() {
     accept_waiting_payments(&mut builder, &mut context, &payments);
     run_round(&mut builder, &mut context, 0);
     assert_eq!(builder.scan_queue(&context).0, [1]);
+}
+
+#[test]
+fn snapshot_has_the_claims_and_one_without_that_field_is_decoded() {
+    let (mut builder, mut context) = create_builder();
+    let decode_snapshot = |context: &Context, removed_length: usize| {
+        let mut bytes = context.state().encode_snapshot(<_>::default());
+        bytes.truncate(bytes.len() - removed_length);
+        let snapshot =
+            kupari_replication::Snapshot { position: <_>::default(), state: bytes.into() };
+        MemberState::from_snapshot(&context.committee, context.member, Some(&snapshot)).unwrap().1
+    };
+    accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::High);
+    assert_eq!(decode_snapshot(&context, size_of::<u32>()), *context.state());
+    assert!(!builder.build_batch(&mut context));
+    assert_eq!(decode_snapshot(&context, 0).claims()[&0].0, Claim::Unfunded);
 }

@@ -117,15 +117,24 @@ impl Simulation {
 
 #[test]
 fn funds_check_delays_payments_but_changes_no_outcome() {
-    compare_with_model(|_| {});
+    compare_with_model(|_, _| {});
 }
 
 #[test]
 fn reset_changes_no_outcome() {
-    compare_with_model(BatchBuilder::reset);
+    compare_with_model(|builder, _| builder.reset());
 }
 
-fn compare_with_model(change_builder: fn(&mut BatchBuilder)) {
+#[test]
+fn failover_changes_no_outcome() {
+    compare_with_model(|builder, context| {
+        builder.record_claims(context);
+        let funds_check = std::mem::take(&mut builder.funds_check);
+        *builder = BatchBuilder { funds_check, ..BatchBuilder::new(context.state()) };
+    });
+}
+
+fn compare_with_model(change_builder: fn(&mut BatchBuilder, &mut Context)) {
     for seed in 0..300 {
         let (rng, (builder, context)) = (&mut StdRng::seed_from_u64(seed), create_builder());
         let mut simulation = Simulation {
@@ -137,7 +146,7 @@ fn compare_with_model(change_builder: fn(&mut BatchBuilder)) {
             expiring_indexes: Vec::new(),
         };
         for _ in 0..40 {
-            change_builder(&mut simulation.builder);
+            change_builder(&mut simulation.builder, &mut simulation.context);
             match rng.random_range(0..10) {
                 0 => simulation.finish_round(),
                 1..=3 if !simulation.has_open_refusal() => {
