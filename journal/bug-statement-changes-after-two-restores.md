@@ -16,7 +16,7 @@ under the same event id and without `statement.discarded`. A client that importe
 The member has forgotten the gap by then. A discard after every rollback would change the ids of all statements, and never serving that settlement again would turn a
 temporary read error into lost data for everyone. So the ledger stores the numbers per member, in `MEMBER.omitted`, before it sends that member a later settlement without them.
 Only the member's own credential causes that. The cost is one small file per member and gap, and a combined statement if that answer never arrived.
-If that file is lost too, nothing records the gap.
+If that file is lost too, [nothing records the gap](bug-ledger-backup-forgets-omission.md).
 
 **Tests.** `statement_after_a_gap_has_a_revision_that_depends_on_its_numbers`, `returned_files_stay_omitted_only_for_a_member_that_got_a_later_settlement`,
 and the scenarios `known/statement_changes_after_two_restores` and `known/gap_discards_later_statements --returned-file`.

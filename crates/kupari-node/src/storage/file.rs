@@ -1,12 +1,15 @@
 //! The file operations that change the data directory. Tests inject their faults here.
 
 use std::fs::{self, DirBuilder, File, Metadata, OpenOptions, TryLockError};
-use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use kupari_files::{StagingDirectory, remove_abandoned_files};
+use rustix::io::Errno;
 
+use super::directory::LOG_FILES;
 #[cfg(test)]
 use super::tests::disk as test_disk;
 
@@ -15,6 +18,10 @@ pub(super) const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
 
 /// The alignment of direct I/O that suits every device.
 pub(super) const BLOCK_BYTES: usize = 4096;
+
+/// How long [`is_locked`] waits for the probe of another process, which may be paused.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A file whose errors name its path.
 pub(super) struct DataFile {
@@ -161,12 +168,50 @@ pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
         .map_err(describe_error("sync", directory))
 }
 
-/// Returns whether an open file holds a lock on `path`.
+/// Returns whether a node holds a lock on `path`, which is a file of a data directory.
 pub(super) fn is_locked(path: &Path) -> io::Result<bool> {
-    match File::open(path) {
-        Ok(file) => Ok(matches!(file.try_lock(), Err(TryLockError::WouldBlock))),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-        Err(error) => Err(describe_error("open", path)(error)),
+    // A probe locks `path` itself, so probes exclude each other through a file that no node locks.
+    let (start, mutex_path) = (Instant::now(), path.with_file_name(LOG_FILES[0]));
+    loop {
+        match try_lock_path(&mutex_path)? {
+            LockAttempt::Contended if start.elapsed() < PROBE_TIMEOUT => {
+                thread::sleep(PROBE_RETRY_INTERVAL);
+            }
+            LockAttempt::Contended => {
+                return Err(describe_error("lock", &mutex_path)(io::ErrorKind::TimedOut.into()));
+            }
+            LockAttempt::Free(_mutex_guard) => {
+                let LockAttempt::Free(file) = try_lock_path(path)? else { return Ok(true) };
+                file.map_or(Ok(()), |file| file.unlock())
+                    .map_err(describe_error("unlock", path))?;
+                return Ok(false);
+            }
+        }
+    }
+}
+
+enum LockAttempt {
+    /// Has the locked file, unless it is missing or its file system does not support that lock.
+    Free(Option<File>),
+    Contended,
+}
+
+/// Takes an exclusive lock on `path` without blocking.
+fn try_lock_path(path: &Path) -> io::Result<LockAttempt> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            return Ok(LockAttempt::Free(None));
+        }
+        result => result.map_err(describe_error("open", path))?,
+    };
+    match file.try_lock() {
+        Ok(()) => Ok(LockAttempt::Free(Some(file))),
+        Err(TryLockError::WouldBlock) => Ok(LockAttempt::Contended),
+        // NFS, which may hold a backup, has no exclusive lock for a read-only descriptor.
+        Err(TryLockError::Error(error)) if Errno::from_io_error(&error) == Some(Errno::BADF) => {
+            Ok(LockAttempt::Free(None))
+        }
+        Err(TryLockError::Error(error)) => Err(describe_error("lock", path)(error)),
     }
 }
 
