@@ -125,18 +125,26 @@ impl SettlementDirectory {
             heights.extend(parts.and_then(|(height, _)| height.parse::<u64>().ok()));
         }
         let matured = view.accounts.iter().map(|it| (it.settled_next_sequence, it.settled_outflow));
+        let mut matured_height = None;
         for height in heights.into_iter().rev() {
             let Some(chains) = self.read_cut_totals(view, height)? else { continue };
             let stored = chains.iter().map(|(next_sequence, totals)| {
                 (*next_sequence, totals.iter().map(|(_, total)| u128::from(total)).sum::<u128>())
             });
+            // A seal can raise a `next_sequence` in a later version of the same file.
+            if stored.clone().zip(matured.clone()).all(
+                |((next_sequence, outflow), (min_sequence, settled_outflow))| {
+                    next_sequence >= min_sequence && outflow == settled_outflow
+                },
+            ) {
+                matured_height = Some(height);
+            }
             // Accepted cuts only grow, so the search ends at the first that is not larger.
-            let order = stored.cmp(matured.clone());
-            if order.is_le() {
-                return Ok(order.is_eq().then_some(height));
+            if stored.le(matured.clone()) {
+                break;
             }
         }
-        Ok(None)
+        Ok(matured_height)
     }
 
     /// Returns whether a file of the latest settlement of `view` is missing or damaged.
@@ -305,6 +313,27 @@ mod tests {
             expected.insert(40);
             assert_eq!(copy_numbers(0), expected, "{lost_numbers:?}");
             assert_eq!(copy_numbers(1).len(), 40);
+        }
+    }
+
+    #[test]
+    fn matured_cut_is_found_after_a_seal_has_raised_a_next_sequence() {
+        let (network, directory) = (TestNetwork::new(4, 100), tempfile::tempdir().unwrap());
+        let settlements = SettlementDirectory::new(directory.path().into());
+        let mut view = LedgerView::from_genesis(&network.committee);
+        (view.accounts[0].settled_next_sequence, view.accounts[0].settled_outflow) = (2, 10);
+        // The third cut is a second version of the matured one, and the fourth has a new payment.
+        for (height, next_sequence, outflow, expected) in
+            [(1, 1, 5, None), (2, 2, 10, Some(2)), (2, 9, 10, Some(2)), (3, 10, 20, Some(2))]
+        {
+            let mut cut = Cut::new(&network.committee);
+            let mut chains = vec![(1_u64, cut.get_totals(MemberId(0)).clone()); 4];
+            network.pay(&mut cut, MemberId(0), &[(MemberId(1), outflow)]);
+            chains[0] = (next_sequence, cut.get_totals(MemberId(0)).clone());
+            view.height += 1;
+            settlements.0.write_file(&format!("{height}.cut"), &view, &chains).unwrap();
+            let found = settlements.find_matured_height(&view).unwrap();
+            assert_eq!(found, expected, "next_sequence {next_sequence}");
         }
     }
 

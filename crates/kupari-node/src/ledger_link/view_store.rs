@@ -117,13 +117,16 @@ pub fn read_stored_cut(
 }
 
 /// Copies the cut of the directory `source`, unless `destination` has an intact one that is at least as
-/// recent. Fails like [`read_stored_cut`] for `source`.
+/// recent. Fails like [`read_stored_cut`] for `source`, and if the cut of `destination` cannot be read.
 pub(crate) fn copy_stored_cut(
     source: &Path,
     destination: &Path,
     committee: &Committee,
 ) -> io::Result<()> {
-    let existing_cut = read_stored_cut(destination, Some(committee)).ok().flatten();
+    let existing_cut = match read_stored_cut(destination, Some(committee)) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
+        result => result?,
+    };
     let cut = read_stored_cut(source, Some(committee))?
         .filter(|cut| existing_cut.is_none_or(|it| cut.get_height() > it.get_height()));
     cut.map_or(Ok(()), |cut| write_cut_file(destination, &cut))

@@ -94,6 +94,10 @@ fn restore_installs_the_ledger_cut_of_the_backup_unless_the_directory_has_a_late
     let path = restored.get_path().join("ledger-cut");
     let install_backup =
         || restore_backup(&backup, IDENTITY, restored.get_path(), ExistingData::MoveAside);
+    // A cut whose read fails, here with ELOOP, may be the later one.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(install_backup().unwrap_err().to_string().contains("cannot read"));
+    fs::remove_file(&path).unwrap();
     fs::write(&path, &corrupt_bytes).unwrap();
     install_backup().unwrap();
     fs::write(backup.join("ledger-cut"), &corrupt_bytes).unwrap();
