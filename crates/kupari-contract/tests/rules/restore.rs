@@ -415,19 +415,21 @@ fn head_that_spends_a_redeposited_withdrawal_is_accepted_with_the_deposit() {
 
 #[test]
 fn second_restore_keeps_the_pending_deposit_of_its_backup() {
-    let mut fixture = Fixture::new(4);
-    let cut = discard_redeposit(&mut fixture);
-    // A view of data version 5 does not list pending deposits.
-    let view = LedgerView {
-        discarded_funds: DiscardedFunds::default(),
-        ..LedgerView::clone(fixture.ledger.view())
-    };
-    rebuild_and_update(&mut fixture, &view, |contract, backup| {
-        contract.keep_backup_heads(backup, &view, view.height + 1)
-    });
-    fixture.settle_cut(&cut);
-    fixture.produce_block();
-    assert_eq!(fixture.get_account(PAYER).deposited, 2_000);
+    for is_version_5 in [false, true] {
+        let mut fixture = Fixture::new(4);
+        let cut = discard_redeposit(&mut fixture);
+        let mut view = LedgerView::clone(fixture.ledger.view());
+        // A view of data version 5 does not list pending deposits.
+        if is_version_5 {
+            view.discarded_funds = DiscardedFunds::default();
+        }
+        rebuild_and_update(&mut fixture, &view, |contract, backup| {
+            contract.keep_backup_heads(backup, &view, view.height + 1)
+        });
+        fixture.settle_cut(&cut);
+        fixture.produce_block();
+        assert_eq!(fixture.get_account(PAYER).deposited, 2_000);
+    }
 }
 
 #[test]
