@@ -16,14 +16,14 @@ use crate::safety::Abstention;
 
 /// Precedes the version. A snapshot of version 2 has neither, and starts with a history offset.
 const VERSION_MARKER: [u8; 8] = [0xff; 8];
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 /// The empty values of the fields that version 5 appends to the state: a map, an option, a list, a map,
 /// a count and two maps.
 const VERSION_5_SUFFIX: [u8; 29] = [0; 4 + 1 + 4 + 4 + 8 + 4 + 4];
-/// The same for version 6: a flag, the omitted payments, the deposits, two options, a list and a map.
-const VERSION_6_SUFFIX: &[u8] = &[0; 1 + 21 + 57 + 2 + 4 + CLAIMS_SUFFIX.len()];
-/// That map, of claims, which the first snapshots of version 6 lack.
-const CLAIMS_SUFFIX: &[u8] = &[0; 4];
+/// The same for version 6: a flag, the omitted payments, the deposits, two options and a list.
+const VERSION_6_SUFFIX: &[u8] = &[0; 1 + 21 + 57 + 2 + 4];
+/// The same for version 7: the map of claims.
+const VERSION_7_SUFFIX: &[u8] = &[0; 4];
 
 /// Returns the format version of `snapshot` and the bytes after it.
 fn split_version(snapshot: &Snapshot) -> io::Result<(u32, &[u8])> {
@@ -51,11 +51,12 @@ impl MemberState {
     ) -> io::Result<(HistoryPosition, Self)> {
         match snapshot.map(split_version).transpose()? {
             None => Ok((HistoryPosition::default(), Self::new(committee, member))),
-            Some((VERSION, bytes)) => {
-                decode(bytes).or_else(|_| decode(&[bytes, CLAIMS_SUFFIX].concat()))
+            Some((VERSION, bytes)) => decode(bytes),
+            Some((6, bytes)) => decode(&[bytes, VERSION_7_SUFFIX].concat()),
+            Some((5, bytes)) => decode(&[bytes, VERSION_6_SUFFIX, VERSION_7_SUFFIX].concat()),
+            Some((4, bytes)) => {
+                decode(&[bytes, &VERSION_5_SUFFIX, VERSION_6_SUFFIX, VERSION_7_SUFFIX].concat())
             }
-            Some((5, bytes)) => decode(&[bytes, VERSION_6_SUFFIX].concat()),
-            Some((4, bytes)) => decode(&[bytes, &VERSION_5_SUFFIX, VERSION_6_SUFFIX].concat()),
             Some((3, bytes)) => {
                 let (history_end, state) = decode::<(HistoryPosition, v3::State)>(bytes)?;
                 Ok((history_end, state.migrate(committee)))

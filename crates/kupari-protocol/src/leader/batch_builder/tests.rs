@@ -228,15 +228,19 @@ fn refusable_payment_that_lacks_only_reserved_funds_blocks_later_ones() {
 #[test]
 fn snapshot_has_the_claims_and_one_without_that_field_is_decoded() {
     let (mut builder, mut context) = create_builder();
-    let decode_snapshot = |context: &Context, removed_length: usize| {
+    let decode_snapshot = |context: &Context, version: Option<u32>, removed_length: usize| {
         let mut bytes = context.state().encode_snapshot(<_>::default());
+        // The version follows a marker of 8 bytes.
+        if let Some(version) = version {
+            bytes[8..12].copy_from_slice(&version.to_le_bytes());
+        }
         bytes.truncate(bytes.len() - removed_length);
         let snapshot =
             kupari_replication::Snapshot { position: <_>::default(), state: bytes.into() };
         MemberState::from_snapshot(&context.committee, context.member, Some(&snapshot)).unwrap().1
     };
     accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::High);
-    assert_eq!(decode_snapshot(&context, size_of::<u32>()), *context.state());
+    assert_eq!(decode_snapshot(&context, Some(6), size_of::<u32>()), *context.state());
     assert!(!builder.build_batch(&mut context));
-    assert_eq!(decode_snapshot(&context, 0).claims()[&0].0, Claim::Unfunded);
+    assert_eq!(decode_snapshot(&context, None, 0).claims()[&0].0, Claim::Unfunded);
 }

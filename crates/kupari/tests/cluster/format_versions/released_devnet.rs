@@ -8,7 +8,7 @@ use std::process::Command;
 
 use kupari_client::{TrustRoots, create_http_client};
 use kupari_devnet::{Devnet, NodeId, allocate_ports};
-use kupari_files::{read_json, write_json, write_private_json};
+use kupari_files::{read_format_version, read_json, write_json, write_private_json};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, expect_success, run_kupari, wait_until};
@@ -57,7 +57,7 @@ pub(super) async fn extract_devnet(release: &str, name: &str) -> (Cluster, Value
     })
     .await;
     // From version 4 on, a node notices that its directory is a copy.
-    if ["version-4", "version-5"].contains(&release) {
+    if ["version-4", "version-5", "version-6"].contains(&release) {
         for node in cluster.list_nodes() {
             let config_file = cluster.get_process(node).get_config_file();
             let config = config_file.to_str().unwrap();
@@ -196,8 +196,20 @@ async fn version_5_devnet_keeps_all_its_data_and_pays() {
     check_devnet_upgrade("version-5").await;
 }
 
+#[tokio::test]
+async fn version_6_devnet_keeps_all_its_data_and_pays() {
+    check_devnet_upgrade("version-6").await;
+}
+
+/// Returns the versions that the data directories of a node and of the ledger declare.
+fn read_data_versions(cluster: &Cluster) -> [Option<u32>; 2] {
+    [cluster.get_process(NodeId::new(0, 0)), cluster.get_ledger_process()]
+        .map(|process| read_format_version(&process.get_data_directory()))
+}
+
 async fn check_devnet_upgrade(release: &str) {
     let (cluster, expected) = extract_devnet(release, "devnet").await;
+    let released_versions = read_data_versions(&cluster);
     start_devnet(&cluster).await;
     for (answers, member) in iter_array(&expected["members"]).zip(0..) {
         check_released_answers(&cluster, NodeId::new(member, 1), answers).await;
@@ -223,8 +235,11 @@ async fn check_devnet_upgrade(release: &str) {
     expect_success(cluster.run_as_member(1, "deposit --amount 500.00 --id deposit-1").await);
     wait_for_settlement(&cluster, &expected, [3 - 795, -795, 2 * 795 - 3, 0]).await;
 
-    // The migrated directories open again.
+    // The released program refuses the migrated directories, and this one opens them again.
     cluster.down().unwrap();
+    for (version, released) in read_data_versions(&cluster).into_iter().zip(released_versions) {
+        assert!(version > released, "format-version is {version:?}, expected above {released:?}");
+    }
     start_devnet(&cluster).await;
     check_released_answers(&cluster, NodeId::new(1, 0), &expected["members"][1]).await;
     cluster.pay("restarted", 1, 0, 1).await;
@@ -248,6 +263,11 @@ async fn version_4_backup_restores_a_member() {
 #[tokio::test]
 async fn version_5_backup_restores_a_member() {
     check_backup_restore("version-5").await;
+}
+
+#[tokio::test]
+async fn version_6_backup_restores_a_member() {
+    check_backup_restore("version-6").await;
 }
 
 async fn check_backup_restore(release: &str) {
