@@ -60,6 +60,12 @@ static FOLDED_MONTHS: LazyLock<HashMap<String, u8>> = LazyLock::new(|| {
 static RARE_MONTHS: LazyLock<HashMap<String, u8>> =
     LazyLock::new(|| index_months(iter_full_names(RARE_LOCALE_NAMES), fold_name));
 
+/// By [`fold_name`]. An abbreviation with several meanings is the latest month.
+static RARE_MONTH_ABBREVIATIONS: LazyLock<HashMap<String, u8>> = LazyLock::new(|| {
+    let locales = SECONDARY_LOCALE_NAMES.iter().chain(RARE_LOCALE_NAMES);
+    index_months(locales.filter_map(|names| names.months[1]), fold_name)
+});
+
 /// By [`fold_name`]. Each prefix of a name with at least two characters counts too, such as `thurs`.
 static WEEKDAY_ABBREVIATIONS: LazyLock<HashSet<String>> = LazyLock::new(|| {
     let mut abbreviations = HashSet::new();
@@ -111,7 +117,14 @@ pub fn parse_rare_month_name(text: &str) -> Option<u8> {
     // A Vietnamese month has a number, and may precede the word for year: `thg 03 năm`.
     let name = fold_name(text).replace("thg ", "thang ").replace(" 0", " ");
     let month = RARE_MONTHS.get(name.trim_end_matches(" nam")).copied();
+    // A Hebrew month has the preposition U+05D1 as a prefix.
+    let month = month.or_else(|| parse_month_name(text.strip_prefix('\u{5d1}')?));
     month.filter(|_| parse_month_name(text).is_none())
+}
+
+/// Returns the month that `text` abbreviates. Many of these are also words, so `text` must be part of a date.
+pub fn parse_rare_month_abbreviation(text: &str) -> Option<u8> {
+    RARE_MONTH_ABBREVIATIONS.get(&fold_name(text)).copied()
 }
 
 pub fn is_weekday_abbreviation(word: &str) -> bool {

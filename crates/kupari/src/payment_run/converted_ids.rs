@@ -1,7 +1,7 @@
 //! Rows that were submitted before a spreadsheet took their ids for dates, and reformatted them.
 //!
 //! An id such as `12/01/2027` may also be intended. So its form decides nothing: the member is asked for
-//! each date that it can have been. Times of day have too many spellings, so those are found by a search.
+//! each date that it can have been. Times of day and month names have too many spellings, so a search finds those.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
@@ -84,7 +84,7 @@ pub async fn mark_converted_rows(
     Ok(())
 }
 
-/// Maps the ids of `payments` to an earlier id with a time of day in their range, and with their
+/// Maps the ids of `payments` to an earlier id in their range that has a time of day or a month name, with their
 /// `payee` and amount. It ignores the payments with `file_ids`.
 async fn find_timestamp_ids<'a>(
     client: &MemberClient,
@@ -96,7 +96,12 @@ async fn find_timestamp_ids<'a>(
         .map(|(payment, (date, _))| ((date, payment.amount_minor), BTreeMap::new()))
         .collect();
     let mut converted_dates = HashMap::<_, Vec<_>>::new();
+    let mut dates_by_reading = HashMap::<_, Vec<_>>::new();
     for date in BTreeSet::from_iter(payments.iter().map(|(_, (date, _))| date)) {
+        let (fields, notation) = parse_fields(date).unwrap_or_default();
+        for reading in list_full_dates(&fields, &notation) {
+            dates_by_reading.entry(reading).or_default().push(date);
+        }
         for original_date in list_original_ids(date).into_iter().chain([date.clone()]) {
             converted_dates.entry(original_date).or_default().push(date);
         }
@@ -111,8 +116,13 @@ async fn find_timestamp_ids<'a>(
         let page = client.call(|node| node.list_payments(&query)).await?;
         for earlier in page.data {
             let Some(id) = earlier.id.filter(|id| !file_ids.contains(id)) else { continue };
-            let Some((original_date, time)) = split_time_of_day(&id) else { continue };
-            for &date in converted_dates.get(original_date).into_iter().flatten() {
+            let timestamp = split_time_of_day(&id);
+            let (original_date, time) = timestamp.unwrap_or((&id, Time::MIN));
+            let dates = [
+                timestamp.and_then(|_| converted_dates.get(original_date)),
+                parse_named_date(original_date).and_then(|reading| dates_by_reading.get(&reading)),
+            ];
+            for &date in dates.into_iter().flatten().flatten() {
                 if let Some(ids) = ids_by_time.get_mut(&(date, earlier.amount_minor)) {
                     ids.entry(time).or_insert_with(|| id.clone());
                 }
@@ -155,14 +165,19 @@ fn list_time_ranges(id: &str, current_year: i16) -> Vec<TimeRange> {
     let (date, times) = match split_time_of_day(id) {
         None => (id, Time::MIN..=Time::MAX),
         Some((date, time)) => {
-            let compute_end = |seconds| time.saturating_add(SignedDuration::new(seconds, -1));
-            // Omitted seconds are truncated. Their omitted fraction may also be rounded.
-            let times = match id[date.len()..].matches([':', '.']).count() {
-                1 => time..=compute_end(60),
-                2 => time.saturating_sub(SignedDuration::from_millis(500))..=compute_end(1),
-                _ => time..=time,
+            let fields = id[date.len()..].trim_start_matches([',', ' ']).split([':', '.', ',']);
+            let second = SignedDuration::from_secs(1);
+            let resolution = match Vec::from_iter(fields)[..] {
+                [_, _] => second * 60,
+                [_, _, _, fraction] => fraction
+                    .bytes()
+                    .take_while(u8::is_ascii_digit)
+                    .fold(second, |unit, _| unit / 10),
+                _ => second,
             };
-            (date, times)
+            // Omitted seconds are truncated. Omitted digits of their fraction may also be rounded.
+            let end = time.saturating_add(resolution - SignedDuration::from_nanos(1)).max(time);
+            (date, time.saturating_sub(resolution.min(second) / 2)..=end)
         }
     };
     let is_date = parse_fields(date)
@@ -199,22 +214,34 @@ fn parse_fields(id: &str) -> Option<(Vec<u8>, String)> {
     Some((fields, notation))
 }
 
-/// Returns the orders in which the original id may have had `fields`. A spreadsheet adds the current
-/// year to a month and a day, and the first day to a month and a year.
-fn list_field_orders(fields: &[u8], notation: &str) -> BTreeSet<Vec<u8>> {
+/// Returns the year, month and day of `id` if it has all three, and its month is a name.
+fn parse_named_date(id: &str) -> Option<[u8; 3]> {
+    let (fields, notation) = parse_fields(id).filter(|(_, notation)| notation.contains('M'))?;
+    list_full_dates(&fields, &notation).pop()
+}
+
+/// Returns each reading of `fields` as a year, a month and a day, without checking their ranges.
+fn list_full_dates(fields: &[u8], notation: &str) -> Vec<[u8; 3]> {
     let symbols = notation.replace(|character: char| !character.is_alphabetic(), "");
-    let dates = match (fields, &*symbols) {
-        (&[left, right], _) if symbols.contains('M') => {
-            return [vec![left, right], vec![right, left]].into();
-        }
+    match (fields, &*symbols) {
         (&[year, month, day], "YNN" | "YMN")
         | (&[day, month, year], "NMY" | "NMN")
         | (&[month, day, year], "MNY" | "MNN") => vec![[year, month, day]],
         (&[left, right, year], "NNY" | "NNN") => vec![[year, left, right], [year, right, left]],
         _ => Vec::new(),
-    };
+    }
+}
+
+/// Returns the orders in which the original id may have had `fields`. A spreadsheet adds the current
+/// year to a month and a day, and the first day to a month and a year.
+fn list_field_orders(fields: &[u8], notation: &str) -> BTreeSet<Vec<u8>> {
+    if let &[left, right] = fields
+        && notation.contains('M')
+    {
+        return [vec![left, right], vec![right, left]].into();
+    }
     let mut orders = BTreeSet::new();
-    for date in dates {
+    for date in list_full_dates(fields, notation) {
         let [year, month @ 1..=12, day @ 1..=31] = date else { continue };
         orders.extend([[year, month, day], [day, month, year], [month, day, year]].map(Vec::from));
         for other in [day].into_iter().chain((day == 1).then_some(year)) {
@@ -277,6 +304,14 @@ mod tests {
             ("2027-01-18 21:30:45", "18/01/2027", true),
             ("2027-01-18 21:30:45", "46406", true),
             ("18/01/2027 09:30", "46405.4", true),
+            ("2027-01-18 09:30:45.123456", "18.01.2027 09:30:45,123", true),
+            ("2027-01-18 09:30:45,126", "18.01.2027, 09:30:45.13", true),
+            ("2027-01-18 09:30:59.7", "18/01/2027, 09:31", true),
+            ("1/18/2027 9:30:45.123\u{202f}PM", "1/18/2027 21:30", true),
+            ("2027-01-18 09:30:45.122", "2027-01-18 09:30:45.123", false),
+            ("2027-01-18 09:30:45.124", "2027-01-18 09:30:45.123", false),
+            ("2027-01-18 09:30:45.123456788", "2027-01-18 09:30:45.123456789", false),
+            ("2027-01-18 09:30:59", "2027-01-18 09:31", false),
             ("2027-01-18 11:00", "46405.4", false),
             ("2027-01-18 09:30:46", "46405,39635", false),
             ("2027-01-18 09:30:46", "18/01/2027 09:30:45", false),

@@ -10,8 +10,10 @@ use kupari_files::table::{Record, Records, normalize_column_name};
 use super::dates::{
     SHORT_YEAR_FIRST_MASK, is_month_and_year, is_order_number, list_date_readings,
     parse_serial_date, parse_short_year_first_date, split_written_date, split_zone, strip_weekday,
+    translate_written_date,
 };
 use super::find_metadata_key;
+use crate::payment_run::calendar_names::parse_rare_month_abbreviation;
 use crate::payment_run::time_zone::{convert_local_time, find_offset_zone};
 use crate::payment_run::validate::Validator;
 
@@ -122,6 +124,11 @@ impl DateColumn {
         let latest = self.list_readings(text, format_mask, now).into_iter().max();
         if latest.is_some() || !self.has_date_name || self.is_required {
             return latest;
+        }
+        if let Some(text) = translate_written_date(text, parse_rare_month_abbreviation)
+            && let Some(reading) = self.list_readings(&text, 0, now).into_iter().max()
+        {
+            return Some(reading);
         }
         // The month's name is unknown, so the date may be as late as the end of its year.
         let date =
@@ -551,6 +558,9 @@ mod tests {
             ("Datum", "15 Martius 2028,", false),
             ("Datum", "15 Martius 2027,", false),
             ("Datum", "15 Martius 2026,", true),
+            ("Datum", "15 Ean 2027,", true),
+            ("Datum", "15 Noll 2027,", false),
+            ("Goods", "15 EAN 2028,", true),
             ("Datum", "5 มกราคม 2570,", true),
             ("Goods", "15 pallets 2028,", true),
             ("metadata.pay_on", "2031-03-15,", false),

@@ -47,7 +47,9 @@ const ZONE_NAMES: [(i8, &[&str]); 10] = [
     (9, &["JST", "KST"]),
 ];
 const TIME_FORMATS: [&str; 6] =
-    ["%H.%M.%S", "%H:%M", "%H.%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S %p"];
+    ["%H.%M.%S", "%H:%M", "%H.%M", "%H:%M:%S%.f", "%I:%M %p", "%I:%M:%S%.f %p"];
+/// Locale formats have these before a year's suffix, and before AM or PM.
+const NON_ASCII_SPACES: [char; 3] = ['\u{a0}', '\u{2009}', '\u{202f}'];
 /// Day 0 of a spreadsheet's serial numbers.
 const SERIAL_EPOCH: Date = date(1899, 12, 30);
 /// A smaller number is more likely a date without its separators.
@@ -92,21 +94,23 @@ pub fn split_written_date(text: &str) -> Option<WrittenDate<'_>> {
     })
 }
 
-/// Rewrites `text` in English if it is a [`WrittenDate`] whose month only [`parse_rare_month_name`] reads.
-fn translate_rare_date(text: &str) -> Option<String> {
+/// Rewrites `text` in English if it is a [`WrittenDate`] whose month `parse_month` reads.
+pub fn translate_written_date(text: &str, parse_month: fn(&str) -> Option<u8>) -> Option<String> {
     let WrittenDate { day, month_name, year, time_words } = split_written_date(text)?;
-    let month = get_month_abbreviation(parse_rare_month_name(&month_name)?)?;
+    let month = get_month_abbreviation(parse_month(&month_name)?)?;
     Some(format!("{day} {month} {year} {}", time_words.join(" ")))
 }
 
-/// Removes what [`DATE_FORMATS`] lack, as in `15th of Sept. 2027`.
-fn simplify_date_word(word: &str) -> &str {
+/// Removes what [`DATE_FORMATS`] lack, as in `15th of Sept. 2027`. `index` is that of `word` in its text.
+fn simplify_date_word((index, word): (usize, &str)) -> &str {
     let (number, suffix) = word.split_at(word.bytes().take_while(u8::is_ascii_digit).count());
     let name = suffix.trim_end_matches('.');
     match &*name.to_ascii_lowercase() {
         "st" | "nd" | "rd" | "th" | "er" | "of" | "de" => number,
+        // As the first word, it may abbreviate `delivery`.
+        "del" if index > 0 => number,
         _ if is_weekday_name(word) => "",
-        _ if number.is_empty() => name,
+        _ if number.is_empty() => name.trim_start_matches("d'").trim_start_matches("d’"),
         _ => word,
     }
 }
@@ -141,11 +145,12 @@ pub fn list_date_readings(text: &str) -> Vec<(u32, DateTime)> {
     if text.bytes().filter(u8::is_ascii_digit).count() < 3 {
         return Vec::new();
     }
-    let text = normalize_text(text);
-    let mut text =
-        translate_rare_date(&text).unwrap_or_else(|| translate_names(&text)).replace(',', " ");
+    let text = normalize_text(text).replace(NON_ASCII_SPACES, " ");
+    let mut text = translate_written_date(&text, parse_rare_month_name)
+        .unwrap_or_else(|| translate_names(&text))
+        .replace(',', " ");
     if text.contains(' ') {
-        text = Vec::from_iter(text.split(' ').map(simplify_date_word)).join(" ");
+        text = Vec::from_iter(text.split(' ').enumerate().map(simplify_date_word)).join(" ");
     }
     if text.starts_with(char::is_alphabetic) && is_month_and_year(&text) {
         text.insert_str(0, "1 ");
@@ -204,9 +209,11 @@ pub fn is_order_number(cell: &str) -> bool {
 /// Splits a text such as `1/12/2027 9:30:00 AM` before its final time of day.
 pub fn split_time_of_day(text: &str) -> Option<(&str, Time)> {
     text.match_indices([' ', 'T']).find_map(|(index, _)| {
-        let time = TIME_FORMATS
-            .iter()
-            .find_map(|format| Time::strptime(format, &text[index + 1..]).ok())?;
+        let mut suffix = text[index + 1..].replace(NON_ASCII_SPACES, " ");
+        if suffix.contains(':') {
+            suffix = suffix.replace(',', ".");
+        }
+        let time = TIME_FORMATS.iter().find_map(|format| Time::strptime(format, &suffix).ok())?;
         Some((text[..index].trim_end_matches([',', ' ']), time))
     })
 }
@@ -284,6 +291,9 @@ mod tests {
             "15 मार्च 2027",
             "15 مارس 2027",
             "15 марта 2027 г.",
+            "15 марта 2027\u{202f}г.",
+            "15 de marzo del 2027",
+            "15 במרץ 2027",
             "2027. március 15.",
             "2027 m. kovo 15 d.",
             "2027年3月15日",
@@ -300,7 +310,8 @@ mod tests {
         }
         assert_eq!(parse_serial_date("46461"), Some(expected));
         assert_eq!(list_date_readings("01/02/2027").len(), 2);
-        for text in ["", "soon", "1250.50", "2027-03-15-7", "INV 2027"] {
+        assert_eq!(list_date_readings("15 d’abril del 2027"), list_date_readings("15 Apr 2027"));
+        for text in ["", "soon", "Del 15.03.2027", "1250.50", "2027-03-15-7", "INV 2027"] {
             assert_eq!(list_date_readings(text), [], "{text}");
         }
     }
