@@ -140,7 +140,8 @@ pub async fn execute_run(
     let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));
     let result_encoding = args.encoding.unwrap_or(UTF_8);
     // An unreadable result file exempts no row from the duplicate check.
-    let interrupted_ids = read_interrupted_ids(&result_path, result_encoding).unwrap_or_default();
+    let interrupted_ids =
+        read_interrupted_ids(&result_path, result_encoding, &rows).unwrap_or_default();
     let duplicate_lines =
         duplicates::list_duplicate_lines(&rows, &checks, &suspect_lines, &interrupted_ids);
     let preview = Preview::new(payer, currency, &rows, &checks, duplicate_lines.len());

@@ -4,6 +4,7 @@ Its ids are TRUCK-DAY with one daily rate, so the member takes `T131-1` for a re
 The check within the file does not. `--control` leaves the interruption out. With `--priorities`, the last row is `high`,
 and so is in the first request. With `--no-result-file`, that file is missing, as after a killed command.
 With `--across-columns`, the only match is that the last row's reference is the first row's id.
+With `--invoices`, TRUCK-DAY is the invoice, and the reference needs quotes and an escape in the result file.
 """
 
 from client_support import *
@@ -20,6 +21,9 @@ def reproduce_bug():
         if "--across-columns" in sys.argv:
             rows = [f"row-{index},member-1,0.10," for index in range(len(IDS))]
             text = "\n".join(["id,payee,amount,reference", *rows]) + "row-0\n"
+        if "--invoices" in sys.argv:
+            rows = [f'row-{index},member-1,0.10,{key}," - rate, ""daily"" {index} "' for index, key in enumerate(IDS)]
+            text = "\n".join(["id,payee,amount,invoice,reference", *rows]) + "\n"
         path = write_file(cluster, "run.csv", text)
         arguments = ["pay", "--file", path, "--yes", "--retry-timeout", "1s"]
 

@@ -31,8 +31,8 @@ const SECONDARY_LOCALE_NAMES: &[LocaleNames] = list_names!(
 );
 /// Their full month names count only between a day and a year, and may have several words.
 const RARE_LOCALE_NAMES: &[LocaleNames] = list_names!(
-    am_ET an_ES ar_SY ast_ES bn_BD br_FR csb_PL dsb_DE eo fa_IR fur_IT fy_NL ga_IE gd_GB gu_IN gv_GB ha_NG hi_IN
-    hsb_DE ht_HT ig_NG kl_GL km_KH kn_IN ku_TR kw_GB ky_KG lo_LA mg_MG mi_NZ ml_IN mn_MN mr_IN my_MM ne_NP oc_FR
+    am_ET an_ES ar_SY ast_ES bn_BD br_FR csb_PL dsb_DE eo fa_IR fur_IT fy_NL ga_IE gd_GB gu_IN gv_GB ha_NG he_IL
+    hi_IN hsb_DE ht_HT ig_NG kl_GL km_KH kn_IN ku_TR kw_GB ky_KG lo_LA mg_MG mi_NZ ml_IN mn_MN mr_IN my_MM ne_NP oc_FR
     pa_IN ps_AF rw_RW sc_IT se_NO si_LK so_SO ta_IN te_IN tg_TJ th_TH tk_TM tt_RU ur_PK vi_VN wa_BE xh_ZA yo_NG
     zh_CN zu_ZA
 );
@@ -116,9 +116,9 @@ pub fn parse_month_name(word: &str) -> Option<u8> {
 pub fn parse_rare_month_name(text: &str) -> Option<u8> {
     // A Vietnamese month has a number, and may precede the word for year: `thg 03 năm`.
     let name = fold_name(text).replace("thg ", "thang ").replace(" 0", " ");
-    let month = RARE_MONTHS.get(name.trim_end_matches(" nam")).copied();
     // A Hebrew month has the preposition U+05D1 as a prefix.
-    let month = month.or_else(|| parse_month_name(text.strip_prefix('\u{5d1}')?));
+    let month =
+        RARE_MONTHS.get(name.trim_start_matches('\u{5d1}').trim_end_matches(" nam")).copied();
     month.filter(|_| parse_month_name(text).is_none())
 }
 
