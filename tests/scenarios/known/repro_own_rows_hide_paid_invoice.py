@@ -10,6 +10,9 @@ import json
 from client_support import *
 
 DUE_TIME = format_time(time.time() + 3600)
+INTERRUPTED_RESULT = """line,id,payee,amount,reference,status,sequence,replayed,detail
+3,T131-1,member-1,0.01,,unknown,,,repeat the run
+"""
 
 
 def create_csv(rows: list[str]) -> str:
@@ -72,7 +75,7 @@ def reproduce_bug() -> str:
             options = [f"--{field}={value}" for field, value in fields.items()]
             run_command("pay", "--id", name, "--payee=member-1", "--amount=0.01", "--process-after", DUE_TIME, *options)
             schedule_file(create_file(submitted_rows), "--yes", "--allow-duplicates")
-            write_file(cluster, "run.result.csv", "id,status\nT131-1,unknown\n")
+            write_file(cluster, "run.result.csv", INTERRUPTED_RESULT)
             text = create_file(submitted_rows + new_rows)
             count_before = count_duplicates(text)
             run_command("cancel", "--id", name)
