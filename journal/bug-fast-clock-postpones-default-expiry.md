@@ -9,7 +9,7 @@
 
 **Fix.** Without a sample of the ledger, a quorum of other members replaces it as the third source of the upper bound. The metric follows the timestamp.
 
-**Cost.** During a ledger outage, a quorum of slow peers outvotes a correct node, which can then pay late.
+**Cost.** During a ledger outage, a quorum of slow peers outvotes a correct node, which can then pay late. [A later fix](bug-delayed-clock-samples-pay-late.md) limits that.
 
 **Still open.** With fewer peers' clocks, the timestamp is still the node's. A complete fix must correct the expiry afterwards, because a node also
 accepts payments while it has no other source. A cap in the leader's memory starts again with each leader, so that needs a new record. It was not attempted.

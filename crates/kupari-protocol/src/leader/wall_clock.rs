@@ -21,6 +21,9 @@ const DELIVERY_MS: u64 = 500;
 /// How far the node's clock may be off and still provide timestamps. They stay comparable with the
 /// clocks of the member's clients, and a late sample does not move them.
 const TIMESTAMP_TOLERANCE_MS: u64 = 10_000;
+/// How late a quorum's samples may have been processed: one pause of this node delays them all. It is
+/// half the default expiry, so that a node with a fast clock still pays new payments without the ledger.
+const MAX_SAMPLE_DELAY_MS: u64 = 12 * 3_600_000;
 
 /// Bounds on the Unix time that hold if at most one source is wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +40,7 @@ pub(super) struct WallClock {
     min_peer_count: usize,
     /// Their lower and upper median.
     median_origins: Option<[u64; 2]>,
-    /// The lowest origin that a quorum of peers does not exceed.
+    /// The lowest origin that a quorum of peers does not exceed. Delayed samples never decrease it.
     quorum_origin: Option<u64>,
     /// The time of the member's latest record when this leader started.
     inherited_ms: u64,
@@ -70,8 +73,9 @@ impl WallClock {
                 [(count - 1) / 2, count / 2].map(|index| *origins.select_nth_unstable(index).1),
             );
         }
-        self.quorum_origin = (count > self.min_peer_count)
+        let quorum_origin = (count > self.min_peer_count)
             .then(|| *origins.select_nth_unstable(self.min_peer_count).1);
+        self.quorum_origin = self.quorum_origin.max(quorum_origin);
     }
 
     /// Returns the message for all peers if it is due. It sets no timer, because any later step will do.
@@ -95,6 +99,12 @@ impl WallClock {
         (!self.ledger.has_upper_bound()).then(|| later_ms.clamp(low_ms, high_ms))
     }
 
+    /// Returns the time of a quorum of peers plus `delay_ms`, while the ledger has no sample.
+    fn get_quorum_limit_ms(&self, now: Time, delay_ms: u64) -> Option<u64> {
+        let origin_ms = self.quorum_origin.filter(|_| !self.ledger.is_set())?;
+        Some(origin_ms.saturating_add(now.monotonic_ms + delay_ms))
+    }
+
     pub fn get_bounds(&self, now: Time) -> TimeBounds {
         let [peer_low_ms, peer_high_ms] =
             [0, 1].map(|index| Some(self.get_peer_times(now)?[index]));
@@ -110,7 +120,7 @@ impl WallClock {
         } else if self.ledger.is_set() {
             ledger_low_ms.max(peer_high_ms)
         } else {
-            self.quorum_origin.map(|origin_ms| origin_ms.saturating_add(now.monotonic_ms))
+            self.get_quorum_limit_ms(now, MAX_SAMPLE_DELAY_MS)
         };
         let select_median = |[first_ms, second_ms]: [u64; 2]| {
             now.unix_ms
@@ -129,9 +139,18 @@ impl WallClock {
     /// Returns the time for records and answers. In doubt it is the later one, because a payment's
     /// default expiry counts from it.
     pub fn get_timestamp_ms(&self, now: Time) -> u64 {
+        // A single peer can make payments wait, but does not date them against both other sources.
+        let ledger_ms = self.ledger.clamp_time(now.monotonic_ms, now.unix_ms);
+        if self.peer_origins.len() == 1
+            && self.ledger.is_set()
+            && now.unix_ms.abs_diff(ledger_ms) <= TIMESTAMP_TOLERANCE_MS
+        {
+            return now.unix_ms;
+        }
         let limit_ms =
             self.estimate_peer_ms(now).map_or(u64::MAX, |peer_ms| peer_ms.max(now.unix_ms));
-        let latest_ms = self.get_bounds(now).latest_ms.min(limit_ms);
+        let quorum_limit_ms = self.get_quorum_limit_ms(now, DELIVERY_MS).unwrap_or(u64::MAX);
+        let latest_ms = self.get_bounds(now).latest_ms.min(limit_ms).min(quorum_limit_ms);
         if now.unix_ms.abs_diff(latest_ms) <= TIMESTAMP_TOLERANCE_MS {
             now.unix_ms
         } else {
@@ -194,10 +213,36 @@ mod tests {
         for wrong_ms in [1, TRUE_MS - 60_000, TRUE_MS + 60_000, u64::MAX] {
             assert_true_time(TRUE_MS, &[], &[wrong_ms, TRUE_MS]);
             assert_true_time(TRUE_MS, &[], &[wrong_ms, TRUE_MS, TRUE_MS]);
-            assert_true_time(wrong_ms, &[], &[TRUE_MS; 3]);
+        }
+        for slow_ms in [1, TRUE_MS - 60_000] {
+            assert_true_time(slow_ms, &[], &[TRUE_MS; 3]);
+        }
+        for fast_ms in [TRUE_MS + 60_000, u64::MAX] {
+            let (clock, now) = create_clock(fast_ms, &[], &[TRUE_MS; 3]);
+            let earliest_ms = TRUE_MS + DELIVERY_MS;
+            let latest_ms = fast_ms.min(earliest_ms + MAX_SAMPLE_DELAY_MS);
+            assert_eq!(clock.get_bounds(now), TimeBounds { earliest_ms, latest_ms });
+            assert_eq!(clock.get_timestamp_ms(now), earliest_ms);
         }
         // Slow peers that are no quorum do not outvote the node.
         assert_true_time(TRUE_MS, &[], &[1, 1, TRUE_MS]);
+    }
+
+    #[test]
+    fn delayed_samples_do_not_lower_the_upper_bound() {
+        for delay_ms in [3_800, 60_000, 3_600_000] {
+            assert_eq!(compute_bounds(TRUE_MS, None, &[TRUE_MS - delay_ms; 3]).latest_ms, TRUE_MS);
+        }
+    }
+
+    #[test]
+    fn delayed_samples_do_not_lower_the_timestamp() {
+        let (mut clock, start) = create_clock(TRUE_MS, &[], &[TRUE_MS; 3]);
+        let now = Time { monotonic_ms: start.monotonic_ms + 82_000, unix_ms: TRUE_MS + 82_000 };
+        for peer in (1..=3).map(MemberId) {
+            clock.handle_peer_time(now, peer, TRUE_MS + BROADCAST_INTERVAL_MS);
+        }
+        assert_eq!(clock.get_timestamp_ms(now), now.unix_ms);
     }
 
     #[test]
