@@ -15,15 +15,7 @@ ID_PAIRS = [
 
 
 def reproduce_bug() -> str | None:
-    template, repaid_pairs = 'id,payee,amount\n"{}",member-1,1.00\n', []
-    with create_cluster() as cluster:
-        for original_id, converted_id in ID_PAIRS:
-            result, total = pay_file(cluster, template.format(original_id))
-            require_value(total == 100, f"the id {original_id!r} is paid: {result.stderr}")
-            if pay_file(cluster, template.format(select_input(converted_id, original_id)))[1]:
-                repaid_pairs.append((original_id, converted_id))
-    if repaid_pairs:
-        return f"both ids of each pair are paid: {repaid_pairs}"
+    return check_id_pairs(ID_PAIRS)
 
 
 run_reproduction(reproduce_bug)
