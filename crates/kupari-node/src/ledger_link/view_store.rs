@@ -87,7 +87,7 @@ impl ViewStore {
 }
 
 /// Returns the cut in `directory`, if it has one. Fails with `InvalidData` if that is corrupt. Without
-/// `committee`, it also fails if the file has no checksum, which earlier programs did not write.
+/// `committee`, the file of an earlier program, which has no checksum, is only decoded.
 pub fn read_stored_cut(
     directory: &Path,
     committee: Option<&Committee>,
@@ -104,15 +104,15 @@ pub fn read_stored_cut(
     let contents = bytes.split_last_chunk().and_then(|(contents, checksum)| {
         (*checksum == crc32fast::hash(contents).to_le_bytes()).then_some(contents)
     });
-    let reason = match (decode::<SignedCut>(contents.unwrap_or(&bytes)), committee) {
-        (Ok(_), None) if contents.is_none() => {
-            "has no checksum: pass --config to verify its signature"
+    if let Ok(cut) = decode::<SignedCut>(contents.unwrap_or(&bytes))
+        && committee.is_none_or(|it| cut.clone().verify(it).is_some())
+    {
+        if committee.is_none() && contents.is_none() {
+            tracing::warn!("{name} has no checksum: pass --config to verify its signature");
         }
-        (Ok(cut), _) if committee.is_none_or(|it| cut.clone().verify(it).is_some()) => {
-            return Ok(Some(cut));
-        }
-        _ => "is corrupt: replace it with another node's copy, or delete it",
-    };
+        return Ok(Some(cut));
+    }
+    let reason = "is corrupt: replace it with another node's copy, or delete it";
     Err(io::Error::new(io::ErrorKind::InvalidData, format!("{name} {reason}")))
 }
 

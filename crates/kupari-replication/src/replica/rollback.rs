@@ -45,7 +45,7 @@ pub(super) fn decode_node_list(term: Term) -> Option<Vec<ReplicaId>> {
 ///
 /// Earlier releases recorded no node list. Such a term may have had all three nodes of a trio. Two
 /// nodes always had a record, so without one the list was the present one.
-fn list_term_replicas(term: Term, config: &Config) -> Vec<ReplicaId> {
+pub(super) fn list_term_replicas(term: Term, config: &Config) -> Vec<ReplicaId> {
     if let Some(replicas) = decode_node_list(term) {
         replicas
     } else if config.count_configured_nodes() == 3 {

@@ -65,7 +65,9 @@ impl Replica {
             Body::Vote => self.handle_vote(from, sender),
             Body::Append(append) => self.handle_append(from, sender.promised, append),
             Body::Ack(ack) => self.handle_ack(from, sender, ack),
-            Body::RecoveryVoteRequest { ballot } => self.handle_recovery_vote_request(from, ballot),
+            Body::RecoveryVoteRequest { ballot } => {
+                self.handle_recovery_vote_request(from, sender, ballot)
+            }
             Body::RecoveryVote => self.handle_recovery_vote(from, sender),
             Body::WitnessQuorum(quorum) => self.record_witness_quorum(quorum),
             Body::Handover { successor } if sender.promised == self.promised => {

@@ -24,6 +24,7 @@ use super::Replica;
 use super::election::Votes;
 use super::join::Sharing;
 use super::register::Call;
+use super::rollback::list_term_replicas;
 use crate::message::{Body, NodeState};
 use crate::{Term, WitnessQuorum, WitnessRequest};
 
@@ -213,9 +214,18 @@ impl Replica {
     }
 
     /// Gives up whatever could let this process write in a lower ballot, then reports its log.
-    pub(super) fn handle_recovery_vote_request(&mut self, from: ReplicaId, ballot: u64) {
+    pub(super) fn handle_recovery_vote_request(
+        &mut self,
+        from: ReplicaId,
+        state: NodeState,
+        ballot: u64,
+    ) {
         if self.get_leader().is_some() || self.is_current_voter() || ballot < self.promised.ballot {
             return self.send(from, Body::Refusal);
+        }
+        // The register orders the ballots of a pair, so only a trio's can outrank a later history.
+        if list_term_replicas(state.last.term, &self.config).len() == 3 {
+            self.note_candidate_log(&state);
         }
         self.is_voter = false;
         self.takeover.claim = None;

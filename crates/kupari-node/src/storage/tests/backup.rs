@@ -55,22 +55,44 @@ fn find_state_index(data_directory: &Path, model: &Model) -> usize {
     index
 }
 
+/// Returns a `ledger-cut` file without a checksum, as earlier programs wrote it.
+fn encode_cut(height: u64) -> Vec<u8> {
+    let TestNetwork { committee, ledger_keys, .. } = &*NETWORK;
+    let view = LedgerView { height, ..LedgerView::from_genesis(committee) };
+    let heads = AcceptedHeads { block: view.get_block_id(), entries: Vec::new() };
+    encode(&SignedCut {
+        view: LedgerSigned::sign(committee, &**ledger_keys, view),
+        heads: LedgerSigned::sign(committee, &**ledger_keys, heads),
+    })
+}
+
+/// Returns a `ledger-cut` file with its checksum.
+fn encode_file(height: u64) -> Vec<u8> {
+    let bytes = encode_cut(height);
+    [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat()
+}
+
+#[test]
+fn ledger_cut_without_a_checksum_is_accepted_without_a_committee() {
+    let disk = TestDisk::new();
+    let read_height = |bytes: &[u8]| {
+        fs::write(disk.get_path().join("ledger-cut"), bytes).unwrap();
+        crate::ledger_link::read_stored_cut(disk.get_path(), None)
+            .map(|cut| cut.unwrap().get_height())
+    };
+    assert_eq!(read_height(&encode_cut(5)).unwrap(), 5);
+
+    // A file with a wrong checksum does not count as one without a checksum.
+    let intact_bytes = encode_file(5);
+    for index in 0..intact_bytes.len() {
+        let mut corrupt_bytes = intact_bytes.clone();
+        corrupt_bytes[index] ^= 1;
+        assert!(read_height(&corrupt_bytes).is_err(), "byte {index} is corrupt");
+    }
+}
+
 #[test]
 fn restore_installs_the_ledger_cut_of_the_backup_unless_the_directory_has_a_later_one() {
-    let TestNetwork { committee, ledger_keys, .. } = &*NETWORK;
-    let encode_cut = |height| {
-        let view = LedgerView { height, ..LedgerView::from_genesis(committee) };
-        let heads = AcceptedHeads { block: view.get_block_id(), entries: Vec::new() };
-        encode(&SignedCut {
-            view: LedgerSigned::sign(committee, &**ledger_keys, view),
-            heads: LedgerSigned::sign(committee, &**ledger_keys, heads),
-        })
-    };
-    // The sources lack the checksum, as the files of earlier programs do.
-    let encode_file = |height| {
-        let bytes = encode_cut(height);
-        [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat()
-    };
     let (disk, backups) = (TestDisk::new(), TestDisk::new());
     let backup = backups.get_path().join("backup");
     let mut node = TestNode::open(disk.get_path()).unwrap();
