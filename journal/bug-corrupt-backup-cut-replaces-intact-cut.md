@@ -6,7 +6,7 @@
 
 **Cause.** [Copying that file](bug-backup-lacks-ledger-cut.md) checked no signature, and replaced a cut of equal height.
 
-**Fix.** Both cuts are verified before their heights are compared. A corrupt source fails `backup`, `restore` and `verify`. `backup --allow-incomplete` omits it with a warning. Without `--config`, `verify` lacks the ledger's key, so the file ends with a CRC-32. An earlier file has none: `verify` then asks for `--config`, and a running node adds it.
+**Fix.** Both cuts are verified before their heights are compared. A corrupt source fails `backup`, `restore` and `verify`. `backup --allow-incomplete` omits it with a warning. Without `--config`, `verify` lacks the ledger's key, so the file ends with a CRC-32. An earlier file has none: `verify` then [warns](bug-verify-rejects-earlier-cut.md) that it needs `--config`, and a running node adds it.
 
 **Cost.** The operator must replace or delete a corrupt file before restoring that backup.
 

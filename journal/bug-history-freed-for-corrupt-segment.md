@@ -10,4 +10,4 @@
 
 **Cost.** Each new segment is read once more.
 
-**Test.** `local_history_is_not_freed_while_its_segment_is_corrupt`.
+**Test.** `local_history_is_not_freed_while_its_segment_is_corrupt`. With the verification disabled, it fails with "the only intact copy was freed".
