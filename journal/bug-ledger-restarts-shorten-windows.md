@@ -6,7 +6,7 @@
 
 **Cause.** The ledger subtracted the latest block's age from its first interval, and took that age from the machine's clock.
 
-**Fix.** A ledger that has a block waits a whole interval after its start.
+**Fix.** A ledger that has a block waits a whole interval after its start. [Further restarts](bug-ledger-restarts-stop-blocks.md) continue that interval.
 
 **Cost.** After an outage, the first block comes up to 25 s later with the default interval. Nothing changes with an interval of 5 s or less.
 

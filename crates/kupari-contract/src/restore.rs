@@ -142,6 +142,14 @@ impl Contract {
             }
         }
         if is_ancestor {
+            // A view of an earlier version does not list the maximum outflow of a repeated seal.
+            let RestoreState { interrupted_payers, sealed_outflows, .. } = &mut self.state.restore;
+            interrupted_payers.retain(|&payer| {
+                let Some(max_outflow) = backup.find_max_seal_outflow(payer) else { return true };
+                sealed_outflows
+                    .insert(payer, max_outflow.max(view.get_account(payer).accepted_outflow));
+                false
+            });
             let candidates = &mut self.state.restore.backup_candidates;
             candidates.clone_from(&backup.state.restore.backup_candidates);
             for (payer, account) in self.committee.members().zip(&backup.state.accounts) {

@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::PRIVATE_MODE;
 
 const HEIGHT_FILE: &str = "ledger-height";
+const BLOCK_AGE_FILE: &str = "block-age";
 const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 
 /// Reads the time since the machine booted, including suspensions.
@@ -31,10 +32,11 @@ pub fn read_uptime_ms() -> u64 {
 }
 
 /// One file in a data directory. A node stores the answer to its latest height query, and the ledger
-/// the first block of its latest restore.
+/// the first block of its latest restore and, in another file, the block with which it started.
 pub struct HeightStore {
     path: PathBuf,
-    network_id: Digest,
+    /// A height that was stored with another digest is ignored.
+    scope_digest: Digest,
     boot_id: Option<Vec<u8>>,
     /// A ledger that answers with less has lost blocks.
     min_height: AtomicU64,
@@ -44,7 +46,13 @@ impl HeightStore {
     /// Returns the store of `data_directory`, which ignores heights below `min_height`.
     pub fn new(data_directory: &Path, network_id: Digest, min_height: u64) -> Self {
         let (path, boot_id) = (data_directory.join(HEIGHT_FILE), fs::read(BOOT_ID_FILE).ok());
-        Self { path, network_id, boot_id, min_height: min_height.into() }
+        Self { path, scope_digest: network_id, boot_id, min_height: min_height.into() }
+    }
+
+    /// Returns the store of `data_directory` for the age of the block with `block_digest`.
+    pub fn from_block(data_directory: &Path, block_digest: Digest) -> Self {
+        let path = data_directory.join(BLOCK_AGE_FILE);
+        Self { path, ..Self::new(data_directory, block_digest, 0) }
     }
 
     /// Returns the height and the milliseconds since its query, if it was stored in this boot.
@@ -66,7 +74,7 @@ impl HeightStore {
     }
 
     fn compute_checksum(&self, height: u64, uptime_ms: u64) -> Option<u64> {
-        Some(xxh3_64(&encode(&(self.network_id, self.boot_id.as_ref()?, height, uptime_ms))))
+        Some(xxh3_64(&encode(&(self.scope_digest, self.boot_id.as_ref()?, height, uptime_ms))))
     }
 }
 

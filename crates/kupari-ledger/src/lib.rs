@@ -63,7 +63,7 @@ pub async fn run_ledger(config: &Config) -> Result<()> {
     let router = http::create_router(endpoint.access.clone(), shared.clone());
     tokio::select! {
         never = endpoint.serve(router) => match never {},
-        result = producer.run() => result,
+        result = producer.run(&config.data_directory) => result,
         result = shared.rollback.wait_for_rollback() => result,
     }
 }

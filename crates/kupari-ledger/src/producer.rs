@@ -1,6 +1,7 @@
 //! The block loop: select, execute, commit, and only then publish.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use axum::body::Bytes;
 use kupari_contract::{Contract, DepositIndex, Mempool};
+use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::AccountList;
@@ -200,13 +202,11 @@ impl Producer {
 
     /// Blocks start at least one interval apart, also across a restart, and missed ones are not
     /// made up. So a window of k blocks lasts at least k intervals, which closing relies on.
-    pub(crate) async fn run(mut self) -> Result<()> {
+    pub(crate) async fn run(mut self, data_directory: &Path) -> Result<()> {
         let interval_ms = self.shared.committee.genesis().parameters.block_interval_ms;
         let interval = Duration::from_millis(interval_ms);
-        // Only a wall clock could tell the age of the stored block. Nodes also prove a rollback and
-        // report their clocks during this delay.
-        let has_blocks = self.shared.get_publication().view.height > 0;
-        let delay = if has_blocks { interval } else { Duration::ZERO };
+        let delay =
+            compute_start_delay(data_directory, &self.shared.get_publication().view, interval);
         let mut start = Instant::now() + delay;
         loop {
             sleep_until(start).await;
@@ -292,6 +292,24 @@ impl Producer {
         }
         Ok(self)
     }
+}
+
+/// Returns the delay of the block after `view`. The `interval` counts from this boot's first start
+/// with `view`, which `data_directory` records, so frequent restarts do not stop the blocks.
+fn compute_start_delay(data_directory: &Path, view: &LedgerView, interval: Duration) -> Duration {
+    if view.height == 0 {
+        return Duration::ZERO;
+    }
+    let store = HeightStore::from_block(data_directory, view.block_digest);
+    if let Some((_, age_ms)) = store.read_height() {
+        // Nodes prove a rollback and report their clocks before there is a new block.
+        let min_delay = RECONNECT_TIME.min(interval);
+        return interval.saturating_sub(Duration::from_millis(age_ms)).max(min_delay);
+    }
+    if let Err(error) = store.write_height(view.height, read_uptime_ms()) {
+        tracing::warn!(%error, "cannot store the start time in data_directory");
+    }
+    interval
 }
 
 #[cfg(test)]

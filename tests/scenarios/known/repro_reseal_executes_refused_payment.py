@@ -6,11 +6,9 @@ With --lost-block, member 3 goes offline before the restore, and stays so for a 
 With --second-restore, members 0 and 1 fetch a restored block, and the restore is repeated. --second-disk-loss also empties the disk before that.
 """
 
-import subprocess
-
+from reseal_support import refuse_locked_payment
 from support import *
 
-AMOUNT = 5_000
 IS_BLOCK_LOST = "--lost-block" in sys.argv
 IS_DISK_LOST_TWICE = "--second-disk-loss" in sys.argv
 IS_RESTORED_TWICE = IS_DISK_LOST_TWICE or "--second-restore" in sys.argv
@@ -21,31 +19,7 @@ def reproduce_bug() -> str | None:
     *others, payer = cluster.nodes
     proxy, payee_proxy, payer_proxy = (create_ledger_proxy(cluster, it) for it in (others[:2], others[2:], [payer]))
     with cluster:
-        submit_saved_payment(others[0], "inflow", "member-3", AMOUNT)
-        require_value(wait_for_settlement([payer], lambda: get_ledger_state(cluster)["checkpoint_height"]), "accepted")
-        subprocess.run([find_example("seal_tool"), "request-seal", others[0].config_file], check=True, timeout=20)
-        # No checkpoint follows this stored cut, so the payer's node does not replace it after the next seal.
-        require_value(
-            wait_until(lambda: get_member_status(others[0]).get("next_sequence", 0) > 8_000_000, 20), "the seal ends"
-        )
-        require_value(wait_until(pathlib.Path(payer.data_directory, "ledger-cut").exists, 20), "the cut is stored")
-        cluster.partition_members([0, 1], [2, 3])
-        require_value(
-            wait_until(lambda: get_member_status(payer).get("connected_member_count") == 2, 20), "the links close"
-        )
-        payer.submit_payment("refused", "member-2", AMOUNT, wait=1)
-        require_value(wait_until(lambda: payer.get_payment_status("refused") == "pending", 10), "it is pending")
-        payee_proxy.mode = payer_proxy.mode = "close"
-        close_account(cluster, 3)
-        cluster.partition_members([0, 1], [2], [3])
-        height = get_ledger_state(cluster)["height"]
-        require_value(
-            wait_until(lambda: others[0].get_node_status().get("ledger_height", 0) >= height, 20), "0 sees the closing"
-        )
-        proxy.mode = "close"
-        require_value(wait_until(lambda: cluster.get_account(3)["status"] == "closed", 40), "the seal times out")
-        payer_proxy.mode = "forward"
-        require_value(wait_until(lambda: payer.get_payment_status("refused") == "refused", 20), "it is refused")
+        refuse_locked_payment(cluster, proxy, payee_proxy, payer_proxy)
         cluster.ledger.kill()
         if not IS_CONTROL:
             cluster.ledger.replace_disk()

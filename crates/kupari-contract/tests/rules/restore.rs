@@ -620,6 +620,45 @@ fn repeated_seal_of_a_closed_account_omits_the_batch_that_its_last_seal_omitted(
 }
 
 #[test]
+fn backup_supplies_the_max_seal_outflow_that_an_earlier_version_omitted_from_the_view() {
+    for (is_ancestor, expected_outflow) in [(true, Some(10)), (false, None)] {
+        let mut fixture = Fixture::new(4);
+        let cut = fixture.create_cut(&[(PAYER, PAYEE, 10)]);
+        fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
+        fixture.assert_applied(PAYER, Transaction::CloseAccount);
+        report_seal(&mut fixture, 1);
+        rebuild_from_latest_view(&mut fixture);
+        let mut view = LedgerView::clone(fixture.ledger.view());
+        view.max_seal_outflows.clear();
+        rebuild_and_update(&mut fixture, &view, |contract, backup| {
+            contract.keep_backup_heads(backup, &view, view.height + u64::from(is_ancestor))
+        });
+        assert_eq!(fixture.ledger.view().max_seal_outflows.get(&PAYER).copied(), expected_outflow);
+    }
+}
+
+#[test]
+fn seal_of_a_discarded_fork_does_not_limit_a_batch_that_was_locked_after_the_fork() {
+    let mut fixture = Fixture::new(4);
+    let cut = fixture.create_cut(&[(PAYER, PAYEE, 10)]);
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
+    let view = fixture.produce_block().view;
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    report_seal(&mut fixture, 1);
+    let fork = fixture.ledger.view().clone();
+    rebuild_from_view(&mut fixture, &view);
+    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
+    let batch = fixture.network.create_batch(&cut, PAYER, &[(PAYEE, 50)]);
+    fixture.assert_applied(PAYER, Transaction::CloseAccount);
+    fixture.assert_applied(ENDORSER, create_locks(&[batch]));
+    present_fork(&mut fixture, &fork, view.height + 1);
+    let generation = fixture.get_account(PAYER).generation;
+    submit_reports(&mut fixture, generation, &ALL_MEMBERS);
+    let account = fixture.get_account(PAYER);
+    assert_eq!((account.status, account.accepted_outflow), (AccountStatus::Closed, 60));
+}
+
+#[test]
 fn deposit_is_executed_once_although_two_discarded_forks_have_it_under_different_ids() {
     for order in [[0, 1, 1], [1, 0, 1]] {
         let mut fixture = Fixture::new(4);
