@@ -1,0 +1,32 @@
+"""In a paid file of over 4,000 rows, `--yes` pays an inserted row with a paid invoice if it follows the last `low` row.
+
+A new row before a paid one of its priority shows a changed file, in which another leg is no exemption.
+`--control` gives the first row the priority `normal`.
+"""
+
+from client_support import *
+
+PRIORITY = "normal" if IS_CONTROL else "low"
+ROWS = [f"fee,member-1,0.01,FEE,,{PRIORITY}"] + [
+    f"row-{index},member-1,0.01,INV-{index},1,normal" for index in range(4_100)
+]
+INSERTED_ROW = "inserted,member-1,0.01,INV-7,2,normal"
+
+
+def reproduce_bug() -> str | None:
+    with create_cluster() as cluster:
+        node = cluster.nodes[0]
+
+        def pay_rows(rows: list[str]):
+            path = write_file(cluster, "run.csv", "\n".join(["id,payee,amount,invoice,leg,priority", *rows]))
+            return run_client(cluster, [node], "pay", "--file", path, "--yes")
+
+        result = pay_rows(ROWS)
+        require_value(result.returncode == 0, f"the original file is paid: {result.stderr[-300:]}")
+        result = pay_rows([*ROWS[:5], INSERTED_ROW, *ROWS[5:]])
+        if node.get_payment_status("inserted") in PAID_STATUSES:
+            return f"the inserted row for INV-7 is paid without --allow-duplicates, with exit code {result.returncode}"
+        require_value("may pay an invoice twice" in result.stderr, f"the inserted row is a duplicate: {result.stderr}")
+
+
+run_reproduction(reproduce_bug)
