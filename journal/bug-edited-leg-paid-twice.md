@@ -4,8 +4,8 @@
 
 **How it showed.** An `unknown` row with the invoice `RE-20271-045` is changed from leg 2 to leg 1. `--yes` pays it although another row has paid leg 1 of `RE-2027-1045`.
 
-**Cause.** `read_interrupted_ids` in `payment_run/results.rs` compares neither the shipment nor the leg, because the result file has neither.
+**Cause.** `read_interrupted_ids` in `payment_run/results.rs` compared neither the shipment nor the leg, because the result file had neither.
 
-**Still open.** It was found at the end of the session, and no fix was attempted. `describe_unknown_row` could record both, as it does the invoice.
+**Fix.** The `detail` of an `unknown` row also has its shipment and leg.
 
-**Test.** `known/edited_leg_paid_twice` is an expected failure.
+**Test.** `known/edited_leg_paid_twice`.

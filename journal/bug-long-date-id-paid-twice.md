@@ -6,6 +6,6 @@
 
 **Cause.** `parse_fields` in `payment_run/converted_ids.rs` rejects every word that is not a month name, so the new id is not parsed as a date.
 
-**Still open.** It was found at the end of the session, and no fix was attempted. It could fall back to `list_date_readings`, which parses the cells of date columns.
+**Still open.** No fix was attempted. It could fall back to `list_date_readings`, which parses the cells of date columns.
 
 **Test.** `known/long_date_id_paid_twice` is an expected failure.

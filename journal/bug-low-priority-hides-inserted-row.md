@@ -4,8 +4,8 @@
 
 **How it showed.** A paid file of 4,101 rows starts with a `low` row. Another leg of a paid invoice is inserted as its sixth row, and `--yes` pays it. If the first row is `normal`, the run stops.
 
-**Cause.** `list_skipped_rows` in `payment_run/submit.rs` examines only the rows above the last existing row of the lowest priority.
+**Cause.** `list_skipped_rows` in `payment_run/submit.rs` examined only the rows above the last existing row of the lowest priority.
 
-**Still open.** It was found at the end of the session, and no fix was attempted. A new row should also count as skipped if an existing row of its own priority follows it. That must not break `known/appended_priority_blocks_run`.
+**Fix.** A new row counts as skipped if any existing row of its own or a lower priority follows it.
 
-**Test.** `known/low_priority_hides_inserted_row` is an expected failure.
+**Test.** `known/low_priority_hides_inserted_row`.

@@ -6,6 +6,6 @@
 
 **Cause.** `list_time_ranges` in `payment_run/converted_ids.rs` computes the start of the range with `saturating_sub`, which omits the last half second of the previous day.
 
-**Still open.** It was found at the end of the session, and no fix was attempted. An id at midnight needs a second range, on the day before each reading of its date.
+**Still open.** No fix was attempted. An id at midnight needs a second range, on the day before each reading of its date.
 
 **Test.** `known/midnight_id_paid_twice` is an expected failure.

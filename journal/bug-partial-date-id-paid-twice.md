@@ -6,6 +6,6 @@
 
 **Cause.** In `payment_run/converted_ids.rs`, `parse_named_date` requires three fields. `list_original_ids` generates no full month name, and no abbreviation with a four-digit year.
 
-**Still open.** It was found at the end of the session, and no fix was attempted. The search could also match an earlier id that has a month name and one number.
+**Still open.** No fix was attempted. The search could also match an earlier id that has a month name and one number.
 
 **Test.** `known/partial_date_id_paid_twice` is an expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** `read_interrupted_ids` in `payment_run/results.rs` compares the amounts as text.
 
-**Still open.** It was found at the end of the session, and no fix was attempted. It could parse them, with either decimal separator.
+**Still open.** No fix was attempted. It could parse them, with either decimal separator.
 
 **Test.** `known/resaved_result_blocks_resume` is an expected failure.

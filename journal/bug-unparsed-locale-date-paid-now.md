@@ -6,6 +6,6 @@
 
 **Cause.** In `payment_run/csv_file/dates.rs`, `list_date_readings` keeps directional marks, and has no format in the order year, day, month. The fallback `split_written_date` requires the day first.
 
-**Still open.** It was found at the end of the session, and no fix was attempted. The parser could remove directional marks, and the fallback could accept a year in any position.
+**Still open.** No fix was attempted. The parser could remove directional marks, and the fallback could accept a year in any position.
 
 **Test.** `known/unparsed_locale_date_paid_now` is an expected failure.

@@ -39,3 +39,8 @@ was shut down before its settlement was read, so that run shows nothing about se
 [The full hour](../docs/one-hour.md) then ran on 59340fe, with the builds and tests confined to eight cores, and one node settled it exactly. Against
 [version 0.1.0](measurements-0.1.0.md#one-hour), the p99 rose from 574 to 918 ms, a median node's memory by 6 MB and the disk by 2.4 GB, and a returning member pays about 2 s later.
 Neither machine was idle, and bundles travelled differently, so the difference in finality is not attributable to the fixes.
+
+## Data version 7
+
+The short soak test ran once on e9d3d75, on an otherwise idle VM, without a violation. It saved 1,170,000 payments with a p99 of 1.36 s on 21 cores.
+The returning members had caught up within 6.0 s, and one node settled the exact balances of all 300.

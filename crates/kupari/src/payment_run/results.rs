@@ -34,7 +34,7 @@ pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashS
 }
 
 /// Returns the ids, escaped and normalized, of the `rows` that the result file at `path` shows as `unknown`
-/// with the same payee, amount, reference and invoice.
+/// with the same payee, amount, reference, invoice, shipment and leg.
 pub fn read_interrupted_ids(
     path: &Path,
     encoding: &'static Encoding,
@@ -55,11 +55,15 @@ pub fn read_interrupted_ids(
     Ok(ids.collect())
 }
 
-/// Returns the `detail` of an `unknown` row. It has the invoice, which has no column, for [`read_interrupted_ids`].
+/// Returns the `detail` of an `unknown` row. It has the invoice, shipment and leg, which have no columns,
+/// for [`read_interrupted_ids`].
 fn describe_unknown_row(payment: &NewPayment) -> String {
-    match &*payment.invoice {
+    let fields =
+        [("invoice", &payment.invoice), ("shipment", &payment.shipment), ("leg", &payment.leg)];
+    let labels = fields.iter().filter(|(_, text)| !text.is_empty());
+    match &*Vec::from_iter(labels.map(|(name, text)| format!("{name} {text}"))).join(", ") {
         "" => "repeat the run".to_owned(),
-        invoice => format!("repeat the run (invoice {invoice})"),
+        labels => format!("repeat the run ({labels})"),
     }
 }
 

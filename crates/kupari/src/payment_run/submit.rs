@@ -74,13 +74,17 @@ fn get_priority_rank(row: &Row) -> u8 {
 pub fn list_skipped_rows<'a>(rows: &'a [Row], checks: &[PaymentCheck]) -> Vec<&'a Row> {
     let is_one_request = rows.len() <= compute_chunk_row_count(rows);
     let get_rank = |row| if is_one_request { 0 } else { get_priority_rank(row) };
-    let existing_indexes = (0..rows.len()).filter(|&index| checks[index].existing.is_some());
-    let (last_rank, last_index) =
-        existing_indexes.map(|index| (get_rank(&rows[index]), index)).max().unwrap_or_default();
-    (rows[..last_index].iter().zip(checks))
-        .filter(|&(row, check)| check.existing.is_none() && get_rank(row) <= last_rank)
-        .map(|(row, _)| row)
-        .collect()
+    let mut max_later_rank = None;
+    let mut skipped_rows = Vec::new();
+    for (row, check) in rows.iter().zip(checks).rev() {
+        let rank = Some(get_rank(row));
+        if check.existing.is_some() {
+            max_later_rank = max_later_rank.max(rank);
+        } else if rank <= max_later_rank {
+            skipped_rows.push(row);
+        }
+    }
+    skipped_rows
 }
 
 /// Submits `rows`, and repeats the unfinished ones until none has finished for `wait`.
