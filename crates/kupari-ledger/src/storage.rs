@@ -26,7 +26,7 @@ use crate::Config;
 use crate::settlements::SettlementDirectory;
 
 /// The version of every file format in the directory.
-const FORMAT_VERSION: u32 = 7;
+const FORMAT_VERSION: u32 = 8;
 /// Starts the state. One of version 1 starts with the network id.
 const STATE_MARKER: [u8; 8] = *b"state-v3";
 /// Starts a state that has the transfers in place of their count.
@@ -307,7 +307,7 @@ fn check_format_version(directory: &Path) -> Result<()> {
     );
     let version = read_format_version(directory).unwrap_or(FORMAT_VERSION);
     ensure!(
-        [1, 3, 4, 5, 6, FORMAT_VERSION].contains(&version),
+        [1, 3, 4, 5, 6, 7, FORMAT_VERSION].contains(&version),
         "{} has format version {version}, but this program reads 1 and 3 to {FORMAT_VERSION}",
         directory.display()
     );

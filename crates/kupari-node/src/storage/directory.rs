@@ -12,10 +12,10 @@ use super::StorageError;
 use super::file::{create_directory, describe_error, get_parent};
 
 /// The version of every file format that this program writes.
-pub(super) const FORMAT_VERSION: u32 = 7;
-/// It reads every file of versions 2 to 6. So a migration only declares the new version, before it
+pub(super) const FORMAT_VERSION: u32 = 8;
+/// It reads every file of versions 2 to 7. So a migration only declares the new version, before it
 /// writes anything else, and a crash at any point leaves a directory that opens.
-pub(super) const READABLE_VERSIONS: [u32; 6] = [2, 3, 4, 5, 6, FORMAT_VERSION];
+pub(super) const READABLE_VERSIONS: [u32; 7] = [2, 3, 4, 5, 6, 7, FORMAT_VERSION];
 
 pub(super) const LOG_FILES: [&str; 2] = ["log-0", "log-1"];
 pub(super) const END_RECORD_FILE: &str = "durable-end";

@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use super::NodeId;
 
 /// The version of everything that nodes send each other.
-pub const WIRE_VERSION: u16 = 7;
+pub const WIRE_VERSION: u16 = 8;
 const MAGIC: &[u8; 6] = b"KUPARI";
 const HELLO_BYTES: usize = 48;
 const WELCOME_BYTES: usize = 10;

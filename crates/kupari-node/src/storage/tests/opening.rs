@@ -77,7 +77,7 @@ fn unreadable_format_version_is_rewritten() {
     let path = disk.get_path().join("format-version");
     fs::write(&path, [0xff, 0]).unwrap();
     assert_eq!(&Storage::open(disk.get_path(), IDENTITY).unwrap().stored, model.get_log());
-    assert_eq!(fs::read_to_string(path).unwrap(), "7\n");
+    assert_eq!(fs::read_to_string(path).unwrap(), "8\n");
 }
 
 #[test]

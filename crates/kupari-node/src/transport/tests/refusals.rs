@@ -72,7 +72,7 @@ async fn unknown_wire_version_is_refused_with_the_supported_one() {
     let _node = fixture.start_follower(0, 1);
     let mut stream = fixture.connect_tcp().await;
     stream.write_all(b"KUPARI\x00\x63 and a body in a future format").await.unwrap();
-    assert_eq!(read_until_closed(stream).await, b"KUPARI\x00\x07\x01\x00");
+    assert_eq!(read_until_closed(stream).await, b"KUPARI\x00\x08\x01\x00");
 }
 
 #[tokio::test]
@@ -82,7 +82,7 @@ async fn dialer_names_an_unknown_wire_version() {
     let (mut future_node, _) = fixture.listeners[0][1].accept().await.unwrap();
     future_node.write_all(b"KUPARI\x00\x63").await.unwrap();
     let error = fixture.create_hello().send(&mut stream).await.unwrap_err().to_string();
-    assert_eq!(error, "the remote wire version is 99, but this program supports only 7");
+    assert_eq!(error, "the remote wire version is 99, but this program supports only 8");
 }
 
 #[tokio::test]

@@ -57,7 +57,7 @@ pub(super) async fn extract_devnet(release: &str, name: &str) -> (Cluster, Value
     })
     .await;
     // From version 4 on, a node notices that its directory is a copy.
-    if ["version-4", "version-5", "version-6"].contains(&release) {
+    if ["version-4", "version-5", "version-6", "version-7"].contains(&release) {
         for node in cluster.list_nodes() {
             let config_file = cluster.get_process(node).get_config_file();
             let config = config_file.to_str().unwrap();
@@ -201,6 +201,11 @@ async fn version_6_devnet_keeps_all_its_data_and_pays() {
     check_devnet_upgrade("version-6").await;
 }
 
+#[tokio::test]
+async fn version_7_devnet_keeps_all_its_data_and_pays() {
+    check_devnet_upgrade("version-7").await;
+}
+
 /// Returns the versions that the data directories of a node and of the ledger declare.
 fn read_data_versions(cluster: &Cluster) -> [Option<u32>; 2] {
     [cluster.get_process(NodeId::new(0, 0)), cluster.get_ledger_process()]
@@ -268,6 +273,11 @@ async fn version_5_backup_restores_a_member() {
 #[tokio::test]
 async fn version_6_backup_restores_a_member() {
     check_backup_restore("version-6").await;
+}
+
+#[tokio::test]
+async fn version_7_backup_restores_a_member() {
+    check_backup_restore("version-7").await;
 }
 
 async fn check_backup_restore(release: &str) {
