@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
-"""Runs the cases of tests/scenarios/cases.toml on real processes. docs/testing.md has the conventions."""
+"""Runs the cases of tests/scenarios on real processes. docs/testing.md has the conventions."""
 
 import argparse
 import fnmatch
+import os
+import re
 import shlex
 import subprocess
 import sys
 import tempfile
 import time
-import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,6 +18,7 @@ from typing import Literal
 Verdict = Literal["holds", "bug", "inconclusive"]
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "tests" / "scenarios"
+CASE_PATTERN = re.compile(r"^# (fixed|open):(.*)$", re.MULTILINE)
 TIMEOUT_SECONDS = 600
 # An uncaught exception also exits with 1, but prints neither prefix.
 BUG_PREFIXES = ("BUG", "FAULT")
@@ -38,14 +40,12 @@ class Case:
 
 
 def load_cases() -> list[Case]:
-    lists = tomllib.loads((SCENARIO_DIRECTORY / "cases.toml").read_text())
-    cases = [Case(command, key == "open") for key in ("open", "fixed") for command in lists[key]]
-    unmatched = set(SCENARIO_DIRECTORY.glob("*/repro_*.py")) ^ {case.get_script() for case in cases}
-    if unmatched:
-        sys.exit(f"these scripts are missing, or are not in cases.toml: {sorted(map(str, unmatched))}")
-    readme = (SCENARIO_DIRECTORY.parents[1] / "README.md").read_text()
-    if undocumented := [case.command for case in cases if case.is_open and case.command.split()[0] not in readme]:
-        sys.exit(f"README.md does not name these open cases: {undocumented}")
+    """Reads each script's case comments. A script without one is a fixed case without arguments."""
+    cases = []
+    for script in sorted(SCENARIO_DIRECTORY.glob("*/repro_*.py")):
+        name = f"{script.parent.name}/{script.stem.removeprefix('repro_')}"
+        for kind, arguments in CASE_PATTERN.findall(script.read_text()) or [("fixed", "")]:
+            cases.append(Case(name + arguments, kind == "open"))
     return cases
 
 
@@ -79,6 +79,7 @@ def main() -> None:
     parser.add_argument("patterns", nargs="*", default=["*"], help="cases to run, with shell wildcards")
     parser.add_argument("--jobs", type=int, default=4, help="the number of concurrent cases")
     arguments = parser.parse_args()
+    os.environ["PYTHONPATH"] = str(SCENARIO_DIRECTORY)
     cases = [case for case in load_cases() if any(fnmatch.fnmatch(case.command, text) for text in arguments.patterns)]
     if not cases:
         sys.exit(f"no case matches {arguments.patterns}")

@@ -10,7 +10,7 @@ import unicodedata
 import urllib.parse
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 PAYMENT_ID = "\uc6b4" * (22 if IS_CONTROL else 23)
 

@@ -7,7 +7,7 @@ it has that currency's code.
 import sys
 
 sys.dont_write_bytecode = True
-from file_cases import *
+from support.file_cases import *
 
 NAMES = ["Amount (USD)", "Amount GBP"] if IS_CONTROL else ["Amount ($)", "Amount £", "Amount (¥)"]
 cases = [Case(f"ID,Payee,{name}\nrow-{index},member-1,125000.00\n", [[]]) for index, name in enumerate(NAMES)]

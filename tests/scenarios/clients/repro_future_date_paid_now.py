@@ -9,7 +9,7 @@ import datetime
 import sys
 
 sys.dont_write_bytecode = True
-from file_cases import *
+from support.file_cases import *
 
 DAY = (datetime.date.today() + datetime.timedelta(days=70)).replace(day=15)
 FORMATS = (

@@ -7,7 +7,7 @@ field. With --control, the text starts with a word, as in the example of docs/pa
 import sys
 
 sys.dont_write_bytecode = True
-from file_cases import *
+from support.file_cases import *
 
 PREFIX = "Invoices " if IS_CONTROL else ""
 cases = [Case(f"id,payee,reference,amount,memo\na,member-1,{PREFIX}270088, 270089,1250.00\n", [[], [125000]])]

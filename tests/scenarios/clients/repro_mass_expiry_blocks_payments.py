@@ -9,7 +9,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 ROW_COUNT = 240_000
 payment_numbers = itertools.count()

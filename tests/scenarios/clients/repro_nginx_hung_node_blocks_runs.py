@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --haproxy
 """A payment run must work behind the shipped nginx settings while one of three nodes is hung.
 
 Trigger: a follower is stopped with SIGSTOP. The run is repeated, as its error message advises.
@@ -9,7 +11,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 TOTAL_TIMEOUT = 140
 

@@ -11,7 +11,7 @@ import time
 import urllib.parse
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 DURATION_SECONDS = 20
 TIMEOUT_SECONDS = 10

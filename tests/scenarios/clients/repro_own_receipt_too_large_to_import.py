@@ -8,7 +8,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 ROW_COUNT = 20_000 if IS_CONTROL else 33_000
 

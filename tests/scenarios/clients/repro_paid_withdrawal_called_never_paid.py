@@ -7,7 +7,7 @@ member restarts with its disk.
 import sys
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 
 def reproduce_bug():

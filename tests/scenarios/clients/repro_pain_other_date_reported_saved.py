@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --both-delayed
 """In a pain.001 file, "an id that was submitted with another date is `rejected`".
 
 Trigger: two files have the same EndToEndId and amount, and dates a month apart. Both runs have the same
@@ -10,7 +12,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 DELAY_SECONDS = 60 * 86400 if "--both-delayed" in sys.argv else -60
 TEMPLATE = """<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>

@@ -10,7 +10,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 ROW_COUNT = 50
 

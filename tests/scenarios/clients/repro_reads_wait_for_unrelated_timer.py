@@ -6,7 +6,7 @@ Trigger: one node of a pair is declared lost, and the network is idle. With --co
 import sys
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 READ_COUNT = 60
 

@@ -8,7 +8,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 HISTORY_COUNT, BULK_COUNT = 1_200_000, 10_000
 

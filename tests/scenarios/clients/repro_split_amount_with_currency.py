@@ -7,7 +7,7 @@ currency is SEK, whose symbol is `kr`. With --control, the same rows have no cur
 import sys
 
 sys.dont_write_bytecode = True
-from file_cases import *
+from support.file_cases import *
 
 CODE_PREFIX, CODE_SUFFIX, SYMBOL_SUFFIX = ("", "", "") if IS_CONTROL else ("SEK ", " SEK", " kr")
 cases = [

@@ -8,7 +8,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import *
+from support.clients import *
 
 COMMAND_TIMEOUT = 90  # Six times the documented 15 s.
 

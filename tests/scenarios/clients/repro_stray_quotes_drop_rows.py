@@ -7,7 +7,7 @@ middle of a field, which is invalid in RFC 4180. With --control, the later row h
 import sys
 
 sys.dont_write_bytecode = True
-from file_cases import *
+from support.file_cases import *
 
 UNIT = " inch" if IS_CONTROL else '"'
 ROWS = [

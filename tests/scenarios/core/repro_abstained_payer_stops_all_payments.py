@@ -10,7 +10,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from coalition import (
+from support.coalition import (
     IS_CONTROL,
     ByzantineCluster,
     get_waiting_reason,
@@ -19,7 +19,7 @@ from coalition import (
     run_reproduction,
     wait_until,
 )
-from scenario import create_backup, restore_member, submit_saved_payment
+from support.steps import create_backup, restore_member, submit_saved_payment
 
 TIMEOUT_SECONDS = int(os.environ.get("TIMEOUT_SECONDS", "45"))
 

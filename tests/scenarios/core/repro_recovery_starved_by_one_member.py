@@ -9,7 +9,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from coalition import (
+from support.coalition import (
     IS_CONTROL,
     ByzantineCluster,
     get_waiting_reason,

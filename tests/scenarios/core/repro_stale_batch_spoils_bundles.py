@@ -11,7 +11,14 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from coalition import IS_CONTROL, ByzantineCluster, get_waiting_reason, print_log, require_value, run_reproduction
+from support.coalition import (
+    IS_CONTROL,
+    ByzantineCluster,
+    get_waiting_reason,
+    print_log,
+    require_value,
+    run_reproduction,
+)
 
 DURATION_SECONDS = int(os.environ.get("DURATION_SECONDS", "40"))
 MAX_FINALITY_SECONDS = 5

@@ -10,7 +10,7 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from coalition import IS_CONTROL, ByzantineCluster, print_log, require_value, run_reproduction, wait_until
+from support.coalition import IS_CONTROL, ByzantineCluster, print_log, require_value, run_reproduction, wait_until
 
 PAYER, ACCOMPLICES, DEPOSIT, AMOUNT = 9, [7, 8], 100_000, 90_000
 OPTIONS = [

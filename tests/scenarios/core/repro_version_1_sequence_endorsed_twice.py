@@ -8,7 +8,7 @@ With --control, the headers have the current format.
 import sys
 
 sys.dont_write_bytecode = True
-from coalition import IS_CONTROL, ByzantineCluster, SetupError, require_value, run_reproduction
+from support.coalition import IS_CONTROL, ByzantineCluster, SetupError, require_value, run_reproduction
 
 PAYER = 3
 

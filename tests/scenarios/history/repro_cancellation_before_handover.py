@@ -11,7 +11,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from fault_cluster import (
+from support.fault_cluster import (
     Cluster,
     create_backup,
     format_time,

@@ -11,7 +11,7 @@ import unicodedata
 import urllib.parse
 
 sys.dont_write_bytecode = True
-from fault_cluster import (
+from support.fault_cluster import (
     Cluster,
     create_backup,
     kill_member,

@@ -11,7 +11,7 @@ import unicodedata
 import urllib.parse
 
 sys.dont_write_bytecode = True
-from fault_cluster import Cluster, format_time, require_value, run_reproduction
+from support.fault_cluster import Cluster, format_time, require_value, run_reproduction
 
 
 def reproduce_fault():

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --pair
 """A leader that reaches no quorum hands over to a sibling that does, and a pair survives a restart of its leader.
 
 One follower reaches only one other member; its siblings reach all. The leader is restarted once, with its intact disk.
@@ -10,7 +12,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from fault_cluster import Cluster, require_value, run_reproduction, submit_saved_payment, wait_until
+from support.fault_cluster import Cluster, require_value, run_reproduction, submit_saved_payment, wait_until
 
 HANDOVER_TIMEOUT = 75
 

@@ -9,7 +9,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from fault_cluster import Cluster, require_value, run_reproduction, submit_saved_payment, wait_until
+from support.fault_cluster import Cluster, require_value, run_reproduction, submit_saved_payment, wait_until
 
 RECOVERY_TIMEOUT = 60
 

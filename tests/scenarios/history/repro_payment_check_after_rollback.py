@@ -9,7 +9,7 @@ while the id is forgotten, and again after the payee has returned it.
 import sys
 
 sys.dont_write_bytecode = True
-from fault_cluster import (
+from support.fault_cluster import (
     Cluster,
     create_backup,
     kill_member,

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --control --self-test
 """Every answer that clients get under overlapping faults keeps the promises of the manual.
 
 Clients pay, withdraw, deposit, cancel and read, while nodes and the ledger are killed, paused and cut off, and nodes lose disks. The ledger
@@ -12,11 +14,11 @@ import pickle
 import random
 import time
 
-from fault_cluster import FaultCluster, require_value, run_reproduction
-from fault_injector import Injector
-from record_checker import check_record
-from record_corruptions import list_undetected_corruptions
-from recorded_workload import OPENING_DEPOSIT, Workload, collect_final_state
+from support.fault_cluster import FaultCluster, require_value, run_reproduction
+from support.fault_injector import Injector
+from support.record_checker import check_record
+from support.record_corruptions import list_undetected_corruptions
+from support.recorded_workload import OPENING_DEPOSIT, Workload, collect_final_state
 
 OPTIONS = [
     "--block-interval",

@@ -11,7 +11,14 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from fault_cluster import Cluster, kill_member, require_value, run_reproduction, submit_saved_payment, wait_until
+from support.fault_cluster import (
+    Cluster,
+    kill_member,
+    require_value,
+    run_reproduction,
+    submit_saved_payment,
+    wait_until,
+)
 
 TAKEOVER_TIMEOUT = 45
 

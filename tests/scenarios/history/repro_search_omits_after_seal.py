@@ -10,7 +10,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from fault_cluster import (
+from support.fault_cluster import (
     Cluster,
     kill_member,
     require_value,

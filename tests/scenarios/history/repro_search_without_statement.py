@@ -8,7 +8,7 @@ A client reads the first page of a search in the default order. A settlement mat
 import sys
 
 sys.dont_write_bytecode = True
-from fault_cluster import Cluster, require_value, run_reproduction, submit_saved_payment, wait_until
+from support.fault_cluster import Cluster, require_value, run_reproduction, submit_saved_payment, wait_until
 
 
 def settle_payments(node):

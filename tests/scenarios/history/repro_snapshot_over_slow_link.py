@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --pair --megabits 8 --rows 30000
 """A node with an intact disk rejoins by itself, also if its member has a large queue.
 
 The links between the nodes of one member carry --megabits per second. While a follower is down, the member schedules --rows
@@ -17,7 +19,7 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-from fault_cluster import Cluster, format_time, require_value, run_reproduction, set_option, wait_until
+from support.fault_cluster import Cluster, format_time, require_value, run_reproduction, set_option, wait_until
 
 REJOIN_TIMEOUT = 120
 

@@ -9,7 +9,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from fault_cluster import Cluster, format_time, require_value, run_reproduction, wait_until
+from support.fault_cluster import Cluster, format_time, require_value, run_reproduction, wait_until
 
 
 def reproduce_fault():

@@ -1,12 +1,9 @@
 """Restores the ledger repeatedly under load, with random closings, outages and member restores, and checks the record."""
 
 import collections
-import os
 import random
-import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 SEED, MEMBER_COUNT = get_option("--seed", 1), get_option("--members", 4)
 SIGNS = {

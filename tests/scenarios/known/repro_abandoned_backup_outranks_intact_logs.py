@@ -1,10 +1,12 @@
+# fixed:
+# fixed: --one-intact
 """One node's backup from before a loss replaces the intact logs of both siblings.
 
 The clock of node 0 is one hour ahead during its first run only. The member then loses all disks and accepts a payment. Later all
 three nodes restart, node 2 from the old backup. `--control` keeps the clock correct. With `--one-intact`, node 1 loses its disk too.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,10 +1,12 @@
+# fixed: --retries-only
+# open:
 """A payer loses its disk with a batch in flight while its payee is down, and the money arrives without its id.
 
 `--retries-only` requires only that no retry of that id is paid, and that no answer calls it unpaid: while the payee is
 down, after a confirmation, after the payee has answered, and after a restart. `--control` keeps the payer's disk.
 """
 
-from support import *
+from support.prelude import *
 
 AMOUNT = 10
 

@@ -3,7 +3,7 @@
 The script also checks that this affects no other payer, and that the payer can pay when it returns. `--control` keeps it running.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

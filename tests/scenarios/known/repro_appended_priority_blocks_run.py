@@ -1,10 +1,13 @@
+# fixed:
+# fixed: --deleted-row
+# fixed: --raised-priority
 """A paid file of over 4,000 rows is refused after a new leg with the priority `high` is appended to it.
 
 With `--deleted-row`, the run is interrupted after its first request, and one paid, unrelated row is deleted instead.
 With `--raised-priority`, an unsent row of that run becomes `high`. `--control` gives every row the priority `normal`.
 """
 
-from client_support import *
+from support.client_calls import *
 
 PRIORITY = "normal" if IS_CONTROL else "high"
 IS_INTERRUPTED = "--deleted-row" in sys.argv or "--raised-priority" in sys.argv

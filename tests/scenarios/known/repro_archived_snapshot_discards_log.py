@@ -1,11 +1,13 @@
+# fixed:
+# fixed: --keep-index
 """An archiving sole writer that loses its history file and its index keeps its log, because every entry is available.
 
 With `local_history_mib = 1`, the archive has the whole history before the previous generation's snapshot.
 `--control` sets `local_history_mib = 8`, so the start has to fetch some of it from the sibling.
 """
 
-from operator_support import *
-from storage_support import fill_history
+from support.operator_commands import *
+from support.storage import fill_history
 
 LOCAL_HISTORY_MIB = int(get_argument("--local-history-mib", 8 if IS_CONTROL else 1))
 

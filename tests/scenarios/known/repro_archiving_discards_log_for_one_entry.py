@@ -4,8 +4,8 @@ The start deletes the index, which covers that entry, before it has built the ne
 scrubs and shows no warning beforehand. `--control` restarts it without enabling the archive.
 """
 
-from operator_support import *
-from storage_support import fill_history
+from support.operator_commands import *
+from support.storage import fill_history
 
 
 def reproduce_bug():

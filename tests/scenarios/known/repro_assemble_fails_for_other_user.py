@@ -5,10 +5,8 @@ may read must stay unchanged. With --control, `fchown` succeeds.
 """
 
 import os
-import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 class RecordingNetwork(Network):

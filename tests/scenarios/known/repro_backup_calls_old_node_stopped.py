@@ -1,6 +1,6 @@
 """The new `backup` calls a running, ready node of an earlier release (KUPARI_OLD_BINARY) stopped. `--control` runs the node on the new release."""
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --concurrent
 """`kupari backup` of a paused follower fails or is complete, also if one `flock` call fails with ENOLCK.
 
 The error is injected into one poll of the heartbeat lock, which the paused node holds. --control injects no error.
@@ -7,7 +9,7 @@ With --concurrent, no error is injected: 8 backups run at once while the paused 
 import fcntl
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_support import *
+from support.operator_commands import *
 
 IS_CONCURRENT = "--concurrent" in sys.argv
 

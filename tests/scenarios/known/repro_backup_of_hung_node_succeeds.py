@@ -3,7 +3,7 @@
 A trio's follower is paused. `--control` cuts its links instead, for which the backup fails as documented.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

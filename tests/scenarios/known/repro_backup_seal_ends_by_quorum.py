@@ -6,11 +6,9 @@ with members 0 to 2. Member 3 returns with intact disks and stops the ledger, an
 With --control, member 3 returns before the first restore. With --no-backup, the restore starts from an empty directory.
 """
 
-import os
 import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 AMOUNT = 5_000
 

@@ -5,7 +5,7 @@ payment before those that earlier scans blocked, so the earlier reservation fail
 The ledger is paused, so the funds check takes 5 s. `--control` submits the two `low` payments in separate requests.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

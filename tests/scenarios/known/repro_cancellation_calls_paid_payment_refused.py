@@ -4,7 +4,7 @@ docs/api.md defines `refused` as never paid, unless `refusal_reason` is `possibl
 omit that reason. `--control` leaves out the restore.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@ With --control, the other payment is `INV-7-b`.
 --quoted: the cancellation of the unused id `"INV-7"` must not cancel the payment `INV-7`. With --control, it names `INV-8`.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

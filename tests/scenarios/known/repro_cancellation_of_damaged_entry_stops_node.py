@@ -3,7 +3,7 @@
 `--control` reads the same entry with a GET.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

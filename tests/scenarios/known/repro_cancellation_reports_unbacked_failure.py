@@ -4,7 +4,7 @@ docs/recovery.md: "A failure that a cancellation or a submission has reported th
 The member has no quorum when the payment expires. `--control` cancels the payment before its expiry.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():
@@ -28,7 +28,9 @@ def reproduce_bug():
         print_log("cancellation:", answer.status, answer.body.get("detail"))
         if answer.status == 503:
             cluster.partition_members()
-            require_value(wait_until(lambda: cancel_payment(node, "invoice").status in (200, 409), 60), "it is answered")
+            require_value(
+                wait_until(lambda: cancel_payment(node, "invoice").status in (200, 409), 60), "it is answered"
+            )
         kill_member(cluster, 0)
         for sibling in cluster.members[0]:
             sibling.replace_disk()

@@ -3,7 +3,7 @@
 A cancelled payment with the row's payee and amount must still stop the run. `--control` cancels no unused id.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@
 `--control` restarts the member instead.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -14,12 +14,9 @@ import subprocess
 import threading
 import tomllib
 
-import support
 from py_arkworks_bls12381 import G1Point, Scalar
-from support import *
-
-sys.path.insert(0, os.path.join(os.path.dirname(support.__file__), "..", "seals"))
-from seal_support import ByzantineCluster, get_balance, wait_for_payments
+from support.prelude import *
+from support.seals import ByzantineCluster, get_balance, wait_for_payments
 
 MEMBER_COUNT = int(get_argument("--members", 16))
 SPENDER, SKIPPER, ENDORSER, FORKER = (MEMBER_COUNT - offset for offset in range(1, 5))

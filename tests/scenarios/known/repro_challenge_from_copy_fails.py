@@ -3,7 +3,7 @@
 The member is stopped, and its only node's directory is copied. `--control` uses the original directory.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

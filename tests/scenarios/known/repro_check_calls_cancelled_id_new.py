@@ -5,7 +5,7 @@ With --control, the payment is queued before it is cancelled.
 
 import json
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 Two rows have one id and different amounts. `--control` gives them different ids.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

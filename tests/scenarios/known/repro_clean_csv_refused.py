@@ -3,8 +3,8 @@
 With --control, each file has another spelling of the same value.
 """
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 os.environ["TZ"] = "UTC"
 CREATION_TIME = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(time.time() - 5))

@@ -1,7 +1,7 @@
 """Well-formed files with all fields in every row are refused. With --control, one column has another value."""
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 YEAR = time.gmtime().tm_year + 1
 

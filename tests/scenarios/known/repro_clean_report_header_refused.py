@@ -3,7 +3,7 @@
 `--control` uses the nearest wording that is accepted.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 Both nodes are killed while one holds the request, and stay down for the retry timeout. `--control` kills them before the call.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

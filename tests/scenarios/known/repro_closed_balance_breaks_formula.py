@@ -4,7 +4,7 @@ Member 0 signs a large batch while it reaches neither the ledger nor another mem
 ledger again, while a client polls its balance. With `--control`, it reaches the ledger during the seal, which executes the batch.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():
@@ -32,7 +32,9 @@ def reproduce_bug():
         require_value(get_saved_balance(payer) == 0, "the payer has observed the release")
         if invalid_responses:
             duration = invalid_responses[-1].end - invalid_responses[0].start
-            return f"{len(invalid_responses)} balances in {duration:.3f} s break the formula: {invalid_responses[0].body}"
+            return (
+                f"{len(invalid_responses)} balances in {duration:.3f} s break the formula: {invalid_responses[0].body}"
+            )
 
 
 run_reproduction(reproduce_bug)

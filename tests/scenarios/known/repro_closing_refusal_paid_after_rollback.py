@@ -1,3 +1,5 @@
+# fixed:
+# open: --lost-ledger
 """A payment that is refused as `account_closed` is never paid, also if a rollback makes its member forget the closing.
 
 Member 3 is cut off from the others, and only it observes the block that starts its closing. It is restored during an outage of the
@@ -5,7 +7,7 @@ ledger, and its client retries the payment. With `--lost-ledger`, the closing wi
 those blocks. `--control` only restarts member 3.
 """
 
-from support import *
+from support.prelude import *
 
 IS_LEDGER_LOST = "--lost-ledger" in sys.argv
 

@@ -8,8 +8,8 @@ import concurrent.futures
 import random
 import threading
 
-from client_support import *
-from proxy_support import start_proxy
+from support.client_calls import *
+from support.clients import start_proxy
 
 COMMAND_COUNT = 150
 

@@ -3,7 +3,7 @@
 Member 3 is down, and the pair's own link fails while both nodes have clients. `--control` kills one node instead.
 """
 
-from support import *
+from support.prelude import *
 
 
 def is_waiting_for_block(node):

@@ -1,9 +1,10 @@
+# open:
 """After a rollback, each confirmation takes CPU time in proportion to the length of the queue.
 
 Two members are restored, with a short and a long queue of scheduled payments. With `--control` both queues are short.
 """
 
-from support import *
+from support.prelude import *
 
 SHORT_QUEUE_COUNT = 1_000
 LONG_QUEUE_COUNT = SHORT_QUEUE_COUNT if IS_CONTROL else 100_000

@@ -5,9 +5,9 @@ before nginx's 75 s, so nginx neither repeats it nor marks the node as failed. `
 `--haproxy` replaces nginx.
 """
 
-from browser_support import start_browser
-from client_support import *
-from proxy_support import start_proxy
+from support.browser import start_browser
+from support.client_calls import *
+from support.clients import start_proxy
 
 ATTEMPT_COUNT = int(get_argument("--attempts", 2))
 

@@ -4,9 +4,9 @@ The first Backspace makes the date incomplete, and fires `change`. The other two
 and the error stays although the field is empty and valid. `--control` does not clear the date.
 """
 
-from browser_support import start_browser
-from client_support import *
-from scenario import settle_payments
+from support.browser import start_browser
+from support.client_calls import *
+from support.steps import settle_payments
 
 
 def press_backspace(page):

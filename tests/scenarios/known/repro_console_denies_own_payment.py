@@ -5,9 +5,9 @@ The node that holds the request is killed, and the shipped proxy repeats the req
 `--haproxy` replaces nginx. `--control` kills no node.
 """
 
-from browser_support import start_browser
-from client_support import *
-from proxy_support import start_proxy
+from support.browser import start_browser
+from support.client_calls import *
+from support.clients import start_proxy
 
 
 def create_recording_proxy(node, submission_nodes):

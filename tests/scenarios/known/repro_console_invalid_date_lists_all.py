@@ -4,9 +4,9 @@ Such a field has an empty `value` and `badInput`, which the page treats like an 
 `--control` types an existing day of the same month.
 """
 
-from browser_support import start_browser
-from client_support import *
-from scenario import settle_payments
+from support.browser import start_browser
+from support.client_calls import *
+from support.steps import settle_payments
 
 
 def reproduce_bug():

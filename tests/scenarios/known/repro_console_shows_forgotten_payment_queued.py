@@ -3,8 +3,8 @@
 The page polls the payment every second and discards every error. `--control` restarts the node with its own disk.
 """
 
-from browser_support import start_browser
-from client_support import *
+from support.browser import start_browser
+from support.client_calls import *
 
 
 def reproduce_bug():

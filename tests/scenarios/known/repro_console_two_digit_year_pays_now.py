@@ -4,8 +4,8 @@ Chromium reads the year 28 as 0028. The review shows it as "28-02-01", which loo
 `--control` types all four digits.
 """
 
-from browser_support import start_browser
-from client_support import *
+from support.browser import start_browser
+from support.client_calls import *
 
 
 def reproduce_bug():

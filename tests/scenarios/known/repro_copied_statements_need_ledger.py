@@ -3,8 +3,8 @@
 `--control` closes the link after the member has fetched that settlement.
 """
 
-from client_support import *
-from scenario import settle_payments
+from support.client_calls import *
+from support.steps import settle_payments
 
 
 def reproduce_bug():

@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --overloaded
+# open: --paused
 """A disk copy that starts while a pair's sole writer is paused displaces it, and its queue is lost.
 
 `--control` pauses the original without starting a copy.
@@ -5,7 +8,7 @@
 `--paused` keeps the original paused while its sibling returns.
 """
 
-from support import *
+from support.prelude import *
 
 
 def delay_timers(node, duration_seconds):

@@ -6,10 +6,8 @@ precedes the seal. --control omits the bit flip.
 """
 
 import os
-import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug() -> str | None:
@@ -30,11 +28,15 @@ def reproduce_bug() -> str | None:
         survivor.kill()
         backup_directory, options = os.path.join(network.root_directory, "backup"), ["--config", survivor.config_file]
         network.require_command("backup", *options, "--output-directory", backup_directory, "--allow-incomplete")
-        cut_file, backup_cut_file = (pathlib.Path(it, "ledger-cut") for it in (survivor.data_directory, backup_directory))
+        cut_file, backup_cut_file = (
+            pathlib.Path(it, "ledger-cut") for it in (survivor.data_directory, backup_directory)
+        )
         intact_bytes = cut_file.read_bytes()
 
         def list_verify_codes() -> list[int]:
-            return [network.run_command("verify", *it, "--directory", backup_directory).returncode for it in (options, [])]
+            return [
+                network.run_command("verify", *it, "--directory", backup_directory).returncode for it in (options, [])
+            ]
 
         if (verify_codes := list_verify_codes()) != [0, 0]:
             return f"with and without --config, an intact backup has {verify_codes=}"
@@ -44,7 +46,9 @@ def reproduce_bug() -> str | None:
             backup_cut_file.write_bytes(corrupt_bytes)
             if (verify_codes := list_verify_codes()) != [1, 1]:
                 return f"with and without --config, a corrupt ledger-cut has {verify_codes=}, expected [1, 1]"
-        restore_code = network.run_command("restore", *options, "--backup-directory", backup_directory, "--replace").returncode
+        restore_code = network.run_command(
+            "restore", *options, "--backup-directory", backup_directory, "--replace"
+        ).returncode
         is_intact = cut_file.read_bytes() == intact_bytes
         for node in network.nodes:
             if node.member != 3:

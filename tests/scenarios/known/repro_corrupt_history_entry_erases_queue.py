@@ -3,7 +3,7 @@
 `--control` leaves the byte unchanged.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 The member has one node, and no quorum when it cancels. `--control` leaves the byte unchanged.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

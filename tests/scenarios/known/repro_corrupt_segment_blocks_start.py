@@ -1,11 +1,13 @@
+# fixed:
+# fixed: --keep-index --truncate
 """A node with a corrupt archive segment and without its index must start, because its sibling has every entry.
 
 The node is a pair's sole writer, so only its log has the latest payment. `--keep-index` leaves the index, and `--truncate` truncates the
 segment instead of inverting a byte. `--control` leaves the segment intact.
 """
 
-from operator_support import *
-from storage_support import fill_history
+from support.operator_commands import *
+from support.storage import fill_history
 
 
 def reproduce_bug() -> str | None:

@@ -3,8 +3,8 @@
 With --control, each file has the spelling that is recognized.
 """
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 os.environ["TZ"] = "UTC"
 DUE_TIME = time.strftime("%Y-%m-%d 23:59:59", time.gmtime(time.time() + 120))

@@ -1,9 +1,11 @@
+# fixed: --delimiter
+# fixed: --truncated
 """A CSV file that ends inside a quoted amount, or has an unquoted `;`, tab or `|` in a text, pays another amount.
 
 `--truncated` and `--delimiter` select one cause. `--control` uses the complete files and quotes the texts.
 """
 
-from client_support import *
+from support.client_calls import *
 
 EXPECTED_MINOR = "125000"
 

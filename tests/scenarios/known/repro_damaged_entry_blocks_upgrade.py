@@ -3,7 +3,7 @@
 `--control` leaves the byte unchanged.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

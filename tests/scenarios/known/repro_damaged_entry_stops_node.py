@@ -1,9 +1,11 @@
+# fixed:
+# fixed: --spelling
 """Importing a receipt whose history entry is damaged stops the whole node, instead of failing only that request.
 
 `--spelling` retries an id of that entry in another Unicode form instead. `--control` reads the same entry with a GET.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

@@ -1,3 +1,7 @@
+# fixed:
+# fixed: --halt
+# fixed: --upgrade
+# open: --halt --lost-cuts
 """A payment that the ledger has settled becomes `settled`, also if the ledger's file of that settlement is corrupt.
 
 Member 0 is down while its payment settles. One byte of the settlement's file is inverted, and member 0 returns. Several
@@ -7,7 +11,7 @@ upgraded after the corruption. `--halt` adds to `--ledger-link` a double spend t
 `--lost-cuts` corrupts the files of the cuts instead. `--control` leaves the file unchanged.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 WINDOW_BLOCK_COUNT = 10
 

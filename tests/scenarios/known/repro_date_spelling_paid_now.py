@@ -1,9 +1,11 @@
+# fixed:
+# fixed: --other-language
 """A row is paid at once if its future date has a weekday's abbreviation, no diacritics or a non-European month name.
 
 `--other-language` uses month names of several words, and an unknown one. `--control` names the column `Execution date`.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

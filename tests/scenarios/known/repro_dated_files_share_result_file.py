@@ -1,6 +1,6 @@
 """Two payment files whose names differ only after the last dot share a default result file."""
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 `--control` uses the nearest wording that is refused.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

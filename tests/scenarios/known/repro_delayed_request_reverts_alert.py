@@ -1,10 +1,12 @@
+# fixed:
+# fixed: --remove
 """An attempt that timed out on a briefly paused follower overwrites a later, acknowledged low-balance alert.
 
 The client repeats the call on the leader, and then sets another level. The race is tried in up to 60 rounds.
 `--remove` makes the repeated call a DELETE. `--control` does not pause the follower.
 """
 
-from client_support import *
+from support.client_calls import *
 
 PATH = "/v1/balance/alert"
 

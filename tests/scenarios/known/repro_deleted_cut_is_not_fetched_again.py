@@ -5,11 +5,7 @@ flips in its `ledger-cut`, so `verify` fails. The operator deletes the file, and
 40 more blocks, and is then restored from a backup that precedes the seal. --control restarts the node after the deletion.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug() -> str | None:

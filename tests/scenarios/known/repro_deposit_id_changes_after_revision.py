@@ -3,12 +3,9 @@
 A client that skips known ids, as docs/recovery.md says for "one deposit", credits it twice. With `--control`, no block is discarded.
 """
 
-import support
-from support import *
-
-sys.path.insert(0, os.path.join(os.path.dirname(support.__file__), "..", "ledger"))
-from ledger_network import Network
-from scenario import settle_payments
+from support.ledger_network import Network
+from support.prelude import *
+from support.steps import settle_payments
 
 
 def read_deposits(node):

@@ -1,9 +1,11 @@
+# fixed:
+# open: --upgrade
 """A deposit id moves funds twice if it is repeated in another Unicode normal form. With --control, both are NFC.
 
 With --upgrade, KUPARI_OLD_BINARY makes the first deposit, whose id is neither NFC nor NFD.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_after_upgrade() -> str | None:

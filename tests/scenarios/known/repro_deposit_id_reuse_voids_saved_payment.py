@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --spend-wallet
+# open: --spend-wallet --late-payee
 """A saved payment that spends a deposit of a discarded fork settles, also if its payer is Byzantine.
 
 Member 5 of six is Byzantine. One block executes its deposit, and ends a seal that pays that deposit to member 0. Only member 0 fetches
@@ -8,15 +11,13 @@ With --spend-wallet, member 5 instead deposits its whole wallet with a new id, a
 funds to member 1. With --late-payee too, member 0 returns only after the closing window has ended that seal.
 """
 
-import os
 import subprocess
 import sys
 import threading
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "core"))
-from coalition import IS_CONTROL, ByzantineCluster, print_log, require_value, run_reproduction, wait_until
+from support.coalition import IS_CONTROL, ByzantineCluster, print_log, require_value, run_reproduction, wait_until
 
 DEPOSIT, AMOUNT, PAYER = 100_000, 900_000, 5
 OPTIONS = f"--replicas 1 --block-interval 2s --challenge-window 4s --deposit {DEPOSIT}".split()

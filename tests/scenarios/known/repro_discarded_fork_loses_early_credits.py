@@ -4,11 +4,7 @@ Members 0 to 2 cannot reach the ledger while the issuer makes 1,100 credits. The
 member 3 is offline. Member 3 returns and stops the ledger, and the operator restores it again. With --control, there are 1,000 credits.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 CREDIT_COUNT = 1_000 if IS_CONTROL else 1_100
 

@@ -1,10 +1,12 @@
+# fixed:
+# fixed: --replicas 1
 """A node that gives up its log for lack of its history must keep that log's queue, and pay it only after a confirmation.
 
 A pair's sole writer accepts 1,500 unfunded payments, cancels one, and loses its index and history that its sibling never got. It then
 starts without a quorum and is killed once more. With `--replicas 1` it has no sibling. `--control` keeps the history and the index.
 """
 
-from storage_support import *
+from support.storage import *
 
 QUEUED_COUNT = 1500
 AMOUNT = DEPOSIT + 1
@@ -35,7 +37,9 @@ def reproduce_bug() -> str | None:
         cluster.partition_members([0], [1, 2, 3])
         for node in nodes:
             node.start()
-        require_value(wait_until(lambda: writer.get_status().get("checks", [{}])[0].get("passed"), 60), "the storage is open")
+        require_value(
+            wait_until(lambda: writer.get_status().get("checks", [{}])[0].get("passed"), 60), "the storage is open"
+        )
         writer.kill()
         cluster.partition_members()
         start_member(cluster, 0)

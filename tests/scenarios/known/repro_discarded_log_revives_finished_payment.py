@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --reconciled
+# open: --reconciled --scheduled-withdrawal
 """The queue of a discarded log must not revive a payment that was paid or cancelled after that log ended.
 
 A member's only node queues four payments and is copied. It then cancels one and pays two, of which one is a withdrawal, whose id no payee
@@ -6,8 +9,8 @@ follower, which returns only after its sibling has lost its disk and an operator
 With `--scheduled-withdrawal` too, the unfinished payment is to that reconciled payee.
 """
 
-from operator_support import run_node_command
-from storage_support import *
+from support.operator_commands import run_node_command
+from support.storage import *
 
 AMOUNT = DEPOSIT + 1
 PAYEES = {"cancelled": "member-2", "paid": "member-2", "withdrawal": "ledger", "scheduled": "member-2"}
@@ -59,7 +62,12 @@ def reproduce_bug() -> str | None:
             return ["saved" if status in PAID_STATUSES else status for status in statuses]
 
         # While the withdrawal's id is forgotten, an unknown id gets 503.
-        expected = ["not_found" if IS_RECONCILED else "not_ready", "saved", "not_found" if IS_RECONCILED else "refused", "queued"]
+        expected = [
+            "not_found" if IS_RECONCILED else "not_ready",
+            "saved",
+            "not_found" if IS_RECONCILED else "refused",
+            "queued",
+        ]
         if not wait_until(lambda: list_statuses() == expected, 30):
             return f"{list(PAYEES)} are {list_statuses()}, expected {expected}"
         retry = node.submit_payment("cancelled", "member-2", AMOUNT, wait=15).body

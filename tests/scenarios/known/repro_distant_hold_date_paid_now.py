@@ -3,7 +3,7 @@
 `--control` uses a year that is 2 years ahead.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

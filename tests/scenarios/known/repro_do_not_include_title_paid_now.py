@@ -1,6 +1,6 @@
 """A file with the title `Do not include before DATE` is paid at once. `--control` replaces `include` with `send`."""
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

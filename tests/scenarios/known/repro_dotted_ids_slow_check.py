@@ -3,7 +3,7 @@
 `--control` has order numbers from 56000, which are not serial numbers of a date within two years.
 """
 
-from client_support import *
+from support.client_calls import *
 
 ROW_COUNT = 2_000
 MAX_LOOKUPS_PER_ROW = 20

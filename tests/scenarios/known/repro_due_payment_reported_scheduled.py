@@ -4,7 +4,7 @@ The member loses its links to the ledger and the other members. Its nodes then r
 `--control` leaves the restarts out: the command then exits 1 with "may still be paid".
 """
 
-from client_support import *
+from support.client_calls import *
 
 DOCUMENT = """<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
 <GrpHdr><MsgId>RUN-1</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>

@@ -3,7 +3,7 @@
 `--control` leaves the interrupted run out.
 """
 
-from client_support import *
+from support.client_calls import *
 
 PAID_TEXT = "id,payee,amount,invoice\nrow-1,member-1,123.45,RE-2027-1045\n"
 

@@ -1,10 +1,11 @@
+# open:
 """A seal omits a saved payment after all of its endorsers have lost their disks.
 
 Member 0 pays member 1 while member 3 is down. Members 0 to 2 lose their disks before a checkpoint. All four start again and reach the
 ledger, and member 0 closes its account. With --control, member 2 keeps its disk.
 """
 
-from support import *
+from support.prelude import *
 
 AMOUNT = 60000
 

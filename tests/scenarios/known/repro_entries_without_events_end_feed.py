@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@ The runbook says that the files are unchanged after a failure. The node then sta
 rollback, holds nothing and does not abstain. strace fails the rename of `history` with EIO. `--control` omits the second restore.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@ No batch is pending when any payment is accepted, and all have the priority `nor
 funds check takes 5 s. `--control` kills a follower instead of the leader.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

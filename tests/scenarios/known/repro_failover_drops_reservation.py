@@ -4,7 +4,7 @@ docs/queue.md: a failover keeps the queue's order, and "a funded payment keeps i
 a later one of a higher priority". The ledger is paused, so the funds check takes 5 s. `--control` kills a follower.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@ Three payments arrive while a batch is pending, so one scan sees them all and re
 The ledger is paused, so the funds check takes 5 s. `--control` kills a follower instead of the leader.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --unscanned
 """A new leader reserves the balance for a later `low` payment, and refuses the earlier `high` one.
 
 Member 0 has no quorum while it accepts the payments, and its leader is killed. The pending header is the
@@ -5,7 +7,7 @@ empty one of a cancellation. `--control` kills a follower.
 With `--unscanned`, the `high` payment is the last, and both follow the unfunded one. No scan has reserved any funds.
 """
 
-from support import *
+from support.prelude import *
 
 
 def create_row(payment_id, amount, priority):

@@ -1,10 +1,11 @@
+# open:
 """One fast clock keeps a funded payment from being paid during a ledger outage, although every member is connected.
 
 Member 0 restarts one hour ahead, and accepts a payment that expires in 10 s.
 Needs faketime. `--control` restarts it with the correct clock.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug() -> str | None:

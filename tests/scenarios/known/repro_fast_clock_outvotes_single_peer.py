@@ -1,3 +1,4 @@
+# open:
 """A node with a single peer dates payments by its own fast clock, although that peer and the ledger are correct.
 
 Of three members, one is down. Member 0 restarts 20 s ahead while the ledger runs.
@@ -6,7 +7,7 @@ Needs faketime. `--control` restarts it with the correct clock.
 
 import datetime
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug() -> str | None:

@@ -1,3 +1,5 @@
+# fixed:
+# open: --member-down
 """One fast clock dates a payment during a ledger outage, so the payment outlives its default expiry of 24 h.
 
 Member 0 starts 30 days ahead and reaches every member. It accepts an unfunded payment. Its clock is then corrected,
@@ -5,7 +7,7 @@ and every server restarts two days later, which faketime simulates. `--control` 
 `--member-down` also stops member 3 for the outage, so the other members are no quorum without member 0.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@ Member 0 runs with that clock while the other members are paused, then restarts 
 Needs faketime. `--control` never changes the clock.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 The ledger and both siblings stay healthy. `--control` sets the clock ahead by 3 days, which is below half the window.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@
 
 import threading
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

@@ -1,11 +1,13 @@
+# fixed:
+# fixed: --hung
 """A member keeps paying while the scan for `feed.corrected` waits for its archive, because new ids never read a segment.
 
 Needs strace and KUPARI_OLD_BINARY. The scan starts with the upgraded ledger's first block. From then on each read of a segment
 fails with EIO, or with `--hung` blocks. The correction must follow once the archive is back. `--control` injects no fault.
 """
 
-from operator_support import *
-from storage_support import fill_history
+from support.operator_commands import *
+from support.storage import fill_history
 
 
 def inject_read_fault(node, segments):

@@ -4,7 +4,7 @@ Node 0 is down while its siblings, without a quorum, cancel an unfunded payment.
 address, by docs/operations.md. A deposit then pays the payment. `--control` keeps node 0 running during the cancellation.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

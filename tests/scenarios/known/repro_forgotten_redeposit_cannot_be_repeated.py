@@ -6,11 +6,7 @@ offline. Member 0 returns, the operator restores the ledger with --forget-ids, a
 With --control, only 1,023 credits follow, so the fork's view still has the deposit.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 CREDIT_COUNT = 1023 if IS_CONTROL else 1024
 

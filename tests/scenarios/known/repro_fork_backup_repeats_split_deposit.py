@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --pending-part
 """A deposit id moves funds once, although the ledger's backup is from a discarded fork that split that deposit again later.
 
 The ledger starts from an old copy, and confirms `deposit-1` of the whole wallet. The restore splits it, because `deposit-2` has taken
@@ -12,8 +14,7 @@ the backup. Member 3 repeats `deposit-1` on the winning chain. With --control to
 import os
 import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 AMOUNT, OTHER_AMOUNT, CREDIT_AMOUNT = 500_000, 400_000, 100
 HAS_PENDING_PART = "--pending-part" in sys.argv

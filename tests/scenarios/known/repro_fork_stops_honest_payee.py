@@ -4,11 +4,8 @@ Member 3 gets a payment to member 1 and a skip above it certified, hides both, c
 certificate to member 1, which then spends a part of this saved inflow. With --control, it shows the payment's certificate instead.
 """
 
-import support
-from support import *
-
-sys.path.insert(0, os.path.join(os.path.dirname(support.__file__), "..", "seals"))
-from seal_support import ByzantineCluster
+from support.prelude import *
+from support.seals import ByzantineCluster
 
 FORKER, AMOUNT, TIMEOUT_SECONDS = 3, 90_000, int(get_argument("--timeout", 30))
 

@@ -3,7 +3,7 @@
 docs/queue.md: "a payment that waits never blocks another". `--control` omits the payment that awaits its refusal.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

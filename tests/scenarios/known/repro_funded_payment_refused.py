@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --no-fault
+# fixed: --paused
 """A scheduled payment is refused as `insufficient_funds`, although its funds were confirmed before it was due.
 
 The member is down from before the deposit until the payment is due. The ledger's responses take `--delay` seconds (default 0.1).
@@ -6,7 +9,7 @@ With `--paused`, the member is paused instead, the funds are a saved incoming pa
 With `--no-fault`, a payment follows each of 20 deposits at once; its control waits until the balance shows the deposit.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

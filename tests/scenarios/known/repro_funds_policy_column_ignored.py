@@ -4,7 +4,7 @@ docs/queue.md: "The options have the same names in the API and in payment files.
 `--control` passes the policy as the command's option.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

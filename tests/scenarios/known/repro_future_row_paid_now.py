@@ -1,7 +1,7 @@
 """A row with a future payment date is paid at once. With --control, it has an ISO date in `payment date`."""
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 
 def build_case(column, value):

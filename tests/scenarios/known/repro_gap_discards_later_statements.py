@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --returned-file
 """A client that skips known event ids has the member's statements, also if a settlement's file is lost before a rollback.
 
 The member's backup precedes three statements. The ledger loses the file of the first, and the member is restored.
@@ -5,7 +7,7 @@ With `--returned-file`, the file is then put back, and the member is restored ag
 the two restores. `--control` keeps the file.
 """
 
-from statement_support import *
+from support.statements import *
 
 
 def reproduce_bug() -> str | None:

@@ -1,7 +1,7 @@
 """With --confirm-rolled-back, a held row is paid although its invoice has been paid under another id."""
 
-from file_support import pay_file
-from support import *
+from support.payment_files import pay_file
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --whole-file
 """The `dd` commands of docs/storage.md repair a local and an archived history entry of an archiving node without a sibling.
 
 The data volume is a tmpfs in a private mount namespace. It has room for the node's files, but not for the archived history.
@@ -7,7 +9,7 @@ With `--control`, the volume has room for the whole history.
 
 import re
 
-from operator_support import *
+from support.operator_commands import *
 
 MANUAL_FILE = pathlib.Path(__file__).resolve().parents[3] / "docs" / "storage.md"
 NAMESPACE_VARIABLE = "KUPARI_HAS_MOUNT_NAMESPACE"

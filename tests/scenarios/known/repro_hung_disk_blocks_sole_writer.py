@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# fixed:
+# open: --empty-disk
 """A pair's sole writer does not resume after a restart while its sibling's disk hangs.
 
 Node 0's syncs hang, so node 1 writes alone. After node 1 restarts with its intact disk, each node waits for the other.
@@ -13,8 +15,7 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "harness"))
-from cluster import Cluster, require_value, run_reproduction, wait_until
+from support.cluster import Cluster, require_value, run_reproduction, wait_until
 
 SYNC_DELAY_US = 300_000_000
 IS_DISK_LOST = "--empty-disk" in sys.argv

@@ -4,7 +4,7 @@ Both followers answer 503 for the change of leader, the hung node uses up --retr
 followers again. It is a race, so the script repeats it for 35 s. `--control` kills the leader instead.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

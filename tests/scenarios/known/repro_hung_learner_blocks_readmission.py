@@ -13,8 +13,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "history"))
-from fault_cluster import FaultCluster, require_value, run_reproduction, wait_until
+from support.fault_cluster import FaultCluster, require_value, run_reproduction, wait_until
 
 SYNC_DELAY_US = 300_000_000
 TIMEOUT_SECONDS = 25

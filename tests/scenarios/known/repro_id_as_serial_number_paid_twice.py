@@ -5,7 +5,7 @@ The script writes the converted ids itself. `--control` sends the original ids a
 
 import datetime
 
-from file_support import *
+from support.payment_files import *
 
 FORMATS = ["{serial}", "%Y-%m-%d %H:%M:%S", "%Y-%m-%dT%H:%M:%S.000", "%m/%d/%Y %I:%M:%S %p", "%d.%m.%Y 0.00"]
 SERIAL_EPOCH = datetime.date(1899, 12, 30)

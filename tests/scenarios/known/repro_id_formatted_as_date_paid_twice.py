@@ -3,7 +3,7 @@
 The script writes the converted ids itself. `--control` sends the original ids again.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 The second row is scheduled between the two readings of its date. `--control` uses the prefix `ABC`.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@
 6 s, with about 90 KiB of remittances. `--control` restarts it after 6 s, with one payment.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

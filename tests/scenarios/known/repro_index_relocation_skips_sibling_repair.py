@@ -3,8 +3,8 @@
 The previous index is unreadable, and the operator sets a new `index_directory`. With `--control`, the previous index is missing.
 """
 
-from operator_support import *
-from storage_support import fill_history
+from support.operator_commands import *
+from support.storage import fill_history
 
 
 def reproduce_bug():

@@ -1,14 +1,13 @@
+# open:
 """In a fully paid file of over 4,000 `normal` rows, `--yes` pays an inserted `low` row with a new leg of a paid invoice.
 
 `--control` gives the inserted row the priority `normal`.
 """
 
-from client_support import *
+from support.client_calls import *
 
 PRIORITY = "normal" if IS_CONTROL else "low"
-ROWS = ["fee,member-1,0.01,FEE,,normal"] + [
-    f"row-{index},member-1,0.01,INV-{index},1,normal" for index in range(4_100)
-]
+ROWS = ["fee,member-1,0.01,FEE,,normal"] + [f"row-{index},member-1,0.01,INV-{index},1,normal" for index in range(4_100)]
 INSERTED_ROW = f"inserted,member-1,0.01,INV-7,2,{PRIORITY}"
 
 

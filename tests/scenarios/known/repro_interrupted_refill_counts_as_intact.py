@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --replace
+# fixed: --restore
 """A node that restarts during its refill counts as intact, so a lost write quorum is no rollback.
 
 Node 2 of the honest member 2 is down while the dishonest member 3 pays member 0. The follower of member 2 is then rebuilt from an empty
@@ -7,7 +10,7 @@ follower. Member 3, from a copy of its own directories, pays the same deposit to
 `--control` lets the leader die before the refill begins, so that the member has lost more data.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def get_durable_offset(node):

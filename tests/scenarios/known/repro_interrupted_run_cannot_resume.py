@@ -1,3 +1,8 @@
+# fixed:
+# fixed: --invoices
+# fixed: --priorities
+# open: --across-columns
+# open: --no-result-file
 """A file without any warning is interrupted, and repeating the command, as its error advises, is refused.
 
 Its ids are TRUCK-DAY with one daily rate, so the member takes `T131-1` for a repeat of the file's own row `T13-11`.
@@ -7,7 +12,7 @@ With `--across-columns`, the only match is that the last row's reference is the 
 With `--invoices`, TRUCK-DAY is the invoice, and the reference needs quotes and an escape in the result file.
 """
 
-from client_support import *
+from support.client_calls import *
 
 IDS = [f"T{truck}-{day}" for truck in range(1, 151) for day in range(1, 32)]
 

@@ -7,7 +7,7 @@ import http.client
 import json
 import socket
 
-from support import *
+from support.prelude import *
 
 CASES = [
     (404, "unknown_route", "GET /unknown HTTP/1.1\r\n"),

@@ -1,9 +1,10 @@
+# open:
 """Two nodes of a trio are declared lost while they run, cut off from everything but their clients. They keep answering.
 
 They accept a payment after the remaining node has taken over. `--control` leaves them their link to the ledger.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -5,10 +5,8 @@ The ledger starts from an old copy, and confirms a credit before any node reache
 """
 
 import os
-import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug() -> str | None:

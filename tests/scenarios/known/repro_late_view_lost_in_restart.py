@@ -5,11 +5,7 @@ Member 5 returns, and the ledger repeats the restore. Member 6 returns, and the 
 --control restarts it two blocks later.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 AMOUNT = 700
 
@@ -23,7 +19,9 @@ def reproduce_bug() -> str | None:
         network.wait_for_blocks(2)
         first_holder.kill()
         require_value(network.deposit_funds(6, AMOUNT, "deposit-1").returncode == 0, "the deposit succeeds")
-        require_value(wait_until(lambda: get_saved_balance(depositor) > OPENING_DEPOSIT, 15), "member 6 has the deposit")
+        require_value(
+            wait_until(lambda: get_saved_balance(depositor) > OPENING_DEPOSIT, 15), "member 6 has the deposit"
+        )
         depositor.kill()
         network.ledger.replace_disk()
         network.set_ledger_link(range(5), True)
@@ -52,7 +50,9 @@ def reproduce_bug() -> str | None:
         account = network.get_account(6)
         if int(account["deposited_minor"]) == OPENING_DEPOSIT + AMOUNT:
             return None
-        return f"the confirmed deposit is lost: {account}, reverted: {list_events(depositor, 'account.deposit_reverted')}"
+        return (
+            f"the confirmed deposit is lost: {account}, reverted: {list_events(depositor, 'account.deposit_reverted')}"
+        )
 
 
 run_reproduction(reproduce_bug)

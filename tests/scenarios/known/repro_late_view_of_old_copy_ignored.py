@@ -5,11 +5,7 @@ they reach it. Member 5 loses its link again, member 6 deposits and goes offline
 docs/ledger.md from step 1, and member 6 returns. With --control, member 5 is offline during the restore too.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 AMOUNT = 700
 
@@ -29,7 +25,9 @@ def reproduce_bug() -> str | None:
         network.set_ledger_link([5], False)
         network.wait_for_blocks(1)
         require_value(network.deposit_funds(6, AMOUNT, "deposit-1").returncode == 0, "the deposit succeeds")
-        require_value(wait_until(lambda: get_saved_balance(depositor) > OPENING_DEPOSIT, 15), "member 6 has the deposit")
+        require_value(
+            wait_until(lambda: get_saved_balance(depositor) > OPENING_DEPOSIT, 15), "member 6 has the deposit"
+        )
         depositor.kill()
         network.set_ledger_link(range(5), True)
         require_value(wait_until(lambda: has_exited(network.ledger), 20), "the members stop the ledger")
@@ -46,7 +44,9 @@ def reproduce_bug() -> str | None:
         account = network.get_account(6)
         if int(account["deposited_minor"]) == OPENING_DEPOSIT + AMOUNT:
             return None
-        return f"the confirmed deposit is lost: {account}, reverted: {list_events(depositor, 'account.deposit_reverted')}"
+        return (
+            f"the confirmed deposit is lost: {account}, reverted: {list_events(depositor, 'account.deposit_reverted')}"
+        )
 
 
 run_reproduction(reproduce_bug)

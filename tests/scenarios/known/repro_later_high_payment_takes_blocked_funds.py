@@ -4,7 +4,7 @@ docs/queue.md: "A funded payment keeps its funds during that wait." The ledger i
 `--control` omits the payment that awaits its refusal.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@ ledger is closed for about 3 s, so it learns of the deposit late. `--control` om
 it the reservation.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

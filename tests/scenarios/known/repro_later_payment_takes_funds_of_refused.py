@@ -4,7 +4,7 @@ docs/queue.md offers the funds to `high` first, and a refusal "counts every depo
 Each round deposits 1.00 and then submits both payments in one request. `--control` waits until the balance shows the deposit.
 """
 
-from support import *
+from support.prelude import *
 
 ROUND_COUNT = 12
 

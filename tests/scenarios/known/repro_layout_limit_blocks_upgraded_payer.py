@@ -5,7 +5,7 @@ Members 1 to 3 upgrade and finish the first batch, which member 3 locks only now
 `--control` upgrades the payer before the others.
 """
 
-from support import *
+from support.prelude import *
 
 
 def upgrade_servers(cluster, *servers):
@@ -34,7 +34,9 @@ def reproduce_bug():
         payer.submit_payment("second", "member-1", 7)
         require_value(wait_until(lambda: payer.get_payment_status("second") == "pending", 10), "a batch is pending")
         upgrade_servers(cluster, cluster.ledger, *[payer] * IS_CONTROL, early_endorser, late_endorser, absent_member)
-        require_value(wait_until(lambda: get_saved_balance(absent_member) == DEPOSIT + 5, 30), "the first batch arrives")
+        require_value(
+            wait_until(lambda: get_saved_balance(absent_member) == DEPOSIT + 5, 30), "the first batch arrives"
+        )
         late_endorser.kill()
         if not IS_CONTROL:
             upgrade_servers(cluster, payer)

@@ -4,7 +4,7 @@ An operator who trusts `/readyz` may then replace that sibling's disk. The leade
 `--control` damages nothing, and expects a ready leader.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

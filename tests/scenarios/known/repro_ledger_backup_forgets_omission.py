@@ -1,3 +1,4 @@
+# open:
 """A client that skips known event ids has the member's statements, also if a ledger restore returns a lost settlement file.
 
 The ledger is backed up after three settlements, and loses `1.settlement`. A restored member gets one statement for periods 1 and 2.
@@ -5,7 +6,7 @@ The ledger is restored from its backup, which has `1.settlement` but not `0.omit
 With --control, only that file is copied from the backup.
 """
 
-from statement_support import *
+from support.statements import *
 
 
 def reproduce_bug() -> str | None:

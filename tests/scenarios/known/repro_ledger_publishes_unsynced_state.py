@@ -8,7 +8,7 @@ import re
 import signal
 import subprocess
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug() -> str | None:

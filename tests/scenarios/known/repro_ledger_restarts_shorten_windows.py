@@ -3,7 +3,7 @@
 The block interval is 30 s. Needs faketime. `--control` keeps the correct clock.
 """
 
-from support import *
+from support.prelude import *
 
 BLOCK_INTERVAL_SECONDS = 30
 RESTART_COUNT = 4

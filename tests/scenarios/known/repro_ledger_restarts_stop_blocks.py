@@ -1,6 +1,6 @@
 """A ledger that restarts more often than its block interval still produces blocks."""
 
-from support import *
+from support.prelude import *
 
 BLOCK_INTERVAL_SECONDS = 14
 UPTIME_SECONDS = 10

@@ -7,7 +7,7 @@ disk before members 2 to 6 fetch that block, and is restored while members 0 and
 
 import subprocess
 
-from support import *
+from support.prelude import *
 
 AMOUNT = 60000
 

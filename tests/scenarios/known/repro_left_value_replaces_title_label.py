@@ -3,7 +3,7 @@
 So a transfer date after `Nordfrakt AS` is ignored, and a due date is refused. `--control` omits the first column.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

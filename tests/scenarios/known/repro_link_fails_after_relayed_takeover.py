@@ -6,14 +6,12 @@ it does not hear the leader. Their link returns, the leader relays the swap, and
 --control leaves the link down, so that nothing is relayed.
 """
 
-import os
 import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "history"))
-from fault_cluster import FaultCluster, require_value, run_reproduction, wait_until
-from scenario import wait_for_new_payment
+from support.fault_cluster import FaultCluster, require_value, run_reproduction, wait_until
+from support.steps import wait_for_new_payment
 
 
 def wait_for_payment(nodes):

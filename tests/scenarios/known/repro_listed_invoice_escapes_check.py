@@ -1,10 +1,13 @@
+# fixed:
+# fixed: --only-digits
+# fixed: --own-leg
 """A pain.001 transaction that lists several invoices still pays one twice under `--yes`.
 
 By default, the invoice numbers contain spaces; `--control` replaces those with hyphens. With `--only-digits`, they look like `123 456`.
 With `--own-leg`, the file's own leg 1 of the first invoice hides a manual payment of the second; `--control` reverses the list.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def create_transaction(payment_id, invoices, leg=None):

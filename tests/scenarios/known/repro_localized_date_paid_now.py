@@ -3,7 +3,7 @@
 After such a label, an ambiguous date counts in its earliest reading. `--control` uses the label `Execution date`.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -1,9 +1,10 @@
+# open:
 """A row is paid again after a spreadsheet saves its date id in a format with a word that is not a month name.
 
 `--control` sends the original ids again.
 """
 
-from file_support import *
+from support.payment_files import *
 
 ID_PAIRS = [
     ("2027-07-05", "Monday, July 5, 2027"),

@@ -3,7 +3,7 @@
 `--control` has 4,000 rows, which fit one request, with the same shortage of funds.
 """
 
-from client_support import *
+from support.client_calls import *
 
 LOW_ROW_COUNT = 3_999 if IS_CONTROL else 4_000
 

@@ -1,9 +1,10 @@
+# open:
 """A queued payment gets 404 after its node has given up its log, until that log's queue is accepted again.
 
 The member has only received payments, so no forgotten id turns that answer into 503. With --control, it keeps its history and its index.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug() -> str | None:
@@ -13,7 +14,9 @@ def reproduce_bug() -> str | None:
         require_value(wait_until(lambda: list_received_ids(node), 30), "the history has an entry")
         # Fewer requests may cause only one snapshot, and the previous log then recreates the history.
         for request_index in range(18):
-            submit_bulk(node, f"later-{request_index}", 5000, "member-2", "0s", process_after=format_time(time.time() + 3600))
+            submit_bulk(
+                node, f"later-{request_index}", 5000, "member-2", "0s", process_after=format_time(time.time() + 3600)
+            )
         node.kill()
         if not IS_CONTROL:
             os.remove(os.path.join(node.data_directory, "history"))

@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --late-sibling
+# fixed: --unshared-history
 """A sole writer that loses both its history and its index gives up its intact log, which is newer than its sibling's.
 
 `--control` removes only the history. With `--late-sibling`, the writer first waits alone, and is restarted meanwhile.
@@ -6,7 +9,7 @@ With `--unshared-history`, it writes history that its sibling never gets.
 
 import signal
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

@@ -8,7 +8,7 @@ twice, and that no id is paid after its cancellation got 404. `--control` kills 
 import collections
 import threading
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

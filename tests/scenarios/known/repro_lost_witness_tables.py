@@ -1,3 +1,8 @@
+# fixed:
+# fixed: --all
+# fixed: --all --old --stale-leader
+# fixed: --old
+# open: --all --volume-snapshots
 """A pair's stale voter must not take over from a dead sole writer after a witness has lost its table.
 
 One of the three witnesses loses the table on both of its nodes, and another is down. `--old` reverts the table instead.
@@ -6,7 +11,7 @@ With `--all`, every witness loses it, so only the pair's latest header in their 
 `--volume-snapshots` also reverts the witnesses' logs, so that none has that header.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@ docs/queue.md offers the funds to `high` first. The ledger is paused, so the fun
 `--control` omits the payment that awaits its refusal.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

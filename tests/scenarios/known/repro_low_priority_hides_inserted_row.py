@@ -4,7 +4,7 @@ A new row before a paid one of its priority shows a changed file, in which anoth
 `--control` gives the first row the priority `normal`.
 """
 
-from client_support import *
+from support.client_calls import *
 
 PRIORITY = "normal" if IS_CONTROL else "low"
 ROWS = [f"fee,member-1,0.01,FEE,,{PRIORITY}"] + [

@@ -1,9 +1,10 @@
+# open:
 """A new invoice is refused as a duplicate if an earlier memo has a quantity, range or date with the same digits.
 
 The amounts differ. `--control` uses the memo `Freight`.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

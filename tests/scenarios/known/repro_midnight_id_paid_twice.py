@@ -1,9 +1,10 @@
+# open:
 """A row is paid again after a spreadsheet rounds its timestamp id to midnight of the next day.
 
 `--control` sends the original ids again.
 """
 
-from file_support import *
+from support.payment_files import *
 
 ID_PAIRS = [
     ("2027-01-18 23:59:59.700", "19/01/2027 00:00:00"),

@@ -3,7 +3,7 @@
 `--control` keeps the file.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

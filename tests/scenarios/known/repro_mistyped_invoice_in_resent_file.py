@@ -3,7 +3,7 @@
 `--control` sends the mistyped row in a file of its own.
 """
 
-from file_support import *
+from support.payment_files import *
 
 HEADER = "id,payee,amount,invoice\n"
 PAID_ROW = "row-1,member-1,123.45,RE-2027-1045\n"

@@ -3,7 +3,7 @@
 `--control` sends the original ids again.
 """
 
-from file_support import *
+from support.payment_files import *
 
 ID_PAIRS = [
     ("12-Jan-2027", "12-Jan-27"),

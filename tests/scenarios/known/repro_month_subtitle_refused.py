@@ -3,7 +3,7 @@
 `--control` swaps the two title rows.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

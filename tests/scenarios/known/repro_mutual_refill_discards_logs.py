@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --trio
 """Both nodes of a pair keep their logs if each has the history entry that the other lacks.
 
 Each node has one corrupt history entry, at different offsets, and both indexes are lost with their shared volume.
@@ -5,8 +7,8 @@ With `--control`, node 1 keeps its index.
 With `--trio`, node 0 lacks its index and both entries, and each of its two siblings lacks one of the entries.
 """
 
-from operator_support import *
-from storage_support import fill_history
+from support.operator_commands import *
+from support.storage import fill_history
 
 CORRUPT_OFFSETS = (100_000, 4_000_000)
 

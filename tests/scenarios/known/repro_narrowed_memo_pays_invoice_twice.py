@@ -3,7 +3,7 @@
 `--control` has lists whose numbers have equal digit counts.
 """
 
-from file_support import *
+from support.payment_files import *
 
 INVOICE_LISTS = select_input([["987", "2013"], ["27 / 99", "27 / 100"]], [["1987", "2013"], ["27 / 98", "27 / 99"]])
 

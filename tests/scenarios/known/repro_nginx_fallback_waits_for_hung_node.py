@@ -8,8 +8,8 @@ import concurrent.futures
 import copy
 import urllib.parse
 
-from proxy_support import start_proxy
-from support import *
+from support.clients import start_proxy
+from support.prelude import *
 
 REQUEST_TIMEOUT_SECONDS = 40
 

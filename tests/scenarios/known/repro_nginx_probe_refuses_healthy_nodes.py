@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --all
+# fixed: --hung
 """Behind the shipped nginx settings, a stall of a few seconds must not make nginx refuse requests after it has ended.
 
 One node of a pair is stopped for maintenance, and the other is paused until nginx has marked both as failed. With `--hung`,
@@ -9,8 +12,8 @@ import copy
 import pathlib
 import urllib.parse
 
-from proxy_support import start_proxy
-from support import *
+from support.clients import start_proxy
+from support.prelude import *
 
 
 def reproduce_bug() -> str | None:

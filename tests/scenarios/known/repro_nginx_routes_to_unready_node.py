@@ -1,11 +1,13 @@
+# fixed:
+# fixed: --status
 """The shipped nginx keeps sending a third of all requests to a follower that is partitioned from the other nodes.
 
 Its probe is /livez, which that node passes. `kupari status` then claims that the member cannot pay, which `--status`
 checks on the follower itself. `--control` uses the shipped HAProxy with the same partition.
 """
 
-from client_support import *
-from proxy_support import start_proxy
+from support.client_calls import *
+from support.clients import start_proxy
 
 REQUEST_COUNT = 30
 

@@ -5,8 +5,8 @@ Fixed-width exports pad ids with NUL. `--control` pads the id with U+0001.
 
 import urllib.parse
 
-from proxy_support import start_proxy
-from support import *
+from support.clients import start_proxy
+from support.prelude import *
 
 
 def reproduce_bug():

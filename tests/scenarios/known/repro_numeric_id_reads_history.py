@@ -1,9 +1,10 @@
+# open:
 """The check of one row with a five-digit id, such as `46300`, downloads every earlier payment to its payee.
 
 `--control` uses 96300, which is not the serial number of a date within two years.
 """
 
-from client_support import *
+from support.client_calls import *
 
 HISTORY_COUNT = 30_000
 MAX_SEARCH_COUNT = 5
@@ -15,7 +16,9 @@ def reproduce_bug() -> str | None:
     with create_cluster() as cluster:
         node, request_chunks, header = cluster.nodes[0], [], "id,payee,amount\n"
         rows = "".join(f"row-{index},member-1,0.01\n" for index in range(HISTORY_COUNT))
-        result = run_client(cluster, [node], "pay", "--yes", "--file", write_file(cluster, "history.csv", header + rows))
+        result = run_client(
+            cluster, [node], "pay", "--yes", "--file", write_file(cluster, "history.csv", header + rows)
+        )
         require_value(result.returncode == 0, f"the history is paid: {result.stderr[-300:]}")
         proxy = Proxy(get_url(node))
         proxy.request_filter = request_chunks.append

@@ -1,3 +1,4 @@
+# open:
 """A restarted node pays a payment after its expiry if its first block is old and its first clock samples are delayed.
 
 Every clock is correct, and the ledger runs throughout. Member 0 restarts 7 s after a block,
@@ -8,7 +9,7 @@ import contextlib
 import json
 import socket
 
-from support import *
+from support.prelude import *
 
 # It is below the 4 s of HELLO_TIMEOUT.
 STALL_SECONDS = 0 if IS_CONTROL else 3

@@ -5,7 +5,7 @@ The member deposits once after its backup, and once more while it is down. `--co
 
 from concurrent.futures import ThreadPoolExecutor
 
-from support import *
+from support.prelude import *
 
 RECENT_TRANSFER_COUNT = 1024
 

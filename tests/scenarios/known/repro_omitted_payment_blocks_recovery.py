@@ -1,3 +1,5 @@
+# fixed:
+# open: --spent
 """A member recovers from a restart, also after a seal has omitted a payment that it holds.
 
 Member 0 pays member 1 while member 3 is offline. No node reaches the ledger during the closing window of member 0, so the seal
@@ -6,7 +8,7 @@ with its intact disk. `--control` ends the partition before the window does.
 With `--spent`, member 1 has spent the omitted amount, and member 3 must still recover on its return.
 """
 
-from support import *
+from support.prelude import *
 
 IS_SPENT = "--spent" in sys.argv
 

@@ -5,7 +5,7 @@
 
 import datetime
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -1,7 +1,7 @@
 """A file that states dollars is paid in euros. With --control, it states them in a form that is recognized."""
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 ROWS = "id,payee,amount,Payment currency\n@a,member-1,1.00,{}\n@b,member-1,2.00,{}\n"
 CASES = {

@@ -4,7 +4,7 @@ Member 3 and the ledger are down, member 1 is two days ahead, and member 0 resta
 Needs faketime. `--control` gives member 1 the correct clock.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,3 +1,7 @@
+# fixed: --lost-node
+# open:
+# open: --reconciled
+# open: --volume-snapshot
 """An accepted payment on a trio's one intact node survives an abandoned log with a higher ballot.
 
 The set-up is that of `abandoned_backup_outranks_intact_logs --one-intact`. By default, the abandoned backup has the same id with another
@@ -5,8 +9,8 @@ payee and amount. With `--reconciled`, it has a reconciliation of the payee inst
 With `--lost-node`, node 1 is declared lost. `--control` keeps the clock correct.
 """
 
-from operator_support import run_node_command
-from support import *
+from support.operator_commands import run_node_command
+from support.prelude import *
 
 IS_RECONCILED = "--reconciled" in sys.argv
 HAS_CONFLICT = not set(sys.argv[1:]) - {"--control"}

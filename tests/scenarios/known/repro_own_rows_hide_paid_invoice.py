@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --old-node
 """A file's submitted rows must neither hide a payment outside the file, nor make its new row a duplicate.
 
 Each case checks a file whose last rows are new, before and after an older manual payment of their invoice is cancelled.
@@ -7,7 +9,7 @@ With `--old-node`, a proxy rejects /v1/payment-checks/duplicates, as a node of a
 
 import json
 
-from client_support import *
+from support.client_calls import *
 
 DUE_TIME = format_time(time.time() + 3600)
 INTERRUPTED_RESULT = """line,id,payee,amount,reference,status,sequence,replayed,detail

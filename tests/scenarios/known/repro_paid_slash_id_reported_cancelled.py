@@ -3,7 +3,7 @@
 The payee is down during the recovery. `--control` cancels an unrelated id.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

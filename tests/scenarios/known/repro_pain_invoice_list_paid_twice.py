@@ -1,3 +1,7 @@
+# fixed:
+# fixed: --overflow
+# open: --full-metadata
+# open: --overflow --lost-disk
 """A pain.001 transaction that names several invoices gets no duplicate check, so `--yes` pays them twice.
 
 Each case sends a file, and then one that has the same invoice under a new EndToEndId.
@@ -7,7 +11,7 @@ With `--full-metadata`, the list also exceeds `listed_invoices`, and is paid wit
 With `--lost-disk`, the payer loses its only disk between the two files.
 """
 
-from client_support import *
+from support.client_calls import *
 
 CASES = {
     "repeated_list": (["A-1", "A-2"], ["A-1", "A-2"]),
@@ -50,7 +54,9 @@ def reproduce_bug():
             if "--lost-disk" in sys.argv:
                 node.replace_disk()
                 start_member(cluster, 0)
-                is_recovered = wait_until(lambda name=name: node.get_payment_status(f"{name}-first") in PAID_STATUSES, 30)
+                is_recovered = wait_until(
+                    lambda name=name: node.get_payment_status(f"{name}-first") in PAID_STATUSES, 30
+                )
                 require_value(is_recovered, "the first payment is recovered")
             result = pay_invoices(f"{name}-second", second_invoices)
             print_log(name, result.returncode, repr(result.stderr[:120]))

@@ -1,9 +1,10 @@
+# open:
 """A row whose id is a month name with only a year or a day is paid again after a spreadsheet reformats that id.
 
 `--control` sends the original ids again.
 """
 
-from file_support import *
+from support.payment_files import *
 
 ID_PAIRS = [
     ("Jan 2027", "01/01/2027"),

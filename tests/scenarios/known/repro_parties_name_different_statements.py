@@ -1,9 +1,10 @@
+# open:
 """Both parties have a payment in the same statement, also if the ledger loses that settlement while the payee is down.
 
 With `--control`, the ledger is only restarted.
 """
 
-from statement_support import *
+from support.statements import *
 
 
 def reproduce_bug():

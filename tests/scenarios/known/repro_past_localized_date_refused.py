@@ -3,7 +3,7 @@
 `--control` uses the previous year.
 """
 
-from file_support import *
+from support.payment_files import *
 
 DATE_FORMATS = ["1 января {}\u202fг.", "1 січня {}\u202fр.", "1 de gener del {}", "1 בינואר {}", "1 Ean {}"]
 

@@ -3,7 +3,7 @@
 `--control` uses the documented name of each column.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

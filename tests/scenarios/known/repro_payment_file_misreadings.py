@@ -4,7 +4,7 @@ Each case is a list of files and the totals that may be paid. `--control` sends 
 `--case PREFIX` selects cases by name.
 """
 
-from support import *
+from support.prelude import *
 
 
 def build_pain_file(message_id, end_to_end_id, currency_attribute=' Ccy="EUR"'):

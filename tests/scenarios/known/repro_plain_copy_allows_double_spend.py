@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --corrupt-frame
+# open: --volume-snapshot
 """One dishonest member of four spends its deposit twice, because one honest member has forgotten its lock.
 
 Member 3 is dishonest: it runs its unchanged node from two copies of one directory. It pays member 0 while member 1 is cut off.
@@ -7,7 +10,7 @@ The honest member 2 then restarts from a plain copy, and member 3 pays member 1 
 `--volume-snapshot` hides from member 2 that its files are a copy.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

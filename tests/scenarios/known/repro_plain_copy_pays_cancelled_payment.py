@@ -1,10 +1,12 @@
+# fixed:
+# fixed: --busy
 """A plain copy undoes a cancellation and an acceptance that were acknowledged without a quorum.
 
 `--control` installs the same copy with `kupari restore`. `--replicas N` sets the nodes per member. `--wipe` empties the disks instead.
 `--busy` has the member endorse other members' payments after the copy, so that certificates reveal the rollback.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@ The submission of `a b` arrives after its cancellation. That of `c d+e` is queue
 
 import urllib.parse
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

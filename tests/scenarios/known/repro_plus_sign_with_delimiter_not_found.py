@@ -3,7 +3,7 @@
 `--control` encodes the space as `%20`.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

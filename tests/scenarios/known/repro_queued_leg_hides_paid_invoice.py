@@ -1,3 +1,7 @@
+# fixed:
+# fixed: --chunks
+# fixed: --many-legs
+# fixed: --reference
 """A queued row of a file hides another payment of the same invoice, so `--yes` pays a leg twice.
 
 The file schedules leg 1 of an invoice. A clerk then pays leg 2 by hand, with the invoice and the amount but no `leg`.
@@ -7,7 +11,7 @@ With `--chunks`, more rows than fit into one request separate the legs.
 With `--many-legs`, the invoice itself has more legs than fit into one request.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

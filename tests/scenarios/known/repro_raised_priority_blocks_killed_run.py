@@ -1,3 +1,4 @@
+# open:
 """A file of over 4,000 rows is refused if its run is ended by SIGINT and one unsent row then becomes `high`.
 
 `--control` repeats the unedited file.
@@ -8,9 +9,12 @@ import os
 import signal
 from pathlib import Path
 
-from client_support import *
+from support.client_calls import *
 
-ROWS = [f"row-{index},member-1,0.01,INV-{index // 3},{index % 3},{'normal' if index % 3 else 'high'}" for index in range(6_000)]
+ROWS = [
+    f"row-{index},member-1,0.01,INV-{index // 3},{index % 3},{'normal' if index % 3 else 'high'}"
+    for index in range(6_000)
+]
 
 
 def find_client_pid(path) -> int:
@@ -44,7 +48,10 @@ def reproduce_bug() -> str | None:
         proxy = Proxy(get_url(node))
         proxy.request_filter = interrupt_second_request
         result = run_client(cluster, [node], *arguments, "--retry-timeout", "5s", "--url", proxy.url)
-        require_value(result.returncode in (-signal.SIGINT, 130), f"SIGINT ends the run: {result.returncode} {result.stderr[-300:]}")
+        require_value(
+            result.returncode in (-signal.SIGINT, 130),
+            f"SIGINT ends the run: {result.returncode} {result.stderr[-300:]}",
+        )
         if not IS_CONTROL:
             write_rows([*ROWS[:5_000], ROWS[5_000].replace("normal", "high"), *ROWS[5_001:]])
         result = run_client(cluster, [node], *arguments)

@@ -5,7 +5,7 @@ With --control, the node has the default rate.
 
 import json
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 `--control` keeps the default rate.
 """
 
-from client_support import *
+from support.client_calls import *
 
 ROW_COUNT, RUN_COUNT = 4100, 3
 

@@ -3,7 +3,7 @@
 `--control` also waits until `abstained_payer_count` is 0.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

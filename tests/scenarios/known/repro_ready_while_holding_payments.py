@@ -3,7 +3,7 @@
 With --control, that payee stays up.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,9 +1,10 @@
+# open:
 """A follower whose history is corrupted after its scrub stays ready, so losing its sibling then destroys the feed for good.
 
 `--control` restarts the follower after the corruption, so that its scrub finds it.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

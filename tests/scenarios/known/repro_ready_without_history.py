@@ -4,7 +4,7 @@ The nodes of a pair have a 20 Mbit/s link. One restarts without its history. Onc
 `--control` also removes the index, so the node has lost more data, and is ready only after a complete copy.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

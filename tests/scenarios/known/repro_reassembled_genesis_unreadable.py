@@ -7,7 +7,7 @@ import stat
 import subprocess
 import tempfile
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -6,7 +6,7 @@ Needs KUPARI_OLD_BINARY. Each batch pays two members, whose leaves differ betwee
 import json
 from functools import partial
 
-from support import *
+from support.prelude import *
 
 PAYEES = (1, 3)
 

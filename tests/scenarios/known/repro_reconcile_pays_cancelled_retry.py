@@ -4,7 +4,7 @@ runbook's `kupari reconcile` with the member's own name then pays it, although n
 `--control` has 4,000 refusals instead of 36,000.
 """
 
-from support import *
+from support.prelude import *
 
 
 def refuse_payments(node, count):

@@ -6,7 +6,7 @@ accepts a payment alone and dies, and every witness restarts without its table. 
 
 import subprocess
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

@@ -6,11 +6,7 @@ member 0 is offline. Member 0 returns with intact disks, and the operator restor
 With --control, the wallet is deposited in two parts: the 1.00 and the withdrawal.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 CREDIT = 100
 WALLET = OPENING_DEPOSIT + CREDIT

@@ -1,4 +1,6 @@
 #!/usr/bin/env python3
+# fixed:
+# fixed: --sole-writer --keep-second
 """A pair that is reduced to one node reports a rollback and holds its queue, although the remaining log is complete.
 
 It follows docs/operations.md: stop all nodes, change the address book, and delete network.json.
@@ -13,8 +15,15 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "history"))
-from fault_cluster import Cluster, format_time, kill_member, require_value, run_reproduction, set_option, wait_until
+from support.fault_cluster import (
+    Cluster,
+    format_time,
+    kill_member,
+    require_value,
+    run_reproduction,
+    set_option,
+    wait_until,
+)
 
 
 def remove_second_address(cluster, node):
@@ -37,7 +46,9 @@ def reproduce_fault():
         if "--sole-writer" in sys.argv:
             kept_node, removed_node = (second_node, node) if "--keep-second" in sys.argv else (node, second_node)
             removed_node.kill()
-            has_paid = wait_until(lambda: kept_node.submit_payment("saved", "member-1", 1, wait=2).status in (200, 201), 30)
+            has_paid = wait_until(
+                lambda: kept_node.submit_payment("saved", "member-1", 1, wait=2).status in (200, 201), 30
+            )
             require_value(has_paid, "the remaining node pays")
         kill_member(cluster, 0)
         if "--keep-second" in sys.argv:

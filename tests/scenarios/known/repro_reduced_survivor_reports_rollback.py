@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --claim
 """A pair that is reduced to one address must not report a rollback if the removed node never wrote alone.
 
 Node 0 fails and is declared lost, and node 1 pays alone. Its data then becomes that of the only address.
@@ -7,7 +9,7 @@ takeover waits for the next block. `--control` keeps node 0 instead of node 1, o
 
 import json
 
-from support import *
+from support.prelude import *
 
 
 def remove_second_address(cluster, kept_node):

@@ -9,7 +9,7 @@ import http.server
 import json
 import threading
 
-from support import *
+from support.prelude import *
 
 QUEUE_CAPACITY, BULK_ROW_COUNT = 250000, 10000
 

@@ -6,7 +6,7 @@ The row is unfunded at first, and gets `queue_full`. The run's next request is a
 
 from concurrent.futures import ThreadPoolExecutor
 
-from client_support import *
+from support.client_calls import *
 
 QUEUE_CAPACITY, BULK_ROW_COUNT = 250000, 10000
 

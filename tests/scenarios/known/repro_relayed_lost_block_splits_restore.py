@@ -5,11 +5,7 @@ fetched the restored block when member 3 returns, pays, and so relays the lost o
 With --control, member 2 has fetched it.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 AMOUNT = 700
 RELAY_MESSAGE = "observed a peer's ledger block"
@@ -38,7 +34,9 @@ def reproduce_bug() -> str | None:
         holder.start()
         require_value(wait_until(lambda: has_exited(network.ledger), 15), "member 3 stops the ledger")
         network.set_ledger_link([2], True)
-        wait_until(lambda: holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT).status == 202, 5)
+        wait_until(
+            lambda: holder.submit_payment("spends-deposit", "member-0", OPENING_DEPOSIT + AMOUNT).status == 202, 5
+        )
         is_relayed = wait_until(lambda: len(find_log_lines(network.nodes[2], RELAY_MESSAGE)) > relay_count, 20)
         require_value(is_relayed or IS_CONTROL, "member 2 observes the lost block")
         network.partition_members()

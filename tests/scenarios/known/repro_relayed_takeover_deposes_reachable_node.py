@@ -7,13 +7,11 @@ to the follower stop arriving. The leader reaches the ledger and every other mem
 """
 
 import itertools
-import os
 import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "history"))
-from fault_cluster import FaultCluster, require_value, run_reproduction, wait_until
+from support.fault_cluster import FaultCluster, require_value, run_reproduction, wait_until
 
 TIMEOUT_SECONDS, ATTEMPT_COUNT = 25, 3
 ID_COUNTER = itertools.count()

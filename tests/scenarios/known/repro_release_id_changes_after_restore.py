@@ -5,7 +5,7 @@ restored. With `--discard`, the other members stop between the release and its s
 settlement's block. With `--control`, the ledger is only restarted.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 IS_DISCARD = "--discard" in sys.argv
 SIGNS = {"account.released": 1, "account.release_reverted": -1}

@@ -1,10 +1,12 @@
+# fixed:
+# open: --lost-settlements
 """After a restore, two releases of a closed account return as one event, whose id is that of the second.
 
 The member is backed up and closes. It is then paid 5 while it is down, which the ledger releases too.
 `--control` keeps it running meanwhile. With `--lost-settlements`, the ledger loses its settlement files before the restore.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --appended
 """With --yes, a new row with a duplicate warning must stop the run.
 
 Trigger: a file is exported again with a new first row, so the id of the paid invoice changes from 1 to 2, and another
@@ -6,8 +8,8 @@ row has the id 1. With --control, that other row has the id 3.
 --control, it has only the new row.
 """
 
-from file_support import pay_file, select_input
-from support import *
+from support.payment_files import pay_file, select_input
+from support.prelude import *
 
 HEADER, PAID_ROW = "id,payee,amount,invoice,reference\n", "1,member-1,100.00,INV-88,\n"
 

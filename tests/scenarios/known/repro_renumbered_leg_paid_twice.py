@@ -3,8 +3,8 @@
 With --control, the second file has only the renumbered row.
 """
 
-from file_support import pay_file, select_input
-from support import *
+from support.payment_files import pay_file, select_input
+from support.prelude import *
 
 HEADER, ROW = "id,payee,amount,invoice,shipment,leg\n", "{},member-1,100.00,INV-88,S1,{}\n"
 

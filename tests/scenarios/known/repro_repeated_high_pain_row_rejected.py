@@ -1,6 +1,6 @@
 """A delayed pain.001 row with InstrPrty HIGH, stored as data version 4 did, is rejected when its run is repeated."""
 
-from client_support import *
+from support.client_calls import *
 
 TEXT = """<Document><CstmrCdtTrfInitn><GrpHdr><MsgId>run</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>
 <PmtInf><PmtMtd>TRF</PmtMtd><PmtTpInf><InstrPrty>HIGH</InstrPrty></PmtTpInf><ReqdExctnDt><Dt>2020-01-01</Dt></ReqdExctnDt>

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --abstainer
 """Repeating `kupari ledger restore` stops an active payer for a whole closing window while one member is offline.
 
 The chain of member 0 was sealed once, and it pays again. Member 3 is offline, and the ledger loses its disk. The restore
@@ -7,7 +9,7 @@ With --control, the restore runs once.
 
 import subprocess
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

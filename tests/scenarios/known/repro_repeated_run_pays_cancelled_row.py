@@ -4,7 +4,7 @@ A proxy replaces the first run's answer with 502. The row is cancelled, every no
 `--control` lets the first run get its answer.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

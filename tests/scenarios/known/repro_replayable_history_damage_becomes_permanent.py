@@ -5,8 +5,8 @@ payments the entry is lost for good: the feed and the id get 503, backups fail, 
 `--control` restarts the node once it has found the damage, which recreates the entry.
 """
 
-from operator_support import *
-from storage_support import fill_history, submit_bulk
+from support.operator_commands import *
+from support.storage import fill_history, submit_bulk
 
 
 def reproduce_bug():

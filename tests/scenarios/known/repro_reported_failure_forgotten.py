@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --lookup
 """A member without a quorum reports an id as expired, loses every disk, and then pays a delayed request with that id.
 
 The answer is that to the submission, as when the console dismisses a payment. With `--lookup`, it is that to a later lookup,
@@ -5,7 +7,7 @@ check, search or request for events.
 `--control` keeps the member connected.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

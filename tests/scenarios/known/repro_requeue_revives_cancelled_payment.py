@@ -1,3 +1,4 @@
+# open:
 """The requeue of an outranked log does not revive a cancelled payment. Every clock is correct.
 
 Node 0 has a volume snapshot with a queued payment. A client cancels that payment, 40,000 others expire, and the member loses its disks.
@@ -5,7 +6,7 @@ Later, nodes 1 and 2 are restored from a backup from after that loss, and node 0
 `--control` restores node 0 from the backup too.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug() -> str | None:

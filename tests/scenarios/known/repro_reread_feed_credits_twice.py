@@ -3,7 +3,7 @@
 The member deposits once after its backup, and once more while it is down. `--control` restarts it with its intact disk.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

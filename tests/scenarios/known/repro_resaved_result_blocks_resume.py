@@ -1,9 +1,10 @@
+# open:
 """An unedited, interrupted run is refused after a spreadsheet saves the amounts of its result file as `0.1`.
 
 The ids `T13-11` and `T131-1` differ only in punctuation. `--control` keeps the amounts as `0.10`.
 """
 
-from client_support import *
+from support.client_calls import *
 
 ROWS = [f"T{truck}-{day},member-1,0.10" for truck in range(1, 151) for day in range(1, 32)]
 

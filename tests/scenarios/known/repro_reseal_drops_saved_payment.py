@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --backup
 """A payment that a seal has saved settles after a ledger restore, also if its payer is offline during the restore.
 
 The quorum is lost, and of members 0 to 2 only one node runs. Member 3 submits a payment and closes. The seal saves the
@@ -6,11 +8,9 @@ ledger is restored. Member 3 returns with intact disks 12 blocks later. With --c
 With --backup, the restore has a backup from the middle of the seal, which has the payment as a candidate.
 """
 
-import os
 import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

@@ -1,3 +1,7 @@
+# fixed:
+# fixed: --second-disk-loss
+# fixed: --second-restore
+# open: --lost-block
 """A payment that is refused as `account_closed` is not paid by the repeat of that seal after a restore of the ledger.
 
 Member 3 has unsettled inflow, and a pending payment that only member 2 has locked. Its account closes while neither reaches the ledger.
@@ -6,8 +10,8 @@ With --lost-block, member 3 goes offline before the restore, and stays so for a 
 With --second-restore, members 0 and 1 fetch a restored block, and the restore is repeated. --second-disk-loss also empties the disk before that.
 """
 
-from reseal_support import refuse_locked_payment
-from support import *
+from support.prelude import *
+from support.reseal import refuse_locked_payment
 
 IS_BLOCK_LOST = "--lost-block" in sys.argv
 IS_DISK_LOST_TWICE = "--second-disk-loss" in sys.argv

@@ -1,3 +1,7 @@
+# fixed:
+# fixed: --no-cut
+# fixed: --settled
+# fixed: --settled --no-cut
 """A payment that a seal has saved survives a ledger restore, also if its payer is Byzantine.
 
 Member 5 of six is Byzantine. A seal executes its payment to member 0, which is cut off from the other members and is the
@@ -8,15 +12,13 @@ With --settled, the payment has settled before the ledger's loss. --control omit
 With --no-cut, no node has a stored cut for the restore, as after an upgrade.
 """
 
-import os
 import pathlib
 import subprocess
 import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "core"))
-from coalition import IS_CONTROL, ByzantineCluster, print_log, require_value, run_reproduction, wait_until
+from support.coalition import IS_CONTROL, ByzantineCluster, print_log, require_value, run_reproduction, wait_until
 
 IS_SETTLED = "--settled" in sys.argv
 DEPOSIT, AMOUNT, PAYER = 100_000, 50_000, 5

@@ -4,7 +4,7 @@ Only member 1 locks the last batch of member 0. Member 0 is restored while membe
 a quorum on its skip. It then restarts with its intact disk, and member 1 is reachable again. `--control` omits that restart.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@ Only member 1 has locked that header, and member 3, which its certificate needs,
 
 import signal
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --old
+# fixed: --own-table
 """A pair's stale node must not take over after the witnesses have lost their tables, however often it restarts.
 
 The node once took over through the ledger, whose record still names it. Its sibling rejoined, replaced it, accepted a
@@ -6,7 +9,7 @@ payment alone and died. Every witness restarts without its table. The stale node
 `--own-table` also reverts the stale node's table to the time when it wrote alone, as a crash before its sync would.
 """
 
-from support import *
+from support.prelude import *
 
 
 def accept_payment(node, payment_id):

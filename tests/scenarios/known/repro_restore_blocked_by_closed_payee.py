@@ -6,11 +6,9 @@ The ledger loses its disk, all nodes return with intact disks, and the ledger is
 With --control, the payee is member 1, which is active. With --backup, the restore has a backup from after the seal.
 """
 
-import os
 import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --settle-config
 """A saved payment that spends a redeposited withdrawal settles after a ledger restore.
 
 Members 1 and 2 are backed up, and member 3 is offline. Member 0 withdraws its balance, deposits it again, and pays it to
@@ -7,11 +9,9 @@ With --control, the deposit is funded by a credit instead of the withdrawal.
 With --settle-config, every node stops after the second restore, and `kupari settle --config` must submit the payment.
 """
 
-import os
 import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

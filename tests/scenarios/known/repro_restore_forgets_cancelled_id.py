@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --trigger overflow
+# fixed: --trigger rolling
 """After `kupari restore`, a retry of a cancelled id is paid.
 
 `--trigger restart` (the default) kills every node, as a power loss does, and restores member 0.
@@ -6,7 +9,7 @@
 `--control` restores member 0 without any of these.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,3 +1,4 @@
+# open:
 """A repeated seal pays no refused payment if the restore has a view with the outflow at which that seal ended.
 
 Member 3 closes with a payment that only member 2 has locked, and only member 3 fetches the end of that seal. The ledger is restored
@@ -5,8 +6,8 @@ without it. It then presents that block to a second restore, which discards it a
 With --control, it presents the block to the first restore.
 """
 
-from operator_support import *
-from reseal_support import refuse_locked_payment
+from support.operator_commands import *
+from support.reseal import refuse_locked_payment
 
 IS_FORK = not IS_CONTROL
 

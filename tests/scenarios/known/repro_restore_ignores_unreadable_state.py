@@ -5,10 +5,8 @@ fails with EIO. The restore is repeated if it fails. --control injects no error.
 """
 
 import os
-import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug() -> str | None:

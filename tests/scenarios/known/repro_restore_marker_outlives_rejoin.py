@@ -4,7 +4,7 @@ Each follower's directory is moved by a copy, one at a time, with ready siblings
 reports a rollback and holds the queue. `--control` renames the directories instead.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

@@ -4,8 +4,8 @@ The files are copied in alphabetical order, as by rsync, and the node takes one 
 A node that is started on the same copy recovers all of it. With `--control`, the payments precede the copy of `history`.
 """
 
-from operator_support import *
-from storage_support import submit_bulk
+from support.operator_commands import *
+from support.storage import submit_bulk
 
 
 def read_generation_number(node):

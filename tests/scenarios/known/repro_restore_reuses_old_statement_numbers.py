@@ -1,3 +1,5 @@
+# fixed:
+# open: --unique-numbers
 """A restore of the ledger from views of 0.1.0 gives a statement's number to another period, without `statement.discarded`.
 
 Needs KUPARI_OLD_BINARY. Under 0.1.0, the ledger is backed up after statement 1, and loses its disk after statement 3. The network
@@ -5,8 +7,8 @@ upgrades and restores the ledger. With --control, the disk is lost only after th
 --unique-numbers does not accept a reused number even with that event.
 """
 
-from operator_support import *
-from scenario import settle_payments
+from support.operator_commands import *
+from support.steps import settle_payments
 
 
 def list_figures(node):

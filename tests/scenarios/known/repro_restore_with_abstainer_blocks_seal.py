@@ -4,11 +4,7 @@ Member 0 closes. In the next block the ledger and member 3 lose their disks, and
 run and the three active ones are ready, but the funds of member 0 are not released. With --control, member 3 only restarts.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --at-once
+# fixed: --backup
 """A restore of the ledger stops all settlement if one payer has saved payments that cannot settle.
 
 Member 1 pays, and that settles. A seal of member 0 then times out without a payment that member 1 has spent, as docs/ledger.md
@@ -6,7 +9,7 @@ With --backup, the restore has a backup from before the first settlement. With -
 With --at-once, the ledger is lost as soon as a node has fetched the first block after the seal.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -10,7 +10,7 @@ By default the submission gets no answer. With `--scheduled` it gets 202.
 import sys
 
 sys.dont_write_bytecode = True
-from support import *
+from support.prelude import *
 
 
 def try_cancellation(node):

@@ -5,7 +5,7 @@ that never commits, and is killed and backed up. The siblings cancel the payment
 `--control` takes the backup before the payment is due.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

@@ -1,10 +1,12 @@
+# fixed: --status
+# open:
 """Three restores, each begun only after the previous member is ready, stop a payer that was offline meanwhile.
 
 `--control` restores two members. `--status` expects only that each restored member warns of the offline payer, that the payer names them,
 and that it pays once one of them has ended its abstention.
 """
 
-from support import *
+from support.prelude import *
 
 
 def check_status(payer, restored_nodes):

@@ -3,7 +3,7 @@
 With --control, the result file is a regular file beside the log.
 """
 
-from client_support import *
+from support.client_calls import *
 
 EARLIER_LINE = "summary of an earlier run\n"
 

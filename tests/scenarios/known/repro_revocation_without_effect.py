@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --concurrent
 """`kupari token revoke` exits 0, and the token keeps paying.
 
 Default: the configuration file has an unrelated invalid setting (a misspelled `[archive]` field), saved but not yet applied.
@@ -7,7 +9,7 @@ Default: the configuration file has an unrelated invalid setting (a misspelled `
 
 import copy
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def create_client(cluster, node, name):

@@ -6,7 +6,7 @@ after the revocation, whose event wakes both handlers.
 
 import concurrent.futures
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():
@@ -15,7 +15,9 @@ def reproduce_bug():
         options = ["--config", node.config_file, "--name", "reader"]
         output = cluster.run_command("token", "create", *options, "--scope", "read").stdout
         entry = {"url": f"http://127.0.0.1:{node.port}", "config_file": "", "data_directory": "", "log_file": ""}
-        reader = Server(cluster.binary, entry, token=next(word for word in output.split() if word.startswith("kupari_")))
+        reader = Server(
+            cluster.binary, entry, token=next(word for word in output.split() if word.startswith("kupari_"))
+        )
         require_value(wait_until(lambda: reader.call_api("GET", "/v1/token").status == 200, 5), "the token is valid")
         paths = ["/v1/events/stream", "/v1/events?after=latest&wait=20s"]
         calls = [executor.submit(reader.call_api, "GET", path, timeout=30) for path in paths]

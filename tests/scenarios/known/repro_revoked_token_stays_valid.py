@@ -1,10 +1,12 @@
+# fixed:
+# fixed: --misspelled-setting
 """`kupari token revoke` exits 0, and the token still pays 2 s later.
 
 By default two tokens are revoked concurrently, in up to 20 rounds; `--control` revokes them in turn.
 With `--misspelled-setting`, the file has an unknown setting outside `[api]`; `--control` spells it correctly.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

@@ -6,7 +6,7 @@ Trigger: the configuration is rewritten in place with the same text, as by `rend
 
 from concurrent.futures import ThreadPoolExecutor
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -3,12 +3,9 @@
 `--check ids` or `--check counting` selects one check. With `--control`, no block is discarded.
 """
 
-import support
-from support import *
-
-sys.path.insert(0, os.path.join(os.path.dirname(support.__file__), "..", "ledger"))
-from ledger_network import OPENING_DEPOSIT, Network
-from scenario import settle_payments
+from support.ledger_network import OPENING_DEPOSIT, Network
+from support.prelude import *
+from support.steps import settle_payments
 
 SIGNS = {"account.deposited": 1, "account.deposit_reverted": -1, "payment.saved": -1}
 

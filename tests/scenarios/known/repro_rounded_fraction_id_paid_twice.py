@@ -3,7 +3,7 @@
 `--control` sends the original ids again.
 """
 
-from file_support import *
+from support.payment_files import *
 
 ID_PAIRS = [
     ("2027-01-18 09:30:45.123456", "2027-01-18 09:30:45.123"),

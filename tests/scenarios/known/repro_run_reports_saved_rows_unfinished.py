@@ -4,7 +4,7 @@ The rows of the first request are funded while a proxy holds the second, whose r
 that pass has a final row. `--control` funds that row too.
 """
 
-from client_support import *
+from support.client_calls import *
 
 REQUEST_ROW_COUNT = 4000
 

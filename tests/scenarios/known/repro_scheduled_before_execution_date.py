@@ -5,8 +5,8 @@ Trigger: --process-after is 3 s from now, in a time zone where it is about noon.
 
 import datetime
 
-from file_support import pay_file, select_input
-from support import *
+from support.payment_files import pay_file, select_input
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@ The offset of a `process_after` cell is the zone of the row's dates, but that of
 `--control` has the same time in a cell.
 """
 
-from client_support import *
+from support.client_calls import *
 
 
 def reproduce_bug():

@@ -6,7 +6,7 @@ ledger, gets a cancellation and a more urgent payment, and only then a quorum. `
 
 import subprocess
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

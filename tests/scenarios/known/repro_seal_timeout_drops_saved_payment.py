@@ -1,3 +1,5 @@
+# fixed: --unrelated-only
+# open:
 """A seal that ends with the closing window omits a saved payment, and settlement then stops for everyone.
 
 Member 0 pays member 1, which spends that money. No node reaches the ledger during the closing window of member 0.
@@ -5,7 +7,7 @@ Afterwards member 2 pays member 3 from its own deposit. `--control` ends the par
 `--unrelated-only` requires only that this last payment settles.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

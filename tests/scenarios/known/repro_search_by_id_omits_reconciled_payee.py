@@ -3,7 +3,7 @@
 With `id` as a further filter, it gets an empty page for a saved payment. `--control` filters by `invoice` instead.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

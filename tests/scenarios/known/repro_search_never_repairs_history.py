@@ -3,7 +3,7 @@
 One byte of an old entry changes on a running node of a trio. `--control` leaves it unchanged.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

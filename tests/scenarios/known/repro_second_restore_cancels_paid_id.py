@@ -9,7 +9,7 @@ submits the id again with another payee, and that payment is held. The member is
 import sys
 
 sys.dont_write_bytecode = True
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@ member 2, and the payment is held. The member is backed up and restored again. T
 `--expire` lets it expire instead. `--control` replaces the second restore with a restart.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --early-backup
+# fixed: --early-backup --restart
 """A second ledger restore from the same backup keeps a settled seal that only the backup has.
 
 Of members 0 to 2 only one node runs. Member 3 closes with a pending payment, the seal saves it, it settles, and member 3
@@ -8,11 +11,9 @@ With --early-backup, there is one restore from a backup that precedes the seal, 
 With --restart, the one node that has seen the seal is restarted before that restore.
 """
 
-import os
 import sys
 
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 IS_EARLY_BACKUP = "--early-backup" in sys.argv
 

@@ -8,7 +8,7 @@ import signal
 import sys
 
 sys.dont_write_bytecode = True
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

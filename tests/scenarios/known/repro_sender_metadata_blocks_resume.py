@@ -3,7 +3,7 @@
 `--control` names the column `metadata.consignor`.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -1,10 +1,12 @@
+# fixed:
+# fixed: --challenge
 """`kupari settle --config` exits 0 for a running node that hangs, although the member has saved later payments.
 
 docs/ledger.md says that it fails if "the node runs, and is not in sync with its member within 10 s". A trio's follower is
 paused. `--challenge` runs `kupari challenge`. `--control` cuts its links instead, for which the command fails as documented.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

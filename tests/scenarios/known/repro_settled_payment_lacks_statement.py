@@ -4,7 +4,7 @@ Member 0 is down while its payment settles. The ledger then loses its disk and i
 `--control` keeps the ledger's disk.
 """
 
-from support import *
+from support.prelude import *
 
 WINDOW_BLOCK_COUNT = 20
 

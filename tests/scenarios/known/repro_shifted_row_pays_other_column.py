@@ -1,7 +1,7 @@
 """An unquoted delimiter in a text makes another column the amount. With --control, the text is quoted."""
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 QUOTE = select_input("", '"')
 CASES = {

@@ -6,7 +6,7 @@ With --control, `retry_after_ms` is 250 instead of 10.
 
 import json
 
-from client_support import *
+from support.client_calls import *
 
 LIMIT_SECONDS = 8
 PROBLEM = {

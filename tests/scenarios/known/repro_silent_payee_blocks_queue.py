@@ -3,7 +3,7 @@
 `--control` keeps the payee running.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -3,8 +3,8 @@
 With --control, each transaction of the same file starts on its own line.
 """
 
-from file_support import pay_file, select_input
-from support import *
+from support.payment_files import pay_file, select_input
+from support.prelude import *
 
 TRANSACTION = (
     '<CdtTrfTxInf><PmtId><EndToEndId>{}</EndToEndId></PmtId><Amt><InstdAmt Ccy="EUR">125.00</InstdAmt></Amt>'

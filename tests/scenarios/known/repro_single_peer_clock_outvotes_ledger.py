@@ -1,3 +1,5 @@
+# fixed:
+# open: --short-window
 """In a network of two or three members, one member's fast clock outvotes both the payer's clock and the ledger's.
 
 Member 1 is two days ahead, member 2 (if any) is down, and member 0 restarts. The ledger runs throughout.
@@ -7,7 +9,7 @@ Needs faketime. `--members N` sets the member count. `--control` gives member 1 
 
 import datetime
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

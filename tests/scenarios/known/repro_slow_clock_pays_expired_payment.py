@@ -5,7 +5,7 @@ Member 0 restarts with a clock that is one hour behind, and then the ledger retu
 Needs faketime. `--control` restarts it with the correct clock, and `--no-outage` keeps the ledger running.
 """
 
-from support import *
+from support.prelude import *
 
 BLOCK_INTERVAL_SECONDS = 5
 

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --ledger-clock
 """Members whose clocks are behind and that cannot reach the ledger save a payment of released funds.
 
 Members 0 to 2 are cut off from the ledger and member 3, and their clocks are set back by 8 days. Member 0 closes its account, and gets its deposit when
@@ -6,7 +8,7 @@ the closing window ends. Then it pays the same deposit to member 1.
 `--ledger-clock` instead starts the ledger with a clock that is 8 days ahead, and keeps every member's clock correct.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

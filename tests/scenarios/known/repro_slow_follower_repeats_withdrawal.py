@@ -13,8 +13,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "harness"))
-from cluster import Cluster, require_value, run_reproduction, wait_until
+from support.cluster import Cluster, require_value, run_reproduction, wait_until
 
 SYNC_DELAY_US, DURATION_SECONDS, TIMEOUT_SECONDS = 350_000, 15, 30
 ID_COUNTER = itertools.count()

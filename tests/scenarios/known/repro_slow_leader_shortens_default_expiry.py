@@ -1,3 +1,4 @@
+# open:
 """One member's slow clock shortens the default expiry after a failover during a partition and a ledger outage.
 
 The followers of member 0 restart two days behind, and one takes over. It dates a new payment with the time of the
@@ -6,7 +7,7 @@ member's latest record. Needs faketime. `--control` keeps the correct clock.
 
 import datetime
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

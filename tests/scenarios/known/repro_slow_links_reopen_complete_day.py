@@ -4,10 +4,9 @@ Every process has the same clock, shortly before midnight UTC. From 12 s before 
 take 15 s to reach the ledger. `--control` leaves the links fast.
 """
 
-from support import *
+from support.prelude import *
 
-# support.py puts the harness on sys.path.
-from scenario import settle_payments  # isort: skip
+from support.steps import settle_payments  # isort: skip
 
 DAY_SECONDS, SETUP_SECONDS, LEAD_SECONDS, DELAY_SECONDS = 86_400, 36, 12, 15
 

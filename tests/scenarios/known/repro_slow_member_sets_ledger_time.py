@@ -1,10 +1,11 @@
+# open:
 """One slow clock still pays an expired payment if its member is the first to reach a restarted ledger.
 
 As repro_slow_clock_pays_expired_payment.py, but the other members' route to the ledger stays down.
 Needs faketime. `--control` restarts member 0 with the correct clock.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

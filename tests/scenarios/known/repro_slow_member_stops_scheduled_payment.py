@@ -1,10 +1,11 @@
+# open:
 """One member's slow clock stops the scheduled payments of a member whose clock is correct, until they expire.
 
 As repro_other_members_clock_stops_payer.py, but member 1 is two days behind, and the payment has a `process_after`.
 Needs faketime. `--control` gives member 1 the correct clock.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

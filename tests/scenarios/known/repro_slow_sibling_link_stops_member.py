@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --pair
 """A leader whose links to its siblings become slow keeps every call waiting behind one large entry.
 
 The links between the leader and its siblings drop to --kilobytes per second. Every link to other members is unlimited.
@@ -17,8 +19,7 @@ import threading
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "history"))
-from fault_cluster import Cluster, format_time, require_value, run_reproduction, set_option, wait_until
+from support.fault_cluster import Cluster, format_time, require_value, run_reproduction, set_option, wait_until
 
 TIMEOUT_SECONDS = 40
 

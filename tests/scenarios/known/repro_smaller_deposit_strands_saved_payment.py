@@ -5,11 +5,7 @@ ledger and members 1 and 2 are restored while member 0 is offline. Member 0 depo
 data, returns with intact disks, and the ledger repeats the restore. --control omits the 0.01.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 AMOUNT = 500_000
 

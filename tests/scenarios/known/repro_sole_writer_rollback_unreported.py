@@ -3,7 +3,7 @@
 `--control` installs the copy with `kupari restore`.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

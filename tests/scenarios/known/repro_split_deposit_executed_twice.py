@@ -5,11 +5,7 @@ The ledger starts from an old copy, and confirms `deposit-1` of the whole wallet
 `deposit-1` with the same id and amount, and then its node returns. With --control, the wallet funds both deposits, so there is no split.
 """
 
-import os
-import sys
-
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "restore"))
-from restore_support import *
+from support.restore import *
 
 AMOUNT, SMALL_AMOUNT = 500_000, 10
 
@@ -39,7 +35,8 @@ def reproduce_bug() -> str | None:
         network.ledger.start()
         height = network.get_accounts()["height"]
         require_value(
-            wait_until(lambda: depositor.get_node_status().get("ledger_height", 0) > height, 15), "member 3 fetches a block"
+            wait_until(lambda: depositor.get_node_status().get("ledger_height", 0) > height, 15),
+            "member 3 fetches a block",
         )
         depositor.kill()
         network.ledger.replace_disk(backup_directory)

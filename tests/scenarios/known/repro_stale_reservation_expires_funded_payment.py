@@ -1,10 +1,12 @@
+# fixed:
+# fixed: --incoming
 """A funded payment expires during another's funds check, because the funds stay reserved for a cancelled payment.
 
 docs/queue.md exempts a payment that expires within 3 s from that wait. The ledger is paused, so the check takes 5 s.
 `--incoming` does not cancel, but receives enough for both payments. `--control` omits the cancelled payment.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --replicas 2 --trigger lost
 """A member that visibly lost a whole write quorum does not abstain.
 
 A follower of the honest member 2 is down while the dishonest member 3 pays member 0. The other nodes of member 2 then lose their
@@ -6,7 +8,7 @@ disks, the follower returns, and member 3, from a copy of its own directories, p
 `--control` keeps their disks. `--replicas N` sets the nodes per member.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

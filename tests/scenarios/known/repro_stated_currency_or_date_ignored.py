@@ -1,7 +1,7 @@
 """A row that states another currency or a future date is paid at once. With --control, it uses a recognized form."""
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 
 def build_case(trigger, control):

@@ -3,7 +3,7 @@
 `--control` states each in a form that is recognized.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@ The ledger's backup precedes statement 1, and statement 2 follows the ledger's r
 With `--control`, the ledger is only restarted.
 """
 
-from statement_support import *
+from support.statements import *
 
 
 def reproduce_bug():

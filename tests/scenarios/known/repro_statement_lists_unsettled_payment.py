@@ -3,8 +3,8 @@
 A member returns after 17 settlements, and loses the ledger after fetching the first 16. `--control` keeps the link.
 """
 
-from client_support import *
-from scenario import settle_payments
+from support.client_calls import *
+from support.steps import settle_payments
 
 SETTLEMENT_COUNT = 17
 

@@ -3,7 +3,7 @@
 Needs KUPARI_OLD_BINARY. `--control` leaves the ledger reachable.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@ The exit code must stay 1, because the runbook deletes a sibling's files on exit
 `--control` damages nothing.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

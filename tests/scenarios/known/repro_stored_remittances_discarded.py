@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --trigger traffic
 """A payee has stored a locked batch's remittances. It is away while the payer, which lost its disk, finishes that batch.
 On its return it discards the only copy of the ids.
 
@@ -7,7 +9,7 @@ Before the payee returns, the other members certify 5,500 batches (`--trigger tr
 
 from concurrent.futures import ThreadPoolExecutor
 
-from support import *
+from support.prelude import *
 
 
 def submit_single_payments(node):

@@ -3,7 +3,7 @@
 Member 0 has declared one of its two nodes lost, and member 3 is down. `--control` leaves the ledger running.
 """
 
-from storage_support import *
+from support.storage import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 docs/paying.md refuses "a title with a later date of payment". `--control` has each date in a column.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

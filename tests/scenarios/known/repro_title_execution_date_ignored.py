@@ -3,7 +3,7 @@
 `--control` has the dates in a column.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 That label is applied to the first value, which is the future execution date. `--control` has one label per row.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 `--control` uses titles without a number.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 `--control` writes both ends of the period in full, which is accepted.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

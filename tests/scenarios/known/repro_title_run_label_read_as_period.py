@@ -3,7 +3,7 @@
 `--control` omits the label.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

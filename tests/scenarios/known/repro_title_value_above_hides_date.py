@@ -4,7 +4,7 @@ So a future date of payment is ignored below `Supplier invoices`, and a period's
 first row.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -3,8 +3,8 @@
 With --control, the titles lack that word.
 """
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 ROWS = "id,payee,amount\n@a,member-1,1250.00\n"
 WORD = select_input("currency", "supplier")

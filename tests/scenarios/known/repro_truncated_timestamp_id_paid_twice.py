@@ -1,9 +1,11 @@
+# fixed:
+# fixed: --date-only
 """A file is paid twice after a spreadsheet drops only the seconds of its timestamp ids.
 
 With `--date-only`, it drops the whole time of day. `--control` sends the original ids again.
 """
 
-from file_support import *
+from support.payment_files import *
 
 ID_PAIRS = [
     ("1/18/2027 9:30:45", "1/18/2027 9:30"),

@@ -1,10 +1,11 @@
+# open:
 """With two wrong clocks, a payment that is due in a day is paid now.
 
 Needs faketime. The payer's node and the ledger restart with clocks that are 25 hours ahead, and no other member reaches the ledger.
 With --control, the ledger's clock is correct.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug() -> str | None:

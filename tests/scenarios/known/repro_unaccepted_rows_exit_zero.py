@@ -4,7 +4,7 @@ The queue is full, and a proxy answers the first submission with 502, as nginx d
 With --control, the proxy forwards every request.
 """
 
-from client_support import *
+from support.client_calls import *
 
 MAX_QUEUED_COUNT, BULK_ROW_COUNT = 250_000, 10_000
 BAD_GATEWAY = b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"

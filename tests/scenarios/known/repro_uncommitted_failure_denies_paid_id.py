@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --restore
 """After a reported rollback, a saved payment has the status `cancelled`, which means never paid.
 
 A trio's leader is cut off, logs a cancellation that it cannot commit, and is killed. The other two nodes pay that
@@ -11,7 +13,7 @@ scheduled payment, and then lose their disks. The member recovers from the forme
 import sys
 
 sys.dont_write_bytecode = True
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

@@ -1,3 +1,5 @@
+# fixed:
+# open: --restart
 """A trio whose third node crashed at its first write reports a rollback after one disk loss.
 
 `--control` lets the third node start normally. `--restart` also restarts the node that keeps its disk.
@@ -5,7 +7,7 @@
 
 import resource
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

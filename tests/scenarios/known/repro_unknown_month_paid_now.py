@@ -1,9 +1,10 @@
+# open:
 """A row is paid at once if the month of its future date and the name of that column are both in an unknown language.
 
 `--control` names the column `Datum`.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -1,10 +1,12 @@
+# fixed:
+# fixed: --metadata
 """A CSV column with an empty name is never checked, so its currency or future date is ignored without a warning.
 
 A spreadsheet exports a merged header cell as its name and an empty field. `--metadata` names the column `metadata.*`,
 which has the same effect. `--control` names it `x`.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

@@ -1,3 +1,5 @@
+# open:
+# open: --power-loss
 """A rollback that the node cannot notice loses an accepted payment, and the feed has no `member.rolled_back`.
 
 A member's only node accepts a payment without a quorum, so no header follows it. Its volume is then reverted to a snapshot.
@@ -5,7 +7,7 @@ A member's only node accepts a payment without a quorum, so no header follows it
 With --control, the snapshot is a plain copy, or `durable-end` is not reverted.
 """
 
-from support import *
+from support.prelude import *
 
 
 def destroy_log_end(node: Server, snapshot_directory: str) -> None:

@@ -1,9 +1,10 @@
+# open:
 """A row is paid at once if its column `Date` has a future date with directional marks, or in an unsupported field order.
 
 These are formats of CLDR. `--control` uses the same date without directional marks, or with the day first.
 """
 
-from file_support import *
+from support.payment_files import *
 
 DATE_FORMATS = {
     "Arabic": select_input("15\u200f/03\u200f/{}", "15/03/{}"),

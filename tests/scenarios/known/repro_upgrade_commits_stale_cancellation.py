@@ -1,10 +1,11 @@
+# open:
 """After an upgrade and a reported rollback, a saved withdrawal has the status `cancelled`, which means never paid.
 
 Needs KUPARI_OLD_BINARY. Under it, a trio's leader logs a cancellation that it cannot commit. The trio restarts without that disk, pays the
 withdrawal and loses its other disks. The first disk is put back, and the network upgrades. With --control, there is no cancellation.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug() -> str | None:
@@ -23,7 +24,9 @@ def reproduce_bug() -> str | None:
         os.rename(leader.data_directory, saved_directory)
         start_member(cluster, 0)
         submit_saved_payment(cluster.members[1][0], "funds", "member-0", 1)
-        require_value(wait_until(lambda: leader.get_payment_status("paid") in PAID_STATUSES, 60), "the withdrawal is saved")
+        require_value(
+            wait_until(lambda: leader.get_payment_status("paid") in PAID_STATUSES, 60), "the withdrawal is saved"
+        )
         for node in cluster.members[0]:
             node.replace_disk()
         os.rename(saved_directory, leader.data_directory)

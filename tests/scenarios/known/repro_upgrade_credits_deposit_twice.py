@@ -3,7 +3,7 @@
 Needs KUPARI_OLD_BINARY. A second deposit, which the member is down for, needs its event. `--control` omits the first.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def reproduce_bug():

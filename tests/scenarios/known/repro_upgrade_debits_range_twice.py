@@ -5,7 +5,7 @@ excludes the withdrawal, and its cursor. The upgrade appends a `payment.unrecove
 With --via BINARY, the client reads the balance under that intermediate release. With --control, no disk is lost.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def get_reported_balance(node):

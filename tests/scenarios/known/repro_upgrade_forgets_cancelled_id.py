@@ -1,10 +1,13 @@
+# fixed:
+# fixed: --restore
+# open: --not-repeated
 """An id is cancelled before the upgrade, and again after it (200 both times). The member then loses its disk, and a retry is paid.
 
 Needs KUPARI_OLD_BINARY. `--restore` restores a backup from before the cancellation instead of starting with an empty disk.
 With `--control`, only the cancellation after the upgrade is made. With `--not-repeated`, only the one before it is.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():
@@ -22,7 +25,9 @@ def reproduce_bug():
             time.sleep(1.5)
         require_value(cluster.wait_until_ready(cluster.nodes, 60), "the upgraded nodes are ready")
         if IS_CONTROL or "--not-repeated" not in sys.argv:
-            require_value(cancel_payment(node, "cancelled").status == 200, "the cancellation after the upgrade gets 200")
+            require_value(
+                cancel_payment(node, "cancelled").status == 200, "the cancellation after the upgrade gets 200"
+            )
         submit_saved_payment(cluster.nodes[2], "funds", "member-0", 10)
         if "--restore" in sys.argv:
             restore_member(cluster, 0, backup_directory)

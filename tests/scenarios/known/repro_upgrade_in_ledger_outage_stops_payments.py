@@ -1,3 +1,5 @@
+# open:
+# open: --reboot
 """Payments must go on for half the closing window of a ledger outage, also across an upgrade or a reboot.
 
 The network runs KUPARI_OLD_BINARY, its ledger stops, and the members upgrade one after another. With --reboot, it runs KUPARI_BINARY from
@@ -5,7 +7,7 @@ the start, member 3 is down, and members 0 and 1 reboot together. A node ignores
 With --control, the ledger stops only after the upgrade, or the file stays.
 """
 
-from support import *
+from support.prelude import *
 
 TIMEOUT_SECONDS = 25
 

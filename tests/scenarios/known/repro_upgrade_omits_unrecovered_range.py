@@ -5,7 +5,7 @@ Needs KUPARI_OLD_BINARY. The range is reconciled before the upgrade, as the chan
 With --control, the disk is lost after the upgrade.
 """
 
-from operator_support import *
+from support.operator_commands import *
 
 SIGNS = {"account.deposited": 1, "payment.saved": -1, "payment.unrecovered_range": -1}
 

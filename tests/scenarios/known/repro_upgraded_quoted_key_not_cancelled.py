@@ -6,7 +6,7 @@ With --control, the payment is submitted after the upgrade.
 
 import urllib.request
 
-from operator_support import *
+from support.operator_commands import *
 
 
 def submit_with_quoted_key(node):

@@ -3,7 +3,7 @@
 `--control` omits the first title line.
 """
 
-from file_support import *
+from support.payment_files import *
 
 
 def reproduce_bug():

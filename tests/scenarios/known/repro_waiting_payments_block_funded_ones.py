@@ -3,7 +3,7 @@
 Only the first breaks a promise, so it alone decides the verdict. `--control` queues 10,000 fewer rows, and sends no `low` payments.
 """
 
-from support import *
+from support.prelude import *
 
 
 def reproduce_bug():

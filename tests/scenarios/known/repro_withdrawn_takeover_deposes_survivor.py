@@ -1,3 +1,5 @@
+# fixed: --hang
+# fixed: --hang --lose-disk
 """The ledger executes a withdrawn takeover after its proposer has failed, and so deposes the only complete log.
 
 The pair member 3 runs on one node, and the ledger is paused. The follower of the pair member 1 pauses for 2.5 s, so the leader
@@ -7,14 +9,12 @@ submits a takeover, and withdraws it. Both nodes are ready again, and pay togeth
 --hang pauses the former leader until the ledger has resumed, so that the connection with its swap stays open.
 """
 
-import os
 import sys
 import time
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "harness"))
-from cluster import Cluster, format_time, require_value, run_reproduction, wait_until
-from scenario import wait_for_new_payment
+from support.cluster import Cluster, format_time, require_value, run_reproduction, wait_until
+from support.steps import wait_for_new_payment
 
 TIMEOUT_SECONDS = 25
 

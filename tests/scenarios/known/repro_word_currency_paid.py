@@ -1,7 +1,7 @@
 """A file that states a currency such as TRY or RUB is paid in euros. With --control, it states USD."""
 
-from file_support import check_cases, select_input
-from support import *
+from support.payment_files import check_cases, select_input
+from support.prelude import *
 
 CASES = {}
 for name in ("TRY", "RUB", "MAD"):

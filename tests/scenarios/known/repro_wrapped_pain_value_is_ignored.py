@@ -3,8 +3,8 @@
 One file has a wrong `CtrlSum`, and one has another member as `Dbtr/Nm`. With --control, neither value is wrapped in an element.
 """
 
-from file_support import pay_file
-from support import *
+from support.payment_files import pay_file
+from support.prelude import *
 
 DOCUMENT = (
     '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>'

@@ -1,3 +1,4 @@
+# open:
 """A restored node whose clock is an hour ahead dates `member.rolled_back` by that clock.
 
 The ledger and all other members are reachable and have the right time. `--control` leaves the node's clock right.
@@ -5,7 +6,7 @@ The ledger and all other members are reachable and have the right time. `--contr
 
 import datetime
 
-from support import *
+from support.prelude import *
 
 OFFSET_SECONDS = 3600
 

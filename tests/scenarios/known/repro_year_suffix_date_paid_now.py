@@ -4,7 +4,7 @@ These are CLDR's long formats of Russian, Ukrainian, Bulgarian and Catalan, and 
 `--control` uses an ASCII space and `de`.
 """
 
-from file_support import *
+from support.payment_files import *
 
 SPACE, PREPOSITION = select_input(("\u202f", "del"), (" ", "de"))
 
@@ -18,7 +18,9 @@ def reproduce_bug() -> str:
         ("Ejecución", f"15 de marzo {PREPOSITION} {year}"),
         ("Execució", f"15 de març {PREPOSITION} {year}"),
     ]
-    return check_cases({column: (f"id,payee,amount,{column}\n@a,member-1,1.00,{date}\n", [0]) for column, date in cells})
+    return check_cases(
+        {column: (f"id,payee,amount,{column}\n@a,member-1,1.00,{date}\n", [0]) for column, date in cells}
+    )
 
 
 run_reproduction(reproduce_bug)

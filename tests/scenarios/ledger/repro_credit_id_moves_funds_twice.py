@@ -1,6 +1,6 @@
 """A credit id never moves funds twice. The issuer repeats one id with another --member. With --control, with the same one."""
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

@@ -4,7 +4,7 @@ Member 3 cannot reach the ledger, but reaches every member. Member 0 deposits an
 member 2. Members 0 and 1 then pay member 3, which must receive and spend that. With --control, the deposit precedes the disconnection.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

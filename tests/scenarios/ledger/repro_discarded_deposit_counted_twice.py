@@ -4,7 +4,7 @@ Only member 0 fetches that block, and it is down during the restore. The operato
 is repeated with its id. No settlement is involved. With --control, all members fetch the block.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

@@ -5,7 +5,7 @@ member 0 is down. The operator follows docs/ledger.md, "Restoring a lost disk", 
 With --control, all members reach the ledger until the end, so no block is discarded.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def find_inconsistency(node, statements, peer_statements):

@@ -2,7 +2,7 @@
 latest checkpoint, which lacks its payment, is less than one interval old. With --control, it keeps running.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 INTERVAL_SECONDS = 60
 

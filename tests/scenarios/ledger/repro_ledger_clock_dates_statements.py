@@ -1,3 +1,5 @@
+# fixed:
+# open: --without-members
 """One wrong clock must not date a statement. Only the ledger's wall clock is wrong; all 10 nodes have the right time.
 
 Cases: the clock is one day ahead from the first block; it drifts ahead by under 2 s per block; it is one day behind
@@ -8,10 +10,10 @@ With --without-members, the clock is ahead from the first block, and a deposit s
 import contextlib
 import datetime
 
-from ledger_network import *
+from support.ledger_network import *
 
 # isort: split
-from common import get_faketime_library
+from support.devnet import get_faketime_library
 
 MAX_ERROR_SECONDS = 8
 

@@ -5,8 +5,8 @@ an unmounted volume, exits, and gets its directory back. Member 1's leader is th
 With --control, it is never started on the empty directory.
 """
 
-import ledger_network
-from ledger_network import *
+from support import ledger_network
+from support.ledger_network import *
 
 
 class SettlementBlockingProxy(TcpProxy):

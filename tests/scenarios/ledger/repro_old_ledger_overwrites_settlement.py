@@ -4,7 +4,7 @@ The ledger uses `settlement_directory`. It is started from an old copy of `data_
 reaches it, exits, and gets the latest directory back. Member 1 was down meanwhile. With --control, the old copy is not started.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

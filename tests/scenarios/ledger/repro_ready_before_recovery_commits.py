@@ -3,7 +3,7 @@
 With --control, the script waits 1 s before it pays.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 RESTART_COUNT = 20
 

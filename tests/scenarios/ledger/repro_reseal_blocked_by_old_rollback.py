@@ -4,7 +4,7 @@ Member 3 closes. Member 1 later loses its disks and recovers fully, and then mem
 restore, member 0 pays member 3. With --control, member 1 restarts with intact disks.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --no-backup
 """After a ledger restore, checkpoints are accepted again and closing ends.
 
 While only one node runs, its member closes without a quorum. The ledger is backed up after that, and later loses its
@@ -5,7 +7,7 @@ disk. All nodes return with intact disks, and the operator restores the ledger w
 nodes return before the ledger loses its disk. With --no-backup, the restore starts from an empty directory.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

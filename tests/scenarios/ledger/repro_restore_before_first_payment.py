@@ -3,7 +3,7 @@
 The network has had a checkpoint (`POST /v1/settlements`), but no payment yet. With --control, it has had one payment.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

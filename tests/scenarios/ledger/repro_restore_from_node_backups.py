@@ -4,7 +4,7 @@ The ledger's backup is a few blocks older than the members' `kupari backup`s, an
 process gets an empty disk and its backup. With --control, the nodes are restored from plain copies of their directories.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

@@ -3,7 +3,7 @@
 One byte in the middle of a stopped node's log is changed. With --control, the log is intact.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

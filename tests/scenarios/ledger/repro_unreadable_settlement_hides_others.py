@@ -4,7 +4,7 @@ Reads of the ledger's `2.settlement` fail with EIO (injected by strace), as on a
 settlements 2 and 3. With --control, the file has a wrong checksum instead.
 """
 
-from ledger_network import *
+from support.ledger_network import *
 
 
 def reproduce_fault():

@@ -9,7 +9,7 @@ import time
 import urllib.parse
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 PAYMENT_ID = "INV-2027-0042" if IS_CONTROL else "INV/2027/0042"
 

@@ -1,3 +1,5 @@
+# open:
+# open: --decoding-proxy
 """The cancellation of `a` also cancels a later payment `a/`.
 
 With --decoding-proxy, the cancellation of `a/` through nginx with `proxy_pass http://NODE/;` cancels the queued payment `a`.
@@ -8,7 +10,7 @@ import sys
 import urllib.parse
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 SLASH_ID = "a-" if IS_CONTROL else "a/"
 DEPOSIT = 1000

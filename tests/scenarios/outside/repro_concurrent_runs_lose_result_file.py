@@ -10,7 +10,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 MIN_RUN_COUNT, MAX_RUN_COUNT = 3_000, 8_000
 

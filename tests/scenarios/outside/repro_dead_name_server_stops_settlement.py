@@ -11,7 +11,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 LEDGER_HOST = "ledger.exchange.test"
 

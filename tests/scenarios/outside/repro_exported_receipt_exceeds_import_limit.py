@@ -9,7 +9,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 PAYMENT_COUNT = 3_000 if IS_CONTROL else 33_000
 

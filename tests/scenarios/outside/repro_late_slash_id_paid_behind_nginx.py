@@ -7,7 +7,7 @@ import sys
 import urllib.parse
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 PAYMENT_ID = "q3Zx9" if IS_CONTROL else "q3Zx9/"
 

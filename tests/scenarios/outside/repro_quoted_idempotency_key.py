@@ -10,7 +10,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 KEY = "5b1c7c52-0d6e-4f0b-9a41-6f3f2f8f1e27"
 

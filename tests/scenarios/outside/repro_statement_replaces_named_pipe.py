@@ -9,7 +9,7 @@ import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 
 def reproduce_fault():

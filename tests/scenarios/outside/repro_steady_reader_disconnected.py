@@ -9,7 +9,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 
 def reproduce_fault():

@@ -10,7 +10,7 @@ import json
 import sys
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 
 class EventSource:

@@ -8,7 +8,7 @@ import pathlib
 import sys
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 
 def reproduce_fault():

@@ -8,7 +8,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 PAYMENT_IDS = [f"scheduled-{index}" for index in range(5)]
 

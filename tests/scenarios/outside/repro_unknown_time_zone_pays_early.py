@@ -10,7 +10,7 @@ import sys
 import zoneinfo
 
 sys.dont_write_bytecode = True
-from harness import *
+from support.outside import *
 
 TIME_ZONE = "America/Los_Angeles" if IS_CONTROL else "America/Los Angeles"
 DOCUMENT = """<?xml version="1.0" encoding="UTF-8"?>

@@ -3,7 +3,7 @@
 One bit of `network.json` changes in the data directory of a stopped follower. With --control, it does not.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

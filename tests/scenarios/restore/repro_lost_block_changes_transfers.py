@@ -1,3 +1,6 @@
+# open:
+# open: --credit-id
+# open: --deposit-id
 """A credit that the ledger confirmed is lost with its disk, if no node had fetched that block.
 
 With --credit-id or --deposit-id, member 3 fetches the block, and is offline during the restore. The id of the lost transfer is then used
@@ -5,7 +8,7 @@ with another amount before member 3 returns. One of two confirmed credits is dro
 With --control, every member fetches the block.
 """
 
-from restore_support import *
+from support.restore import *
 
 WALLET, AMOUNT, OTHER_AMOUNT = 5000, 700, 1
 IS_DEPOSIT = "--deposit-id" in sys.argv
@@ -20,7 +23,8 @@ def wait_until_fetched(network: Network, members: range) -> None:
         require_value(network.deposit_funds(member, 1, marker_id).returncode == 0, "the marker is deposited")
         balance = int(network.get_account(member)["deposited_minor"])
         require_value(
-            wait_until(lambda: get_saved_balance(network.nodes[member]) == balance, 30), f"member {member} has the block"
+            wait_until(lambda: get_saved_balance(network.nodes[member]) == balance, 30),
+            f"member {member} has the block",
         )
 
 

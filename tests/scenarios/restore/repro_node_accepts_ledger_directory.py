@@ -3,7 +3,7 @@
 A follower's `data_directory` names the stopped ledger's directory. With --control, it names that of another member's node.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

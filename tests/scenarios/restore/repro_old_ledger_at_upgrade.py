@@ -1,3 +1,5 @@
+# fixed:
+# open: --distinct-views
 """A ledger that has lost blocks exits and can be restored, also at the first start after the upgrade.
 
 Under 0.1.0 (KUPARI_OLD_BINARY), the ledger is backed up, and member 0 then deposits and spends the deposit. Everything is stopped
@@ -6,7 +8,7 @@ With --control, the ledger starts from that backup only after the upgraded nodes
 With --distinct-views, the members stop in turn with a deposit between them, so no two have the same view.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

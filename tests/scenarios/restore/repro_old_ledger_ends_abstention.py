@@ -6,7 +6,7 @@ same funds again. An earlier, completed restore of member 1 has made every head 
 With --control, the old copy is never started. With --no-proxy, every node reaches the old ledger as soon as it listens.
 """
 
-from double_spend import *
+from support.double_spend import *
 
 
 def reproduce_bug():

@@ -4,7 +4,7 @@ One deposit is made under 0.1.0, and 1,024 credits after the upgrade. So every i
 With --control, the backup is taken just after the upgrade instead of just before it.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

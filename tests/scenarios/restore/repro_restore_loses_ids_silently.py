@@ -5,7 +5,7 @@ The ledger is backed up after 100 credits, and loses its disk after 1,100. The b
 Credits 100 to 125 are in neither the backup nor the latest 1,024. With --control, the first restore is left out.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

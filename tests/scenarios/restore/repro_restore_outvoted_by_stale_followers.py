@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --stale-disks
 """`kupari ledger restore` keeps the blocks that every member has acted on.
 
 One follower of each member cannot reach the ledger. Member 3 closes, its funds are released, and every member has the statement.
@@ -6,7 +8,7 @@ all nodes are back with intact disks. No member has acted on a block of the new 
 With --stale-disks, the followers are stopped instead, so that the first restore discards those blocks.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@ credit, loses its disk, and is restored from the backup. The issuer then repeats
 With --control, the first command fails because the ledger is already down.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

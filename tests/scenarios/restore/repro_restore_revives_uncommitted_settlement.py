@@ -4,7 +4,7 @@ The ledger is killed while it commits a settlement, and is backed up before its 
 from that backup. Member 1, the payee, is down until then. With --control, the ledger is killed between two blocks.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

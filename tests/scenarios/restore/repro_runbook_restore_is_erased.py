@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --stopped
 """The runbook's procedure "Restore a backup" brings back the backup's queue and metadata.
 
 Every node of member 0 loses its disk, and is started again with an empty directory, as its service unit would. The operator
@@ -5,7 +7,7 @@ then runs each block of that procedure on every node in turn. --stopped leaves t
 With --control, all nodes are stopped, restored and started together.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def list_runbook_blocks():

@@ -6,7 +6,7 @@ runs `kupari settle` on an old copy of its directory, and member 0 repeats the d
 With --control, both happen before the closing window ends.
 """
 
-from restore_support import *
+from support.restore import *
 
 CLOSING_WINDOW_BLOCKS = 120
 

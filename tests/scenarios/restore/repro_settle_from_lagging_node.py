@@ -1,10 +1,13 @@
+# fixed:
+# fixed: --challenge
+# fixed: --empty
 """`kupari settle --config` does not report "the ledger has every saved payment" for a running node that is out of sync.
 
 A follower of the payee is cut off from its siblings while the payee receives 20 payments. `kupari backup` refuses that node.
 --empty restarts it with an empty directory, as in a rebuild. --challenge runs `kupari challenge`. With --control, it stays connected.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

@@ -3,7 +3,7 @@
 Members 0 and 1 first pay and settle 80 times, which uses up the network's settlement quota. With --control, they do so 5 times.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

@@ -5,7 +5,7 @@ One token reads four exports at 200 KB/s each, and starts another when one ends.
 
 import http.client
 
-from restore_support import *
+from support.restore import *
 
 
 def read_exports_slowly(port, token, is_finished):

@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --stale-disks
 """A saved payment that spends a deposit settles after a ledger restore, without the payer's help.
 
 One follower of each member cannot reach the ledger. Member 0 deposits and spends the deposit, so all four members have
@@ -7,7 +9,7 @@ With --repeat-deposit, member 0 repeats its deposit afterwards.
 With --stale-disks, the followers are stopped instead, so that the first restore discards those blocks.
 """
 
-from restore_support import *
+from support.restore import *
 
 AMOUNT = 500_000
 

@@ -4,13 +4,9 @@ Member 0 has about 60 MB of history and an empty queue. Its siblings' links carr
 The links stall for 2.5 s every 30 s, and lose no data. With --control, they do not stall.
 """
 
-import importlib
+from operators import repro_large_snapshot_never_installs as sibling_links
+from support.restore import *
 
-from restore_support import *
-
-OPERATOR_DIRECTORY = os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "operator")
-sys.path.insert(0, OPERATOR_DIRECTORY)
-sibling_links = importlib.import_module("repro_large_snapshot_never_installs")
 sibling_links.LINK_BYTES_PER_SECOND = 250_000_000
 is_link_open = threading.Event()
 

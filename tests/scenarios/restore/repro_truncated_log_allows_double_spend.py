@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --overwrite --stopped
+# fixed: --remove --stopped
 """A member whose node finds its log truncated or missing abstains, so one dishonest member cannot spend twice.
 
 The honest member 2 endorses a payment of member 3. Its newest log file is then truncated while its node runs. The node reports
@@ -7,7 +10,7 @@ that as a storage error and reopens its directory. Member 3 then spends the same
 With --control, the file keeps its length and gets one corrupt frame at the same offset, which loses the same commits.
 """
 
-from double_spend import *
+from support.double_spend import *
 
 BLOCK_BYTES = 4096
 

@@ -8,7 +8,7 @@ scaled to 16,384, and compared with the 768 MiB that docs/ledger.md names for qu
 import resource
 import struct
 
-from restore_support import *
+from support.restore import *
 
 CONNECTION_COUNT, MAX_CONNECTION_COUNT, DOCUMENTED_MIB = 1_000, 16_384, 768
 

@@ -4,7 +4,7 @@ Only the leader of member 0 fetches the last blocks, and replicates them to its 
 disks. The operator restores the ledger and starts the node with an empty directory. With --control, the node keeps its disk.
 """
 
-from restore_support import *
+from support.restore import *
 
 
 def reproduce_bug():

@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --at-once
+# open: --without-exit
 """A block that a restore has missed does not stop the ledger until an operator restores it again.
 
 Only member 3 fetches the block of its deposit. It is offline while the ledger is restored, and then returns. The ledger is
@@ -5,7 +8,7 @@ started again whenever it exits, as its service does. With --at-once, member 3 r
 --without-exit also requires that the ledger does not exit. With --control, every member fetches that block.
 """
 
-from restore_support import *
+from support.restore import *
 
 AMOUNT = 700
 

@@ -9,7 +9,14 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import IS_CONTROL, DishonestCluster, print_log, require_value, run_reproduction, wait_until
+from support.dishonest_member import (
+    IS_CONTROL,
+    DishonestCluster,
+    print_log,
+    require_value,
+    run_reproduction,
+    wait_until,
+)
 
 TIMEOUT = int(sys.argv[sys.argv.index("--seconds") + 1]) if "--seconds" in sys.argv else 140
 HONEST_AMOUNT, DISHONEST_AMOUNT = 50_000, 1

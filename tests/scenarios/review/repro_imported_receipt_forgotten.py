@@ -8,7 +8,14 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import IS_CONTROL, DishonestCluster, print_log, require_value, run_reproduction, wait_until
+from support.dishonest_member import (
+    IS_CONTROL,
+    DishonestCluster,
+    print_log,
+    require_value,
+    run_reproduction,
+    wait_until,
+)
 
 AMOUNT, TIMEOUT = 125_050, 90
 

@@ -1,3 +1,4 @@
+# open:
 """A `payment.missing_range` must contain the payments whose sum it reports.
 
 The dishonest member pays member-0 three times while that is down. The others restart, so member-0 gets only the total. The payer
@@ -7,7 +8,14 @@ answers its queries with the second receipt alone. With --control, it answers wi
 import sys
 
 sys.dont_write_bytecode = True
-from support import IS_CONTROL, DishonestCluster, print_log, require_value, run_reproduction, wait_until
+from support.dishonest_member import (
+    IS_CONTROL,
+    DishonestCluster,
+    print_log,
+    require_value,
+    run_reproduction,
+    wait_until,
+)
 
 AMOUNTS = [1, 20, 300]
 

@@ -10,7 +10,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from support import IS_CONTROL, DishonestCluster, print_log, require_value, run_reproduction
+from support.dishonest_member import IS_CONTROL, DishonestCluster, print_log, require_value, run_reproduction
 
 MEMBER_COUNT = int(sys.argv[sys.argv.index("--members") + 1]) if "--members" in sys.argv else 4
 SHARD_BYTES = (8 << 20) + (0 if IS_CONTROL else 8 << 10)

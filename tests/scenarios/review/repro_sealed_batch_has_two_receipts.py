@@ -1,3 +1,4 @@
+# open:
 """A payment that a seal executes has a valid receipt for at most one invoice.
 
 The dishonest member signs a batch in the remittance layout of earlier releases, with two leaves for member-0. No member would endorse it,
@@ -9,7 +10,7 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from support import IS_CONTROL, DishonestCluster, require_value, run_reproduction
+from support.dishonest_member import IS_CONTROL, DishonestCluster, require_value, run_reproduction
 
 GROUPS = [[{"id": f"INV-{number}", "invoice": str(number)}] for number in (88, 99)]
 

@@ -8,7 +8,14 @@ With --control, the second payment is in the third header of its generation.
 import sys
 
 sys.dont_write_bytecode = True
-from support import IS_CONTROL, DishonestCluster, print_log, require_value, run_reproduction, wait_until
+from support.dishonest_member import (
+    IS_CONTROL,
+    DishonestCluster,
+    print_log,
+    require_value,
+    run_reproduction,
+    wait_until,
+)
 
 
 def count_events(node, event_type):

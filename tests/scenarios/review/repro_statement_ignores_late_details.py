@@ -8,7 +8,7 @@ With --control, the answer has both chunks.
 import sys
 
 sys.dont_write_bytecode = True
-from support import IS_CONTROL, DishonestCluster, require_value, run_reproduction, wait_until
+from support.dishonest_member import IS_CONTROL, DishonestCluster, require_value, run_reproduction, wait_until
 
 PAYMENT_COUNT, AMOUNT = 64, 100
 

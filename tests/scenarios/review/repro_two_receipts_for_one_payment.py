@@ -1,3 +1,5 @@
+# fixed:
+# fixed: --sorted
 """Every field of a valid receipt is proven, so a receipt of the same payment with another id or invoice is invalid.
 
 The dishonest member pays member-0 once. Its remittance tree has two leaves for that payee, for the invoices 88 and 99. The payee gets the
@@ -11,7 +13,14 @@ import os
 import sys
 
 sys.dont_write_bytecode = True
-from support import IS_CONTROL, DishonestCluster, print_log, require_value, run_reproduction, wait_until
+from support.dishonest_member import (
+    IS_CONTROL,
+    DishonestCluster,
+    print_log,
+    require_value,
+    run_reproduction,
+    wait_until,
+)
 
 REMITTANCES = [{"id": f"INV-{number}", "reference": f"Invoice {number}", "invoice": str(number)} for number in (88, 99)]
 

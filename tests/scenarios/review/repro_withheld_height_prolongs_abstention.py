@@ -1,3 +1,4 @@
+# open:
 """A restored member of four keeps abstaining if a dishonest member endorses, but does not confirm the ledger's height.
 
 With --control, the fourth member is honest.
@@ -6,10 +7,10 @@ With --control, the fourth member is honest.
 import sys
 
 sys.dont_write_bytecode = True
-from support import *
+from support.dishonest_member import *
 
 # The import above adds the harness to the path.
-from scenario import create_backup, restore_node, submit_saved_payment  # isort: skip
+from support.steps import create_backup, restore_node, submit_saved_payment  # isort: skip
 
 OPTIONS = ["--block-interval", "500ms", "--replicas", "1"]
 TIMEOUT_SECONDS = 30

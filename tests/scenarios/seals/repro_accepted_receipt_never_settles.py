@@ -4,7 +4,7 @@ Byzantine member 3 pays member 0 with a hidden certificate, closes and forks, so
 receipt during a partition of 3 s. With --control, there is no partition.
 """
 
-from seal_support import *
+from support.seals import *
 
 PAYER, DEPOSIT, AMOUNT, TIMEOUT_SECONDS = 3, 100_000, 90_000, 90
 

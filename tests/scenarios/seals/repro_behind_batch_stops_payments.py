@@ -4,7 +4,7 @@ Member 0 of 31 loses its route to the ledger. The ten Byzantine members endorse 
 that names a block which member 0 has not seen. With --control, the skip names no block.
 """
 
-from seal_support import *
+from support.seals import *
 
 MEMBER_COUNT = 31
 # Payers get through while member 0 is among the next aggregators, so the test may need one rotation of all 31.

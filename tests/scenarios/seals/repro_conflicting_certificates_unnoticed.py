@@ -1,3 +1,6 @@
+# fixed:
+# fixed: --longer
+# fixed: --restart
 """If two conflicting certificates exist, the members must find them, the ledger must halt, and every node must say so.
 
 Members 2 and 3 of 4 are Byzantine. During a partition, member 3 pays its whole deposit to member 0 and to member 1, and each gets a certificate.
@@ -5,7 +8,7 @@ With --longer, the second branch starts with a skip, as that of a payer on an ol
 lose their leaders, and so their recent batches, before the partition ends. With --control, there is no second branch.
 """
 
-from seal_support import *
+from support.seals import *
 
 PAYER, DEPOSIT, TIMEOUT_SECONDS = 3, 100_000, 15 if IS_CONTROL else 120
 

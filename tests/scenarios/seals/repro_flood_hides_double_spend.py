@@ -4,7 +4,7 @@ Members 5 and 6 of 7 are Byzantine. Member 5 has members 0 and 1 lock two paymen
 member 1 is partitioned, it has member 0 release more locks than the state holds. With --control, it releases only one window of them.
 """
 
-from seal_support import *
+from support.seals import *
 
 PAYER, ACCOMPLICE, MAJORITY, WINDOW_LENGTH = 5, 6, [0, 2, 3, 4], 16
 WINDOW_COUNT = 1 if IS_CONTROL else 18  # The state holds 256 headers of one payer.

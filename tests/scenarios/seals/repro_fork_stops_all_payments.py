@@ -6,7 +6,7 @@ member 0 fetched the certificate in time. Member 30 then keeps submitting one va
 batch spends only its deposit.
 """
 
-from seal_support import *
+from support.seals import *
 
 FORKERS, SPENDER, DEPOSIT = [21, 22, 23, 24], 30, 100_000
 # Payers get through while member 0 is among the next aggregators, so the test may need one rotation of all 31.

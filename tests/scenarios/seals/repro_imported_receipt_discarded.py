@@ -4,7 +4,7 @@ All members are honest. Member 1 is down while member 3 pays it, exports the rec
 imports the receipt at once. With --control, it imports the receipt only after the feed has reported payment.missing_range.
 """
 
-from seal_support import *
+from support.seals import *
 
 
 def reproduce_fault():

@@ -6,7 +6,7 @@ common batch first, and publishes every certificate. Member 6 publishes only the
 With --control, there is no common batch, and every certificate is published.
 """
 
-from seal_support import *
+from support.seals import *
 
 AMOUNT, MAJORITY = 90_000, [0, 1, 2, 3]
 TIMEOUT_SECONDS = 135  # The audit's second and last pass starts after 120 s.

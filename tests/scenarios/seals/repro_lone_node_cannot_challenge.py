@@ -4,7 +4,7 @@ Byzantine member 3 signs two payments at one index of one session. Member 0 endo
 other. All honest nodes but one of member 0 stop. The payer submits the certified one in a checkpoint. With --control, two nodes of member 0 survive.
 """
 
-from seal_support import *
+from support.seals import *
 
 PAYER, DEPOSIT = 3, 100_000
 

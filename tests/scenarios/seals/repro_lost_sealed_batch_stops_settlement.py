@@ -1,11 +1,12 @@
+# open:
 """Nothing settles after a restore of the ledger if nobody has the batch that a settled seal executed.
 
 Member 3 of 4 is Byzantine. While only one node of member 0 runs, it closes and gives the seal a batch that no member has seen. That batch
 settles. The ledger then loses its disk without a backup, and the node loses its file `ledger-cut`. With --control, it keeps that file.
 """
 
-from seal_support import *
-from support import get_settled_balances, wait_for_settlement
+from support.prelude import get_settled_balances, wait_for_settlement
+from support.seals import *
 
 PAYER, DEPOSIT, AMOUNT = 3, 100_000, 700
 OPTIONS = f"--replicas 2 --block-interval 300ms --closing-window 6s --deposit {DEPOSIT}".split()
@@ -36,7 +37,9 @@ def reproduce_fault() -> str | None:
         cluster.ledger.start()
         require_value(cluster.wait_until_ready(cluster.members[1], 60), "member 1 is ready")
         submit_saved_payment(cluster.members[1][0], "unrelated", "member-2", 5)
-        if not wait_for_settlement(cluster.nodes, lambda: DEPOSIT + 5 in get_settled_balances(cluster), TIMEOUT_SECONDS):
+        if not wait_for_settlement(
+            cluster.nodes, lambda: DEPOSIT + 5 in get_settled_balances(cluster), TIMEOUT_SECONDS
+        ):
             return f"a payment between two other members does not settle within {TIMEOUT_SECONDS} s"
         return None
 

@@ -4,7 +4,7 @@ All members are honest. Member 1 is restored from a backup and recovers complete
 closes its account and stops. Member 1 then imports the receipt. With --control, member 1 restarts with intact disks instead.
 """
 
-from seal_support import *
+from support.seals import *
 
 AMOUNT = 12345
 

@@ -4,7 +4,7 @@
 also fill the checkpoint lane. Then member 0 closes with one pending payment. With --control, they only fill the lane.
 """
 
-from seal_support import *
+from support.seals import *
 
 MEMBER_COUNT = int(get_argument("--members", 61))
 BYZANTINE_COUNT, DEPOSIT, BATCH_PAYMENT_COUNT = (MEMBER_COUNT - 1) // 3, 10**13, 32768

@@ -5,7 +5,7 @@ member 5, which also exceeds its share of the seal lane, while other members cer
 stop, and both accounts close. The survivor's link to the ledger has 100 Mbit/s. With --control, the chain of member 5 has two payments.
 """
 
-from seal_support import *
+from support.seals import *
 
 PAYER, ACCOMPLICE, DEPOSIT, AMOUNT = 6, 5, 10**13, 4 * 10**12
 OPTIONS = [

@@ -12,7 +12,7 @@ import multiprocessing
 import socket
 import threading
 
-from seal_support import *
+from support.seals import *
 
 MEMBER_COUNT, DELAY_SECONDS, TIMEOUT_SECONDS = int(get_argument("--members", 16)), 0.02, 120
 BYTES_PER_SECOND = int(get_argument("--bytes-per-second", 64_000))

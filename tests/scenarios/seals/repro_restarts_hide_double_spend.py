@@ -1,10 +1,11 @@
+# open:
 """A double spender keeps its bond if its saved batch pays no honest member, and every member that applied it restarts.
 
 Members 5 and 6 of 7 are Byzantine. Member 5 signs two payments to member 6 at one index. Member 4 locks one and stops. The others apply
 the other one and a later batch, and restart before it returns. With --control, they do not restart.
 """
 
-from seal_support import *
+from support.seals import *
 
 PAYER, ACCOMPLICE, MAJORITY = 5, 6, [0, 1, 2, 3]
 # The audit's first pass starts at once. `--timeout 135` also covers its second and last one.

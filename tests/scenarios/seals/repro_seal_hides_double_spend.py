@@ -5,7 +5,7 @@ cut off from the members and the ledger. Members 0 to 4 certify the one to membe
 which executes the payment. Then the split ends. With --control, the payer publishes the certificate before it requests the seal.
 """
 
-from seal_support import *
+from support.seals import *
 
 PAYER, DEPOSIT, MAJORITY = 6, 100_000, [0, 1, 2, 3, 4]
 TIMEOUT_SECONDS = 135  # The audit's second and last pass starts after 120 s.

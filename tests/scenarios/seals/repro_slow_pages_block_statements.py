@@ -4,7 +4,7 @@ Byzantine member 3 pays member 0 one minor unit, and shows the certificate only 
 a receipt query with an empty page that ends one sequence number later. With --control, it does not answer.
 """
 
-from seal_support import *
+from support.seals import *
 
 TIMEOUT_SECONDS = int(os.environ.get("TIMEOUT_SECONDS", 150))
 

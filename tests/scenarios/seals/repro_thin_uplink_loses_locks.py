@@ -4,7 +4,7 @@ Member 3 of 4 is Byzantine. It pays member 0 in a batch of 256 KiB with a hidden
 and the payer closes its account. Each of the survivor's requests to the ledger gets 6 kB/s. With --control, it gets 600 kB/s.
 """
 
-from seal_support import *
+from support.seals import *
 
 PAYER, DEPOSIT, AMOUNT = 3, 10**13, 4 * 10**12
 OPTIONS = ["--block-interval", "2s", "--closing-window", "70s", "--settlement-interval", "10s"]

@@ -7,7 +7,7 @@ seconds, and it has one request open at a time. Another token then submits one f
 
 import json
 
-from support import *
+from support.stress import *
 
 CLIENT_TIMEOUT = 1
 ATTEMPT_COUNT = 27

@@ -9,7 +9,7 @@ import random
 import struct
 import time
 
-from support import *
+from support.stress import *
 
 POLL_SECONDS = 30
 PAYMENT_TIMEOUT = 10

@@ -8,7 +8,7 @@ details of the last two. The page with both receipts exceeds the limit, at every
 
 import json
 
-from support import *
+from support.stress import *
 
 ROW_COUNTS = [32768, 1000 if IS_CONTROL else int(os.environ.get("MEDIUM_ROW_COUNT", 4500)), 32768]
 SCHEDULE_DELAY = 10

@@ -9,7 +9,7 @@ import collections
 import threading
 import time
 
-from support import *
+from support.stress import *
 
 REQUEST_COUNT = 400
 # Three times the sum of the API's read budget (256 MiB) and write budget (64 MiB).

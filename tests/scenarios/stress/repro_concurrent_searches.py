@@ -8,7 +8,7 @@ import collections
 import threading
 import time
 
-from support import *
+from support.stress import *
 
 CONNECTION_COUNT = 8 if IS_CONTROL else 600
 SEARCH_SECONDS = 12

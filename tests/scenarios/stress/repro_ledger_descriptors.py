@@ -9,7 +9,7 @@ import resource
 import selectors
 import time
 
-from support import *
+from support.stress import *
 
 OPEN_FILE_LIMIT = int(os.environ.get("OPEN_FILE_LIMIT", 4096))
 CONNECTION_COUNT = min(OPEN_FILE_LIMIT - 256, 16384) - 100

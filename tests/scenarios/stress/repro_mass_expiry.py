@@ -6,7 +6,7 @@ member-0 queues PAYMENT_COUNT unfunded payments with one expires_at, while a cli
 
 import time
 
-from support import *
+from support.stress import *
 
 PAYMENT_COUNT = 240000
 METADATA_ENTRY_COUNT = int(os.environ.get("METADATA_ENTRY_COUNT", 8))

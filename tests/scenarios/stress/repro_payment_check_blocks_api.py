@@ -8,7 +8,7 @@ import json
 import threading
 import time
 
-from support import *
+from support.stress import *
 
 CHARACTER = "a" if IS_CONTROL else os.environ.get("CHARACTER", "\ufdfa")
 MAX_LIVEZ_SECONDS = 3

@@ -10,7 +10,7 @@ import statistics
 import struct
 import time
 
-from support import *
+from support.stress import *
 
 RECEIPT_QUERY_TAG, RECEIPT_PAGE_TAG, INCOMING = 12, 13, 0
 HONEST_MEMBERS = range(3)

@@ -6,7 +6,7 @@ request. --control repeats as many rows of a single run.
 
 import time
 
-from support import *
+from support.stress import *
 
 RUN_COUNT = 60
 MAX_FINALITY = 2.0

@@ -9,7 +9,7 @@ import http.client
 import json
 import time
 
-from support import *
+from support.stress import *
 
 REQUEST_DELAY = 20
 BODY_BYTES = 200

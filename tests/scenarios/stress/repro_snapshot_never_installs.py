@@ -5,7 +5,7 @@ The links between the three nodes of member-0 carry 100 Mbit/s. One follower is 
 The snapshot has about 105 MB, and takes under 10 s on that link. --control leaves the links unlimited.
 """
 
-from support import *
+from support.stress import *
 
 PAYMENT_COUNT = 240000
 BYTES_PER_SECOND = 12_500_000

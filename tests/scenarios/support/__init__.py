@@ -1,0 +1,1 @@
+"""The clusters, proxies, clients and checkers that the scenarios share."""

@@ -1,0 +1,108 @@
+"""A devnet whose last members are played by byzantine_member.rs. Every other process is KUPARI_BINARY."""
+
+import fcntl
+import hashlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+
+sys.dont_write_bytecode = True
+from support.cluster import Cluster, SetupError, find_example, require_value, wait_until
+
+IS_CONTROL = "--control" in sys.argv
+START_TIME = time.monotonic()
+
+
+def print_log(*values):
+    print(f"{time.monotonic() - START_TIME:6.1f}", *values, flush=True)
+
+
+class ByzantineCluster(Cluster):
+    """A context manager. `honest_members` and `byzantine_members` are lists of member indexes."""
+
+    def __init__(self, member_count, byzantine_count, options):
+        self.program, self.coalition = find_example("byzantine_member"), None
+        super().__init__(
+            member_count=member_count, options=options, log_directory=os.environ.get("KUPARI_LOG_DIRECTORY")
+        )
+        self.honest_members = list(range(member_count - byzantine_count))
+        self.byzantine_members = list(range(member_count - byzantine_count, member_count))
+        self.nodes = [node for node in self.nodes if node.member in self.honest_members]
+
+    def start_coalition(self):
+        config_files = [self.members[member][0].config_file for member in self.byzantine_members]
+        self.coalition = subprocess.Popen(
+            [self.program, f"http://127.0.0.1:{self.ledger.port}", *config_files],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+
+    def corrupt_last_honest_member(self):
+        """Gives one more member to the coalition. A network with more than f of them would not have started."""
+        member = self.honest_members.pop()
+        self.byzantine_members.insert(0, member)
+        self.nodes = [node for node in self.nodes if node.member != member]
+        for process in [*self.members[member], self.coalition]:
+            process.kill()
+        self.coalition.wait()
+        self.start_coalition()
+
+    def __enter__(self):
+        self.start_coalition()
+        return super().__enter__()
+
+    def __exit__(self, *_):
+        self.coalition.kill()
+        self.coalition.wait()
+        super().__exit__()
+
+    def send_command(self, name, **parameters):
+        """Executes one command of byzantine_member.rs and returns its result."""
+        print(json.dumps({"name": name, **parameters}), file=self.coalition.stdin, flush=True)
+        answer = json.loads(require_value(self.coalition.stdout.readline(), f"the Byzantine program answers {name}"))
+        require_value("error" not in answer, f"{name} succeeds, got {answer}")
+        return answer["result"]
+
+    def certify_batch(self, payer, parent, payments, endorsers):
+        """Returns the handle of a new batch above `parent`, whose certificate no honest member has. No `payments` means a skip."""
+        batch = self.send_command("sign_batch", payer=payer, batch=parent, payments=payments)
+        self.send_command("certify_batch", batch=batch, recipients=endorsers)
+        return batch
+
+    def open_chain(self, payer):
+        """Certifies and publishes the first skip of `payer`, and returns its handle."""
+        skip = self.certify_batch(payer, None, [], self.honest_members)
+        self.send_command("send_certificate", batch=skip, recipients=self.honest_members)
+        return skip
+
+    def get_height(self):
+        return self.ledger.call_api("GET", "/v1/accounts").body["height"]
+
+    def wait_for_next_block(self):
+        height = self.get_height()
+        require_value(
+            wait_until(lambda: self.get_height() > height, 60, 0.02), f"a block follows block {height} within 60 s"
+        )
+
+
+def get_waiting_reason(node):
+    return node.get_status().get("waiting_on")
+
+
+def run_reproduction(reproduce_fault):
+    """Exits with 1 if `reproduce_fault` returns a description, 0 if it returns None, and 2 if it raises an exception."""
+    try:
+        description = reproduce_fault()
+    except Exception as error:
+        if not isinstance(error, SetupError):
+            traceback.print_exc()
+        print(f"INCONCLUSIVE: {error}")
+        sys.exit(2)
+    print(f"FAULT: {description}" if description else "OK: the promise holds")
+    sys.exit(1 if description else 0)
