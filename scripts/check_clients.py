@@ -52,7 +52,9 @@ def check_generated_client(directory: Path) -> int:
 
     events: dict[str, Any] = {}
     cursor, deadline = "", time.monotonic() + TIMEOUT_SECONDS
-    while not (EXPECTED_TYPES <= events.keys() and (number := call_api("payments.get_payment", id=payment.id).statement)):
+    while not (
+        EXPECTED_TYPES <= events.keys() and (number := call_api("payments.get_payment", id=payment.id).statement)
+    ):
         assert time.monotonic() < deadline, f"nothing settled; the feed has {list(events)}"
         page = call_api("events.get_events", after=cursor, wait="1s")
         events |= {str(event.type_): event for event in page.data}

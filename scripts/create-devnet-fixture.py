@@ -60,9 +60,7 @@ class Devnet:
     def fetch_accounts(self) -> list[Json]:
         return fetch_json(self.read_manifest()["ledger"]["url"] + "/v1/accounts")["data"]
 
-    def submit_payment(
-        self, payer: int, status: str, payment_id: str, payee: str, amount: int, **fields: Any
-    ) -> None:
+    def submit_payment(self, payer: int, status: str, payment_id: str, payee: str, amount: int, **fields: Any) -> None:
         """Submits a payment, and waits until it has `status`."""
         body = {"id": payment_id, "payee": payee, "amount_minor": str(amount), **fields}
         wait_until(lambda: self.call_api(payer, "/v1/payments", body)["status"] == status)
@@ -131,11 +129,7 @@ def create_queue(devnet: Devnet, payer: int, prefix: str) -> None:
 
 def index_without_filler(items: list[Json]) -> dict[int, Json]:
     """Returns `items` by index, with only every 500th of the payments that forced a snapshot."""
-    return {
-        index: item
-        for index, item in enumerate(items)
-        if index % 500 == 0 or "filler-" not in str(item.get("id"))
-    }
+    return {index: item for index, item in enumerate(items) if index % 500 == 0 or "filler-" not in str(item.get("id"))}
 
 
 def record_member(devnet: Devnet, member: int) -> Json:
@@ -157,8 +151,7 @@ def record_member(devnet: Devnet, member: int) -> Json:
             for row in devnet.call_api(member, "/v1/payments?status=queued")["data"]
         ],
         "statements": [
-            {**statement, "entries": index_without_filler(statement["entries"])}
-            for statement in statements
+            {**statement, "entries": index_without_filler(statement["entries"])} for statement in statements
         ],
         "receipt": devnet.call_api(member, f"/v1/receipts/member-{member}/{sequence}"),
         "search_path": f"{search}&cursor={search_cursor}",

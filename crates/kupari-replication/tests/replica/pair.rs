@@ -356,7 +356,7 @@ fn claims_on_disjoint_partial_quorums_have_one_winner() {
     assert_eq!((cluster.iter_leaders().collect(), cluster.checker.term_count), (vec![1], 2));
 }
 
-/// An open bug: see journal/bug-concurrent-claims-take-two-blocks.md.
+/// An open bug: see journal/bugs/seals-and-fraud/concurrent-claims-take-two-blocks.md.
 #[test]
 #[should_panic(expected = "the takeover needs a second block")]
 fn claimant_without_the_ledger_does_not_delay_its_siblings_takeover() {

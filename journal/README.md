@@ -1,0 +1,483 @@
+# Journal
+
+Each entry records a problem, the options that were tried, and their numbers, as they stood at the time.
+Paths and names in older entries may have changed since. `scripts/check_docs.py --update` writes this index.
+
+## Decisions
+
+- [The node API and payment runs](decisions/api.md)
+- [Archiving the history](decisions/archiving.md)
+- [The devnet and the benchmark](decisions/benchmark.md)
+- [The clock by which payments become due and expire](decisions/clocks.md)
+- [Keeping a clerk from paying twice](decisions/console-duplicates.md)
+- [What the design takes from earlier work, and what it rejects](decisions/design-sources.md)
+- [Failover and return on real processes](decisions/failover.md)
+- [Which failures are assumptions](decisions/fault-model.md)
+- [One black-box checker](decisions/fault-test.md)
+- [Byzantine processes and bounded cost](decisions/hardening.md)
+- [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
+- [Members merge the ledger's cut](decisions/ledger-cut.md)
+- [A ledger that loses its disk, or its clock](decisions/ledger-restore.md)
+- [Settlement: a checkpoint that proves itself](decisions/ledger.md)
+- [A retry that paid twice, and answers that were too early](decisions/linearizability.md)
+- [Links in the simulator](decisions/link-model.md)
+- [Load from several machines, and a directory per host](decisions/load-machines.md)
+- [The member as a state machine, and the holes found while designing it](decisions/member-state-machine.md)
+- [Nodes that fail only partly, and nodes that exist twice](decisions/node-fitness.md)
+- [Payment files that pay right or not at all](decisions/payment-files.md)
+- [The payment queue, remittance texts and balances](decisions/payment-queue.md)
+- [What one member can cost another](decisions/peer-costs.md)
+- [Replication between a member's nodes](decisions/replication.md)
+- [What a member may pay after a rollback](decisions/rollback-holds.md)
+- [Sessions, abstention and the seal](decisions/safety-core.md)
+- [Search and statements](decisions/search-and-statements.md)
+- [The send scheduler, pings and forwarding](decisions/send-scheduler.md)
+- [The simulator, and what it found](decisions/simulator.md)
+- [Statements in the member's history](decisions/statements-in-the-history.md)
+- [Storage](decisions/storage.md)
+- [Transport and runtime](decisions/transport.md)
+- [Trusting files, and freezing a release](decisions/trusting-files.md)
+- [The collapse on uneven links](decisions/uneven-links.md)
+- [Ids in several Unicode forms](decisions/unicode-ids.md)
+- [The other members are a pair's third vote](decisions/witness-register.md)
+
+## Measurements
+
+- [The baseline](measurements/baseline.md)
+- [The speed of a catch-up](measurements/catch-up.md)
+- [What the fixes for lost and wrong payments cost at peak load](measurements/cost-of-correctness-fixes.md)
+- [What the new fault handling costs](measurements/cost-of-fault-handling.md)
+- [The size of the history](measurements/history-size.md)
+- [Many machines](measurements/many-machines.md)
+- [The measurements of version 0.1.0](measurements/measurements-0.1.0.md)
+- [Speed on one machine](measurements/one-machine-speed.md)
+- [The soak test](measurements/soak.md)
+- [Throughput: the busiest payer, and bytes per payment](measurements/throughput.md)
+
+## Reviews
+
+- [Review of caveats and defaults](reviews/defaults-review.md)
+- [The independent check](reviews/independent-check.md)
+- [Review of the code against its libraries](reviews/library-review.md)
+- [Trying the product from its manual](reviews/new-user-trial.md)
+- [Reading the code as a newcomer](reviews/readability-review.md)
+- [An independent review of the safety core and the ledger](reviews/safety-review.md)
+- [Suspicions about the clients that are no bugs](reviews/suspicions-clients.md)
+- [Suspicions about the feed, the backfill and the audit](reviews/suspicions-feed.md)
+- [Suspected stops and wrong answers that are limits](reviews/suspicions-limits.md)
+- [Refuted suspicions about the queue](reviews/suspicions-queue.md)
+- [Suspicions about an old witness and about retained memory](reviews/suspicions-witnesses-and-memory.md)
+
+## Bugs: api and proxies
+
+- [Abandoned requests made a member refuse every payment](bugs/api-and-proxies/abandoned-calls-block-payments.md)
+- [Commands did not move on from a hung node, or from a rate limit](bugs/api-and-proxies/commands-wait-for-hung-node.md)
+- [An invalid head after an HTTP/1.0 request got an error without a body](bugs/api-and-proxies/empty-error-after-http-1-0.md)
+- [A command failed although the member had a new leader](bugs/api-and-proxies/hung-leader-ends-retries.md)
+- [An invalid or oversized HTTP head got an error without a body](bugs/api-and-proxies/invalid-head-has-no-problem.md)
+- [nginx's fallback sent requests to a node whose probe had failed](bugs/api-and-proxies/nginx-fallback-waits-for-hung-node.md)
+- [The shipped nginx settings never skipped a hung node](bugs/api-and-proxies/nginx-keeps-hung-node.md)
+- [After a short stall, nginx refused requests although a node answered](bugs/api-and-proxies/nginx-probe-refuses-healthy-nodes.md)
+- [nginx kept sending requests to a partitioned node](bugs/api-and-proxies/nginx-routes-to-unready-node.md)
+- [Behind nginx, a request waited for a hung node until the client gave up](bugs/api-and-proxies/nginx-waits-for-hung-node.md)
+- [A payment whose id had U+0000 could not be cancelled behind nginx](bugs/api-and-proxies/nul-id-uncancellable-behind-nginx.md)
+- [Output files were deleted by other runs, or replaced pipes, links and logs](bugs/api-and-proxies/output-files-replaced-or-lost.md)
+- [A payment was paid after 404 for its form-encoded id](bugs/api-and-proxies/plus-sign-cancellation-paid-later.md)
+- [Cancelling `a+b` answered "never paid" while `a b` stayed queued](bugs/api-and-proxies/plus-sign-cancellation.md)
+- [The cancellation of `R&D+1` got 404 while `R&D 1` was queued](bugs/api-and-proxies/plus-sign-with-delimiter-not-found.md)
+- [A search in another encoding found nothing](bugs/api-and-proxies/query-accepts-invalid-utf8.md)
+- [A node that writes alone answered reads at its next unrelated timer](bugs/api-and-proxies/read-waits-for-unrelated-timer.md)
+- [Slow exports and idle feed readers blocked other requests](bugs/api-and-proxies/readers-block-exports-and-runs.md)
+- [Idle requests outlived the revocation of their token](bugs/api-and-proxies/revoked-stream-stays-open.md)
+- [A revoked token still withdrew and read](bugs/api-and-proxies/revoked-token-acts.md)
+- [`kupari payments | head` exits with 1 (not a bug)](bugs/api-and-proxies/search-fails-on-closed-output.md)
+- [`kupari status` said that a paying member cannot pay](bugs/api-and-proxies/status-contradicts-itself.md)
+- [A slow but steady reader was cut off](bugs/api-and-proxies/steady-reader-disconnected.md)
+- [A removed token stayed valid](bugs/api-and-proxies/token-removal-not-applied.md)
+- [A payment with a quoted key was paid after its cancellation got 404](bugs/api-and-proxies/upgraded-quoted-key-not-cancelled.md)
+
+## Bugs: clocks
+
+- [Delayed clock samples paid a payment after its expiry](bugs/clocks/delayed-clock-samples-pay-late.md)
+- [A fast clock holds a funded payment until it expires during a ledger outage (open)](bugs/clocks/fast-clock-holds-funded-payment.md)
+- [A node's fast clock dates payments against its only peer and the ledger (open)](bugs/clocks/fast-clock-outvotes-single-peer.md)
+- [One fast clock postponed the default expiry](bugs/clocks/fast-clock-postpones-default-expiry.md)
+- [A scheduled payment reserved the balance after a start with a fast clock](bugs/clocks/fast-clock-reserves-scheduled-funds.md)
+- [The ledger's clock alone dated statements](bugs/clocks/ledger-clock-dates-statements.md)
+- [Another member's fast clock stopped a payer during a ledger outage](bugs/clocks/other-members-clock-stops-payer.md)
+- [Wall clocks decided how many reports a repeated seal needs](bugs/clocks/restore-trusts-wall-clocks.md)
+- [A single peer's fast clock outvoted the node and the ledger](bugs/clocks/single-peer-clock-outvotes-ledger.md)
+- [One slow clock paid an expired payment after a ledger outage](bugs/clocks/slow-clock-pays-expired-payment.md)
+- [A slow leader without another time source shortens the default expiry (open)](bugs/clocks/slow-leader-shortens-default-expiry.md)
+- [A slow member sets a restarted ledger's time, and pays an expired payment (open)](bugs/clocks/slow-member-sets-ledger-time.md)
+- [Another member's slow clock stops a scheduled payment during a ledger outage (open)](bugs/clocks/slow-member-stops-scheduled-payment.md)
+- [A suspended machine took an old view of the ledger for fresh](bugs/clocks/suspension-hides-view-age.md)
+- [Wall clocks decided whether a ledger view was fresh](bugs/clocks/wall-clock-view-age.md)
+- [A wrong clock dates `member.rolled_back` (open)](bugs/clocks/wrong-clock-dates-rollback.md)
+
+## Bugs: console
+
+- [Clearing the date hid the statements](bugs/console/console-cleared-date.md)
+- [The console said "nothing more was paid" about the payment that it had just made](bugs/console/console-denies-own-payment.md)
+- [A day that does not exist listed all statements](bugs/console/console-invalid-date-lists-all.md)
+- [The console lost a confirmed payment, or sent one unseen](bugs/console/console-loses-confirmed-payment.md)
+- [The console paid an invoice twice, or called another invoice paid](bugs/console/console-pays-invoice-twice.md)
+- [The console showed stale or wrong figures as current](bugs/console/console-shows-stale-figures.md)
+- [The console did not notice a restore](bugs/console/console-stale-after-restore.md)
+- [The console paid at once if a year had two digits](bugs/console/console-two-digit-year.md)
+- [Dismiss cancelled another clerk's payment](bugs/console/dismiss-cancels-another-payment.md)
+- [The console could not dismiss a payment while the queue was full](bugs/console/dismissal-needs-queue-capacity.md)
+- [One unanswered payment blocked the console for every payee](bugs/console/unanswered-payment-blocks-console.md)
+
+## Bugs: events and statements
+
+- [Deposits returned under a new event id after a rollback](bugs/events-and-statements/account-events-divided-differently.md)
+- [Account events did not add up after the upgrade from 0.1.0](bugs/events-and-statements/account-total-after-upgrade.md)
+- [A large receipt page never reached a member without a link](bugs/events-and-statements/carried-page-too-large.md)
+- [Certified rounds prevented the isolation of a batch](bugs/events-and-statements/certified-round-prevents-isolation.md)
+- [A closed member's balance had more pending than saved](bugs/events-and-statements/closed-balance-breaks-formula.md)
+- [A deposit to a closed account was called spendable](bugs/events-and-statements/closed-deposit-called-spendable.md)
+- [The size of a compressed page depended on other payers' texts](bugs/events-and-statements/compressed-page-leaks-texts.md)
+- [Concurrent receipt requests took gigabytes and deposed the leader](bugs/events-and-statements/concurrent-receipts.md)
+- [Complete days needed the ledger](bugs/events-and-statements/copied-statements-need-ledger.md)
+- [A discarded ledger block aborted a member's nodes, and its feed did not add up](bugs/events-and-statements/discarded-block-breaks-feed.md)
+- [One read of the feed stalled the leader](bugs/events-and-statements/event-read-stalls-leader.md)
+- [A failover restarts the timeout for a payer's details (open)](bugs/events-and-statements/failover-restarts-details-timeout.md)
+- [The scan for feed corrections stopped payments while the archive was unreachable](bugs/events-and-statements/feed-scan-reads-archive.md)
+- [A discard before a lost settlement made clients drop the later statements](bugs/events-and-statements/gap-discards-later-statements.md)
+- [An imported receipt got 202 and was stored nowhere](bugs/events-and-statements/imported-receipt-forgotten.md)
+- [After any rollback, a later payment of an absent payer got no event](bugs/events-and-statements/old-rollback-disables-feed-timeout.md)
+- [A missing range has the amount of a payment outside it](bugs/events-and-statements/omitted-receipt-outside-range.md)
+- [The receipt of a full batch could not be imported](bugs/events-and-statements/own-receipt-too-large.md)
+- [After a rollback, a missing range returns as single payments (open)](bugs/events-and-statements/range-returns-as-single-payments.md)
+- [One member's receipt queries slowed every payment](bugs/events-and-statements/receipt-queries-slow-everybody.md)
+- [A reconciled range refused a new payment](bugs/events-and-statements/reconciled-range-refuses-payments.md)
+- [A release got a new event id after restores of the ledger and its member](bugs/events-and-statements/release-id-changes-after-restore.md)
+- [Releases returned as one sum after a rollback](bugs/events-and-statements/releases-debited-twice.md)
+- [A restart after a rollback ended the wait for an offline payer](bugs/events-and-statements/restart-ends-wait-for-offline-payer.md)
+- [A restore from views of 0.1.0 reused statement numbers without an event](bugs/events-and-statements/restore-reuses-statement-numbers.md)
+- [A search by `id` and `counterparty` omitted a forgotten payment](bugs/events-and-statements/search-by-id-omits-forgotten-payment.md)
+- [Damage that a search found was not repaired](bugs/events-and-statements/search-never-repairs-history.md)
+- [Later search pages showed `settled` without a statement](bugs/events-and-statements/search-page-without-statement.md)
+- [Searches took gigabytes, and one check blocked the API](bugs/events-and-statements/searches-and-checks-exhaust-node.md)
+- [A settled payment was in no statement](bugs/events-and-statements/settled-payment-lacks-statement.md)
+- [Slow requests to the ledger reopened a complete day](bugs/events-and-statements/slow-links-reopen-complete-day.md)
+- [A payer's empty pages blocked its payee's feed and statements](bugs/events-and-statements/slow-pages-block-statements.md)
+- [A statement's figures changed silently after two restores](bugs/events-and-statements/statement-changes-after-two-restores.md)
+- [A statement lacked payments whose details came late](bugs/events-and-statements/statement-ignores-late-details.md)
+- [A statement listed a payment whose status was `saved`](bugs/events-and-statements/statement-lists-unsettled-payment.md)
+- [Past statements got 404 after the upgrade from 0.1.0](bugs/events-and-statements/statements-denied-after-upgrade.md)
+- [A payee discarded the only copy of a batch's ids](bugs/events-and-statements/stored-remittances-discarded.md)
+- [A stream reader skipped payments after a failover](bugs/events-and-statements/stream-error-resets-position.md)
+- [A receipt page was decoded before its length was checked](bugs/events-and-statements/unbounded-receipt-lists.md)
+- [The upgrade from 0.1.0 credited earlier deposits again](bugs/events-and-statements/upgrade-credits-deposit-twice.md)
+- [The upgrade debited a lost payment twice, and a feed through version 3 did not add up](bugs/events-and-statements/upgrade-debits-range-twice.md)
+- [The feed omitted payments whose ids were lost under 0.1.0](bugs/events-and-statements/upgrade-omits-unrecovered-range.md)
+
+## Bugs: ledger
+
+- [Only root or the owner of `addresses.json` could repeat `genesis assemble`](bugs/ledger/assemble-fails-for-other-user.md)
+- [A member's backup lacked the stored cut](bugs/ledger/backup-lacks-ledger-cut.md)
+- [A payment that was refused as `account_closed` was paid after a rollback](bugs/ledger/closing-refusal-paid-after-rollback.md)
+- [A backup's corrupt cut replaced an intact one](bugs/ledger/corrupt-backup-cut-replaces-intact-cut.md)
+- [A damaged settlement file left a payment `saved` for good](bugs/ledger/damaged-settlement-leaves-payment-saved.md)
+- [A running node never replaced a deleted `ledger-cut`](bugs/ledger/deleted-cut-not-replaced.md)
+- [A deposit's event changes its id after a ledger restore and a rollback](bugs/ledger/deposit-id-changes-after-revision.md)
+- [A dishonest payer voided a discarded deposit by reusing its id](bugs/ledger/deposit-id-reuse-voids-deposit.md)
+- [A deposit that two discarded forks had under different ids was executed twice](bugs/ledger/derived-deposit-executed-twice.md)
+- [A quorum ended the seal of a discarded fork's closing](bugs/ledger/discarded-closing-ends-by-quorum.md)
+- [A restore dropped the writer records of a discarded fork](bugs/ledger/discarded-fork-drops-writer-record.md)
+- [A restore lost the earlier transfers of a discarded fork](bugs/ledger/discarded-fork-loses-transfers.md)
+- [A flood evicted a member's upload to the ledger](bugs/ledger/flood-evicts-ledger-upload.md)
+- [After `--forget-ids`, the ledger ignored later views of a discarded fork](bugs/ledger/forgotten-ids-hide-late-views.md)
+- [After `--forget-ids`, a fork's transfer is skipped or repeated (open)](bugs/ledger/forgotten-ids-skip-or-repeat-transfer.md)
+- [A forgotten redeposit could not be repeated](bugs/ledger/forgotten-redeposit.md)
+- [A restore dropped the pending deposit of a fork of data version 5](bugs/ledger/fork-backup-drops-pending-deposit.md)
+- [A backup of a discarded fork made one deposit id move funds twice](bugs/ledger/fork-backup-repeats-split-deposit.md)
+- [A halted ledger did not find the cut of its lost settlement](bugs/ledger/halted-repeat-misses-cut-version.md)
+- [A killed restore lost the credits of the fork in its directory](bugs/ledger/killed-restore-drops-fork-credit.md)
+- [A restart of the ledger lost a discarded block that a node had just presented](bugs/ledger/late-view-lost-in-restart.md)
+- [A late view was ignored if its fork began with a start from an old copy](bugs/ledger/late-view-of-old-copy-ignored.md)
+- [A later run of a discarded fork lost its deposit](bugs/ledger/later-run-drops-confirmed-deposit.md)
+- [A later run of a discarded fork repeated a credit whose id was forgotten](bugs/ledger/later-run-repeats-forgotten-credit.md)
+- [A restore of the ledger forgets which settlements it left out](bugs/ledger/ledger-backup-forgets-omission.md)
+- [Every local user could read the ledger's files](bugs/ledger/ledger-files-world-readable.md)
+- [A restarted ledger could publish a state that was not durable](bugs/ledger/ledger-publishes-unsynced-state.md)
+- [Restarts of a ledger with a fast clock shortened its windows](bugs/ledger/ledger-restarts-shorten-windows.md)
+- [A member that had missed a block could not get it from peers](bugs/ledger/missed-block-stops-payments.md)
+- [An old first block and delayed clock samples pay a payment after its expiry (open)](bugs/ledger/old-block-and-delayed-samples-pay-late.md)
+- [A ledger that had lost blocks ended an abstention](bugs/ledger/old-ledger-ends-abstention.md)
+- [A pair stayed without a leader for want of the ledger](bugs/ledger/pair-waits-for-ledger.md)
+- [A view did not list pending deposits](bugs/ledger/pending-deposits-missing-from-view.md)
+- [A reader made the ledger exit, or held its memory](bugs/ledger/readers-exhaust-ledger.md)
+- [Repeating `genesis assemble` made the node's files unreadable](bugs/ledger/reassembled-genesis-unreadable.md)
+- [A redeposit that included other wallet funds did not settle](bugs/ledger/redeposit-with-wallet-funds.md)
+- [A payment that spent a redeposited withdrawal did not settle after a restore](bugs/ledger/redeposited-withdrawal-discarded.md)
+- [A restore never ended after a member had relayed a lost block](bugs/ledger/relayed-block-splits-restore.md)
+- [A repeated restore of the ledger stopped a payer while a member was offline](bugs/ledger/repeated-restore-stops-payer.md)
+- [A repeated seal paid a payment that was refused as `account_closed`](bugs/ledger/reseal-executes-refused-payment.md)
+- [A dishonest payer replaced a saved payment after a restore of the ledger](bugs/ledger/reseal-replaces-saved-payment.md)
+- [A restore of the ledger discarded blocks that members had acted on, or never ended](bugs/ledger/restore-discards-observed-block.md)
+- [A ledger restore took a failed read for damage](bugs/ledger/restore-ignores-unreadable-state.md)
+- [Nothing settled after a restore if no log had a settled head](bugs/ledger/restore-lacks-settled-head.md)
+- [A node's restore replaced a cut that it could not read](bugs/ledger/restore-replaces-unreadable-cut.md)
+- [One unsettleable payer stopped all settlement after a restore of the ledger](bugs/ledger/restore-with-unsettleable-payer.md)
+- [A restored ledger stopped settling, releasing or issuing statements](bugs/ledger/restored-ledger-never-settles.md)
+- [A ledger that was resumed from a memory snapshot forked unnoticed](bugs/ledger/resumed-ledger-forks.md)
+- [A member's rollback changed the ids of its statement events](bugs/ledger/rollback-forgets-revision.md)
+- [A second restore dropped a pending deposit](bugs/ledger/second-restore-drops-pending-deposit.md)
+- [A second restore paid a refused payment](bugs/ledger/second-restore-pays-refused-payment.md)
+- [`settle --config` succeeded for a hung node](bugs/ledger/settle-from-hung-node.md)
+- [`settle` and `challenge` reported a success that they had not checked](bugs/ledger/settle-reports-unchecked-success.md)
+- [A small deposit kept a discarded deposit, and the payment that spent it, from settling](bugs/ledger/smaller-deposit-strands-payment.md)
+- [A discarded deposit that was spent stopped all settlement](bugs/ledger/spent-deposit-discarded.md)
+- [A deposit that a discarded fork had split was executed twice](bugs/ledger/split-deposit-executed-twice.md)
+- [The benchmark called a stalled ledger's balances wrong](bugs/ledger/stalled-ledger-called-wrong-balance.md)
+- [A deposit or credit id moved funds again in another Unicode form](bugs/ledger/transfer-id-in-other-normal-form.md)
+- [A deposit or credit id moved funds twice, or not at all](bugs/ledger/transfer-id-moves-funds-twice.md)
+- [`verify` rejected an intact backup of an earlier program](bugs/ledger/verify-rejects-earlier-cut.md)
+- [Formats changed without a new version](bugs/ledger/view-field-lacks-version.md)
+- [Waiting payments kept a funded one out of the queue](bugs/ledger/waiting-payments-block-funded-ones.md)
+- [A block that a restore had missed stopped the ledger until an operator restored it again](bugs/ledger/withheld-block-stops-ledger.md)
+- [The ledger served a wrong settlement, or none](bugs/ledger/wrong-or-missing-settlement.md)
+
+## Bugs: links
+
+- [99 Byzantine members of 300 delay payments by up to a minute](bugs/links/byzantine-members-delay-payments.md)
+- [A lone survivor skipped the interval that started while it was down](bugs/links/interval-skipped-after-restart.md)
+- [One member made the honest members ban each other](bugs/links/relayed-shard-bans-relay.md)
+- [One silent name server kept a member from the ledger](bugs/links/slow-name-lookup.md)
+
+## Bugs: payment files
+
+- [An edit of a long file with priorities made its new legs duplicates](bugs/payment-files/appended-priority-blocks-run.md)
+- [A payment check called a cancelled id new](bugs/payment-files/check-calls-cancelled-id-new.md)
+- [A payment check missed a conflict within its request](bugs/payment-files/check-misses-conflict-in-request.md)
+- [Stricter checks of dates and currencies refuse some clean files](bugs/payment-files/clean-csv-refused.md)
+- [Stray quotes dropped rows, and a cut-off amount was paid](bugs/payment-files/csv-stray-quotes.md)
+- [A title's payer and date of payment were ignored](bugs/payment-files/csv-title-ignored.md)
+- [CSV checks missed common spellings](bugs/payment-files/csv-unrecognized-spellings.md)
+- [A CSV row paid its invoice number, or a part of its amount](bugs/payment-files/csv-wrong-amount.md)
+- [A date with a short weekday or without diacritics was ignored](bugs/payment-files/date-spelling-paid-now.md)
+- [Two payment files shared a result file](bugs/payment-files/dated-files-share-result-file.md)
+- [Ids such as `46012.1` took hundreds of lookups each](bugs/payment-files/dotted-ids-slow-check.md)
+- [A row whose leg is edited after an interrupted run skips the duplicate check](bugs/payment-files/edited-leg-paid-twice.md)
+- [A row that was edited after an interrupted run skipped the duplicate check](bugs/payment-files/edited-unknown-row-paid-twice.md)
+- [`kupari challenge --export` replaced any existing file](bugs/payment-files/export-overwrites-file.md)
+- [A file was paid before its date](bugs/payment-files/file-paid-early.md)
+- [An unattended run paid a file twice](bugs/payment-files/file-paid-twice.md)
+- [Dollars were paid as euros](bugs/payment-files/file-wrong-currency.md)
+- [The column `on_insufficient_funds` was ignored](bugs/payment-files/funds-policy-column-ignored.md)
+- [An id that became a serial number or gained a time was paid twice](bugs/payment-files/id-as-serial-number-paid-twice.md)
+- [A file whose ids had become dates was paid twice](bugs/payment-files/id-formatted-as-date-paid-twice.md)
+- [An id that a spreadsheet had turned into a date was accepted](bugs/payment-files/id-formatted-as-date.md)
+- [An order number decided how a column's dates were read](bugs/payment-files/identifier-sets-date-order.md)
+- [An inserted `low` leg counts as appended (open)](bugs/payment-files/inserted-low-row-paid.md)
+- [An interrupted run was refused as a duplicate of itself](bugs/payment-files/interrupted-run-cannot-resume.md)
+- [A row with an invalid id did not stop its run](bugs/payment-files/invalid-id-does-not-stop-run.md)
+- [A listed invoice escaped the duplicate check](bugs/payment-files/listed-invoice-escapes-check.md)
+- [An id is paid again after a spreadsheet saves it in a long date format](bugs/payment-files/long-date-id-paid-twice.md)
+- [A file's priorities applied only within each request](bugs/payment-files/long-file-ignores-priority.md)
+- [A `low` row hides an inserted row in a long file](bugs/payment-files/low-priority-hides-inserted-row.md)
+- [Numbers in a memo mark a new invoice as a duplicate (open)](bugs/payment-files/memo-numbers-block-new-invoice.md)
+- [An id that a spreadsheet rounds to midnight is paid again](bugs/payment-files/midnight-id-paid-twice.md)
+- [A mistyped invoice in a resent file was paid again](bugs/payment-files/mistyped-invoice-in-resent-file.md)
+- [An id such as `12-Jan-2027` was paid again in another format](bugs/payment-files/month-name-id-paid-twice.md)
+- [An invoice that a memo listed was paid again](bugs/payment-files/narrowed-memo-pays-invoice-twice.md)
+- [The check of an id such as `46300` reads all payments to its payee](bugs/payment-files/numeric-id-reads-history.md)
+- [An invoice that did not fit into the memo is paid again](bugs/payment-files/omitted-invoice-paid-twice.md)
+- [A purchase order number is read as a future date](bugs/payment-files/order-number-read-as-date.md)
+- [A file's own leg hid another payment of the invoice](bugs/payment-files/own-leg-hides-paid-invoice.md)
+- [A file's own row hid the original of a converted id](bugs/payment-files/own-row-hides-converted-id.md)
+- [An element inside a pain.001 value was dropped](bugs/payment-files/pain-element-inside-value.md)
+- [A pain.001 transaction with several invoices had no duplicate check](bugs/payment-files/pain-invoice-list-paid-twice.md)
+- [A long note made a pain.001 file invalid](bugs/payment-files/pain-note-read-as-shipment.md)
+- [The text of an element inside a pain.001 remittance was dropped](bugs/payment-files/pain-remittance-text-dropped.md)
+- [Next month's payment was reported as saved, and never made](bugs/payment-files/pain-reused-id-reported-saved.md)
+- [An id such as `Jan 2027` is paid again after a spreadsheet reformats it](bugs/payment-files/partial-date-id-paid-twice.md)
+- [A past date of the current year was refused in some languages](bugs/payment-files/past-localized-date-refused.md)
+- [Columns with another payer or unit were ignored](bugs/payment-files/payer-or-unit-column-ignored.md)
+- [A proxy's retry made a first run say "submitted before"](bugs/payment-files/proxy-retry-called-earlier-run.md)
+- [A raised priority blocks the resumption of a killed run (open)](bugs/payment-files/raised-priority-blocks-killed-run.md)
+- [A paid pain.001 row was reported as rejected](bugs/payment-files/repeated-high-pain-row-rejected.md)
+- [A result file that a spreadsheet has saved blocks the resumption of a run](bugs/payment-files/resaved-result-blocks-resume.md)
+- [A timestamp id with rounded fractional seconds was paid again](bugs/payment-files/rounded-fraction-id-paid-twice.md)
+- [A run timed out while its rows were being saved](bugs/payment-files/run-reports-saved-rows-unfinished.md)
+- [The check of a fixed fee read every earlier one](bugs/payment-files/run-times-out-on-repeated-fee.md)
+- [The offset of `--process-after` was discarded](bugs/payment-files/scheduled-file-refused-by-offset.md)
+- [A consignor in `metadata.sender` was taken for the payer](bugs/payment-files/sender-metadata-blocks-resume.md)
+- [A pain.001 file on one line paid an invoice twice](bugs/payment-files/single-line-pain-pays-twice.md)
+- [A report's sort order hid its date of payment](bugs/payment-files/sort-title-hides-date.md)
+- [An invoice with thousands of legs hides another payment of it](bugs/payment-files/split-invoice-hides-paid-leg.md)
+- [A file's unit, date of payment or payer was ignored](bugs/payment-files/stated-unit-date-or-payer-ignored.md)
+- [An id that is a time is paid twice after a spreadsheet reformats it](bugs/payment-files/timestamp-id-paid-twice.md)
+- [A title's date was excused by words that were not its own](bugs/payment-files/title-date-takes-wrong-label.md)
+- [Titles and columns parsed dates differently](bugs/payment-files/title-dates-differ-from-columns.md)
+- [A title with a later date in an unlisted wording was paid at once](bugs/payment-files/title-earliest-date-paid-now.md)
+- [Narrower exceptions for dates paid some files early, and refused others](bugs/payment-files/title-label-regressions.md)
+- [The end of a period in a title was read as a date of payment](bugs/payment-files/title-period-read-as-date.md)
+- [New exceptions for dates paid files early](bugs/payment-files/title-value-excuses-date.md)
+- [An id that lost its seconds or its time of day was paid again](bugs/payment-files/truncated-timestamp-id-paid-twice.md)
+- [Two clerks paid one invoice twice if one typed an id](bugs/payment-files/typed-id-pays-invoice-twice.md)
+- [`pay --file --wait 0s` succeeded although no row was accepted](bugs/payment-files/unaccepted-rows-exit-zero.md)
+- [A column without a name was never checked](bugs/payment-files/unnamed-column-escapes-checks.md)
+- [A future date in an Arabic, Latvian or Kazakh format is paid at once](bugs/payment-files/unparsed-locale-date-paid-now.md)
+- [A row was paid a day early if `--process-after` was in UTC](bugs/payment-files/utc-schedule-pays-day-early.md)
+- [A note above a title's date refuses the file](bugs/payment-files/vat-note-title-refused.md)
+- [A future date with a narrow space or `del` was paid at once](bugs/payment-files/year-suffix-date-paid-now.md)
+
+## Bugs: payment queue
+
+- [Reservations during a funds check were lost or stale](bugs/payment-queue/blocked-payment-loses-reserved-funds.md)
+- [A cancellation called a paid payment refused](bugs/payment-queue/cancellation-calls-paid-payment-refused.md)
+- [A cancellation changed another id, and left its own payable](bugs/payment-queue/cancellation-changes-other-id.md)
+- [A cancellation got 404 for an id that was paid](bugs/payment-queue/cancellation-misses-its-id.md)
+- [A cancellation reported an expiry that no other member had stored](bugs/payment-queue/cancellation-reports-unbacked-failure.md)
+- [A cancelled id without a payment made a row a likely duplicate](bugs/payment-queue/cancelled-id-marks-duplicate.md)
+- [A retry paid a cancelled id after a restore](bugs/payment-queue/cancelled-id-paid-after-restore.md)
+- [A recovered cancellation was reported as scheduled](bugs/payment-queue/cancelled-payment-reported-scheduled.md)
+- [Confirming a held payment paid its invoice twice](bugs/payment-queue/confirmation-misses-replacement.md)
+- [Each confirmation rescans the queue (open)](bugs/payment-queue/confirmation-rescans-queue.md)
+- [A request that had timed out reverted the balance alert](bugs/payment-queue/delayed-request-reverts-alert.md)
+- [An overdue payment was reported as scheduled](bugs/payment-queue/due-payment-reported-scheduled.md)
+- [A failover gave a waiting payment's funds to a later one](bugs/payment-queue/failover-drops-reservation.md)
+- [A new leader dropped a reservation because of an earlier `low` payment](bugs/payment-queue/failover-gives-reservation-to-low-payment.md)
+- [A new leader reserved funds that no scan had reserved](bugs/payment-queue/failover-reserves-by-time.md)
+- [A new leader reserved an earlier payment's funds for a later one](bugs/payment-queue/failover-reserves-for-later-payment.md)
+- [A funded payment expired while another awaited its refusal](bugs/payment-queue/funded-payment-expires-behind-refusal.md)
+- [A funded payment was refused](bugs/payment-queue/funded-payment-refused.md)
+- [A later payment passed a refusable one that lacked only reserved funds](bugs/payment-queue/later-payment-passes-undecided-refusal.md)
+- [A later payment takes the funds of one that is being checked](bugs/payment-queue/later-payment-takes-funds-of-refused.md)
+- [A low payment took the funds of a blocked high one](bugs/payment-queue/low-payment-overtakes-blocked-high.md)
+- [Payments that expired together stopped the funded ones](bugs/payment-queue/mass-expiry-blocks-payments.md)
+- [After a rollback, a paid id was `cancelled` or `expired`](bugs/payment-queue/paid-id-reported-unpaid.md)
+- [`kupari reconcile` paid a cancelled id](bugs/payment-queue/reconcile-pays-cancelled-retry.md)
+- [A repeated cancellation was confirmed without a backup](bugs/payment-queue/repeated-cancellation-without-hash.md)
+- [The requeue of an outranked log revives a cancelled payment](bugs/payment-queue/requeue-revives-cancelled-payment.md)
+- [Payments to a silent payee could neither expire nor be cancelled](bugs/payment-queue/silent-payee-blocks-queue.md)
+
+## Bugs: recovery
+
+- [The status did not say which abstention stopped a member](bugs/recovery/abstention-blocks-payer.md)
+- [A log without its history took its queue with it](bugs/recovery/discarded-log-loses-queue.md)
+- [A failed id fails differently after a rollback (open)](bugs/recovery/failed-id-becomes-possible-duplicate.md)
+- [Checks, searches and messages called a forgotten payment new or unpaid](bugs/recovery/forgotten-payment-called-unpaid.md)
+- [The ids of a batch in flight were lost with its payer's disks](bugs/recovery/in-flight-ids-lost.md)
+- [The queue of an outranked log is not always requeued](bugs/recovery/outranked-queue-is-dropped.md)
+- [A plain copy of a data directory counted as current](bugs/recovery/plain-copy-unnoticed.md)
+- [A member proved its own rollback, but did not report it](bugs/recovery/proved-rollback-unreported.md)
+- [A member on a congested link counted queueing delay as distance](bugs/recovery/queueing-delay-counted-as-distance.md)
+- [A node reported ready, and refused the next payment](bugs/recovery/ready-before-recovery-commits.md)
+- [A member was ready while it abstained, and its count never reached 0](bugs/recovery/ready-while-abstaining.md)
+- [A member was ready while it held every payment](bugs/recovery/ready-while-holding-payments.md)
+- [A recovery did not end while peers stayed ahead](bugs/recovery/recovery-starves.md)
+- [A pair that was reduced to one node reported a rollback](bugs/recovery/reduced-pair-reports-rollback.md)
+- [A pair's survivor reported a rollback once it had the only address](bugs/recovery/reduced-survivor-reports-rollback.md)
+- [A refilled node of a pair reported a rollback after its own claim](bugs/recovery/refilled-claimant-reports-rollback.md)
+- [A dismissed payment was paid after the loss of every disk](bugs/recovery/reported-failure-forgotten.md)
+- [A restart before a forgotten header was certified repeated `member.rolled_back`](bugs/recovery/restart-repeats-rollback-event.md)
+- [A restore paid a cancelled payment from its pending batch](bugs/recovery/restored-batch-not-held.md)
+- [One restore gave two `member.rolled_back` events](bugs/recovery/rollback-reported-twice.md)
+
+## Bugs: replication
+
+- [A copy displaced an overloaded sole writer](bugs/replication/copy-outruns-overloaded-node.md)
+- [A copy replaces a paused sole writer (open)](bugs/replication/copy-replaces-paused-node.md)
+- [A trio with one node down and one restarted was no witness](bugs/replication/degraded-trio-is-no-witness.md)
+- [A follower never rejoined a leader that was rolled back](bugs/replication/follower-never-rejoins.md)
+- [A trio with one hung disk never readmitted a restarted node](bugs/replication/hung-disk-blocks-rejoin.md)
+- [A pair's sole writer did not resume after a restart while its sibling's disk hung](bugs/replication/hung-disk-blocks-sole-writer.md)
+- [A trio did not readmit a node while the disk of a restarted one hung](bugs/replication/hung-learner-blocks-readmission.md)
+- [A pair waited if its link failed after a relayed takeover](bugs/replication/link-fails-after-relayed-takeover.md)
+- [A node that was declared lost, or a copy, led beside the real one](bugs/replication/lost-node-keeps-leading.md)
+- [A stale node took over after the witnesses had lost their tables](bugs/replication/lost-witness-tables.md)
+- [A member that lost a write quorum did not abstain](bugs/replication/lost-write-quorum-unreported.md)
+- [A node that is reverted with its memory signs a conflicting header](bugs/replication/memory-snapshot-slashes-node.md)
+- [Two nodes that each lacked another history entry both gave up their logs](bugs/replication/mutual-refill-discards-logs.md)
+- [A new sole writer could show a change that one disk held](bugs/replication/new-sole-writer-answers-early.md)
+- [A node that reached some members, but no quorum, never handed over](bugs/replication/partial-uplink-keeps-leading.md)
+- [A refill never asked a sibling again that had lacked one entry](bugs/replication/refill-skips-sibling.md)
+- [A node relayed the swap that deposed it, for a sibling that could not learn the result](bugs/replication/relayed-takeover-deposes-reachable-node.md)
+- [Repeating 60 old ids deposed the leader](bugs/replication/replay-deposes-leader.md)
+- [A run could not resume on a node of the previous version](bugs/replication/resume-needs-upgraded-node.md)
+- [A pair's leader without an uplink never handed over to a sibling with a slow disk](bugs/replication/slow-follower-blocks-handover.md)
+- [A follower with a slow disk kept rejoining its pair](bugs/replication/slow-follower-rejoins.md)
+- [One slow disk stopped a pair during a ledger outage](bugs/replication/slow-follower-repeats-withdrawal.md)
+- [A leader with slow links to its siblings was not replaced](bugs/replication/slow-sibling-link-stops-member.md)
+- [A node never rejoined over a slow link](bugs/replication/snapshot-never-installs.md)
+- [A sole writer's balance showed what one disk held](bugs/replication/sole-writer-balance.md)
+- [A stale node of a pair passed the header check](bugs/replication/stale-node-passes-header-check.md)
+- [A trio reported a rollback although nothing was lost](bugs/replication/unfilled-third-disk.md)
+- [A paid payment was reported as not executed](bugs/replication/unknown-outcome-hidden.md)
+- [A withdrawn takeover deposed the surviving node](bugs/replication/withdrawn-takeover-deposes-survivor.md)
+- [A stale node takes over if the witnesses lose their tables and their logs (open)](bugs/replication/witnesses-lose-tables-and-logs.md)
+
+## Bugs: seals and fraud
+
+- [A restored member made an interrupted seal last the closing window](bugs/seals-and-fraud/abstainer-blocks-interrupted-seal.md)
+- [A receipt verified with an added empty text](bugs/seals-and-fraud/altered-receipt-verifies.md)
+- [A flood of released locks hid a double spend](bugs/seals-and-fraud/audit-flood-hides-double-spend.md)
+- [`challenge` and `settle` always failed on a copy of a node's files](bugs/seals-and-fraud/challenge-from-copy.md)
+- [A pair's takeover took two blocks if both nodes claimed](bugs/seals-and-fraud/concurrent-claims-take-two-blocks.md)
+- [Nobody noticed two conflicting certificates](bugs/seals-and-fraud/conflicting-certificates-unnoticed.md)
+- [A double spender kept its bond](bugs/seals-and-fraud/double-spend-unaudited.md)
+- [After a staged upgrade, members refused a payer's batch in flight](bugs/seals-and-fraud/layout-limit-blocks-upgraded-payer.md)
+- [A ledger that restarted within each block interval produced no block](bugs/seals-and-fraud/ledger-restarts-stop-blocks.md)
+- [At 1,000 members, a lone survivor's locks could outlast the closing window](bugs/seals-and-fraud/lock-backlog-outlasts-window.md)
+- [A lone node did not get its locks and proofs onto the ledger](bugs/seals-and-fraud/lone-node-locks.md)
+- [After a seal has omitted a payment, a restart never finishes](bugs/seals-and-fraud/omitted-payment-blocks-recovery.md)
+- [A payment that a seal omitted stopped all settlement](bugs/seals-and-fraud/omitted-payment-stops-settlement.md)
+- [A payee lost a payment's id by overtaking a seal](bugs/seals-and-fraud/payee-skips-seal.md)
+- [A seal that a restore repeated or continued omitted a saved payment](bugs/seals-and-fraud/repeated-seal-omits-saved-payment.md)
+- [A restore ignored a seal's maximum outflow in a backup or a fork](bugs/seals-and-fraud/restore-ignores-known-seal-limit.md)
+- [Nothing settled after a restore that lacked a settled seal](bugs/seals-and-fraud/restore-lacks-settled-seal.md)
+- [A seal during or after a restore of the ledger released money that was paid](bugs/seals-and-fraud/seal-ends-without-locks-after-restore.md)
+- [A seal omitted a lock that spent a pending deposit](bugs/seals-and-fraud/seal-ignores-pending-deposit.md)
+- [A seal moves a pending payment back to the queue](bugs/seals-and-fraud/seal-moves-status-backwards.md)
+- [A seal executed a payment to its own payer](bugs/seals-and-fraud/seal-pays-own-payer.md)
+- [A search omitted received payments after a seal](bugs/seals-and-fraud/search-omits-payments-after-seal.md)
+- [A skip above a fork stopped an honest payee](bugs/seals-and-fraud/skip-above-fork.md)
+- [A large transaction never reached the ledger over a thin uplink](bugs/seals-and-fraud/thin-uplink-loses-locks.md)
+- [One payment had valid receipts for two invoices](bugs/seals-and-fraud/two-receipts-for-one-payment.md)
+- [One batch stopped everybody's payments](bugs/seals-and-fraud/unendorsable-batch-stops-payments.md)
+- [A member endorsed two payments at one sequence number](bugs/seals-and-fraud/version-1-sequence-endorsed-twice.md)
+
+## Bugs: storage
+
+- [A node gave up a log whose history was archived](bugs/storage/archived-snapshot-discards-log.md)
+- [A backup called a running node of an earlier release stopped](bugs/storage/backup-calls-old-node-stopped.md)
+- [A backup took another backup's lock, or a failed `flock`, for heartbeats](bugs/storage/backup-ignores-failed-flock.md)
+- [A backup took a failed open for a released lock](bugs/storage/backup-ignores-unreadable-lock.md)
+- [The backup of a node that hung succeeded with old data](bugs/storage/backup-of-hung-node.md)
+- [An old backup replaced intact logs](bugs/storage/backup-replaces-intact-logs.md)
+- [Cancelling an id with a damaged history entry stopped the node](bugs/storage/cancellation-of-damaged-entry.md)
+- [One flipped bit in archive.json erased the local history](bugs/storage/catalog-bit-flip-erases-history.md)
+- [One corrupt history entry erased the queue](bugs/storage/corrupt-history-entry.md)
+- [A corrupt archive segment kept a node down, although its sibling had the entries](bugs/storage/corrupt-segment-blocks-start.md)
+- [One corrupt byte kept a trio down after the upgrade from 0.1.0](bugs/storage/damaged-entry-blocks-upgrade.md)
+- [Requests that read a damaged entry stopped the node](bugs/storage/damaged-entry-stops-node.md)
+- [A log that lost its end counted as intact](bugs/storage/damaged-log-end.md)
+- [A failed `restore --replace` made an old backup count as intact](bugs/storage/failed-restore-unmarks-backup.md)
+- [A stray directory or an unreadable derived file stopped a node](bugs/storage/foreign-files-stop-node.md)
+- [The documented repair of a history entry filled an archiving node's volume](bugs/storage/history-copy-fills-archiving-volume.md)
+- [Local history was freed although its segment was corrupt](bugs/storage/history-freed-for-corrupt-segment.md)
+- [Enabling the archive discarded an intact log](bugs/storage/index-relocation-discards-log.md)
+- [A node with a new index volume did not repair its history](bugs/storage/index-relocation-skips-repair.md)
+- [A fault elsewhere made a node discard its intact log](bugs/storage/intact-log-discarded.md)
+- [An overwrite of the log during a commit went unnoticed](bugs/storage/log-overwritten-during-write.md)
+- [A node without its history and its index gave up a newer log](bugs/storage/log-without-history.md)
+- [A node with damaged history is ready until it reads that part (open)](bugs/storage/ready-with-unread-damage.md)
+- [A node was ready before it had its history back](bugs/storage/ready-without-history.md)
+- [A node overwrote the log that could repair a corrupt history entry](bugs/storage/replayable-history-damage.md)
+- [`restore` refused a complete copy of a running node](bugs/storage/restore-refuses-live-copy.md)
+- [Storage commands succeeded with wrong data, or failed on a healthy node](bugs/storage/storage-commands-misreport.md)
+
+## Bugs: tests
+
+- [The test of consecutive disk losses raced with the finisher](bugs/tests/consecutive-disk-losses-test-race.md)
+- [Documents contradicted each other](bugs/tests/documents-contradict.md)
+- [Two failover scenarios failed on an overloaded machine](bugs/tests/failover-scenarios-need-fast-payments.md)
+- [The record check failed if one member lacked a lost settlement](bugs/tests/record-check-ignores-lost-settlement.md)
+- [The test of sabotaged relays can miss its attack (open)](bugs/tests/relay-test-misses-its-attack.md)
+- [Restore scenarios had no verdict if a node reached the ledger late](bugs/tests/restore-scenarios-miss-late-exit.md)
+- [The test of a silent quorum fails with slow rounds (open)](bugs/tests/silent-quorum-test-needs-fast-rounds.md)

@@ -1,21 +1,0 @@
-# A ledger that was resumed from a memory snapshot forked unnoticed
-
-**Found by** a model that read the lineage's code. No tool here can snapshot a process, so the test copies the producer's state.
-
-**How it showed.** The copy produced blocks while the members were away, until it had passed their height. Its chain then seemed to contain their block, and they followed it.
-Only a lower counter, such as `deposited`, would have stopped them. A lost credit has none.
-
-**Cause.** A block's id is its run and height, and the snapshot includes the run.
-
-**Fix.** The fork needs blocks that are produced while the members are away, because the first that connects proves the loss. So the ledger starts a new run whenever the
-number of members that ask for updates between two blocks falls to f, or rises above it. The fork is then an ordinary lost block, and a restore handles it.
-
-Comparing more counters was rejected: nodes would stop following, but neither the ledger nor a restore could tell the two chains apart.
-The threshold is f + 1 so that Byzantine members can neither hide the absence nor create runs by themselves.
-
-**Cost.** Each such absence adds 32 bytes to every later view, and nodes fetch two whole views.
-
-**What remains.** The first block after the snapshot is produced before the absence can be known. And a ledger that at most f members follow never changes its run.
-Closing both needs a digest per block, which [was rejected](ledger-restore.md).
-
-**Tests.** `producer/tests.rs`. `resumed_ledger_that_passes_*` failed without the fix, and `resumed_ledger_that_lacks_only_one_block_*` is an expected failure.

@@ -1,0 +1,16 @@
+# Which failures are assumptions
+
+**Problem.** The list of known issues mixed bugs with failures that no design removes. An operator could not tell which ones to
+act on, and each attempt to patch one of the second kind added code and new bugs.
+
+A failure belongs in [the fault model](../../docs/fault-model.md) only with an argument. Each keeps its expected-failure test.
+
+| Failure | Argument |
+|---|---|
+| A whole member is reverted to a snapshot, and endorses a second spend | The member's state is identical to one that it really had, so it cannot tell a revert from a restart. Treating every cold start as a rollback would deadlock the network once n - q + 1 members restart together, because an abstention ends only with a certificate. A quorum of 201 would tolerate two such members beside 99 dishonest ones, but would stop payments when one of three equal sites fails, and gains nothing at n = 3f + 1. It moves the threshold and removes no failure. |
+| A seal omits a saved payment whose endorsers are absent for the closing window | One member must be able to close alone, or a third of the members could freeze every deposit. The ledger cannot tell absent members that hold a certificate from absent members that hold none. |
+| Every endorser loses its disks, or more than f members lose a pair's register | No copy of the fact remains. |
+| A pause that no clock shows | A timeout can be enforced only by a clock that advances. |
+| A copy displaces a paused sole writer; nodes that are declared lost still answer | A paused or isolated node looks like a dead one. Asking an operator at every rejoin, or refusing all payments while cut off, would turn common faults into outages in order to guard against an operator's error. |
+| Damage that has not been read yet | A byte can change after any read. The daily scrub bounds the time until it is found. |
+| Reboots during a ledger outage stop payments | After a reboot only the wall clock could bound the age of the ledger's view, and a wrong wall clock must not let released funds be spent. |
