@@ -3,22 +3,23 @@
 # guard at a time and prints the first seed and the scripted scenarios that notice.
 #
 # Usage: scripts/check-guards.sh [GUARD...]    (default: every guard)
+#        scripts/check-guards.sh --quick       (only checks that each pattern still matches)
 # Environment: SEED_COUNT (default 3000), THREAD_COUNT (default: one per core)
 set -euo pipefail
 
+is_quick=false
+if [[ ${1:-} == --quick ]]; then
+    is_quick=true
+    shift
+fi
 seed_count=${SEED_COUNT:-3000}
 thread_count=${THREAD_COUNT:-$(getconf _NPROCESSORS_ONLN)}
 selected_guards=" $* "
 checked_count=0
 missed_count=0
+stale_count=0
 
-work_directory=$(mktemp -d)
-trap 'rm -rf "$work_directory"' EXIT
 cd "$(dirname "$0")/.."
-cp -R Cargo.toml Cargo.lock crates fixtures "$work_directory"
-cd "$work_directory"
-# A removed guard leaves unused code behind.
-export CARGO_TARGET_DIR=$work_directory/target RUSTFLAGS=--cap-lints=allow RUST_BACKTRACE=0
 
 run_cargo() {
     cargo "$1" --quiet --locked --profile simulator --package kupari-sim "${@:2}"
@@ -31,8 +32,11 @@ check_guard() {
     original=$(<"$file")
     if [[ $original != *"$old_text"* ]]; then
         echo "error: guard $name: $file does not contain '$old_text'" >&2
-        exit 2
+        stale_count=$((stale_count + 1))
+        return 0
     fi
+    checked_count=$((checked_count + 1))
+    if $is_quick; then return 0; fi
     printf '%s\n' "${original%%"$old_text"*}$new_text${original#*"$old_text"}" >"$file"
     run_cargo build --lib --bins --tests
     seed_failure=$(run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" \
@@ -44,72 +48,83 @@ check_guard() {
 
     printf '%s\n  %.160s\n' "$name" "${seed_failure:-no failure in $seed_count seeds}"
     [[ -z $scenario_failures ]] || printf '  failed scenarios:\n%s\n' "$scenario_failures"
-    checked_count=$((checked_count + 1))
     [[ -n $seed_failure$scenario_failures ]] || missed_count=$((missed_count + 1))
 }
 
-# A failure counts only if the unmodified tree has none.
-run_cargo test --lib >&2
-run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" | tail -n 1
+if ! $is_quick; then
+    work_directory=$(mktemp -d)
+    trap 'rm -rf "$work_directory"' EXIT
+    cp -R Cargo.toml Cargo.lock crates fixtures "$work_directory"
+    cd "$work_directory"
+    # A removed guard leaves unused code behind.
+    export CARGO_TARGET_DIR=$work_directory/target RUSTFLAGS=--cap-lints=allow RUST_BACKTRACE=0
+    # A failure counts only if the unmodified tree has none.
+    run_cargo test --lib >&2
+    run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" | tail -n 1
+fi
 
-leader=kupari-protocol/src/leader
+protocol=kupari-protocol/src
 safety=kupari-protocol/src/safety
 check_guard lock $safety/endorsement.rs \
     'Validation::Conflict(other) => objections.push((index, Some(*other))),' 'Validation::Conflict(_) => {}'
 check_guard abstention $safety/endorsement.rs 'self.abstains_on(batch.header().payer)' 'false'
 check_guard stop-on-seal $safety/endorsement.rs '_ => return Validation::Sealed,' '_ => {}'
 check_guard complete-report $safety/report.rs '&& self.is_chain_on_ledger(payer)' ''
-check_guard seal-request $leader/seals.rs '!is_chain_sealed(context)' 'false'
-check_guard sync-before-signing $leader/gate.rs \
+check_guard seal-request $protocol/chain/seals.rs '!is_chain_sealed(context)' 'false'
+check_guard sync-before-signing $protocol/step/gate.rs \
     'waiting.index <= index && waiting.round <= round' \
     'matches!(waiting.action, Action::Endorse { .. } | Action::Sign(_)) || waiting.index <= index && waiting.round <= round'
-check_guard apply-before-answering $leader/gate.rs 'applied_index < index' 'false'
+check_guard apply-before-answering $protocol/step/gate.rs 'applied_index < index' 'false'
 check_guard endorser-solvency $safety/endorsement.rs '|| !is_funded' ''
-check_guard cut-solvency $leader/apply.rs \
+check_guard cut-solvency $protocol/chain/apply.rs \
     'cut.get_outflow(payer) <= limit' 'true || cut.get_outflow(payer) <= limit'
 check_guard quorum kupari-types/src/committee.rs '.div_ceil(2)' '.div_ceil(2) - 1'
 check_guard vouching kupari-replication/src/replica.rs 'is_voter: false' 'is_voter: true'
 check_guard skip $safety/session.rs 'self.tip == Some(*head_digest)' 'self.tip == Some(*head_digest) || self.inherited.is_some()'
-check_guard skip-length $leader/payer.rs 'MAX_BATCH_PAYMENTS as u32' '0'
+check_guard skip-length $protocol/payer.rs 'MAX_BATCH_PAYMENTS as u32' '0'
 check_guard lock-floor $safety/endorsement.rs 'header.index > self.locks[header.payer.index()].floor' 'true'
 check_guard locked-payments $safety/endorsement.rs 'lock.payments() == batch.payments()' 'true'
 check_guard closing-reserve kupari-contract/src/account.rs \
     'self.reservation.map_or(0, |reservation| reservation.outflow)' '0'
-check_guard ledger-cut $leader/ledger_cut.rs '> cut.get_index(payer)' '== u64::MAX'
-check_guard missed-release $leader/apply.rs '|| account.has_candidate(header)' '|| true'
-check_guard recovery-end $leader/payer.rs 'header.is_skip() && header.sequence_count > 0' 'false'
-check_guard stored-remittances $leader/feed/early.rs '!stored.contains_key(&payer)' 'stored.len() == usize::MAX'
-check_guard checked-forwarding $leader/aggregator.rs \
+check_guard ledger-cut $protocol/chain/ledger_cut.rs '> cut.get_index(payer)' '== u64::MAX'
+check_guard missed-release $protocol/chain/apply.rs '|| account.has_candidate(header)' '|| true'
+check_guard recovery-end $protocol/payer.rs 'header.is_skip() && header.sequence_count > 0' 'false'
+check_guard stored-remittances $protocol/feed/incoming/early.rs '!stored.contains_key(&payer)' 'stored.len() == usize::MAX'
+check_guard checked-forwarding $protocol/aggregation/aggregator.rs \
     'validate_batch(context, &queued.batch),' 'Validation::Fresh,'
-check_guard inherited-ids kupari-protocol/src/node.rs \
+check_guard inherited-ids $protocol/node.rs \
     'state.outbox(), &inherited_history' 'state.outbox(), &[]'
-check_guard certified-ids $leader/id_registry.rs \
+check_guard certified-ids $protocol/payments/id_registry.rs \
     'if self.unindexed.get(id) != Some(&state) {' \
     'if entry.iter_headers().count() > 0 { self.unindexed.remove(id); } else {'
-check_guard cancelled-ids $leader/clients/queue_changes.rs 'context.record(Record::CancelId(id.to_owned()));' ''
-check_guard reads-wait-for-commit $leader/clients.rs \
+check_guard cancelled-ids $protocol/payments/clients/queue_changes.rs 'context.record(Record::CancelId(id.to_owned()));' ''
+check_guard reads-wait-for-commit $protocol/payments/clients.rs \
     '_ => context.after_commit(action),' \
     'Work::Other(Request::GetPayment { .. }) => context.gate.push_read(action), _ => context.after_commit(action),'
-check_guard confirmed-feed-end $leader/clients.rs '!call.is_confirmed' 'false'
-check_guard launch-deadline $leader/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
-check_guard forgotten-ids kupari-protocol/src/state/holds.rs \
+check_guard confirmed-feed-end $protocol/payments/clients.rs '!call.is_confirmed' 'false'
+check_guard launch-deadline $protocol/aggregation/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
+check_guard forgotten-ids $protocol/payments/state/holds.rs \
     'self.has_forgotten_ids && ' 'false && '
-check_guard unchanged-retry kupari-protocol/src/state/holds.rs \
+check_guard unchanged-retry $protocol/payments/state/holds.rs \
     'if self.state.is_held_for_recovery(request) {' 'if false {'
-check_guard unreported-outgoing $leader/clients/views.rs \
+check_guard unreported-outgoing $protocol/payments/clients/views.rs \
     '- state.sum_uncovered(Direction::Outgoing)' ''
-check_guard receipt-gap $leader/backfill/pages.rs \
+check_guard receipt-gap $protocol/feed/backfill/pages.rs \
     'gap: state.get_gap(direction, peer)' 'gap: None'
-check_guard repeated-details $leader/backfill/late_details.rs \
+check_guard repeated-details $protocol/feed/backfill/late_details.rs \
     '&& !has_remittances(committed.history, header)?' ''
-check_guard repeated-sum $leader/feed.rs \
+check_guard repeated-sum $protocol/feed/incoming.rs \
     'context.state().may_repeat_all_events(payer)' 'false'
-check_guard median-clock $leader/wall_clock.rs \
+check_guard median-clock $protocol/step/wall_clock.rs \
     'TimeBounds { earliest_ms, latest_ms }' 'TimeBounds { earliest_ms: now.unix_ms, latest_ms: now.unix_ms }'
-check_guard missing-range kupari-protocol/src/state/coverage.rs \
+check_guard missing-range $protocol/feed/state/coverage.rs \
     'self.complete_sequence.max(1)' 'self.next_sequence.max(1)'
-check_guard cursor-checksum kupari-protocol/src/history/query.rs \
+check_guard cursor-checksum $protocol/history/query.rs \
     '== cursor.entry_checksum' '!= 0'
 
-echo "$checked_count guards removed, $missed_count not noticed"
-[[ $checked_count -gt 0 && $missed_count -eq 0 ]]
+if $is_quick; then
+    echo "$checked_count guard patterns match, $stale_count do not"
+else
+    echo "$checked_count guards removed, $missed_count not noticed, $stale_count not found"
+fi
+[[ $checked_count -gt 0 && $missed_count -eq 0 && $stale_count -eq 0 ]]

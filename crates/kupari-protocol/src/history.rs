@@ -8,6 +8,7 @@ pub(crate) mod evicted;
 pub(crate) mod forgotten;
 mod memory;
 pub(crate) mod query;
+pub(crate) mod sink;
 
 use std::io;
 use std::sync::Arc;

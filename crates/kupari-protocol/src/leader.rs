@@ -13,51 +13,12 @@
 //! Each role has `handle_*` methods for its inputs and an `advance` method for its timers, and acts
 //! through the [`Context`]. This file creates the roles and fixes their order within a step.
 
-mod abstention;
-mod aggregator;
-mod apply;
-mod audit;
-mod backfill;
-mod batch_builder;
-mod cadence;
-mod catch_up;
-mod clients;
-mod conflicts;
-mod context;
 mod dispatch;
-mod endorser;
-mod evidence;
-mod failure_backup;
-mod failures;
-mod feed;
-mod feed_correction;
-mod fetch_queue;
-mod finisher;
-mod gate;
-mod id_registry;
-mod imports;
-mod invalid;
 mod jobs;
-mod ledger_clock;
-mod ledger_cut;
 mod link_reports;
-mod page_check;
-mod payer;
-mod peers;
-mod ranking;
-mod recent;
-mod recovery;
-mod relay;
 #[cfg(test)]
-mod rollback_tests;
-mod rules;
-mod seals;
-mod shares;
-mod statements;
-mod status;
-mod topology;
-mod view_age;
-mod wall_clock;
+pub(crate) mod rollback_tests;
+pub(crate) mod status;
 
 use std::io;
 use std::sync::Arc;
@@ -69,34 +30,34 @@ use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
 use kupari_types::{Committee, CutEntry, Digest, MemberId, Time};
 use rand::rngs::StdRng;
 
-use abstention::Abstainer;
-use aggregator::Aggregator;
-use audit::{Auditor, HeadGossip};
-use backfill::Backfill;
-use catch_up::CatchUp;
-use clients::Clients;
-use context::Context;
-use endorser::Endorser;
-use feed::Feed;
-use feed_correction::FeedCorrector;
-use finisher::Finisher;
-use gate::{Gate, Released};
-pub(crate) use id_registry::IdRegistry;
-use imports::Importer;
+use crate::aggregation::aggregator::Aggregator;
+use crate::aggregation::lock_completer::Finisher;
+use crate::aggregation::ranking::Ranking;
+pub use crate::aggregation::ranking::rank_aggregators;
+use crate::aggregation::relay::Relay;
+pub use crate::aggregation::relay::rank_relays;
+use crate::aggregation::topology::LinkReporter;
+use crate::catch_up::abstention::Abstainer;
+use crate::catch_up::audit::{Auditor, HeadGossip};
+use crate::catch_up::cut_sync::CatchUp;
+use crate::catch_up::recovery::LockRecovery;
+use crate::chain::endorser::Endorser;
+use crate::chain::seals::Seals;
+pub(crate) use crate::chain::view_age::HeightBound;
+use crate::feed::backfill::Backfill;
+use crate::feed::imports::Importer;
+use crate::feed::incoming::Feed;
+use crate::feed::page_check::PageChecker;
+pub use crate::feed::page_check::{CheckedPage, PageCheck};
+use crate::feed::statements::StatementKeeper;
+use crate::migration::feed_correction::FeedCorrector;
+use crate::payer::Payer;
+use crate::payments::clients::Clients;
+pub(crate) use crate::payments::id_registry::IdRegistry;
+use crate::step::context::Context;
+use crate::step::gate::{Gate, Released};
+pub(crate) use crate::step::ledger_clock::LedgerClock;
 use jobs::JobQueue;
-pub(crate) use ledger_clock::LedgerClock;
-use page_check::PageChecker;
-pub use page_check::{CheckedPage, PageCheck};
-use payer::Payer;
-use ranking::Ranking;
-pub use ranking::rank_aggregators;
-use recovery::LockRecovery;
-use relay::Relay;
-pub use relay::rank_relays;
-use seals::Seals;
-use statements::StatementKeeper;
-use topology::LinkReporter;
-pub(crate) use view_age::HeightBound;
 
 use crate::api::Request;
 use crate::failover::SessionTag;
@@ -163,7 +124,7 @@ impl Leader {
         first_index: u64,
     ) -> Self {
         let mut context = Context::new(options, Gate::new(signer, first_index));
-        recovery::report_due_rollback(&mut context);
+        crate::catch_up::recovery::report_due_rollback(&mut context);
         if !context.state().omitted_payments().is_enabled {
             context.record_lazily(Record::EnableOmittedPayments);
         }
@@ -254,11 +215,11 @@ impl Leader {
     pub fn handle_ledger_update(&mut self, update: &LedgerUpdate, clock: &LedgerClock) {
         self.ranking.set_clock(clock.clone());
         self.context.clock.set_ledger_clock(clock.clone());
-        ledger_cut::observe_update(&mut self.context, update);
+        crate::chain::ledger_cut::observe_update(&mut self.context, update);
     }
 
     pub fn keep_accepted_head(&mut self, entry: &CutEntry) {
-        ledger_cut::keep_accepted_head(&mut self.context, entry);
+        crate::chain::ledger_cut::keep_accepted_head(&mut self.context, entry);
     }
 
     pub fn set_height_bound(&mut self, bound: Option<HeightBound>) {
@@ -303,7 +264,7 @@ impl Leader {
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
         self.context.deadline_ms = u64::MAX;
-        failures::finish_failures(&mut self.context, committed.state);
+        crate::payments::failures::finish_failures(&mut self.context, committed.state);
         self.release_actions(replica, committed)?;
         self.clients.advance(&mut self.context, committed)?;
         while let Some(message) = self.context.loopback.pop_front() {
@@ -329,14 +290,14 @@ impl Leader {
         self.importer.advance(context, committed, &mut self.feed)?;
         self.feed.advance(context, &mut self.backfill);
         self.backfill.advance(context);
-        failure_backup::advance(context, committed.state);
+        crate::payments::failure_backup::advance(context, committed.state);
         self.statements.advance(context);
         self.feed_corrector.advance(context, committed)?;
         self.payer.advance(context, &mut self.ranking);
         self.seals.advance(context, self.payer.get_outstanding(context.now_ms()));
         self.abstainer.advance(context);
-        abstention::sample_named_blocks(context);
-        view_age::query_bounds(context);
+        crate::catch_up::abstention::sample_named_blocks(context);
+        crate::chain::view_age::query_bounds(context);
         self.finisher.advance(context, &self.ranking);
         self.catch_up.advance(context);
         self.auditor.advance(context, committed)?;

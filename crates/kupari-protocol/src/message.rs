@@ -3,15 +3,7 @@
 //! The transport authenticates the sender and nothing else. Any message may be lost, repeated or
 //! false, and handlers verify whatever they keep.
 
-mod bundle;
-mod catch_up;
 mod failover;
-mod failures;
-mod funds;
-mod links;
-mod receipts;
-mod recovery;
-mod relay;
 mod traffic;
 
 use std::sync::Arc;
@@ -24,14 +16,14 @@ use kupari_types::{
     SignedHeader,
 };
 
-pub use self::bundle::*;
-pub use self::catch_up::*;
-pub use self::failures::*;
-pub use self::funds::*;
-pub use self::links::*;
-pub use self::receipts::*;
-pub use self::recovery::*;
-pub use self::relay::*;
+pub use crate::aggregation::message::links::*;
+pub use crate::aggregation::message::relay::*;
+pub use crate::catch_up::message::cut::*;
+pub use crate::catch_up::message::recovery::*;
+pub use crate::chain::message::bundle::*;
+pub use crate::feed::message::receipts::*;
+pub use crate::payments::message::failures::*;
+pub use crate::payments::message::funds::*;
 pub use failover::{FailoverMessage, Register, SignedRequest, WitnessMessage};
 
 /// The largest encoded [`PeerMessage`]: a full cut of 1,024 members plus the recent batches.

@@ -1,29 +1,8 @@
 //! The replicated state machine: everything that a member must not forget, except its history.
 
 mod apply;
-mod balance;
-mod chain;
-mod claims;
-mod coverage;
-mod delivery;
-mod deposits;
-mod evidence;
-mod failures;
-mod history_sink;
-mod holds;
-mod imports;
-mod logged_batch;
-mod omitted;
-mod outbox;
-mod queued_ids;
 mod record;
-mod released;
-mod rollback;
 mod snapshot;
-mod statements;
-mod v2;
-mod v3;
-mod voting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -36,19 +15,19 @@ use kupari_types::encoding::decode;
 use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
 use kupari_types::{Committee, Cut, CutEntry, MemberId, RemittanceProof};
 
-pub(crate) use claims::{Claim, TimedClaim};
-pub(crate) use coverage::Coverage;
-use deposits::Deposits;
-pub(crate) use deposits::UsedTotals;
-use failures::Failures;
-pub(crate) use history_sink::HistorySink;
-pub(crate) use holds::Holds;
-use imports::ImportedReceipts;
-use omitted::OmittedPayments;
-pub(crate) use outbox::{Outbox, PendingBatch, QueueIndex, Stage};
+use crate::chain::state::released::ReleasedHeaders;
+pub(crate) use crate::feed::state::coverage::Coverage;
+use crate::feed::state::deposits::Deposits;
+pub(crate) use crate::feed::state::deposits::UsedTotals;
+use crate::feed::state::imports::ImportedReceipts;
+pub(crate) use crate::feed::state::statements::{Revisions, Statements};
+pub(crate) use crate::history::sink::HistorySink;
+pub(crate) use crate::payments::state::claims::{Claim, TimedClaim};
+use crate::payments::state::failures::Failures;
+pub(crate) use crate::payments::state::holds::Holds;
+use crate::payments::state::omitted::OmittedPayments;
+pub(crate) use crate::payments::state::outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
-use released::ReleasedHeaders;
-use statements::{Revisions, Statements};
 
 use crate::api::{BalanceAlert, Failure, MissingRange};
 use crate::message::{Direction, ReceiptGap};
@@ -66,79 +45,79 @@ pub(crate) enum Recovery {
 /// The state of one member. It changes only by records, so it is the same on all of its nodes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MemberState {
-    member: MemberId,
-    time_ms: u64,
+    pub(crate) member: MemberId,
+    pub(crate) time_ms: u64,
     /// Always solvent, so the member can settle it alone.
-    cut: Cut,
+    pub(crate) cut: Cut,
     /// By payer.
-    locks: Vec<LockedChain>,
+    pub(crate) locks: Vec<LockedChain>,
     /// By payer, the unverified remittances of the batch after its head, if its certificate is overdue.
-    stored_remittances: BTreeMap<MemberId, RemittanceProof>,
+    pub(crate) stored_remittances: BTreeMap<MemberId, RemittanceProof>,
     /// Set by the latest rollback, unless an operator has ended it.
-    abstention: Option<Abstention>,
-    outbox: Outbox,
+    pub(crate) abstention: Option<Abstention>,
+    pub(crate) outbox: Outbox,
     /// By payer.
-    incoming: Vec<Coverage>,
+    pub(crate) incoming: Vec<Coverage>,
     /// By payee, the ledger last. Behind the cut only after the member has lost its disks.
-    outgoing: Vec<Coverage>,
+    pub(crate) outgoing: Vec<Coverage>,
     /// Outgoing payments whose ids nobody could provide, at most one range per payee.
-    unrecovered: Vec<MissingRange>,
+    pub(crate) unrecovered: Vec<MissingRange>,
     /// By counterparty, the span of all ranges that were reported as a sum.
-    gaps: BTreeMap<(Direction, MemberId), ReceiptGap>,
+    pub(crate) gaps: BTreeMap<(Direction, MemberId), ReceiptGap>,
     /// The number of [`Record::ImportDetails`], which shows whether one is not committed yet.
-    import_count: u64,
+    pub(crate) import_count: u64,
     /// The queued payments that a client has confirmed since the latest rollback, and some finished ones.
-    confirmed: BTreeSet<QueueIndex>,
+    pub(crate) confirmed: BTreeSet<QueueIndex>,
     /// The payees that an operator has reconciled since then.
-    reconciled_payees: BTreeSet<MemberId>,
-    ledger: Arc<LedgerView>,
-    statements: Statements,
+    pub(crate) reconciled_payees: BTreeSet<MemberId>,
+    pub(crate) ledger: Arc<LedgerView>,
+    pub(crate) statements: Statements,
     /// Verified.
-    evidence: Vec<FraudProof>,
-    recovery: Option<Recovery>,
+    pub(crate) evidence: Vec<FraudProof>,
+    pub(crate) recovery: Option<Recovery>,
     /// Whether replication or a certificate has revealed a rollback, and no leader has reported that yet.
-    is_rollback_due: bool,
+    pub(crate) is_rollback_due: bool,
     /// Whether a rollback has been reported since the latest recovery began.
-    is_rollback_reported: bool,
+    pub(crate) is_rollback_reported: bool,
     /// The alert, and whether its latest event said that the balance is low.
-    balance_alert: Option<(BalanceAlert, bool)>,
-    imported_receipts: ImportedReceipts,
-    released_headers: ReleasedHeaders,
+    pub(crate) balance_alert: Option<(BalanceAlert, bool)>,
+    pub(crate) imported_receipts: ImportedReceipts,
+    pub(crate) released_headers: ReleasedHeaders,
     /// Whether the latest recovery interrupted one that had reported a rollback and signed nothing.
-    is_rollback_interrupted: bool,
-    failures: Failures,
-    revisions: Revisions,
+    pub(crate) is_rollback_interrupted: bool,
+    pub(crate) failures: Failures,
+    pub(crate) revisions: Revisions,
     /// The queued payments that are never batched, and fail once that decision is committed.
-    decided_failures: BTreeMap<QueueIndex, Failure>,
+    pub(crate) decided_failures: BTreeMap<QueueIndex, Failure>,
     /// By payee, the next queue index at its reconciliation. It counts only for `reconciled_payees`.
-    reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
+    pub(crate) reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
     /// The ledger's signature of `ledger`, with which any node or backup can prove that block.
-    view_signature: Option<Signature>,
+    pub(crate) view_signature: Option<Signature>,
     /// By payer, the totals that the member had received when its latest recovery that reported a
     /// rollback had ended. Empty until a leader records them.
-    repeatable_totals: Vec<u64>,
+    pub(crate) repeatable_totals: Vec<u64>,
     /// By payer, the highest index that can have been in flight at the upgrade to
     /// `RemittanceLayout::Indexed`, by the first header that the member locked after it.
-    sorted_layout_limits: BTreeMap<MemberId, u64>,
+    pub(crate) sorted_layout_limits: BTreeMap<MemberId, u64>,
     /// The length of the prefix of the member's log of failed ids that a quorum is known to have.
-    backed_up_failure_count: u64,
+    pub(crate) backed_up_failure_count: u64,
     /// The latest head that the ledger had accepted of each payer while it was unsettleable. A restored
     /// ledger needs it again, and cannot take the one in `cut` instead.
-    accepted_heads: BTreeMap<MemberId, CutEntry>,
+    pub(crate) accepted_heads: BTreeMap<MemberId, CutEntry>,
     /// Unused. Version 5 counted the outgoing amounts without an event here.
-    unreported_outgoing: BTreeMap<MemberId, u64>,
+    pub(crate) unreported_outgoing: BTreeMap<MemberId, u64>,
     /// Whether the history has a correction for each amount that 0.1.0 left without an event.
-    is_feed_corrected: bool,
-    omitted_payments: OmittedPayments,
-    deposits: Deposits,
+    pub(crate) is_feed_corrected: bool,
+    pub(crate) omitted_payments: OmittedPayments,
+    pub(crate) deposits: Deposits,
     /// The sums of the history's releases and rewards, if later ones wait for a statement.
-    payout_backlog: Option<[u128; 2]>,
+    pub(crate) payout_backlog: Option<[u128; 2]>,
     /// The highest index at which the member may have signed a header before its latest reported rollback.
-    forgotten_index: Option<u64>,
+    pub(crate) forgotten_index: Option<u64>,
     /// The first and last number of each statement that covers lost settlements, oldest first.
-    statement_gaps: Vec<(u64, u64)>,
+    pub(crate) statement_gaps: Vec<(u64, u64)>,
     /// The result of the leader's latest scan of the queue.
-    claims: BTreeMap<QueueIndex, TimedClaim>,
+    pub(crate) claims: BTreeMap<QueueIndex, TimedClaim>,
 }
 
 impl MemberState {

@@ -14,16 +14,16 @@ use kupari_types::{Certificate, MemberId};
 
 use self::bounds::{Work, get_bound};
 use super::Leader;
-use super::abstention::{answer_height_query, handle_block_request};
-use super::audit::check_page;
-use super::batch_builder::answer_funds_query;
-use super::catch_up::{EarlyBundle, handle_announcement, handle_certified};
-use super::failure_backup;
-use super::invalid::{InvalidData, check_member_list};
 use super::jobs::Job;
-use super::peers::PAIRING_COST_US;
-use super::view_age::{answer_bound_query, handle_bound, send_bound_query};
+use crate::catch_up::abstention::{answer_height_query, handle_block_request};
+use crate::catch_up::audit::check_page;
+use crate::catch_up::cut_sync::{EarlyBundle, handle_announcement, handle_certified};
+use crate::chain::view_age::{answer_bound_query, handle_bound, send_bound_query};
 use crate::message::{Bundle, PeerMessage};
+use crate::payments::batch_builder::answer_funds_query;
+use crate::payments::failure_backup;
+use crate::step::invalid::{InvalidData, check_member_list};
+use crate::step::peers::PAIRING_COST_US;
 
 /// An expected aggregator pays this many times less for a certificate that cannot be applied, because
 /// a member that is behind can apply none of an honest one's.

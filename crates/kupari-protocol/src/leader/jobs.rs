@@ -11,7 +11,7 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{FairShare, Head, MemberId, ShareLimits, SignedHeader, Usage};
 
 use self::update::PendingUpdate;
-use super::page_check::VerifiedPage;
+use crate::feed::page_check::VerifiedPage;
 use crate::message::{
     Bundle, CutRequest, CutUpdate, Direction, FailureLog, FailurePosition, LockReport,
     MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery,

@@ -4,7 +4,7 @@ use kupari_types::MemberId;
 use rand::RngExt;
 
 use super::Leader;
-use super::topology::LocalConditions;
+use crate::aggregation::topology::LocalConditions;
 use crate::message::PeerMessage;
 
 impl Leader {

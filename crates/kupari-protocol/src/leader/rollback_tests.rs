@@ -6,14 +6,14 @@ use kupari_types::ledger::AccountStatus;
 use kupari_types::testing::TestNetwork;
 use kupari_types::{Batch, Cut, MemberId, Remittance};
 
-use super::batch_builder::BatchBuilder;
-use super::context::Context;
-use super::failures::{decide_failure, finish_failures};
-use super::recovery::LockRecovery;
 use crate::api::{Failure, HoldReason, MissingRange, PaymentRequest};
+use crate::catch_up::recovery::LockRecovery;
 use crate::history::AcceptedPayment;
 use crate::message::{Direction, FailedId, FailureLog, LockReport};
+use crate::payments::batch_builder::BatchBuilder;
+use crate::payments::failures::{decide_failure, finish_failures};
 use crate::state::Record;
+use crate::step::context::Context;
 
 /// Returns a context whose queue has one payment, at index 0.
 fn create_context(network: &TestNetwork) -> Context {
@@ -22,7 +22,7 @@ fn create_context(network: &TestNetwork) -> Context {
     context
 }
 
-pub(super) fn accept_payment(context: &mut Context, id: &str) {
+pub(crate) fn accept_payment(context: &mut Context, id: &str) {
     let remittance = Remittance::new(id.to_owned(), String::new());
     let request =
         PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };

@@ -3,16 +3,16 @@
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{Committee, MemberId};
 
-use super::abstention::{
+use crate::aggregation::ranking::Ranking;
+use crate::api::{MemberStatus, MissingRange};
+use crate::catch_up::abstention::{
     Abstainer, find_blocking_abstainers, is_abstention_ending, iter_awaited_payers,
 };
-use super::context::Context;
-use super::payer::Payer;
-use super::ranking::Ranking;
-use super::seals::is_chain_sealed;
-use crate::api::{MemberStatus, MissingRange};
+use crate::chain::seals::is_chain_sealed;
 use crate::message::Direction::{Incoming, Outgoing};
 use crate::message::LinkQuality;
+use crate::payer::Payer;
+use crate::step::context::Context;
 use crate::watcher::SettlementStall;
 
 /// The most member names in one reason.
@@ -122,7 +122,7 @@ fn find_payment_blocker(context: &Context, payer: &Payer, abstainer: &Abstainer)
 }
 
 /// Returns the first [`MAX_NAME_COUNT`] names of `members`, and the number of the others.
-pub(super) fn join_names(committee: &Committee, members: &[MemberId]) -> String {
+pub(crate) fn join_names(committee: &Committee, members: &[MemberId]) -> String {
     let names = members.iter().take(MAX_NAME_COUNT).map(|&member| committee.get_name(member));
     let names = Vec::from_iter(names).join(", ");
     match members.len().saturating_sub(MAX_NAME_COUNT) {

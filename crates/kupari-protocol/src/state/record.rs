@@ -10,9 +10,9 @@ use kupari_types::{
     SignedHeader,
 };
 
-use super::logged_batch::LoggedBatch;
 use super::{MemberState, QueueIndex, TimedClaim, UsedTotals};
 use crate::api::{BalanceAlert, Failure, FeedCorrection, MissingRange};
+use crate::chain::state::logged_batch::LoggedBatch;
 use crate::history::{AcceptedPayment, HistoryBody};
 use crate::message::{Direction, FailedId, FailureLog};
 use crate::safety::Abstention;

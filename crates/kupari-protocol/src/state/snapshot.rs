@@ -10,8 +10,9 @@ use kupari_replication::Snapshot;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::{Committee, MemberId};
 
-use super::{MemberState, v2, v3};
+use super::MemberState;
 use crate::history::{HistoryBody, HistoryPosition, HistoryStore};
+use crate::migration::{v2, v3};
 use crate::safety::Abstention;
 
 /// Precedes the version. A snapshot of version 2 has neither, and starts with a history offset.

@@ -8,10 +8,10 @@
 
 use kupari_types::{MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES};
 
-use crate::leader::peers::BATCH_COST_US;
 use crate::message::{
     MAX_BUNDLE_BYTES, MAX_FAILURE_CAPACITY, MAX_PEER_MESSAGE_BYTES, MAX_SHARD_BYTES, PeerMessage,
 };
+use crate::step::peers::BATCH_COST_US;
 
 /// Enough for a header with its certificate and path.
 const FIXED_BYTES: usize = 4 << 10;

@@ -10,15 +10,15 @@ use kupari_types::{Batch, Cut, Digest, Domain, Head, MerkleTree, Remittance, Rem
 
 use super::*;
 use crate::Effect;
+use crate::chain::apply::apply_certified;
+use crate::chain::rules::VALIDATED_COUNT;
 use crate::history::MemoryHistory;
-use crate::leader::apply::apply_certified;
-use crate::leader::context::Context;
-use crate::leader::id_registry::IdRegistry;
-use crate::leader::peers::VERIFICATION_LIMITS;
-use crate::leader::rules::VALIDATED_COUNT;
 use crate::leader::{Committed, LeaderOptions};
 use crate::message::*;
+use crate::payments::id_registry::IdRegistry;
 use crate::state::MemberState;
+use crate::step::context::Context;
+use crate::step::peers::VERIFICATION_LIMITS;
 
 const MEMBER_COUNT: usize = 300;
 const FLOODER_COUNT: usize = 99;

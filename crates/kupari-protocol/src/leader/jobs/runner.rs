@@ -6,16 +6,16 @@ use kupari_types::encoding::get_encoded_size;
 
 use super::meter::MeteredHistory;
 use super::{HISTORY_BYTES_PER_COST, Job, JobQueue, PendingUpdate, STEP_BUDGET};
+use crate::catch_up::audit::{AUDIT_BYTES_PER_HEADER, compare_head, compare_headers};
+use crate::catch_up::cut_sync::create_update;
+use crate::catch_up::recovery::create_lock_report;
+use crate::feed::backfill::{complete_receipt, create_receipt_page, send_forgotten_head};
 use crate::history::catch_damage;
-use crate::leader::audit::{AUDIT_BYTES_PER_HEADER, compare_head, compare_headers};
-use crate::leader::backfill::{complete_receipt, create_receipt_page, send_forgotten_head};
-use crate::leader::catch_up::create_update;
-use crate::leader::context::Context;
-use crate::leader::failure_backup::store_suffix;
-use crate::leader::invalid::InvalidData;
-use crate::leader::recovery::create_lock_report;
 use crate::leader::{CheckedPage, Committed, Leader};
 use crate::message::PeerMessage;
+use crate::payments::failure_backup::store_suffix;
+use crate::step::context::Context;
+use crate::step::invalid::InvalidData;
 
 /// An audit continues in a later step once it has been charged this much.
 const MAX_AUDIT_STEP_BYTES: usize = 16 << 20;

@@ -9,12 +9,12 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::LedgerUpdate;
 use kupari_types::{Batch, CutEntry, Head, MemberId, PaymentList};
 
-use crate::leader::apply::{apply_with_view, is_unknown};
-use crate::leader::catch_up::MAX_UPDATE_BATCHES;
-use crate::leader::context::Context;
-use crate::leader::invalid::{InvalidData, check_payer_order};
-use crate::leader::peers::{BATCH_COST_US, PAIRING_COST_US};
+use crate::catch_up::cut_sync::MAX_UPDATE_BATCHES;
+use crate::chain::apply::{apply_with_view, is_unknown};
 use crate::message::CutUpdate;
+use crate::step::context::Context;
+use crate::step::invalid::{InvalidData, check_payer_order};
+use crate::step::peers::{BATCH_COST_US, PAIRING_COST_US};
 
 const PAIRINGS_PER_STEP: u64 = 8;
 

@@ -1,0 +1,355 @@
+//! Sends a large bundle through relays, so that no uplink carries a copy for every member.
+//!
+//! The aggregator compacts the bundle and splits it into erasure-coded shards. It sends everybody a
+//! small notice, and each relay its shards to forward to a group of members near it. A member
+//! restores the bundle from the first shards that arrive, so it never waits for a slow or withholding
+//! relay while enough others forward. If too few do, it repairs the bundle from its peers, and the
+//! aggregator gives it other relays.
+//!
+//! # Why a relay can only delay
+//!
+//! The notice comes over the aggregator's own authenticated link. It has the Merkle root of the
+//! shards, and a digest of every byte of the bundle. A bundle is used only if it matches a notice,
+//! and then counts as the aggregator's message. So a relay cannot alter a bundle or get an
+//! aggregator banned, and is never blamed for what it forwards: `tasks` keeps that within the limits
+//! of its recipients.
+
+mod announced;
+mod byte_rate;
+mod early_shards;
+mod groups;
+mod plan;
+mod routes;
+mod sending;
+mod shards;
+mod tasks;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{Certificate, Digest, MemberId, MemberSet, RateLimit};
+
+use self::announced::Announced;
+use self::byte_rate::ByteRate;
+use self::early_shards::EarlyShards;
+use self::groups::Group;
+use self::routes::Routes;
+pub use self::routes::rank_relays;
+use self::shards::{ReceivedShard, ShardCollector};
+use self::tasks::{ForwardingLimits, verify_task};
+use super::ranking::Ranking;
+use crate::message::{
+    Bundle, BundleNotice, MAX_BUNDLE_BYTES, PeerMessage, RelayTask, Shard, ShardLayout,
+};
+use crate::step::context::Context;
+use crate::step::invalid::InvalidData;
+
+/// The bundles of an expected aggregator that a member can await, and so apply without repair after
+/// a delay. If a quorum is in one location, this many follow each other in two seconds.
+const MAX_AWAITED_COUNT: usize = 32;
+/// The same for another aggregator. Also the memory for any one, in bundles of the largest size.
+const MIN_AWAITED_COUNT: usize = 3;
+const MAX_SERVED_COUNT: usize = 4;
+/// How long a bundle is awaited or served.
+const BUNDLE_LIFETIME_MS: u64 = 10_000;
+const RECENT_CERTIFICATE_COUNT: usize = 4;
+/// The most that a member decodes and forwards for one notice. Each aggregator gets twice that per
+/// second.
+const MAX_WORK_BYTES: u64 = 8 * MAX_BUNDLE_BYTES as u64;
+/// A shard counts as this many bytes more, for the work that does not depend on its size.
+const SHARD_OVERHEAD_BYTES: u64 = 4 << 10;
+/// All unexpected aggregators together get this fraction of one expected aggregator's rate.
+const UNEXPECTED_WORK_DIVISOR: u64 = 8;
+
+/// A bundle that this member sends on request, at most once to each peer.
+struct Served {
+    digest: Digest,
+    bundle: Arc<Bundle>,
+    requesters: MemberSet,
+    /// Empty unless this member is the aggregator.
+    groups: Arc<[Group]>,
+    until_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Relay {
+    /// Oldest first.
+    awaited: Vec<Announced>,
+    served: VecDeque<Served>,
+    early_shards: EarlyShards,
+    /// When the last bundle of an expected aggregator was decoded.
+    decoded_ms: u64,
+    routes: Routes,
+    pub shard_rate: ByteRate,
+    /// The signers of the latest certificates, which were running and quick.
+    recent_signers: VecDeque<MemberSet>,
+    /// In bytes, by expected aggregator. The others share one.
+    work_limits: BTreeMap<Option<MemberId>, RateLimit>,
+    forwarding_limits: ForwardingLimits,
+}
+
+impl Relay {
+    pub fn find_served(&self, digest: &Digest) -> Option<&Arc<Bundle>> {
+        self.served.iter().find(|served| served.digest == *digest).map(|served| &served.bundle)
+    }
+
+    pub fn note_signers(&mut self, signers: &MemberSet) {
+        self.recent_signers.truncate(RECENT_CERTIFICATE_COUNT - 1);
+        self.recent_signers.push_front(signers.clone());
+    }
+
+    /// Returns whether `member` was running, quick and sending valid shares lately. Only a hint.
+    pub fn is_recent_signer(&self, member: MemberId) -> bool {
+        self.recent_signers.iter().any(|signers| signers.contains(member))
+    }
+
+    /// Sends out the bundles of this member's aggregator, and repairs those that are late.
+    pub fn advance(&mut self, context: &mut Context, ranking: &Ranking) {
+        for bundle in std::mem::take(&mut context.outgoing_bundles) {
+            if self.send_shards(context, ranking, &bundle).is_none() {
+                self.send_copies(context, bundle);
+            }
+        }
+        self.awaited.retain_mut(|awaited| {
+            context.now_ms() < awaited.notice_ms + BUNDLE_LIFETIME_MS
+                && awaited.advance(context, self.decoded_ms)
+        });
+        self.served.retain(|served| context.now_ms() < served.until_ms);
+    }
+
+    fn serve_bundle(
+        &mut self,
+        context: &Context,
+        digest: Digest,
+        bundle: Arc<Bundle>,
+        groups: Arc<[Group]>,
+    ) {
+        self.served.retain(|served| served.digest != digest);
+        if self.served.len() == MAX_SERVED_COUNT {
+            self.served.pop_front();
+        }
+        let until_ms = context.now_ms() + BUNDLE_LIFETIME_MS;
+        let requesters = MemberSet::default();
+        self.served.push_back(Served { digest, bundle, requesters, groups, until_ms });
+    }
+
+    /// Returns the bundle to send to `from`, unless it has asked before.
+    pub fn handle_fetch(&mut self, from: MemberId, digest: &Digest) -> Option<Arc<Bundle>> {
+        let served = self.served.iter_mut().find(|served| served.digest == *digest)?;
+        served.requesters.insert(from).then(|| served.bundle.clone())
+    }
+
+    /// An empty `mask` says that the shards were only late.
+    pub fn handle_missing_shards(
+        &mut self,
+        now_ms: u64,
+        from: MemberId,
+        digest: &Digest,
+        mask: u64,
+    ) {
+        if mask == 0 {
+            self.routes.withdraw_complaints(from);
+        } else if let Some(served) = self.served.iter().find(|served| served.digest == *digest) {
+            self.routes.handle_complaint(now_ms, &served.groups, from, mask);
+        }
+    }
+
+    pub fn handle_notice(
+        &mut self,
+        context: &mut Context,
+        ranking: &Ranking,
+        aggregator: MemberId,
+        notice: Arc<BundleNotice>,
+        task: Option<Box<RelayTask>>,
+    ) -> Result<(), InvalidData> {
+        let collector =
+            ShardCollector::new(&notice.layout).ok_or(InvalidData("malformed bundle notice"))?;
+        let verify_shards = |task| verify_task(&context.committee, &notice.layout, task);
+        let task_shards = task.as_deref().map(verify_shards).transpose()?.unwrap_or_default();
+        let is_expected = ranking.is_expected(context, aggregator);
+        if is_expected {
+            let ShardLayout { payload_bytes, data_count, total_count, .. } = notice.layout;
+            let byte_count =
+                u64::from(payload_bytes) * u64::from(total_count) / u64::from(data_count);
+            self.shard_rate.add_bytes(context.now_ms(), byte_count);
+        }
+        let limit_key = is_expected.then_some(aggregator);
+        let is_admitted = self.admit_work(context, limit_key, &notice.layout, task.as_deref());
+        let mut announced = Announced::new(
+            context,
+            aggregator,
+            is_expected,
+            notice,
+            is_admitted.then_some(collector),
+        );
+        let is_selected = aggregator == ranking.select_aggregator(context);
+        if let Some(task) = task.as_deref().filter(|_| is_admitted)
+            && self.forwarding_limits.admit_task(context.now_ms(), limit_key, is_selected, task)
+        {
+            for shard in &task.shards {
+                for member in task.recipients.iter() {
+                    if member != context.member && member != aggregator {
+                        context.send(member, PeerMessage::Shard(shard.clone()));
+                    }
+                }
+            }
+        }
+        let mut is_decoded = false;
+        for shard in task_shards.iter().chain(self.early_shards.iter_current(context.now_ms())) {
+            is_decoded |= announced.add_shard(shard);
+        }
+        if is_decoded && is_expected {
+            self.decoded_ms = context.now_ms();
+        }
+        self.await_bundle(announced);
+        Ok(())
+    }
+
+    /// Adds `announced`, in place of an equal notice and of its aggregator's oldest ones.
+    fn await_bundle(&mut self, announced: Announced) {
+        let (aggregator, digest) = (announced.aggregator, announced.notice.digest);
+        let max_count = if announced.is_expected { MAX_AWAITED_COUNT } else { MIN_AWAITED_COUNT };
+        self.awaited
+            .retain(|awaited| (awaited.aggregator, awaited.notice.digest) != (aggregator, digest));
+        self.awaited.push(announced);
+        loop {
+            let own = self.awaited.iter().filter(|awaited| awaited.aggregator == aggregator);
+            let sizes = own.map(|awaited| awaited.notice.layout.payload_bytes as usize);
+            if sizes.clone().count() <= max_count
+                && sizes.sum::<usize>() <= MIN_AWAITED_COUNT * MAX_BUNDLE_BYTES
+            {
+                return;
+            }
+            self.awaited.extract_if(.., |awaited| awaited.aggregator == aggregator).next();
+        }
+    }
+
+    /// A short notice causes decoding and forwarding, so both are limited. A bundle beyond the limit
+    /// is fetched.
+    fn admit_work(
+        &mut self,
+        context: &Context,
+        expected_aggregator: Option<MemberId>,
+        layout: &ShardLayout,
+        task: Option<&RelayTask>,
+    ) -> bool {
+        let decoded_bytes =
+            u64::from(layout.payload_bytes) + u64::from(layout.total_count) * SHARD_OVERHEAD_BYTES;
+        let forwarded_bytes = task.map_or(0, |RelayTask { shards, recipients }| {
+            let shard_bytes =
+                get_encoded_size(shards) as u64 + shards.len() as u64 * SHARD_OVERHEAD_BYTES;
+            recipients.len().max(1) as u64 * shard_bytes
+        });
+        let byte_count = decoded_bytes + forwarded_bytes;
+        let divisor = if expected_aggregator.is_some() { 1 } else { UNEXPECTED_WORK_DIVISOR };
+        let limit = self.work_limits.entry(expected_aggregator);
+        let limit =
+            limit.or_insert(RateLimit::new(2 * MAX_WORK_BYTES / divisor, MAX_WORK_BYTES / divisor));
+        let is_admitted = byte_count <= MAX_WORK_BYTES && limit.get_ready_ms() <= context.now_ms();
+        if is_admitted {
+            limit.charge_units(context.now_ms(), byte_count);
+        }
+        is_admitted
+    }
+
+    pub fn handle_shard(&mut self, context: &mut Context, from: MemberId, shard: Shard) {
+        let (byte_count, shard) = (get_encoded_size(&shard), ReceivedShard::from(shard));
+        // A Byzantine member may have copied the root into a notice of its own.
+        for announced in &mut self.awaited {
+            if announced.add_shard(&shard) && announced.is_expected {
+                self.decoded_ms = context.now_ms();
+                if announced.has_complained {
+                    let digest = announced.notice.digest;
+                    context
+                        .send(announced.aggregator, PeerMessage::MissingShards { digest, mask: 0 });
+                }
+            }
+        }
+        self.early_shards.insert(
+            context.now_ms(),
+            context.committee.member_count(),
+            from,
+            shard,
+            byte_count,
+        );
+    }
+
+    /// Returns a bundle that has been restored from its shards, for [`Relay::handle_copy`].
+    pub fn take_decoded(&mut self, context: &Context) -> Option<Arc<Bundle>> {
+        self.awaited.iter_mut().find_map(|awaited| awaited.take_decoded(context)).map(Arc::new)
+    }
+
+    /// Keeps `certificate` if its bundle is still on the way. Returns whether it did.
+    pub fn defer_certificate(
+        &mut self,
+        aggregator: MemberId,
+        certificate: &Arc<Certificate>,
+        time_ms: u64,
+    ) -> bool {
+        let is_certified = |announcement: &&mut Announced| {
+            announcement.aggregator == aggregator && announcement.notice.root == certificate.root
+        };
+        let Some(awaited) = self.awaited.iter_mut().find(is_certified) else { return false };
+        awaited.certificate = Some((certificate.clone(), time_ms));
+        true
+    }
+
+    /// Takes a copy from anybody, and returns the notices that it matches.
+    pub fn handle_copy(&mut self, context: &Context, bundle: &Arc<Bundle>) -> Vec<Announced> {
+        if self.awaited.is_empty() || bundle.estimate_size() > MAX_BUNDLE_BYTES {
+            return Vec::new();
+        }
+        let digest = bundle.compute_digest();
+        let matches: Vec<_> = self
+            .awaited
+            .extract_if(.., |announcement| announcement.notice.digest == digest)
+            .collect();
+        if let Some(announced) = matches.iter().find(|announced| announced.is_expected) {
+            tracing::trace!(
+                duration_ms = context.now_ms() - announced.notice_ms,
+                "received a bundle"
+            );
+            self.serve_bundle(context, digest, bundle.clone(), Arc::default());
+        }
+        matches
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Cut;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::Effect;
+
+    #[test]
+    fn full_bundle_of_narrow_rows_is_accepted_from_an_honest_aggregator() {
+        let network = TestNetwork::new(300, 1 << 20);
+        let mut context = Context::from_test_network(&network);
+        let members: Vec<_> = network.committee.members().collect();
+        members.iter().for_each(|&member| context.peers.set_connected(member, true));
+        let mut cut = Cut::new(&network.committee);
+        // 14 + 9 + 1 bits are 3 bytes in a `PaymentList`, and 9 + 16 bits when packed.
+        let create_batch = |payer| {
+            network.pay(&mut cut, MemberId(payer), &[]);
+            let batch = network.create_batch(&cut, MemberId(payer), &[(MemberId(299), 1); 16_384]);
+            cut.check_extension(&batch).unwrap();
+            Arc::new(batch)
+        };
+        let bundle = Arc::new(Bundle { batches: (1..=84).map(create_batch).collect() });
+        assert!(bundle.estimate_size() <= MAX_BUNDLE_BYTES);
+        let ranking = Ranking::new(&network.committee);
+        Relay::default().send_shards(&mut context, &ranking, &bundle).expect("enough relays");
+        let notice = context.effects.iter().find_map(|effect| match effect {
+            Effect::SendPeer { message: PeerMessage::BundleNotice(notice, _), .. } => Some(notice),
+            _ => None,
+        });
+        let notice = notice.unwrap().clone();
+        let (size, payload_bytes) = (bundle.estimate_size(), notice.layout.payload_bytes);
+        let result =
+            Relay::default().handle_notice(&mut context, &ranking, MemberId(200), notice, None);
+        assert!(result.is_ok(), "{result:?}: bundle {size} B, payload {payload_bytes} B");
+    }
+}

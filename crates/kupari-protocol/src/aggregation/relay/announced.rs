@@ -1,0 +1,282 @@
+//! One bundle on its way to this member: from its notice, through its shards, to the whole bundle.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use kupari_types::encoding::{decode, encode};
+use kupari_types::{Certificate, CompactBatch, MemberId};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::shards::{ReceivedShard, ShardCollector};
+use crate::catch_up::cut_sync::URGENT_SPACING_MS;
+use crate::catch_up::fetch_queue::FetchReason;
+use crate::chain::endorser::FETCH_GRACE_MS;
+use crate::message::{Bundle, BundleNotice, PeerMessage};
+use crate::step::context::Context;
+
+const MIN_ROUND_MS: u64 = 25;
+/// 100 Mbit/s. The aggregator is asked only once such links would have delivered, because a fetch
+/// by every member occupies its uplink for many times as long.
+const SLOW_LINK_BYTES_PER_MS: u64 = 12_500;
+/// The propagation delay of two such links.
+const SLOW_PATH_DELAY_MS: u64 = 100;
+/// The aggregator and a relay together send about this many times the payload, at 300 members.
+const PATH_COPY_COUNT: u64 = 18;
+/// The number of attempts to fetch a copy of an uncertified bundle.
+const FETCH_ATTEMPT_COUNT: u32 = 4;
+/// Of a neighborhood that lacks a bundle, this many members send an early attempt further.
+const FAR_FETCH_COUNT: usize = 2;
+/// For how long one bundle keeps asking for a later cut. Under load the next one takes over.
+const CLAIM_DURATION_MS: u64 = 2_000;
+
+/// Each batch's index, and the fields that do not follow from the payer's previous batch.
+type CompactBundle = Vec<(u64, CompactBatch)>;
+
+enum Progress {
+    Collecting(ShardCollector),
+    /// Decoded, but not expandable up to `cut_version`.
+    Compact {
+        batches: CompactBundle,
+        cut_version: Option<u64>,
+    },
+    Fetching,
+}
+
+/// A bundle whose notice has arrived.
+pub(crate) struct Announced {
+    pub aggregator: MemberId,
+    pub notice_ms: u64,
+    /// A certificate that overtook the bundle, with the aggregator's time.
+    pub certificate: Option<(Arc<Certificate>, u64)>,
+    pub(super) notice: Arc<BundleNotice>,
+    progress: Progress,
+    pub(super) is_expected: bool,
+    fetch_count: u32,
+    next_fetch_ms: u64,
+    /// When the bundle next asks for a later cut, and when it stops.
+    claim_times_ms: Option<Range<u64>>,
+    /// When the aggregator is told which shards are missing. `None` afterwards.
+    complaint_ms: Option<u64>,
+    pub(super) has_complained: bool,
+    /// When the aggregator is told which predecessors the cut still lacks. `None` afterwards.
+    deferral_ms: Option<u64>,
+}
+
+/// Returns the bytes from which the shards of `bundle` are made.
+pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
+    let batches =
+        bundle.batches.iter().map(|batch| (batch.header().index, CompactBatch::new(batch)));
+    encode(&batches.collect::<CompactBundle>())
+}
+
+/// Returns the payer and the index of each predecessor of `batches` that the cut lacks, or `None` if
+/// no valid bundle has these payers.
+fn list_missing_heads(context: &Context, batches: &CompactBundle) -> Option<Vec<(MemberId, u64)>> {
+    let (cut, committee) = (context.state().cut(), &context.committee);
+    let is_valid = batches.len() <= committee.member_count()
+        && batches.iter().all(|(_, batch)| committee.contains(batch.payer()));
+    let heads = batches.iter().map(|(index, batch)| (batch.payer(), index.saturating_sub(1)));
+    is_valid.then(|| heads.filter(|&(payer, index)| index > cut.get_index(payer)).collect())
+}
+
+/// Restores `batches`, whose predecessors the cut must have. A wrong result matches no notice.
+fn expand_bundle(context: &Context, batches: &CompactBundle) -> Option<Bundle> {
+    let cut = context.state().cut();
+    let expand_batch = |(index, batch): &(u64, CompactBatch)| {
+        if *index > cut.get_index(batch.payer()) {
+            return Some(Arc::new(batch.expand(cut)));
+        }
+        // Another aggregator may have had the batch certified meanwhile. The comparison keeps a
+        // short message from standing for a large bundle, which would then be hashed.
+        let applied = &context.recent.get(batch.payer(), *index)?.batch;
+        (CompactBatch::new(applied) == *batch).then(|| applied.clone())
+    };
+    Some(Bundle { batches: batches.iter().map(expand_batch).collect::<Option<_>>()? })
+}
+
+fn get_slow_path_ms(notice: &BundleNotice) -> u64 {
+    let path_bytes = PATH_COPY_COUNT * u64::from(notice.layout.payload_bytes);
+    SLOW_PATH_DELAY_MS + path_bytes / SLOW_LINK_BYTES_PER_MS
+}
+
+/// Returns the unit of the delays before repair, which adds to the congestion that may have delayed
+/// the shards. The round time alone would not do: relays that withhold shards lengthen it.
+fn get_repair_delay_ms(context: &Context, notice: &BundleNotice) -> u64 {
+    context.cadence.get_round_ms().clamp(MIN_ROUND_MS, get_slow_path_ms(notice))
+}
+
+impl Announced {
+    /// Without a `collector`, the bundle is only fetched.
+    pub(super) fn new(
+        context: &Context,
+        aggregator: MemberId,
+        is_expected: bool,
+        notice: Arc<BundleNotice>,
+        collector: Option<ShardCollector>,
+    ) -> Self {
+        let notice_ms = context.now_ms();
+        Self {
+            aggregator,
+            notice_ms,
+            certificate: None,
+            progress: collector.map_or(Progress::Fetching, Progress::Collecting),
+            is_expected,
+            fetch_count: 0,
+            next_fetch_ms: notice_ms + 2 * get_repair_delay_ms(context, &notice),
+            claim_times_ms: None,
+            complaint_ms: Some(notice_ms + context.cadence.get_timeout_ms()),
+            has_complained: false,
+            deferral_ms: Some(notice_ms + context.cadence.get_deferral_delay_ms()),
+            notice,
+        }
+    }
+
+    /// Returns whether `shard` was the last one that decoding needed.
+    pub(super) fn add_shard(&mut self, shard: &ReceivedShard) -> bool {
+        if let Progress::Collecting(collector) = &mut self.progress
+            && collector.add_shard(shard)
+        {
+            self.progress =
+                match collector.restore_payload().and_then(|payload| decode(&payload).ok()) {
+                    Some(batches) => Progress::Compact { batches, cut_version: None },
+                    None => Progress::Fetching,
+                };
+            return true;
+        }
+        false
+    }
+
+    /// Returns the decoded bundle once the cut has reached it. It has not been compared with the
+    /// notice yet.
+    pub(super) fn take_decoded(&mut self, context: &Context) -> Option<Bundle> {
+        let Progress::Compact { batches, cut_version, .. } = &mut self.progress else {
+            return None;
+        };
+        if cut_version.replace(context.cut_version()) == Some(context.cut_version())
+            || !list_missing_heads(context, batches)?.is_empty()
+        {
+            return None;
+        }
+        // Expansion hashes every payment and the notice is charged for it once, so it is not retried.
+        let bundle = expand_bundle(context, batches);
+        self.progress = Progress::Fetching;
+        bundle
+    }
+
+    /// Repairs the bundle as far as that is due. Returns whether it is still of use. `decoded_ms` is
+    /// when the member last decoded an expected aggregator's bundle.
+    pub(super) fn advance(&mut self, context: &mut Context, decoded_ms: u64) -> bool {
+        // On a congested link, shards are late but keep coming. Other relays would do no better.
+        if let Progress::Collecting(collector) = &self.progress
+            && self.complaint_ms.take_if(|due_ms| context.poll_deadline(*due_ms)).is_some()
+            && decoded_ms < self.notice_ms
+            && !context.cadence.is_overloaded()
+        {
+            let (digest, mask) = (self.notice.digest, collector.get_missing_mask());
+            context.send(self.aggregator, PeerMessage::MissingShards { digest, mask });
+            self.has_complained = true;
+        }
+        if let Progress::Compact { batches, .. } = &self.progress
+            && self.certificate.is_none()
+            && self.deferral_ms.take_if(|due_ms| context.poll_deadline(*due_ms)).is_some()
+            && let Some(heads) = list_missing_heads(context, batches)
+        {
+            let payers = heads.into_iter().map(|(payer, _)| payer).collect();
+            context.send(self.aggregator, PeerMessage::Defer { root: self.notice.root, payers });
+        }
+        if self.certificate.is_some() || matches!(self.progress, Progress::Compact { .. }) {
+            // Late shards may yet show that the complaint was wrong.
+            return self.claim_cut_if_due(context) || self.has_complained;
+        }
+        if self.fetch_count < FETCH_ATTEMPT_COUNT
+            && !context.cadence.is_overloaded()
+            && context.poll_deadline(self.next_fetch_ms)
+        {
+            self.fetch_copy(context);
+        }
+        true
+    }
+
+    /// Asks for a cut that has the certified bundle, or the predecessors of the decoded one. Returns
+    /// false once the cut has the bundle.
+    fn claim_cut_if_due(&mut self, context: &mut Context) -> bool {
+        let times_ms = self.claim_times_ms.get_or_insert_with(|| {
+            // A Byzantine member can show the certificate of its previous batch to the aggregator
+            // alone, and the round then waits for this repair. A member that lacks most
+            // predecessors is probably still receiving the previous bundle.
+            let lacks_few = matches!(&self.progress, Progress::Compact { batches, .. }
+                if list_missing_heads(context, batches).is_some_and(|heads| 2 * heads.len() <= batches.len()));
+            let delay_ms =
+                if lacks_few { FETCH_GRACE_MS } else { get_repair_delay_ms(context, &self.notice) };
+            context.now_ms() + delay_ms..context.now_ms() + delay_ms + CLAIM_DURATION_MS
+        });
+        if times_ms.is_empty() || !context.poll_deadline(times_ms.start) {
+            return true;
+        }
+        let cut = context.state().cut();
+        let mut heads = context.committee.members().filter_map(|payer| cut.get_head(payer));
+        let reason = match &self.progress {
+            Progress::Compact { batches, .. } => {
+                FetchReason::Heads(list_missing_heads(context, batches).unwrap_or_default())
+            }
+            _ if heads.any(|head| head.certified.certificate.root == self.notice.root) => {
+                return false;
+            }
+            _ => FetchReason::Unknown,
+        };
+        if self.is_expected {
+            times_ms.start = context.schedule(URGENT_SPACING_MS);
+            context.fetch_queue.push_front(self.aggregator, reason);
+        } else {
+            times_ms.start = times_ms.end;
+            context.fetch_queue.push(self.aggregator, reason);
+        }
+        true
+    }
+
+    /// The quorum may be waiting for this member. The first two attempts go to near peers, except for
+    /// a small share. The third goes to a far peer, and only the last to the aggregator.
+    fn fetch_copy(&mut self, context: &mut Context) {
+        self.fetch_count += 1;
+        let sources = context.topology.list_repair_sources(context.list_reachable_peers());
+        let is_far = self.fetch_count == FETCH_ATTEMPT_COUNT - 1
+            || context.rng.random_range(0..sources.near.len() + FAR_FETCH_COUNT) < FAR_FETCH_COUNT;
+        let mut peers = if is_far { sources.list_far_peers() } else { sources.near };
+        peers.retain(|&peer| peer != self.aggregator && self.fetch_count < FETCH_ATTEMPT_COUNT);
+        let source = peers.choose(&mut context.rng).copied().unwrap_or(self.aggregator);
+        tracing::debug!(attempt = self.fetch_count, "fetching a late bundle");
+        context.send(source, PeerMessage::FetchBundle(self.notice.digest));
+        self.next_fetch_ms = context.schedule(match self.fetch_count + 1 {
+            FETCH_ATTEMPT_COUNT => get_slow_path_ms(&self.notice),
+            _ => get_repair_delay_ms(context, &self.notice),
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Digest;
+    use kupari_types::testing::TestNetwork;
+
+    use super::super::shards::create_shards;
+    use super::*;
+
+    #[test]
+    fn expansion_waits_for_the_cut_and_is_attempted_once() {
+        let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
+        let context = Context::from_test_network(&network);
+        let batch = CompactBatch::new(&network.create_batch(context.state().cut(), payer, &[]));
+        // The head has index 0, and no batch with that index is ever retained.
+        for (index, expected) in [(0, (false, false)), (1, (true, false)), (2, (false, true))] {
+            let (layout, shards) = create_shards(&encode(&vec![(index as u64, &batch)]), 1, 2);
+            let (collector, digest) = (ShardCollector::new(&layout), Digest::default());
+            let notice = Arc::new(BundleNotice { root: digest, digest, layout });
+            let mut announced = Announced::new(&context, payer, true, notice, collector);
+            announced.add_shard(&shards[0].clone().into());
+            let is_decoded = announced.take_decoded(&context).is_some();
+            let is_waiting = matches!(announced.progress, Progress::Compact { .. });
+            assert_eq!((is_decoded, is_waiting), expected, "index {index}");
+        }
+    }
+}

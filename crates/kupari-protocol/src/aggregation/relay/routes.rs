@@ -1,0 +1,146 @@
+//! The groups to which this member sends its own bundles, and what it learns about their relays.
+
+use std::sync::Arc;
+
+use kupari_types::{Committee, Digest, Domain, MemberId, MemberSet, Time};
+
+use super::groups::{Group, UNREACHABLE_MS, form_groups};
+use super::plan::Plan;
+use crate::aggregation::topology::{DISTANCE_TOLERANCE_MS, Topology};
+use crate::message::LinkQuality;
+
+/// All aggregators prefer the same relays for this long: a link that has carried no shard needs
+/// several round trips to open its TCP window.
+const RELAY_PERIOD_MS: u64 = 300_000;
+/// The groups follow new distances within this time.
+const GROUPS_LIFETIME_MS: u64 = 1_000;
+/// Longer than a turn as aggregator.
+const COMPLAINT_LIFETIME_MS: u64 = 20_000;
+
+struct CachedGroups {
+    groups: Arc<[Group]>,
+    plan: Plan,
+    recipients: Vec<MemberId>,
+    until_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Routes {
+    cached: Option<CachedGroups>,
+    /// By recipient: the relays whose shards it has missed. Only this aggregator acts on that, so
+    /// another one cannot discredit a relay by giving it no shard. Empty without complaints.
+    failed_relays: Vec<MemberSet>,
+    complaints_until_ms: u64,
+}
+
+/// Returns the members in their order of preference as relays at `unix_ms`.
+pub fn rank_relays(committee: &Committee, unix_ms: u64) -> Vec<MemberId> {
+    let (mut order, period) = (Vec::from_iter(committee.members()), unix_ms / RELAY_PERIOD_MS);
+    order.sort_by_cached_key(|member| {
+        Digest::compute(Domain::RelayRanking, &(committee.network_id(), period, member))
+    });
+    order
+}
+
+impl Routes {
+    /// Returns the groups for a bundle of `plan`. There are none if `reachable_peers` are too few.
+    pub fn get_groups(
+        &mut self,
+        now: Time,
+        committee: &Committee,
+        topology: &Topology,
+        plan: Plan,
+        reachable_peers: Vec<MemberId>,
+    ) -> Arc<[Group]> {
+        let omitted = list_omitted_peers(committee, topology, &reachable_peers);
+        let mut recipients = reachable_peers;
+        recipients.retain(|&peer| !omitted.contains(peer));
+        if let Some(cached) = &self.cached
+            && now.monotonic_ms < cached.until_ms
+            && (&cached.plan, &cached.recipients) == (&plan, &recipients)
+        {
+            return cached.groups.clone();
+        }
+        if now.monotonic_ms >= self.complaints_until_ms {
+            self.failed_relays.clear();
+        }
+        let mut ranked = rank_relays(committee, now.unix_ms);
+        ranked.retain(|member| recipients.contains(member));
+        ranked.sort_by_key(|&member| !topology.has_spare_bandwidth(member));
+        let get_distance_ms = |member: MemberId, relay: MemberId| {
+            let has_failed =
+                self.failed_relays.get(member.index()).is_some_and(|set| set.contains(relay));
+            if has_failed { UNREACHABLE_MS } else { topology.get_distance_ms(member, relay) }
+        };
+        let groups: Arc<[Group]> = form_groups(&plan, &ranked, get_distance_ms).into();
+        let sizes: Vec<usize> = groups.iter().map(|group| group.recipients.len()).collect();
+        tracing::debug!(?sizes, "formed the relay groups");
+        let until_ms = now.monotonic_ms + GROUPS_LIFETIME_MS;
+        self.cached = Some(CachedGroups { groups: groups.clone(), plan, recipients, until_ms });
+        groups
+    }
+
+    /// Gives `member` its nearest relays again. After congestion, relays from further away would keep
+    /// the long link full.
+    pub fn withdraw_complaints(&mut self, member: MemberId) {
+        if let Some(relays) =
+            self.failed_relays.get_mut(member.index()).filter(|relays| !relays.is_empty())
+        {
+            (*relays, self.cached) = Default::default();
+        }
+    }
+
+    /// Notes that `member` could not decode a bundle that went to `groups`, and lacks the shards
+    /// whose bits are set in `missing_mask`.
+    pub fn handle_complaint(
+        &mut self,
+        now_ms: u64,
+        groups: &[Group],
+        member: MemberId,
+        missing_mask: u64,
+    ) {
+        let Some(group) = groups.iter().find(|group| group.recipients.contains(member)) else {
+            return;
+        };
+        if self.failed_relays.is_empty() {
+            self.complaints_until_ms = now_ms + COMPLAINT_LIFETIME_MS;
+        }
+        let length = self.failed_relays.len().max(member.index() + 1);
+        self.failed_relays.resize(length, MemberSet::default());
+        for (index, &relay) in group.relays.iter().enumerate() {
+            let is_missing = missing_mask >> index & 1 == 1 && relay != member;
+            if is_missing && self.failed_relays[member.index()].insert(relay) {
+                self.cached = None;
+            }
+        }
+    }
+}
+
+/// Returns the number of recipients in `groups` that are much nearer to their relays than to
+/// `aggregator`.
+pub(super) fn count_remote_recipients(
+    topology: &Topology,
+    aggregator: MemberId,
+    groups: &[Group],
+) -> usize {
+    let count_in_group = |group: &Group| {
+        let is_remote = |&member: &MemberId| {
+            let relay_ms = topology.get_distance_ms(member, group.relays[0]);
+            topology.get_distance_ms(member, aggregator) > 2 * relay_ms + DISTANCE_TOLERANCE_MS
+        };
+        group.recipients.iter().filter(is_remote).count()
+    };
+    groups.iter().map(count_in_group).sum()
+}
+
+/// Returns the overloaded ones of `reachable_peers`, or none if a quorum needs any of them.
+pub(super) fn list_omitted_peers(
+    committee: &Committee,
+    topology: &Topology,
+    reachable_peers: &[MemberId],
+) -> MemberSet {
+    let is_overloaded = |peer: &MemberId| topology.get_quality(*peer) == LinkQuality::Overloaded;
+    let overloaded: MemberSet = reachable_peers.iter().copied().filter(is_overloaded).collect();
+    let has_quorum = 1 + reachable_peers.len() - overloaded.len() >= committee.quorum_size();
+    if has_quorum { overloaded } else { MemberSet::default() }
+}

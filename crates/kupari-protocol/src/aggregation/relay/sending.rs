@@ -1,0 +1,96 @@
+//! The aggregator's side: sends each bundle either as direct copies or as shards.
+
+use std::sync::Arc;
+
+use super::Relay;
+use super::announced::encode_payload;
+use super::groups::Group;
+use super::plan::Plan;
+use super::routes::{count_remote_recipients, list_omitted_peers};
+use super::shards::{create_empty_layout, create_shards};
+use crate::aggregation::ranking::Ranking;
+use crate::message::{Bundle, BundleNotice, PeerMessage, RelayTask};
+use crate::step::context::Context;
+
+/// Toward `max_direct_bytes`, a copy that a relay would keep off a long link counts as this many.
+const REMOTE_COPY_WEIGHT: usize = 8;
+
+impl Relay {
+    /// Sends `bundle` directly. An overloaded member gets a notice, which tells it the load and lets
+    /// it fetch the bundle if it has recovered.
+    pub(super) fn send_copies(&mut self, context: &mut Context, bundle: Arc<Bundle>) {
+        let omitted = list_omitted_peers(
+            &context.committee,
+            &context.topology,
+            &context.list_reachable_peers(),
+        );
+        if omitted.is_empty() {
+            return context.broadcast(PeerMessage::Bundle(bundle));
+        }
+        let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
+        let layout = create_empty_layout(bundle.estimate_size());
+        let notice = Arc::new(BundleNotice { root, digest, layout });
+        for member in context.committee.clone().members() {
+            let message = match omitted.contains(member) {
+                true => PeerMessage::BundleNotice(notice.clone(), None),
+                false => PeerMessage::Bundle(bundle.clone()),
+            };
+            context.send(member, message);
+        }
+        self.serve_bundle(context, digest, bundle, Arc::default());
+    }
+
+    /// Returns `None`, and sends nothing, if direct copies cost little or too few members are
+    /// reachable to be relays.
+    pub(super) fn send_shards(
+        &mut self,
+        context: &mut Context,
+        ranking: &Ranking,
+        bundle: &Arc<Bundle>,
+    ) -> Option<()> {
+        // Flooders can use up the relays' work limit for unexpected aggregators.
+        let remote_weight =
+            if ranking.is_expected(context, context.member) { REMOTE_COPY_WEIGHT } else { 1 };
+        let peer_count = context.committee.member_count() - 1;
+        let max_copy_count = context.tuning.max_direct_bytes / bundle.estimate_size().max(1);
+        if remote_weight * peer_count <= max_copy_count {
+            return None;
+        }
+        let payload = encode_payload(bundle);
+        let plan = Plan::new(context.committee.member_count(), payload.len());
+        let peers = context.list_reachable_peers();
+        let groups =
+            self.routes.get_groups(context.now, &context.committee, &context.topology, plan, peers);
+        let remote_count = count_remote_recipients(&context.topology, context.member, &groups);
+        if groups.is_empty() || peer_count + (remote_weight - 1) * remote_count <= max_copy_count {
+            return None;
+        }
+        let (layout, shards) = create_shards(&payload, plan.data_count, plan.total_count);
+        let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
+        let notice = Arc::new(BundleNotice { root, digest, layout });
+        let mut tasks: Vec<_> = context.committee.members().map(|member| (member, None)).collect();
+        for Group { relays, recipients, .. } in groups.iter() {
+            for (relay, shard) in relays.iter().zip(&shards) {
+                let create_task =
+                    || Box::new(RelayTask { shards: Vec::new(), recipients: recipients.clone() });
+                tasks[relay.index()].1.get_or_insert_with(create_task).shards.push(shard.clone());
+            }
+        }
+        // Data shards go first, because they need no decoding. Parity shards go after the plain
+        // notices, because a full queue drops the end of a burst and only they are redundant.
+        let last_data_index = u16::from(plan.data_count) - 1;
+        tasks.sort_by_key(|(_, task)| match task {
+            Some(task) => (task.shards[0].proof.leaf_index, false),
+            None => (last_data_index, true),
+        });
+        for (member, task) in tasks {
+            let message = match member == context.member {
+                true => PeerMessage::Bundle(bundle.clone()),
+                false => PeerMessage::BundleNotice(notice.clone(), task),
+            };
+            context.send(member, message);
+        }
+        self.serve_bundle(context, digest, bundle.clone(), groups);
+        Some(())
+    }
+}

@@ -1,0 +1,129 @@
+//! Decides whether a relay forwards the shards of its task.
+//!
+//! A recipient attributes a shard to the relay: for the size limit of its message, and for the read
+//! rate and the memory of its link. So a relay forwards only what an honest aggregator could ask for.
+
+use std::collections::BTreeMap;
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{Committee, MemberId, RateLimit};
+
+use super::groups::get_max_shards_per_relay;
+use super::plan::Plan;
+use super::shards::ReceivedShard;
+use crate::message::{RelayTask, ShardLayout};
+use crate::step::invalid::InvalidData;
+
+/// The bytes per second and recipient for the selected aggregator. In a small network one shard is
+/// the whole payload, so this exceeds the rate at which an aggregator bundles.
+const SELECTED_BYTES_PER_SECOND: u64 = 8 << 20;
+/// The bytes of any other aggregator count this many times.
+const UNSELECTED_COST_FACTOR: u64 = 8;
+/// The burst of that rate, which is also the largest task of an aggregator that is not selected.
+const BURST_BYTES: u64 = 1 << 20;
+
+/// Returns the shards of `task`, if they are distinct and `layout` is the planned one and proves them.
+pub(super) fn verify_task(
+    committee: &Committee,
+    layout: &ShardLayout,
+    task: &RelayTask,
+) -> Result<Vec<ReceivedShard>, InvalidData> {
+    let plan = Plan::new(committee.member_count(), layout.payload_bytes as usize);
+    let shards = Vec::from_iter(task.shards.iter().cloned().map(ReceivedShard::from));
+    let is_valid = (layout.data_count, layout.total_count) == (plan.data_count, plan.total_count)
+        && task.recipients.iter().all(|member| committee.contains(member))
+        && shards.len() <= get_max_shards_per_relay(&plan)
+        && task.shards.is_sorted_by(|left, right| left.proof.leaf_index < right.proof.leaf_index)
+        && shards.iter().all(|shard| shard.matches_layout(layout));
+    is_valid.then_some(shards).ok_or(InvalidData("relay task does not match its notice"))
+}
+
+/// The rates at which a relay sends shards to any one recipient.
+#[derive(Default)]
+pub(super) struct ForwardingLimits {
+    /// By expected aggregator. The others share one.
+    limits: BTreeMap<Option<MemberId>, RateLimit>,
+}
+
+impl ForwardingLimits {
+    /// Charges the limit of `expected_aggregator` for `task`. Returns whether it may be forwarded.
+    pub fn admit_task(
+        &mut self,
+        now_ms: u64,
+        expected_aggregator: Option<MemberId>,
+        is_selected: bool,
+        task: &RelayTask,
+    ) -> bool {
+        let byte_count = get_encoded_size(&task.shards) as u64;
+        let limit = self.limits.entry(expected_aggregator);
+        let limit = limit.or_insert(RateLimit::new(SELECTED_BYTES_PER_SECOND, BURST_BYTES));
+        let is_admitted =
+            (is_selected || byte_count <= BURST_BYTES) && limit.get_ready_ms() <= now_ms;
+        if is_admitted {
+            let factor = if is_selected { 1 } else { UNSELECTED_COST_FACTOR };
+            limit.charge_units(now_ms, factor * byte_count);
+        }
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Digest;
+    use kupari_types::testing::TestNetwork;
+
+    use super::super::Relay;
+    use super::super::shards::create_shards;
+    use super::*;
+    use crate::aggregation::ranking::Ranking;
+    use crate::message::{BundleNotice, Shard};
+    use crate::step::context::Context;
+
+    /// Has member 3 of 4 send member 0 a task `notice_count` times at once. Returns the number of
+    /// forwarded shards, or `None` if the task is invalid.
+    fn count_forwarded_shards(
+        layout: &ShardLayout,
+        shards: &[Shard],
+        notice_count: usize,
+    ) -> Option<usize> {
+        let network = TestNetwork::new(4, 0);
+        let (mut context, mut relay) = (Context::from_test_network(&network), Relay::default());
+        network.committee.members().for_each(|member| context.peers.set_connected(member, true));
+        let (ranking, digest) = (Ranking::new(&network.committee), Digest::default());
+        let is_valid = (0..notice_count).all(|_| {
+            let notice = BundleNotice { root: digest, digest, layout: layout.clone() }.into();
+            let recipients = [MemberId(1)].into_iter().collect();
+            let task = Some(RelayTask { shards: shards.to_vec(), recipients }.into());
+            relay.handle_notice(&mut context, &ranking, MemberId(3), notice, task).is_ok()
+        });
+        assert!(is_valid || context.effects.is_empty());
+        is_valid.then_some(context.effects.len())
+    }
+
+    #[test]
+    fn only_planned_shards_with_valid_proofs_are_forwarded() {
+        let (layout, shards) = create_shards(b"payload", 1, 2);
+        assert_eq!(count_forwarded_shards(&layout, &shards[..1], 1), Some(1));
+        assert_eq!(count_forwarded_shards(&layout, &shards, 1), None);
+        let modifications: [fn(&mut Shard); 4] = [
+            |shard| shard.bytes = vec![0; 9 << 20].into(),
+            |shard| shard.bytes = b"altered"[..].into(),
+            |shard| shard.proof.siblings.resize(300_000, Digest::default()),
+            |shard| shard.root = Digest::default(),
+        ];
+        for modify_shard in modifications {
+            let mut shard = shards[0].clone();
+            modify_shard(&mut shard);
+            assert_eq!(count_forwarded_shards(&layout, &[shard], 1), None);
+        }
+        let (unplanned_layout, shards) = create_shards(b"payload", 1, 64);
+        assert_eq!(count_forwarded_shards(&unplanned_layout, &shards[..1], 1), None);
+    }
+
+    #[test]
+    fn valid_tasks_cannot_fill_the_send_queue_of_a_link() {
+        let (layout, shards) = create_shards(&[0; 1_000_000], 1, 2);
+        let forwarded_count = count_forwarded_shards(&layout, &shards[..1], 16).unwrap();
+        assert!((1..=2).contains(&forwarded_count), "{forwarded_count}");
+    }
+}

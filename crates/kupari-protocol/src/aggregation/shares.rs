@@ -1,0 +1,181 @@
+//! Turns unverified endorsements of one bundle into a certificate.
+
+use kupari_types::crypto::Endorsement;
+use kupari_types::{Certificate, Committee, Digest, MemberId, MemberSet};
+
+type Share = (MemberId, Endorsement);
+
+/// Shares are added up in chunks as they arrive. Decoding a quorum's shares takes longer than the
+/// pairing check, and every member waits while the aggregator does it.
+const CHUNK_SIZE: usize = 16;
+
+/// The result of one [`ShareCollector::step`].
+pub(crate) enum Step {
+    Waiting,
+    /// A group was checked, and there is more to do.
+    Checked,
+    /// This member's share is invalid.
+    Faulty(MemberId),
+    Certified(Certificate),
+}
+
+/// Checks a quorum's shares as one sum, and bisects only if that fails. A member is blamed only
+/// when its share fails alone. Invalid shares that cancel give a valid sum, which is harmless: it
+/// takes the secret key of every signer to make one.
+#[derive(Default)]
+pub(crate) struct ShareCollector {
+    senders: MemberSet,
+    unchecked: Vec<Share>,
+    /// The sums of the first chunks of `unchecked`, each of `CHUNK_SIZE` shares.
+    chunk_sums: Vec<Option<Endorsement>>,
+    /// Parts of groups whose sum was invalid.
+    suspect_groups: Vec<Vec<Share>>,
+    verified_signers: MemberSet,
+    verified_sums: Vec<Endorsement>,
+    faulty_count: usize,
+    has_failed_check: bool,
+}
+
+impl ShareCollector {
+    pub fn add(&mut self, from: MemberId, endorsement: Endorsement) {
+        if self.senders.insert(from) {
+            self.unchecked.push((from, endorsement));
+        }
+    }
+
+    pub fn has_share(&self, member: MemberId) -> bool {
+        self.senders.contains(member)
+    }
+
+    /// Does at most one pairing check, so that bad shares cannot stall the node's other work.
+    ///
+    /// Finding f bad shares takes hundreds of checks, which every new aggregator would need before
+    /// its first certificate. So the first chunk is checked at once, and after a failure every
+    /// chunk: the search then runs while slower members are still syncing. And once the members
+    /// that `is_likely_valid` make a quorum, they go first.
+    pub fn step(
+        &mut self,
+        committee: &Committee,
+        root: &Digest,
+        is_likely_valid: impl Fn(MemberId) -> bool,
+    ) -> Step {
+        if !self.suspect_groups.is_empty() {
+            let likely_count =
+                self.unchecked.iter().filter(|share| is_likely_valid(share.0)).count();
+            if self.verified_signers.len() + likely_count >= committee.quorum_size() {
+                let likely_shares = self.unchecked.extract_if(.., |share| is_likely_valid(share.0));
+                self.suspect_groups.push(likely_shares.collect());
+                self.chunk_sums.clear();
+            }
+        }
+        let verifier = committee.verifier();
+        let add_shares = |shares: &[Share]| {
+            verifier.aggregate_endorsements(&shares.iter().map(|share| share.1).collect::<Vec<_>>())
+        };
+        let chunks = self.unchecked.chunks_exact(CHUNK_SIZE);
+        let remainder = chunks.remainder().iter().map(|&(_, endorsement)| Some(endorsement));
+        self.chunk_sums.extend(chunks.skip(self.chunk_sums.len()).map(add_shares));
+        let is_chunk_due =
+            !self.chunk_sums.is_empty() && (self.has_failed_check || self.verified_sums.is_empty());
+        let has_quorum = self.senders.len() - self.faulty_count >= committee.quorum_size();
+        if !has_quorum && !is_chunk_due && self.suspect_groups.is_empty() {
+            return Step::Waiting;
+        }
+        let (sum, mut group) = match self.suspect_groups.pop() {
+            Some(group) => (add_shares(&group), group),
+            None => {
+                let terms: Option<Vec<_>> = self.chunk_sums.drain(..).chain(remainder).collect();
+                let sum = terms.and_then(|terms| verifier.aggregate_endorsements(&terms));
+                (sum, std::mem::take(&mut self.unchecked))
+            }
+        };
+        let signers: Vec<MemberId> = group.iter().map(|&(signer, _)| signer).collect();
+        let message = Certificate::get_endorsed_message(committee, root);
+        let sum = sum.filter(|sum| {
+            verifier.verify_aggregate(&signers.iter().copied().collect(), &message, sum)
+        });
+        self.has_failed_check |= sum.is_none();
+        match (sum, signers.as_slice()) {
+            (Some(sum), _) => self.verified_sums.push(sum),
+            (None, &[faulty]) => {
+                self.faulty_count += 1;
+                return Step::Faulty(faulty);
+            }
+            (None, _) => {
+                group.sort_by_key(|share| is_likely_valid(share.0));
+                let boundary = group.partition_point(|share| !is_likely_valid(share.0));
+                let is_mixed = (1..group.len()).contains(&boundary);
+                let second_part =
+                    group.split_off(if is_mixed { boundary } else { group.len() / 2 });
+                self.suspect_groups.extend([group, second_part]);
+                return Step::Checked;
+            }
+        }
+        for signer in signers {
+            self.verified_signers.insert(signer);
+        }
+        if self.verified_signers.len() < committee.quorum_size() {
+            return Step::Checked;
+        }
+        let aggregate = verifier.aggregate_endorsements(&self.verified_sums).expect("valid sums");
+        Step::Certified(Certificate::new(*root, self.verified_signers.clone(), aggregate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::crypto::Signer;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    const MEMBER_COUNT: u16 = 100;
+
+    fn is_faulty(member: MemberId) -> bool {
+        member.0 % 3 == 1
+    }
+
+    /// Adds the shares of `senders` in that order, after `step_count` steps each. Returns the number
+    /// of checks before and after the last share.
+    fn count_checks(
+        senders: impl Iterator<Item = MemberId>,
+        has_hint: bool,
+        step_count: usize,
+    ) -> (usize, usize) {
+        let (network, root) = (TestNetwork::new(MEMBER_COUNT.into(), 0), Digest::default());
+        let (committee, mut collector) = (&network.committee, ShareCollector::default());
+        let is_likely_valid = |member| has_hint && !is_faulty(member);
+        let message = Certificate::get_endorsed_message(committee, &root);
+        let mut early_count = 0;
+        for member in senders {
+            let steps = (0..step_count).map(|_| collector.step(committee, &root, is_likely_valid));
+            early_count += steps.filter(|step| !matches!(step, Step::Waiting)).count();
+            let signed = if is_faulty(member) { &root } else { &message };
+            collector.add(member, network.keys[member.index()].endorse(signed));
+        }
+        let is_certified = |_: &usize| match collector.step(committee, &root, is_likely_valid) {
+            Step::Certified(certificate) => certificate.verify(committee).is_ok(),
+            _ => false,
+        };
+        (early_count, (1..1_000).find(is_certified).expect("a certificate"))
+    }
+
+    #[test]
+    fn valid_shares_take_two_checks() {
+        let senders = (0..MEMBER_COUNT).map(MemberId).filter(|&member| !is_faulty(member));
+        assert_eq!(count_checks(senders, false, 1), (1, 1));
+    }
+
+    #[test]
+    fn invalid_shares_are_found_while_the_valid_ones_arrive() {
+        let mut senders = Vec::from_iter((0..MEMBER_COUNT).map(MemberId));
+        senders.sort_by_key(|&member| !is_faulty(member));
+        assert_eq!(count_checks(senders.into_iter(), false, 1).1, 1);
+    }
+
+    #[test]
+    fn invalid_shares_of_members_outside_recent_certificates_do_not_delay_the_next() {
+        assert_eq!(count_checks((0..MEMBER_COUNT).map(MemberId), true, 0).1, 2);
+        assert!(count_checks((0..MEMBER_COUNT).map(MemberId), false, 0).1 > 20);
+    }
+}

@@ -1,0 +1,214 @@
+//! The measured distances between members, and the quality of their links.
+//!
+//! The transport times every link. Each member publishes its distances in a [`LinkReport`], so that
+//! an aggregator knows all of them.
+//!
+//! # What a false report can do
+//!
+//! A ping carries a random token, so a peer can lengthen its round trip but not shorten it. The
+//! distance between two members is the larger of their two figures. So no report makes a member seem
+//! near to an honest one, or changes the distance between two honest ones. A reported quality
+//! applies only to its sender. Reports do move the medians with which a member compares itself, but
+//! f members cannot move a median beyond a quartile of the honest ones.
+
+mod reporter;
+
+use std::sync::Arc;
+
+use kupari_types::{MemberId, MemberSet};
+
+pub(crate) use self::reporter::{LinkReporter, LocalConditions};
+use crate::message::{Distance, LinkQuality, LinkReport};
+use crate::step::invalid::InvalidData;
+
+/// Round trips that differ by no more than this count as equal.
+pub(crate) const DISTANCE_TOLERANCE_MS: u32 = 12;
+/// However far away they are, this many peers count as near.
+const MIN_NEAR_PEER_COUNT: usize = 3;
+/// A peer's minimum round trip is kept for one to two such periods.
+const BASE_ROUND_TRIP_PERIOD_MS: u64 = 30_000;
+
+#[derive(Clone)]
+struct StoredReport {
+    report: Arc<LinkReport>,
+    typical_distance_ms: u32,
+}
+
+pub(crate) struct Topology {
+    /// By peer: this member's latest measurement.
+    distances: Vec<Distance>,
+    /// By peer: the minimum measurement of the current period and of the previous one.
+    min_distances: Vec<[Option<Distance>; 2]>,
+    period_end_ms: u64,
+    /// By member, this one included.
+    reports: Vec<Option<StoredReport>>,
+    /// The number of members whose quality is [`LinkQuality::Good`].
+    good_count: usize,
+}
+
+/// The reachable peers, as sources of repair.
+pub(crate) struct RepairSources<'a> {
+    /// The nearest ones. Empty only if `all` is.
+    pub near: Vec<MemberId>,
+    pub all: Vec<MemberId>,
+    min_distances: &'a [[Option<Distance>; 2]],
+}
+
+impl RepairSources<'_> {
+    /// Returns the round trip to `peer` without queueing delay, or 0 if it is not measured.
+    pub fn get_base_round_trip_ms(&self, peer: MemberId) -> u32 {
+        self.min_distances[peer.index()].into_iter().flatten().min().unwrap_or_default().as_ms()
+    }
+
+    /// Returns the peers that are not near, or all if there is none.
+    pub fn list_far_peers(&self) -> Vec<MemberId> {
+        let near: MemberSet = self.near.iter().copied().collect();
+        let is_far = |peer: &MemberId| !near.contains(*peer) || self.near.len() == self.all.len();
+        self.all.iter().copied().filter(is_far).collect()
+    }
+}
+
+/// Returns the mean of the middle third of the measured `distances`. Unlike the median, it does not
+/// jump when half of the members are in one location.
+fn compute_typical_distance_ms(distances: &[Distance]) -> u32 {
+    let mut measured_ms: Vec<u32> =
+        distances.iter().map(|distance| distance.as_ms()).filter(|&ms| ms > 0).collect();
+    measured_ms.sort_unstable();
+    let trimmed_count = measured_ms.len() / 3;
+    let middle = &measured_ms[trimmed_count..measured_ms.len() - trimmed_count];
+    middle.iter().sum::<u32>().checked_div(middle.len() as u32).unwrap_or(0)
+}
+
+impl Topology {
+    pub fn new(member_count: usize) -> Self {
+        Self {
+            distances: vec![Distance::default(); member_count],
+            min_distances: vec![[None; 2]; member_count],
+            period_end_ms: 0,
+            reports: vec![None; member_count],
+            good_count: member_count,
+        }
+    }
+
+    pub fn set_round_trip(&mut self, peer: MemberId, round_trip_ms: u32) {
+        let distance = Distance::from_ms(round_trip_ms);
+        self.distances[peer.index()] = distance;
+        let [current, _] = &mut self.min_distances[peer.index()];
+        *current = Some(distance.min(current.unwrap_or(distance)));
+    }
+
+    /// Starts a new period of minimum round trips if one is due, so that a longer route is learned.
+    pub fn expire_base_round_trips(&mut self, now_ms: u64) {
+        if now_ms >= self.period_end_ms {
+            self.period_end_ms = now_ms + BASE_ROUND_TRIP_PERIOD_MS;
+            for [current, previous] in &mut self.min_distances {
+                *previous = current.take().or(*previous);
+            }
+        }
+    }
+
+    pub fn store_report(
+        &mut self,
+        member: MemberId,
+        report: Arc<LinkReport>,
+    ) -> Result<(), InvalidData> {
+        if report.distances.len() != self.distances.len() {
+            return Err(InvalidData("link report without one distance per member"));
+        }
+        self.good_count += usize::from(report.quality == LinkQuality::Good);
+        self.good_count -= usize::from(self.get_quality(member) == LinkQuality::Good);
+        let typical_distance_ms = compute_typical_distance_ms(&report.distances);
+        self.reports[member.index()] = Some(StoredReport { report, typical_distance_ms });
+        Ok(())
+    }
+
+    pub fn get_report(&self, member: MemberId) -> Option<&Arc<LinkReport>> {
+        self.reports[member.index()].as_ref().map(|stored| &stored.report)
+    }
+
+    /// Returns the quality that `member` has published, or the best one if it has published none.
+    pub fn get_quality(&self, member: MemberId) -> LinkQuality {
+        self.get_report(member).map(|report| report.quality).unwrap_or_default()
+    }
+
+    /// Returns whether `member` takes its turns as aggregator. All do if the members with good links
+    /// are so few that none of them need be honest.
+    pub fn takes_turns(&self, member: MemberId) -> bool {
+        self.get_quality(member) == LinkQuality::Good || 3 * self.good_count < self.reports.len()
+    }
+
+    /// Returns whether `member` reports bandwidth to spare for others.
+    pub fn has_spare_bandwidth(&self, member: MemberId) -> bool {
+        self.get_report(member).is_some_and(|report| report.quality < LinkQuality::LowBandwidth)
+    }
+
+    /// Returns the larger of the round trips that `first` and `second` report for their link.
+    pub fn get_distance_ms(&self, first: MemberId, second: MemberId) -> u32 {
+        let get_reported = |from: MemberId, to: MemberId| {
+            self.get_report(from).map(|report| report.distances[to.index()])
+        };
+        get_reported(first, second).max(get_reported(second, first)).unwrap_or_default().as_ms()
+    }
+
+    /// Finds the nearest of the `reachable_peers` by this member's own measurements. Those without
+    /// spare bandwidth are omitted, unless no other is as near.
+    pub fn list_repair_sources(&self, reachable_peers: Vec<MemberId>) -> RepairSources<'_> {
+        let get_distance_ms = |peer: &MemberId| match self.distances[peer.index()].as_ms() {
+            0 => Distance::from_ms(u32::MAX).as_ms(),
+            measured_ms => measured_ms,
+        };
+        let mut near = reachable_peers.clone();
+        near.sort_by_key(get_distance_ms);
+        let base_ms = near.iter().take(MIN_NEAR_PEER_COUNT).next_back().map_or(0, get_distance_ms);
+        near.retain(|peer| get_distance_ms(peer) <= base_ms * 3 / 2 + DISTANCE_TOLERANCE_MS);
+        if near.iter().any(|&peer| self.has_spare_bandwidth(peer)) {
+            near.retain(|&peer| self.has_spare_bandwidth(peer));
+        }
+        RepairSources { near, all: reachable_peers, min_distances: &self.min_distances }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_report(round_trips_ms: &[u32], quality: LinkQuality) -> Arc<LinkReport> {
+        let distances = round_trips_ms.iter().copied().map(Distance::from_ms).collect();
+        Arc::new(LinkReport { distances, broadcast_delay_ms: 0, quality })
+    }
+
+    #[test]
+    fn member_cannot_report_itself_nearer_than_its_peer_measures() {
+        let mut topology = Topology::new(2);
+        topology.store_report(MemberId(0), create_report(&[0, 180], LinkQuality::Good)).unwrap();
+        topology.store_report(MemberId(1), create_report(&[1, 0], LinkQuality::Good)).unwrap();
+        assert_eq!(topology.get_distance_ms(MemberId(1), MemberId(0)), 180);
+        assert!(
+            topology.store_report(MemberId(1), create_report(&[1], LinkQuality::Good)).is_err()
+        );
+    }
+
+    #[test]
+    fn base_round_trip_excludes_queueing_delay_and_follows_a_longer_route() {
+        let (mut topology, peer) = (Topology::new(2), MemberId(1));
+        for (period, round_trip_ms, expected_ms) in
+            [(0, 80, 80), (0, 500, 80), (1, 500, 80), (1, 120, 80), (2, 500, 120), (2, 12, 12)]
+        {
+            topology.expire_base_round_trips(period * BASE_ROUND_TRIP_PERIOD_MS);
+            topology.set_round_trip(peer, round_trip_ms);
+            let sources = topology.list_repair_sources(vec![peer]);
+            assert_eq!(sources.get_base_round_trip_ms(peer), expected_ms);
+        }
+    }
+
+    #[test]
+    fn near_peers_exclude_distant_unmeasured_and_low_bandwidth_ones() {
+        let (mut topology, peers) = (Topology::new(7), Vec::from_iter((1..7).map(MemberId)));
+        for (&peer, round_trip_ms) in peers.iter().zip([80, 2, 9, 1, 3]) {
+            topology.set_round_trip(peer, round_trip_ms);
+            let quality = if peer.0 == 4 { LinkQuality::LowBandwidth } else { LinkQuality::Good };
+            topology.store_report(peer, create_report(&[1; 7], quality)).unwrap();
+        }
+        assert_eq!(topology.list_repair_sources(peers).near, [2, 5, 3].map(MemberId));
+    }
+}

@@ -1,0 +1,251 @@
+//! Brings together the signed headers of a double spend that no certificate has compared.
+//!
+//! A lock that is applied as a batch stays in the recent batches and in its payees' receipts. Any other
+//! would lose its signature when a merge, a seal or a conflicting certificate releases it, and nobody
+//! can tell locally whether it is one half of a double spend. So the member keeps it, and shows it to
+//! every peer in turn, however long that peer is away. The list in the state is bounded, and a payer can
+//! fill it. So a header that is evicted from it moves to the history, from where it is shown and compared
+//! all the same. A payee also keeps such a header in its history after every peer has seen it.
+
+mod certificates;
+mod comparison;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{
+    Batch, Committee, CutEntry, Digest, MAX_LOCKED_HEADERS, MemberId, Receipt, SignedHeader,
+};
+
+pub(crate) use self::certificates::{HeadGossip, compare_head};
+pub(crate) use self::comparison::compare_headers;
+use crate::feed::backfill::keep_stored_remittances;
+use crate::history::evicted::list_evicted_headers;
+use crate::history::query::find_certified_header;
+use crate::history::{HistoryBody, catch_damage};
+use crate::leader::Committed;
+use crate::message::Direction::Incoming;
+use crate::message::PeerMessage;
+use crate::state::Record;
+use crate::step::context::Context;
+use crate::step::invalid::InvalidData;
+
+/// Evidence is not urgent, and every member that was away has released locks.
+const PEER_SPACING_MS: u64 = 100;
+/// The locks of 200 payers are 47 KB, and must not crowd out the repair that payments wait for.
+const BYTES_PER_MS: u64 = 64;
+const OVERLOADED_BYTES_PER_MS: u64 = 2;
+/// Checking a header takes lookups in the history, and counts like an answer of this size.
+pub(crate) const AUDIT_BYTES_PER_HEADER: usize = 8 << 10;
+
+/// What one peer has been shown over its present link.
+///
+/// It gets each header twice. The second time its history has any batch whose remittance the payer
+/// withheld, and a link that is still up has delivered the first copy.
+#[derive(Default)]
+struct PeerAudit {
+    /// The headers below this serial number have been sent once.
+    sent_serial: u64,
+    /// The serial numbers that are sent again, from `repeat_ms` on.
+    repeated_serials: Range<u64>,
+    repeat_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Auditor {
+    audits: BTreeMap<MemberId, PeerAudit>,
+    /// The distance from this member to the last recipient, in member order.
+    peer_offset: usize,
+    next_send_ms: u64,
+    /// The next serial number at the time when no peer was due, until one is.
+    idle_serial: Option<u64>,
+}
+
+impl Auditor {
+    /// Takes over the locks that an earlier version has left to audit.
+    pub fn new(context: &mut Context) -> Self {
+        let chains =
+            context.committee.members().map(|payer| context.state().get_locked_chain(payer));
+        keep_headers(
+            context,
+            chains.filter_map(|chain| chain.overtaken.as_deref().cloned()).collect(),
+        );
+        Self::default()
+    }
+
+    /// Starts the unfinished audit of `peer` again, because its previous link may have lost messages.
+    pub fn handle_connected(&mut self, peer: MemberId) {
+        self.audits.remove(&peer);
+    }
+
+    /// Shows only committed headers, because the history has no others.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+    ) -> io::Result<()> {
+        let next_serial = committed.state.released_headers().next_serial();
+        if self.idle_serial.take_if(|serial| *serial != next_serial).is_some() {
+            self.next_send_ms = 0;
+        }
+        if context.state().released_headers().is_empty()
+            || !context.has_quorum_connected()
+            || !context.poll_deadline(self.next_send_ms)
+        {
+            return Ok(());
+        }
+        let member_count = context.committee.member_count();
+        for _ in 0..member_count {
+            self.peer_offset = (self.peer_offset + 1) % member_count;
+            let peer =
+                MemberId(((context.member.index() + self.peer_offset) % member_count) as u16);
+            if context.peers.is_reachable(peer, context.now_ms())
+                && let Ok(Some(headers)) = catch_damage(
+                    self.audits.entry(peer).or_default().take_page(context, committed, peer),
+                )?
+            {
+                let is_overloaded = context.cadence.is_overloaded();
+                let bytes_per_ms =
+                    if is_overloaded { OVERLOADED_BYTES_PER_MS } else { BYTES_PER_MS };
+                let delay_ms =
+                    PEER_SPACING_MS.max(get_encoded_size(&headers) as u64 / bytes_per_ms);
+                (self.next_send_ms, self.idle_serial) = (context.schedule(delay_ms), None);
+                context.send(peer, PeerMessage::Audit(Arc::new(headers)));
+                return Ok(());
+            }
+        }
+        self.next_send_ms = context.schedule(context.tuning.gossip_ms);
+        self.idle_serial = Some(next_serial);
+        Ok(())
+    }
+}
+
+impl PeerAudit {
+    /// Returns the next headers for `peer`, if any are due. The second copies go first, or a payer
+    /// could postpone them for good with new headers.
+    fn take_page(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        peer: MemberId,
+    ) -> io::Result<Option<Vec<SignedHeader>>> {
+        let (released, limit) =
+            (committed.state.released_headers(), get_page_limit(&context.committee));
+        let audited_serial = context.state().released_headers().get_audited_serial(peer);
+        self.sent_serial = self.sent_serial.max(audited_serial);
+        if self.repeated_serials.is_empty() {
+            self.repeated_serials = audited_serial..self.sent_serial;
+            self.repeat_ms = context.now_ms() + 2 * context.tuning.details_timeout_ms;
+        }
+        let is_repeat = !self.repeated_serials.is_empty() && self.repeat_ms <= context.now_ms();
+        let serials = match is_repeat {
+            true => self.repeated_serials.clone(),
+            false => self.sent_serial..released.next_serial(),
+        };
+        if serials.is_empty() {
+            return Ok(None);
+        }
+        let evicted = list_evicted_headers(committed.history, serials.clone(), limit + 1)?;
+        let (headers, next_serial) = released.list_page(&evicted, serials, limit);
+        if is_repeat {
+            self.repeated_serials.start = next_serial;
+            context.record_lazily(Record::FinishPeerAudit { peer, next_serial });
+        } else {
+            self.sent_serial = next_serial;
+        }
+        Ok(Some(headers))
+    }
+}
+
+/// Returns the most headers in one message.
+fn get_page_limit(committee: &Committee) -> usize {
+    committee.member_count() + MAX_LOCKED_HEADERS
+}
+
+/// Checks the number of a peer's `headers`, and that their payers are members.
+pub(crate) fn check_page(
+    committee: &Committee,
+    headers: &[SignedHeader],
+) -> Result<(), InvalidData> {
+    let is_valid = headers.len() <= get_page_limit(committee)
+        && headers.iter().all(|signed| committee.contains(signed.header.payer));
+    is_valid.then_some(()).ok_or(InvalidData("audit with too many headers or an unknown payer"))
+}
+
+/// Keeps those of the `earlier_locks` that a step has released, unless it applied them as the batches
+/// with `applied_digests`. A skip is never evidence.
+pub(crate) fn keep_released_locks(
+    context: &mut Context,
+    mut earlier_locks: Vec<Arc<Batch>>,
+    applied_digests: &BTreeSet<Digest>,
+) {
+    earlier_locks.retain(|lock| {
+        let chain = context.state().get_locked_chain(lock.header().payer);
+        !lock.header().is_skip()
+            && !applied_digests.contains(lock.digest())
+            && chain.find_prefix(lock.digest()).is_none()
+    });
+    for lock in &earlier_locks {
+        if lock.payments().iter_payee(context.member).next().is_some() {
+            context.record(Record::AppendHistory(HistoryBody::ReleasedLock(lock.signed().clone())));
+        }
+    }
+    keep_headers(context, earlier_locks.iter().map(|lock| lock.signed().clone()).collect());
+}
+
+/// Keeps the heads that pay the member and that `entries` are about to replace, unless an entry is the
+/// child of its head. Nothing else shows that the entry is on the same branch. Also keeps the remittances
+/// that are stored for the children of the replaced heads.
+pub(crate) fn keep_replaced_heads(context: &mut Context, entries: &[CutEntry]) {
+    let (state, cut) = (context.state(), context.state().cut());
+    let replaced = entries.iter().filter_map(|entry| {
+        let (payer, head) = (entry.payer(), cut.get_head(entry.payer())?);
+        let is_kept = head.header().has_payments()
+            && head.header().next_sequence() == state.get_coverage(Incoming, payer).next_sequence
+            && entry.head.header().previous != *cut.get_head_digest(payer);
+        is_kept.then(|| head.to_signed())
+    });
+    keep_headers(context, replaced.collect());
+    keep_stored_remittances(context, entries);
+}
+
+/// Has the header of an imported, verified `receipt` compared here and by every peer, unless the history
+/// has its batch.
+pub(crate) fn audit_receipt(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    receipt: &Receipt,
+) -> io::Result<()> {
+    let head = Arc::new(receipt.to_head());
+    let (signed, payer) = (head.to_signed(), receipt.payer());
+    let known = find_certified_header(committed.history, payer, signed.header.first_sequence)?;
+    if !head.is_from_ledger()
+        && known.is_none_or(|known| *known.header() != signed.header)
+        && context.state().released_headers().iter_headers(payer).all(|kept| *kept != signed)
+        && compare_head(context, committed, context.member, head)?.is_ok()
+    {
+        keep_headers(context, vec![signed]);
+    }
+    Ok(())
+}
+
+fn keep_headers(context: &mut Context, headers: Vec<SignedHeader>) {
+    for (serial, signed) in context.state().list_evictions(&headers) {
+        context.record(Record::AppendHistory(HistoryBody::EvictedHeader(serial, signed)));
+    }
+    if !headers.is_empty() {
+        context.record(Record::KeepReleasedHeaders(headers));
+    }
+}
+
+/// Returns whether `batch` must not be locked yet. Its payer could otherwise fill the history with
+/// evicted headers while a partition keeps the member from showing them.
+pub(crate) fn awaits_audit(context: &Context, batch: &Batch) -> bool {
+    !context.has_quorum_connected()
+        && context.state().has_audit_backlog(&context.committee, batch.header().payer)
+}

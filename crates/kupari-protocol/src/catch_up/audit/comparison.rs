@@ -1,0 +1,72 @@
+//! Compares a peer's headers with every signed header that the member holds.
+
+use std::io;
+use std::sync::Arc;
+
+use kupari_types::{Head, Header, MemberId, SignedHeader};
+
+use crate::history::evicted::find_evicted_conflict;
+use crate::history::query::{find_certified_header, find_released_lock};
+use crate::leader::Committed;
+use crate::message::PeerMessage;
+use crate::step::context::Context;
+
+/// Returns the headers with a quorum's certificate that the member holds and that conflict with
+/// `header`, whose payer is a member.
+fn list_conflicting_heads(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    header: &Header,
+) -> io::Result<Vec<Arc<Head>>> {
+    let (state, Header { payer, index, first_sequence, .. }) = (context.state(), header.clone());
+    let mut heads =
+        Vec::from_iter(context.recent.get(payer, index).map(|applied| applied.head.clone()));
+    heads.extend(state.cut().get_head(payer).cloned());
+    if heads.iter().all(|head| head.header() != header) {
+        heads
+            .extend(find_certified_header(committed.history, payer, first_sequence)?.map(Arc::new));
+    }
+    heads.extend(
+        state.imported_receipts().get(&(payer, index)).map(|receipt| receipt.to_head().into()),
+    );
+    heads.retain(|head| !head.is_from_ledger() && head.header().conflicts_with(header));
+    Ok(heads)
+}
+
+/// Records the double spends that the unverified `headers` from `peer` prove. Their payers are members.
+/// Answers with each certified header that conflicts with one, because `peer` may hold its certificate.
+pub(crate) fn compare_headers(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    peer: MemberId,
+    headers: &[SignedHeader],
+) -> io::Result<()> {
+    for signed in headers {
+        if let Some(head) = compare_header(context, committed, signed)? {
+            context.send(peer, PeerMessage::AuditHead(head));
+        }
+    }
+    Ok(())
+}
+
+/// Records any double spend that `signed` proves, and returns a certified header that conflicts with it.
+pub(super) fn compare_header(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    signed: &SignedHeader,
+) -> io::Result<Option<Arc<Head>>> {
+    let (state, header) = (context.state(), &signed.header);
+    let heads = list_conflicting_heads(context, committed, header)?;
+    let certified = Vec::from_iter(heads.iter().map(|head| head.to_signed()));
+    let stored = find_released_lock(committed.history, header.payer, header.first_sequence)?;
+    let evicted = find_evicted_conflict(committed.history, header)?;
+    let chain = state.get_locked_chain(header.payer);
+    let other = (certified.iter().chain(&stored).chain(&evicted).chain(&chain.voided))
+        .chain(chain.batches.iter().map(|lock| lock.signed()))
+        .chain(state.released_headers().iter_headers(header.payer))
+        .find(|other| other.header.is_double_spend_with(header));
+    if let Some(other) = other.or(certified.first()).cloned() {
+        context.check_double_spend(&other, signed);
+    }
+    Ok(heads.into_iter().next())
+}

@@ -1,0 +1,204 @@
+use kupari_types::ledger::FraudProof;
+use kupari_types::testing::TestNetwork;
+use kupari_types::{Cut, CutEntry, Head};
+
+use super::*;
+use crate::Effect;
+use crate::chain::apply::apply_certified;
+use crate::chain::rules::endorse_bundle;
+use crate::history::{HistoryEntry, HistoryStore, MemoryHistory};
+use crate::leader::Committed;
+
+const PAYER: MemberId = MemberId(3);
+const PEER: MemberId = MemberId(1);
+
+/// A member that is connected to everybody, and has applied the opening skip of [`PAYER`].
+struct Fixture {
+    network: TestNetwork,
+    context: Context,
+    auditor: Auditor,
+    history: MemoryHistory,
+    /// The payer's chain, as far as it is shown to this member.
+    payer_cut: Cut,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let network = TestNetwork::new(4, 1_000);
+        let mut context = Context::from_test_network(&network);
+        network.committee.members().for_each(|peer| context.peers.set_connected(peer, true));
+        let (auditor, payer_cut) = (Auditor::new(&mut context), Cut::new(&network.committee));
+        let mut fixture =
+            Self { network, context, auditor, history: Default::default(), payer_cut };
+        fixture.merge_skip();
+        fixture
+    }
+
+    fn lock_payment(&mut self, amount: u64) -> Option<SignedHeader> {
+        let batch = Arc::new(self.network.pay(&mut self.payer_cut, PAYER, &[(PEER, amount)]));
+        let result = endorse_bundle(&mut self.context, PAYER, std::slice::from_ref(&batch));
+        result.ok().map(|()| batch.signed().clone())
+    }
+
+    fn merge_skip(&mut self) {
+        self.network.pay(&mut self.payer_cut, PAYER, &[]);
+        let entries = Vec::from_iter(self.payer_cut.get_entry(PAYER));
+        apply_certified(&mut self.context, entries, Vec::new()).unwrap();
+    }
+
+    fn merge_seal(&mut self) {
+        let (network, tip) = (&self.network, self.payer_cut.get_tip(PAYER));
+        let header = tip.create_seal_header(1, 0);
+        let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
+        let entry = CutEntry { head, totals: tip.totals().clone().into() };
+        apply_certified(&mut self.context, vec![entry], Vec::new()).unwrap();
+    }
+
+    /// Merges a skip at the index of the first lock.
+    fn void_locks(&mut self) {
+        self.payer_cut = self.context.state().cut().clone();
+        self.merge_skip();
+    }
+
+    /// Runs the auditor for five minutes, and returns the headers that it shows to [`PEER`].
+    fn run_audit(&mut self) -> Vec<SignedHeader> {
+        let (state, history) = (&self.context.state().clone(), &mut self.history);
+        let mut committed = Committed { state, applied_index: 0, history };
+        for _ in 0..3_000 {
+            self.context.now.monotonic_ms += PEER_SPACING_MS;
+            self.auditor.advance(&mut self.context, &mut committed).unwrap();
+        }
+        let pages = self.context.effects.drain(..).filter_map(|effect| match effect {
+            Effect::SendPeer { to: PEER, message: PeerMessage::Audit(page) } => Some(page.to_vec()),
+            _ => None,
+        });
+        pages.flatten().collect()
+    }
+
+    /// Compares `headers`, and returns whether the member then holds a valid proof of a double spend.
+    fn finds_double_spend(&mut self, headers: &[SignedHeader]) -> bool {
+        let (state, history) = (&self.context.state().clone(), &mut self.history);
+        let (context, mut committed) =
+            (&mut self.context, Committed { state, applied_index: 0, history });
+        compare_headers(context, &mut committed, PEER, headers).unwrap();
+        let proof = context.state().iter_evidence().next().cloned();
+        let proof =
+            proof.inspect(|proof| proof.verify(&context.committee, &mut context.verifier).unwrap());
+        matches!(proof, Some(FraudProof::DoubleSpend(_)))
+    }
+}
+
+#[test]
+fn double_spend_above_a_common_lock_is_found_however_its_halves_are_released() {
+    let releases: [fn(&mut Fixture); 4] =
+        [Fixture::merge_skip, Fixture::merge_seal, Fixture::void_locks, |_| {}];
+    for (sender_case, receiver_case) in
+        (0..3).flat_map(|case| [0, 1, 2, 3].map(|other| (case, other)))
+    {
+        for (amount, expected) in [(2, false), (3, true)] {
+            let [mut sender, mut receiver] =
+                [(sender_case, 2), (receiver_case, amount)].map(|(case, amount)| {
+                    let mut fixture = Fixture::new();
+                    fixture.lock_payment(1).and(fixture.lock_payment(amount)).unwrap();
+                    releases[case](&mut fixture);
+                    fixture
+                });
+            let is_found = receiver.finds_double_spend(&sender.run_audit());
+            assert_eq!(
+                is_found, expected,
+                "sender_case {sender_case}, receiver_case {receiver_case}"
+            );
+        }
+    }
+}
+
+#[test]
+fn released_lock_is_kept_until_an_absent_peer_has_been_shown_it_twice() {
+    let mut fixture = Fixture::new();
+    let lock = fixture.lock_payment(1).unwrap();
+    fixture.merge_skip();
+    for (is_connected, expected) in [(false, vec![]), (true, vec![lock; 2])] {
+        fixture.context.peers.set_connected(PEER, is_connected);
+        fixture.auditor = Auditor::new(&mut fixture.context);
+        assert_eq!(fixture.run_audit(), expected);
+        assert_eq!(fixture.context.state().released_headers().is_empty(), is_connected);
+    }
+}
+
+#[test]
+fn payer_cannot_evict_a_released_lock_during_a_partition() {
+    let mut fixture = Fixture::new();
+    [PEER, MemberId(2)]
+        .into_iter()
+        .for_each(|peer| fixture.context.peers.set_connected(peer, false));
+    let lock = fixture.lock_payment(1).unwrap();
+    for _ in 0..300 {
+        fixture.merge_skip();
+        fixture.lock_payment(1);
+    }
+    fixture.merge_skip();
+    fixture.context.peers.set_connected(PEER, true);
+    assert!(fixture.lock_payment(1).is_some() && fixture.run_audit().contains(&lock));
+}
+
+#[test]
+fn evicted_lock_is_shown_and_compared() {
+    let mut fixture = Fixture::new();
+    let mut locks = Vec::new();
+    for _ in 0..300 {
+        locks.push(fixture.lock_payment(1).unwrap());
+        fixture.merge_skip();
+    }
+    for record in fixture.context.gate.iter_queued_records() {
+        if let Record::AppendHistory(body) = record {
+            fixture.history.append(HistoryEntry { time_ms: 0, body: body.clone() }.into()).unwrap();
+        }
+    }
+    assert_eq!(fixture.context.state().released_headers().iter_headers(PAYER).count(), 256);
+    assert_eq!(fixture.run_audit(), [&locks[..], &locks[..]].concat());
+    assert!(!fixture.finds_double_spend(&locks));
+    assert!(fixture.finds_double_spend(&[Fixture::new().lock_payment(2).unwrap()]));
+}
+
+#[test]
+fn released_lock_in_the_history_is_evidence() {
+    let [stored, shown] = [1, 2].map(|amount| Fixture::new().lock_payment(amount).unwrap());
+    let (mut fixture, body) = (Fixture::new(), HistoryBody::ReleasedLock(stored));
+    fixture.history.append(HistoryEntry { time_ms: 0, body }.into()).unwrap();
+    assert!(fixture.finds_double_spend(&[shown]));
+}
+
+/// The branches start with a payment and a skip, so only their first headers slash anybody.
+#[test]
+fn members_on_different_branches_find_the_first_conflicting_certificates() {
+    for lengths in [[1, 1], [3, 3], [1, 4], [4, 2]] {
+        let mut fixtures = [Fixture::new(), Fixture::new()];
+        for (branch, Fixture { network, context, payer_cut, .. }) in fixtures.iter_mut().enumerate()
+        {
+            for position in 0..lengths[branch] {
+                let payment_count = usize::from(branch == 0 || position > 0);
+                let batch = network.pay(payer_cut, PAYER, &[(PEER, 1)][..payment_count]).into();
+                let head = payer_cut.get_head(PAYER).unwrap().clone();
+                apply_certified(context, Vec::new(), vec![(batch, head)]).unwrap();
+            }
+        }
+        let (mut gossips, mut heads) = (<[HeadGossip; 2]>::default(), Vec::new());
+        for branch in [0, 1].repeat(8) {
+            let Fixture { context, history, .. } = &mut fixtures[branch];
+            let mut committed =
+                Committed { state: &context.state().clone(), applied_index: 0, history };
+            for head in heads.drain(..) {
+                compare_head(context, &mut committed, PEER, head).unwrap().unwrap();
+            }
+            context.now.monotonic_ms += context.tuning.gossip_ms;
+            gossips[branch].advance(context);
+            heads.extend(context.effects.drain(..).filter_map(|effect| match effect {
+                Effect::SendPeer { message: PeerMessage::AuditHead(head), .. } => Some(head),
+                _ => None,
+            }));
+        }
+        let mut proofs =
+            fixtures.iter().flat_map(|fixture| fixture.context.state().iter_evidence());
+        assert!(proofs.any(|proof| proof.get_offenders().contains(PEER)), "lengths {lengths:?}");
+    }
+}

@@ -1,0 +1,263 @@
+//! Whom a member that is behind asks for a cut, and when.
+//!
+//! An update is about three times as large as the bundles that it replaces, and a member is often
+//! behind because a link is full. So these rules keep repair from adding to the congestion:
+//!
+//! - It asks near peers, one at a time. The timeout doubles while none answers, and is at least
+//!   twice the time that the last answer took.
+//! - Near peers may all be behind or Byzantine, so a share of the repeated requests goes further,
+//!   also one at a time. The share starts at one request per neighborhood, and grows to a half while
+//!   the member stays behind, whatever the answers contain.
+//! - A peer that claims to be ahead is asked afterwards, and only for a small update. False claims
+//!   therefore delay no unlimited request.
+//! - A member whose answers keep arriving slowly is *overloaded*. It gives up the shards, and asks
+//!   for one compact update after another, which needs no more bandwidth than it has. It stays so
+//!   until updates arrive faster than the shards would.
+
+mod backoff;
+mod overload;
+
+use std::collections::BTreeSet;
+
+use kupari_types::MemberId;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
+
+use self::backoff::{Backoff, IDLE_RESET_MS, QUICK_ANSWER_MS};
+use self::overload::{OVERLOAD_DELAY_MS, OverloadDetector, Transfer};
+use crate::aggregation::topology::RepairSources;
+use crate::catch_up::fetch_queue::FetchQueue;
+use crate::message::CutScope;
+
+/// A transfer on an idle TCP connection takes this many round trips.
+const ROUND_TRIPS_PER_UPDATE: u64 = 4;
+/// The least time between unlimited requests while a bundle waits for the update.
+pub(crate) const URGENT_SPACING_MS: u64 = 100;
+/// The least time between other unlimited requests, and between unanswered small ones.
+const SPACING_MS: u64 = 250;
+/// How long a claimant is not asked, because a near peer may answer first.
+const CLAIMANT_DELAY_MS: u64 = 50;
+/// If all members repeat a request at once, one in this many sends an unlimited one to the claimant.
+const MEMBERS_PER_CLAIMANT_REQUEST: usize = 50;
+
+/// What a request waits for, and so what a slow answer says.
+#[derive(Clone, Copy, PartialEq)]
+enum RequestKind {
+    /// Only the member's own link should limit it.
+    Regular,
+    /// It crosses a path that the neighborhood may share.
+    Far,
+    Small,
+}
+
+struct Outstanding {
+    peer: MemberId,
+    kind: RequestKind,
+    sent_ms: u64,
+    /// The part of the answer's time that distance explains.
+    propagation_ms: u64,
+    /// Whether the member was getting bundles, so that a quick answer shows bandwidth beyond them.
+    follows_applied_bundle: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct RequestScheduler {
+    /// At most one per peer. No other peer's update is examined.
+    outstanding: Vec<Outstanding>,
+    /// The peers that have not answered their latest unlimited request quickly. They are asked less,
+    /// so Byzantine ones cannot keep making the member's link seem slow.
+    slow_peers: BTreeSet<MemberId>,
+    /// Since the latest request.
+    has_applied_bundle: bool,
+    regular: Backoff,
+    far: Backoff,
+    /// When the latest unlimited request was sent.
+    sent_ms: Option<u64>,
+    /// The urgent requests since the member was last known to be up to date.
+    urgent_attempt_count: usize,
+    overload: OverloadDetector,
+    /// Set while an unlimited request has preceded the first claim.
+    claimant_request_ms: Option<u64>,
+}
+
+impl RequestScheduler {
+    pub fn is_overloaded(&self) -> bool {
+        self.overload.is_overloaded
+    }
+
+    /// Returns whether a recent request has not been answered quickly.
+    pub fn is_slow(&self, now_ms: u64) -> bool {
+        self.regular.slow_request_count() > 0 && !self.regular.is_idle(now_ms)
+    }
+
+    /// Notes that the member has applied a bundle of honest payers, and so is not far behind.
+    pub fn handle_applied_bundle(&mut self) {
+        (self.urgent_attempt_count, self.has_applied_bundle) = (0, true);
+    }
+
+    /// Notes that the connection to `peer` has closed or been replaced, which loses its answer.
+    pub fn handle_link_change(&mut self, now_ms: u64, peer: MemberId) {
+        if let Some(request) = self.take_outstanding(peer)
+            && let Some(backoff) = self.get_backoff(request.kind)
+        {
+            backoff.handle_loss(now_ms, request.sent_ms);
+        }
+    }
+
+    /// Returns whether an update from `peer` was asked for. `equivalent_ms` is the time in which the
+    /// present load sends a member as many bytes of shards.
+    pub fn handle_answer(&mut self, now_ms: u64, peer: MemberId, equivalent_ms: u64) -> bool {
+        let Some(request) = self.take_outstanding(peer) else { return false };
+        if let Some(backoff) = self.get_backoff(request.kind) {
+            backoff.handle_answer(now_ms, request.sent_ms, request.propagation_ms);
+            self.claimant_request_ms = self.claimant_request_ms.map(|due_ms| due_ms.min(now_ms));
+        }
+        let Outstanding { kind, sent_ms, propagation_ms, follows_applied_bundle, .. } = request;
+        let is_quick = now_ms <= sent_ms + QUICK_ANSWER_MS + propagation_ms;
+        if is_quick && kind != RequestKind::Small {
+            self.slow_peers.remove(&peer);
+        }
+        if kind == RequestKind::Regular {
+            // A small update needs fewer round trips than `propagation_ms` allows.
+            let duration_ms = (now_ms - sent_ms).saturating_sub(propagation_ms / 2);
+            tracing::debug!(peer = peer.0, duration_ms, equivalent_ms, "received a cut");
+            let transfer =
+                Transfer { sent_ms, duration_ms, equivalent_ms, is_quick, follows_applied_bundle };
+            self.overload.handle_transfer(now_ms, &transfer);
+        }
+        true
+    }
+
+    fn get_backoff(&mut self, kind: RequestKind) -> Option<&mut Backoff> {
+        match kind {
+            RequestKind::Regular => Some(&mut self.regular),
+            RequestKind::Far => Some(&mut self.far),
+            RequestKind::Small => None,
+        }
+    }
+
+    fn take_outstanding(&mut self, peer: MemberId) -> Option<Outstanding> {
+        self.outstanding.extract_if(.., |request| request.peer == peer).next()
+    }
+
+    /// Returns when [`Self::poll_request`] may next return a request.
+    pub fn get_deadline_ms(&self, claims: &FetchQueue) -> u64 {
+        self.claimant_request_ms.unwrap_or(u64::MAX).min(self.get_unlimited_request_ms(claims))
+    }
+
+    fn get_unlimited_request_ms(&self, claims: &FetchQueue) -> u64 {
+        if claims.is_empty() && !self.overload.is_overloaded {
+            return u64::MAX;
+        }
+        let spacing_ms = if claims.is_urgent() { URGENT_SPACING_MS } else { SPACING_MS };
+        self.sent_ms.map_or(0, |sent_ms| self.regular.ready_ms().max(sent_ms + spacing_ms))
+    }
+
+    /// Returns the next request to send. Each of the `claims`, whose peers must be in `sources`,
+    /// leads to at most one unlimited request and one small one.
+    pub fn poll_request(
+        &mut self,
+        now_ms: u64,
+        claims: &mut FetchQueue,
+        sources: &RepairSources<'_>,
+        rng: &mut impl Rng,
+    ) -> Option<(MemberId, CutScope)> {
+        let (peer, kind) = match self.pop_claimant(now_ms, claims) {
+            Some(claimant) => (claimant, RequestKind::Small),
+            None if self.get_unlimited_request_ms(claims) > now_ms => return None,
+            None => self.choose_source(now_ms, claims, sources, rng)?,
+        };
+        // The latest round trip includes queueing delay, and would make a congested answer quick.
+        let propagation_ms =
+            ROUND_TRIPS_PER_UPDATE * u64::from(sources.get_base_round_trip_ms(peer));
+        let scope = match kind {
+            RequestKind::Small => CutScope::Small,
+            _ if self.regular.has_waited(now_ms, QUICK_ANSWER_MS + propagation_ms) => {
+                CutScope::Compact
+            }
+            _ if self.overload.needs_compact_updates(now_ms) => CutScope::Compact,
+            _ if sources.near.contains(&peer) => CutScope::Full,
+            _ => CutScope::Compact,
+        };
+        self.overload.is_overloaded |= kind == RequestKind::Regular
+            && self.regular.suggests_slow_link()
+            && self.regular.has_waited(now_ms, OVERLOAD_DELAY_MS + propagation_ms);
+        if let Some(backoff) = self.get_backoff(kind) {
+            backoff.handle_request(now_ms, propagation_ms);
+            self.slow_peers.insert(peer);
+            self.urgent_attempt_count += usize::from(claims.is_urgent());
+            (self.sent_ms, self.claimant_request_ms) =
+                (Some(now_ms), Some(now_ms + CLAIMANT_DELAY_MS));
+        }
+        self.take_outstanding(peer);
+        let follows_applied_bundle = std::mem::take(&mut self.has_applied_bundle);
+        self.outstanding.push(Outstanding {
+            peer,
+            kind,
+            sent_ms: now_ms,
+            propagation_ms,
+            follows_applied_bundle,
+        });
+        Some((peer, scope))
+    }
+
+    /// Removes the first claim if it is due, and returns its peer unless a request would be wasted.
+    fn pop_claimant(&mut self, now_ms: u64, claims: &mut FetchQueue) -> Option<MemberId> {
+        self.claimant_request_ms.take_if(|due_ms| *due_ms <= now_ms)?;
+        let claimant = claims.pop_front()?;
+        let is_asked = self.outstanding.iter().any(|request| {
+            request.peer == claimant
+                && request.kind != RequestKind::Small
+                && now_ms < request.sent_ms + IDLE_RESET_MS
+        });
+        (!self.overload.is_overloaded && !is_asked).then_some(claimant)
+    }
+
+    fn choose_source(
+        &mut self,
+        now_ms: u64,
+        claims: &FetchQueue,
+        sources: &RepairSources<'_>,
+        rng: &mut impl Rng,
+    ) -> Option<(MemberId, RequestKind)> {
+        let is_first = self.regular.is_idle(now_ms);
+        if is_first || sources.all.is_empty() {
+            (self.regular, self.far, self.urgent_attempt_count) = Default::default();
+            self.overload.is_overloaded &= !sources.all.is_empty();
+        }
+        let slow_count = self.regular.slow_request_count();
+        let may_go_further = !is_first
+            && !self.overload.is_overloaded
+            && slow_count == 0
+            && self.far.ready_ms() <= now_ms;
+        let mut draw_share = |count: usize, population: usize| {
+            may_go_further && rng.random_bool((count as f64 / population.max(1) as f64).min(0.5))
+        };
+        if let Some(claimant) = claims.front()
+            && draw_share(1, sources.all.len().min(MEMBERS_PER_CLAIMANT_REQUEST))
+        {
+            return Some((claimant, RequestKind::Far));
+        }
+        let (mut candidates, kind) = if draw_share(self.urgent_attempt_count, sources.near.len()) {
+            (sources.list_far_peers(), RequestKind::Far)
+        } else if slow_count % 3 == 2 || self.overload.is_overloaded && rng.random_ratio(1, 4) {
+            // The near peers may be slow, and not the member's link.
+            (sources.list_far_peers(), RequestKind::Regular)
+        } else {
+            (sources.near.clone(), RequestKind::Regular)
+        };
+        // An urgent claimant is the aggregator, whose uplink every payment waits for.
+        if is_first && claims.is_urgent() && candidates.len() > 1 {
+            candidates.retain(|&peer| Some(peer) != claims.front());
+        }
+        let is_responsive = |peer: &MemberId| !self.slow_peers.contains(peer);
+        // Otherwise the few peers that were not asked during an outage would get every request.
+        if candidates.iter().any(is_responsive) && !rng.random_ratio(1, 4) {
+            candidates.retain(is_responsive);
+        }
+        Some((*candidates.choose(rng)?, kind))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,70 @@
+//! Takes a ledger block together with the ledger's accepted cut.
+//!
+//! A certificate may be shown only to the ledger, which then releases the inflow in it to a closed
+//! account. A member that knew the release but not the inflow would find that account insolvent,
+//! and refuse its certified payments for good. So the member observes a block only once its own
+//! cut covers the accepted one. The merge is solvent, for the same reason as a checkpoint is.
+
+use std::sync::Arc;
+
+use kupari_types::ledger::{LedgerUpdate, LedgerView};
+use kupari_types::{CutEntry, MemberId};
+
+use super::apply::record_advance;
+use crate::Effect;
+use crate::catch_up::cut_sync::list_head_indexes;
+use crate::state::Record;
+use crate::step::context::Context;
+
+/// Returns whether `view` may replace the observed one.
+pub(crate) fn is_later_view(context: &Context, view: &LedgerView) -> bool {
+    let observed = context.state().ledger();
+    observed.height < view.height && view.may_follow(observed)
+}
+
+/// Observes the block of `update`, or asks for the accepted heads that the cut and `update` lack.
+pub(crate) fn observe_update(context: &mut Context, update: &LedgerUpdate) {
+    let (LedgerUpdate { view, signature, entries }, observed) =
+        (update, context.state().ledger().clone());
+    if !is_later_view(context, view) {
+        return;
+    }
+    let cut = context.state().cut();
+    let is_ahead = |payer: MemberId| view.get_account(payer).accepted_index > cut.get_index(payer);
+    let entries: Vec<_> = entries.iter().filter(|entry| is_ahead(entry.payer())).cloned().collect();
+    if entries.len() < context.committee.members().filter(|&payer| is_ahead(payer)).count() {
+        return context.effects.push(Effect::FetchLedgerHeads(list_head_indexes(context)));
+    }
+    if !entries.is_empty() {
+        merge_entries(context, entries);
+    }
+    context.record_lazily(match view.has_same_state(&observed) {
+        true => Record::ObserveUnchangedView(view.get_stamp()),
+        false => Record::ObserveView(view.clone()),
+    });
+    context.record_lazily(Record::SetViewSignature(*signature));
+}
+
+/// Records the accepted `entry` of an unsettleable payer, unless the state has it or a later one.
+pub(crate) fn keep_accepted_head(context: &mut Context, entry: &CutEntry) {
+    let stored = context.state().accepted_heads().get(&entry.payer());
+    if stored.is_none_or(|stored| stored.head.header().index < entry.head.header().index) {
+        context.record(Record::KeepAcceptedHead(entry.clone()));
+    }
+}
+
+/// The ledger's signature makes `entries` valid, so neither certificates nor funds are checked.
+fn merge_entries(context: &mut Context, mut entries: Vec<CutEntry>) {
+    entries.retain(|entry| {
+        !context.check_conflicting_head(&entry.head) && !context.check_shrunk_totals(entry)
+    });
+    // A head that certifies a lock is applied as a batch, which its payees may have to fetch.
+    let mut batches = Vec::new();
+    entries.retain(|CutEntry { head, .. }| {
+        let lock = context.state().get_lock(head.header().payer);
+        let lock = lock.filter(|lock| lock.header() == head.header());
+        batches.extend(lock.map(|lock| (Arc::clone(lock), head.clone())));
+        lock.is_none()
+    });
+    record_advance(context, entries, batches);
+}

@@ -1,0 +1,3 @@
+//! The peer messages about the payers' chains.
+
+pub(crate) mod bundle;

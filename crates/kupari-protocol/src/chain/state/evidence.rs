@@ -1,0 +1,65 @@
+//! The fraud proofs that the member keeps until the ledger acts on them.
+//!
+//! A further proof of one kind against one payer is kept only if it is the first to implicate the payer or
+//! the first to implicate endorsers, which bounds their memory.
+
+use std::mem::discriminant;
+
+use kupari_types::ledger::FraudProof;
+use kupari_types::{Batch, Head, MemberId};
+
+use crate::state::MemberState;
+
+impl MemberState {
+    /// Returns whether `proof` would add to what the member holds and the ledger has done.
+    pub(crate) fn is_new_evidence(&self, proof: &FraudProof) -> bool {
+        let payer = get_offending_payer(proof);
+        let is_equivalent = |other: &FraudProof| {
+            get_offending_payer(other) == payer
+                && discriminant(other) == discriminant(proof)
+                && rank_proof(other) >= rank_proof(proof)
+        };
+        (proof.halts_payouts() || !self.ledger.get_account(payer).is_slashed)
+            && !self.evidence.iter().any(is_equivalent)
+    }
+
+    /// Returns whether the member holds a proof against `payer`.
+    pub(crate) fn has_evidence_against(&self, payer: MemberId) -> bool {
+        self.evidence.iter().any(|proof| get_offending_payer(proof) == payer)
+    }
+
+    pub(crate) fn keep_evidence(&mut self, proof: FraudProof) {
+        if self.is_new_evidence(&proof) {
+            self.evidence.push(proof);
+        }
+    }
+
+    /// Keeps the evidence if the certified `head` conflicts with the `lock` that it released.
+    pub(crate) fn check_released_lock(&mut self, lock: &Batch, head: &Head) {
+        if lock.header().is_double_spend_with(head.header()) {
+            let headers = [lock.signed().clone(), head.to_signed()];
+            self.keep_evidence(FraudProof::DoubleSpend(Box::new(headers)));
+        }
+    }
+
+    /// Drops the proofs against payers that the latest ledger block shows as slashed. A proof that
+    /// halts payouts stays, because slashing its payer is not its only effect.
+    pub(crate) fn remove_resolved_evidence(&mut self) {
+        let evidence = std::mem::take(&mut self.evidence);
+        evidence.into_iter().for_each(|proof| self.keep_evidence(proof));
+    }
+}
+
+/// Returns whether `proof` slashes an endorser, and whether it slashes the payer.
+fn rank_proof(proof: &FraudProof) -> (bool, bool) {
+    let (offenders, payer) = (proof.get_offenders(), get_offending_payer(proof));
+    (offenders.iter().any(|member| member != payer), offenders.contains(payer))
+}
+
+fn get_offending_payer(proof: &FraudProof) -> MemberId {
+    match proof {
+        FraudProof::DoubleSpend(headers) => headers[0].header.payer,
+        FraudProof::ShrunkTotals(entries) => entries[0].payer(),
+        FraudProof::ConflictingCertificates(heads) => heads[0].header().payer,
+    }
+}

@@ -1,0 +1,43 @@
+//! How a locked batch is written to the log, where batches are most of the bytes.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::{Batch, CompactBatch};
+
+use crate::state::MemberState;
+
+/// A batch that extends its payer's locked chain at this point of the log. Its encoding is always compact.
+#[derive(Clone, Debug)]
+pub(crate) enum LoggedBatch {
+    /// On the leader that created the record.
+    Whole(Arc<Batch>),
+    Compact(CompactBatch),
+}
+
+impl LoggedBatch {
+    pub(crate) fn to_batch(&self, state: &MemberState) -> Arc<Batch> {
+        match self {
+            Self::Whole(batch) => batch.clone(),
+            Self::Compact(compact) => {
+                Arc::new(compact.expand_after(&state.get_locked_tip(compact.payer())))
+            }
+        }
+    }
+}
+
+impl BorshSerialize for LoggedBatch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Whole(batch) => CompactBatch::new(batch).serialize(writer),
+            Self::Compact(compact) => compact.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for LoggedBatch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        CompactBatch::deserialize_reader(reader).map(Self::Compact)
+    }
+}

@@ -1,0 +1,121 @@
+//! The signed headers that the member's locks no longer hold, until every member has been shown them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::{Committee, MAX_LOCKED_HEADERS, MemberId, SignedHeader};
+
+use crate::state::MemberState;
+
+/// The headers of all payers, in equal shares. Each has about 250 bytes.
+const TOTAL_CAPACITY: usize = 8_192;
+
+/// Returns the number of one payer's headers beyond which its oldest is evicted.
+fn get_payer_capacity(member_count: usize) -> usize {
+    (TOTAL_CAPACITY / member_count).clamp(2 * MAX_LOCKED_HEADERS, 16 * MAX_LOCKED_HEADERS)
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReleasedHeaders {
+    /// By payer, oldest first, with their serial numbers. The signatures are verified.
+    headers: BTreeMap<MemberId, VecDeque<(u64, SignedHeader)>>,
+    next_serial: u64,
+    /// By member, the serial number below which its audit is finished.
+    audited_serials: BTreeMap<MemberId, u64>,
+}
+
+impl ReleasedHeaders {
+    pub fn is_empty(&self) -> bool {
+        self.headers.is_empty()
+    }
+
+    pub fn next_serial(&self) -> u64 {
+        self.next_serial
+    }
+
+    pub fn get_audited_serial(&self, peer: MemberId) -> u64 {
+        self.audited_serials.get(&peer).copied().unwrap_or(0)
+    }
+
+    fn iter_entries(&self, payer: MemberId) -> impl Iterator<Item = &(u64, SignedHeader)> {
+        self.headers.get(&payer).into_iter().flatten()
+    }
+
+    pub fn iter_headers(&self, payer: MemberId) -> impl Iterator<Item = &SignedHeader> {
+        self.iter_entries(payer).map(|(_, signed)| signed)
+    }
+
+    /// Returns the first `limit` headers in `serials`, and the serial number to continue from. `evicted`
+    /// has the first `limit + 1` evicted headers in `serials`.
+    pub fn list_page(
+        &self,
+        evicted: &[(u64, SignedHeader)],
+        serials: Range<u64>,
+        limit: usize,
+    ) -> (Vec<SignedHeader>, u64) {
+        let entries = self.headers.values().flatten().chain(evicted);
+        let mut entries = Vec::from_iter(entries.filter(|(serial, _)| serials.contains(serial)));
+        entries.sort_unstable_by_key(|(serial, _)| *serial);
+        let next_serial = entries.get(limit).map_or(serials.end, |(serial, _)| *serial);
+        (entries.iter().take(limit).map(|(_, signed)| signed.clone()).collect(), next_serial)
+    }
+}
+
+impl MemberState {
+    pub(crate) fn released_headers(&self) -> &ReleasedHeaders {
+        &self.released_headers
+    }
+
+    /// Returns whether the locks on `payer` and its headers that no quorum has been shown fill half of
+    /// its capacity.
+    pub(crate) fn has_audit_backlog(&self, committee: &Committee, payer: MemberId) -> bool {
+        let released = &self.released_headers;
+        let count = get_payer_capacity(self.locks.len()) / 2;
+        let count = count.saturating_sub(self.locks[payer.index()].batches.len());
+        let entry = released.headers.get(&payer).and_then(|entries| entries.iter().nth_back(count));
+        entry.is_some_and(|(serial, _)| {
+            let auditors = released.audited_serials.values().filter(|&audited| audited > serial);
+            auditors.count() < committee.quorum_size()
+        })
+    }
+
+    /// Returns the released headers that keeping the new `headers` evicts, with their serial numbers.
+    pub(crate) fn list_evictions(&self, headers: &[SignedHeader]) -> Vec<(u64, SignedHeader)> {
+        let (released, capacity) = (&self.released_headers, get_payer_capacity(self.locks.len()));
+        let mut new_counts = BTreeMap::<MemberId, usize>::new();
+        headers.iter().for_each(|signed| *new_counts.entry(signed.header.payer).or_default() += 1);
+        // A step releases at most one window of a payer, so no new header is evicted.
+        let evictions = new_counts.into_iter().flat_map(|(payer, new_count)| {
+            let excess_count =
+                (released.iter_entries(payer).count() + new_count).saturating_sub(capacity);
+            released.iter_entries(payer).take(excess_count)
+        });
+        evictions.cloned().collect()
+    }
+
+    pub(crate) fn keep_released_headers(&mut self, headers: &[SignedHeader]) {
+        let (released, capacity) =
+            (&mut self.released_headers, get_payer_capacity(self.locks.len()));
+        for signed in headers {
+            self.locks[signed.header.payer.index()].overtaken.take_if(|lock| **lock == *signed);
+            let entries = released.headers.entry(signed.header.payer).or_default();
+            if entries.len() == capacity {
+                entries.pop_front();
+            }
+            entries.push_back((released.next_serial, signed.clone()));
+            released.next_serial += 1;
+        }
+    }
+
+    pub(crate) fn finish_peer_audit(&mut self, peer: MemberId, next_serial: u64) {
+        let released = &mut self.released_headers;
+        released.audited_serials.insert(peer, next_serial);
+        let members = (0..).map(MemberId).take(self.locks.len());
+        let first_serial = members.map(|member| released.get_audited_serial(member)).min();
+        released.headers.retain(|_, entries| {
+            entries.retain(|&(serial, _)| Some(serial) >= first_serial);
+            !entries.is_empty()
+        });
+    }
+}

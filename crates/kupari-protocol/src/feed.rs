@@ -1,0 +1,9 @@
+//! Explains every change of the member's balance by an entry in its history.
+
+pub(crate) mod backfill;
+pub(crate) mod imports;
+pub(crate) mod incoming;
+pub(crate) mod message;
+pub(crate) mod page_check;
+pub(crate) mod state;
+pub(crate) mod statements;

@@ -1,0 +1,376 @@
+//! Fetches the details of saved payments from the other party to them.
+//!
+//! A payee asks after it merged a cut or missed a remittance. A payer asks after it lost its disks,
+//! to get its payment ids back. Receipts verify themselves, and the certified totals show whether
+//! any is missing, so a counterparty can withhold its own payments' details and nothing more.
+
+mod forgotten_batch;
+mod late_details;
+mod lost_payments;
+mod pages;
+mod progress;
+
+use std::collections::BTreeMap;
+use std::io;
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{MemberId, MemberSet};
+
+use self::forgotten_batch::keep_forgotten_head;
+pub(crate) use self::forgotten_batch::{
+    complete_receipt, keep_stored_remittances, send_forgotten_head,
+};
+use self::late_details::deliver_late_details;
+pub(crate) use self::late_details::import_late_details;
+pub(crate) use self::lost_payments::refuse_possible_duplicates;
+use self::lost_payments::{finish_outgoing, recover_payments};
+pub(crate) use self::pages::create_receipt_page;
+use self::pages::trim_page;
+use self::progress::Progress;
+use super::page_check::VerifiedPage;
+use crate::history::catch_damage;
+use crate::leader::Committed;
+use crate::message::Direction::{self, Incoming, Outgoing};
+use crate::message::{PeerMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
+use crate::state::Record;
+use crate::step::context::Context;
+use crate::step::invalid::InvalidData;
+
+/// A remittance that is merely slower than its certificate arrives within this time.
+const FIRST_QUERY_DELAY_MS: u64 = 100;
+/// The delay after an answer that had nothing new. It doubles up to `QUERY_TIMEOUT_MS`.
+const EMPTY_PAGE_DELAY_MS: u64 = 100;
+const QUERY_TIMEOUT_MS: u64 = 3_000;
+/// The queries that may be active at once. It bounds the memory of the pages that wait for their
+/// turn, and keeps that wait below `QUERY_TIMEOUT_MS`.
+const MAX_ACTIVE_QUERIES: usize = 64;
+/// The same on an overloaded link, where pages that arrive together only make each other time out.
+const MAX_OVERLOADED_QUERIES: usize = 8;
+/// How long an unanswered query counts as active, so that silent peers do not hold up the others.
+const ACTIVE_QUERY_MS: u64 = 500;
+/// The grace period after a rollback, when the payer may have to scan its whole history, as a multiple
+/// of `details_timeout_ms`. Otherwise it is 1.
+const ROLLBACK_GRACE_FACTOR: u64 = 60;
+
+struct Fetch {
+    /// The counterparty has no receipt between the coverage and this sequence number.
+    scanned_sequence: u64,
+    /// For outgoing payments: the end of the part of the chain that the member has lost.
+    lost_until_sequence: u64,
+    /// What the counterparty's latest page said that it lacks.
+    gap: Option<ReceiptGap>,
+    outstanding: Option<ReceiptQuery>,
+    /// When the next query is due, or the outstanding one is repeated.
+    query_ms: u64,
+    /// Until when the outstanding query counts toward `MAX_ACTIVE_QUERIES`.
+    active_until_ms: u64,
+    empty_page_count: u32,
+    progress: Progress,
+}
+
+#[derive(Default)]
+pub(crate) struct Backfill {
+    fetches: BTreeMap<(Direction, MemberId), Fetch>,
+    /// The member's head index when its outgoing coverage was last compared with the cut.
+    checked_index: Option<u64>,
+    /// The same for the latest head that a recovery has examined.
+    recovered_index: u64,
+    /// By payer, the `from_sequence` of the latest query for the details in a hole of its feed.
+    hole_queries: BTreeMap<MemberId, u64>,
+    next_hole_scan_ms: u64,
+    /// By payer, a recent sequence number below which the feed lacked nothing. A fetch starts there,
+    /// because the latest receipt may be far back in the payer's history.
+    complete_sequences: BTreeMap<MemberId, u64>,
+}
+
+impl Backfill {
+    /// Keeps fetching from `payer` until its feed is complete. Returns since when that has stalled.
+    pub fn require_incoming(&mut self, context: &mut Context, payer: MemberId) -> u64 {
+        let progress = &mut self.get_fetch(context, Incoming, payer).progress;
+        let covered_total = context.state().get_coverage(Incoming, payer).total;
+        let uncovered_amount = context.state().get_uncovered_amount(Incoming, payer);
+        progress.update_target(context.now_ms(), covered_total, uncovered_amount);
+        progress.start_ms()
+    }
+
+    /// Notes that the feed has reported payments of `payer` as a sum.
+    pub fn handle_reported_gap(&mut self, context: &mut Context, payer: MemberId) {
+        self.get_fetch(context, Incoming, payer).progress.handle_reported_gap(context.now_ms());
+    }
+
+    /// Returns when the pages of `payer` last advanced, unless they have passed `sequence`.
+    pub fn get_approach_ms(&self, payer: MemberId, sequence: u64) -> Option<u64> {
+        let fetch = self.fetches.get(&(Incoming, payer))?;
+        (fetch.scanned_sequence <= sequence).then_some(fetch.progress.page_ms())
+    }
+
+    /// Returns where `payer` says that it lacks receipts.
+    pub fn get_gap(&self, payer: MemberId) -> Option<ReceiptGap> {
+        self.fetches.get(&(Incoming, payer))?.gap
+    }
+
+    /// Returns the counterparties from which the member has waited in vain for `details_timeout_ms`.
+    pub fn list_silent_counterparties(&self, context: &Context) -> MemberSet {
+        let is_silent = |fetch: &Fetch| {
+            fetch.progress.start_ms() + context.tuning.details_timeout_ms <= context.now_ms()
+        };
+        self.fetches.iter().filter(|(_, fetch)| is_silent(fetch)).map(|(key, _)| key.1).collect()
+    }
+
+    fn get_fetch(
+        &mut self,
+        context: &mut Context,
+        direction: Direction,
+        peer: MemberId,
+    ) -> &mut Fetch {
+        let complete_sequence =
+            self.complete_sequences.get(&peer).filter(|_| direction == Incoming);
+        let [payer, payee] = context.state().get_pair(direction, peer);
+        self.fetches.entry((direction, peer)).or_insert_with(|| Fetch {
+            scanned_sequence: complete_sequence.copied().unwrap_or(0),
+            lost_until_sequence: context.state().cut().get_next_sequence(context.member),
+            gap: None,
+            outstanding: None,
+            query_ms: context.schedule(FIRST_QUERY_DELAY_MS),
+            active_until_ms: 0,
+            empty_page_count: 0,
+            progress: Progress::new(
+                context.now_ms(),
+                context.state().cut().get_totals(payer).get(payee),
+            ),
+        })
+    }
+
+    /// Makes the queries to `peer` due, but behind the older ones: peers that keep reconnecting
+    /// could otherwise occupy all of `MAX_ACTIVE_QUERIES`.
+    pub fn handle_connected(&mut self, context: &mut Context, peer: MemberId) {
+        for direction in [Incoming, Outgoing] {
+            let fetch = self.fetches.entry((direction, peer));
+            fetch.and_modify(|fetch| fetch.query_ms = fetch.query_ms.min(context.now_ms()));
+        }
+        self.query_hole(context, peer);
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let index = context.state().cut().get_index(context.member);
+        if context.state().recovery().is_some()
+            && std::mem::replace(&mut self.recovered_index, index) != index
+        {
+            keep_forgotten_head(context);
+        }
+        self.find_lost_payments(context);
+        let state = context.state();
+        self.fetches
+            .retain(|&(direction, peer), _| state.get_uncovered_amount(direction, peer) > 0);
+        self.send_queries(context);
+        if context.poll_deadline(self.next_hole_scan_ms) {
+            self.next_hole_scan_ms = context.schedule(context.tuning.details_timeout_ms / 4);
+            for payer in context.committee.members() {
+                self.query_hole(context, payer);
+                if context.state().get_uncovered_amount(Incoming, payer) == 0
+                    && let sequence @ 2.. = context.state().cut().get_next_sequence(payer)
+                {
+                    self.complete_sequences.insert(payer, sequence);
+                }
+            }
+        }
+    }
+
+    /// Sends the queries that have been due for longest, up to `MAX_ACTIVE_QUERIES`.
+    fn send_queries(&mut self, context: &mut Context) {
+        let (mut due, mut active_count) = (Vec::new(), 0);
+        for (&key, fetch) in &mut self.fetches {
+            if context.poll_deadline(fetch.query_ms) {
+                due.push((key, fetch));
+            } else if !context.poll_deadline(fetch.active_until_ms) {
+                active_count += 1;
+            }
+        }
+        due.sort_by_key(|(_, fetch)| fetch.query_ms);
+        let (max_count, active_ms) = match context.cadence.is_overloaded() {
+            true => (MAX_OVERLOADED_QUERIES, QUERY_TIMEOUT_MS),
+            false => (MAX_ACTIVE_QUERIES, ACTIVE_QUERY_MS),
+        };
+        due.truncate(max_count.saturating_sub(active_count));
+        for ((direction, peer), fetch) in due {
+            let covered_sequence = context.state().get_coverage(direction, peer).next_sequence;
+            let from_sequence = fetch.scanned_sequence.max(covered_sequence);
+            let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
+            fetch.query_ms = context.schedule(QUERY_TIMEOUT_MS);
+            fetch.active_until_ms = context.schedule(active_ms);
+            context.send(peer, PeerMessage::ReceiptQuery(query));
+        }
+    }
+
+    /// Starts a fetch for each payee that the member's chain pays more than its history shows.
+    fn find_lost_payments(&mut self, context: &mut Context) {
+        let index = Some(context.state().cut().get_index(context.member));
+        if context.state().recovery().is_some()
+            || std::mem::replace(&mut self.checked_index, index) == index
+        {
+            return;
+        }
+        for payee in context.committee.members() {
+            if context.state().get_uncovered_amount(Outgoing, payee) > 0 {
+                self.get_fetch(context, Outgoing, payee);
+            }
+        }
+        // The ledger sees only the sum of the withdrawals.
+        let ledger = context.committee.ledger_payee();
+        if context.state().get_uncovered_amount(Outgoing, ledger) > 0 {
+            finish_outgoing(
+                context,
+                ledger,
+                0..context.state().cut().get_next_sequence(context.member),
+            );
+        }
+    }
+
+    fn query_hole(&mut self, context: &mut Context, payer: MemberId) {
+        if let Some((start, _)) = context.state().get_coverage(Incoming, payer).hole {
+            let from_sequence = start.max(self.hole_queries.get(&payer).copied().unwrap_or(0));
+            self.hole_queries.insert(payer, from_sequence);
+            let query = ReceiptQuery { direction: Incoming, from_sequence };
+            context.send(payer, PeerMessage::ReceiptQuery(query));
+        }
+    }
+
+    /// Returns whether an arriving page is of use. If so, its query stays active while it waits.
+    pub fn admit_page(&mut self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
+        if let Some(fetch) = self.fetches.get_mut(&(query.direction, peer))
+            && fetch.outstanding == Some(query)
+        {
+            fetch.active_until_ms = fetch.query_ms;
+        }
+        self.is_expected(context, peer, query)
+    }
+
+    /// Returns whether a page that answers `query` from `peer` is of use.
+    pub fn is_expected(&self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
+        let hole = context.state().get_coverage(Incoming, peer).hole;
+        self.fetches
+            .get(&(query.direction, peer))
+            .is_some_and(|fetch| fetch.outstanding == Some(query))
+            || self.hole_queries.get(&peer) == Some(&query.from_sequence)
+                && query.direction == Incoming
+                && hole.is_some()
+    }
+
+    pub fn handle_page(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        peer: MemberId,
+        page: VerifiedPage,
+    ) -> io::Result<Result<(), InvalidData>> {
+        let mut page = page.into_page();
+        if !self.is_expected(context, peer, page.query) {
+            return Ok(Ok(()));
+        }
+        if let Err(invalid) = trim_page(context, peer, &mut page) {
+            return Ok(Err(invalid));
+        }
+        let key = (page.query.direction, peer);
+        match self.fetches.get_mut(&key).filter(|fetch| fetch.outstanding == Some(page.query)) {
+            Some(fetch) => {
+                if fetch.apply_page(context, peer, page) {
+                    self.fetches.remove(&key);
+                }
+            }
+            None => {
+                let result = deliver_late_details(context, committed, peer, page);
+                if let Ok(Some(next_sequence)) = catch_damage(result)? {
+                    self.hole_queries.insert(peer, next_sequence);
+                    self.query_hole(context, peer);
+                }
+            }
+        }
+        Ok(Ok(()))
+    }
+}
+
+impl Fetch {
+    /// Delivers the answer to the outstanding query. Returns whether that ends a recovery of ids.
+    fn apply_page(&mut self, context: &mut Context, peer: MemberId, page: ReceiptPage) -> bool {
+        let ReceiptPage { query, mut receipts, mut next_sequence, gap } = page;
+        let direction = query.direction;
+        let coverage = context.state().get_coverage(direction, peer);
+        let covered_total = coverage.total;
+        self.gap = gap;
+        // The feed reports the sum of a gap before any later payment.
+        if let Some(gap) = gap
+            && direction == Incoming
+            && coverage.is_before_end(&gap)
+        {
+            receipts.retain(|receipt| receipt.certified.header.first_sequence < gap.first_sequence);
+            next_sequence = next_sequence.min(gap.first_sequence);
+        }
+        for receipt in receipts {
+            let state = context.state();
+            if receipt.certified.header.first_sequence
+                >= state.get_coverage(direction, peer).next_sequence
+                && receipt.compute_amount() <= state.get_uncovered_amount(direction, peer).into()
+            {
+                self.progress.credit_receipt(context.now_ms(), get_encoded_size(&receipt));
+                match direction {
+                    Incoming => context.record(Record::Deliver(receipt)),
+                    Outgoing => recover_payments(context, receipt),
+                }
+            }
+        }
+        (self.outstanding, self.active_until_ms) = (None, 0);
+        let is_repeated = context.state().may_repeat_next_event(peer);
+        let factor = if is_repeated { ROLLBACK_GRACE_FACTOR } else { 1 };
+        // Nobody can verify a page without receipts. It earns 1 ms for each sequence number.
+        let credit_ms = match context.state().get_coverage(direction, peer).total > covered_total {
+            true => u64::MAX,
+            false => next_sequence.saturating_sub(query.from_sequence),
+        };
+        let grace_ms = factor * context.tuning.details_timeout_ms;
+        self.progress.credit_grace(context.now_ms(), credit_ms, grace_ms);
+        self.scanned_sequence = self.scanned_sequence.max(next_sequence);
+        self.query_ms = if next_sequence > query.from_sequence {
+            self.empty_page_count = 0;
+            context.now_ms()
+        } else {
+            self.empty_page_count = (self.empty_page_count + 1).min(8);
+            context
+                .schedule(QUERY_TIMEOUT_MS.min(EMPTY_PAGE_DELAY_MS << (self.empty_page_count - 1)))
+        };
+        let is_finished = direction == Outgoing
+            && (context.state().get_uncovered_amount(Outgoing, peer) == 0
+                || next_sequence >= self.lost_until_sequence);
+        if is_finished {
+            let first_sequence = self.gap.map_or(0, |gap| gap.first_sequence);
+            finish_outgoing(context, peer, first_sequence..self.lost_until_sequence);
+        }
+        is_finished
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn reconnecting_peers_do_not_starve_a_query() {
+        let mut context = Context::from_test_network(&TestNetwork::new(MAX_ACTIVE_QUERIES + 2, 0));
+        let (mut backfill, payers) =
+            (Backfill::default(), Vec::from_iter(context.committee.members()));
+        let [_, reconnecting_payers @ .., last_payer] = &payers[..] else { unreachable!() };
+        for &payer in &payers[1..] {
+            backfill.require_incoming(&mut context, payer);
+        }
+        for is_expected in [false, true] {
+            context.now.monotonic_ms += FIRST_QUERY_DELAY_MS;
+            reconnecting_payers
+                .iter()
+                .for_each(|&payer| backfill.handle_connected(&mut context, payer));
+            backfill.send_queries(&mut context);
+            let is_queried = backfill.fetches[&(Incoming, *last_payer)].outstanding.is_some();
+            assert_eq!(is_queried, is_expected);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Completes the receipt of a batch that was certified after its payer had lost its disks.
+//!
+//! A payee that stored the remittances has the only copy of the ids. If it is away at that time, it
+//! later merges a cut beyond the batch, and never sees the certificate. So it keeps its part of the
+//! batch, and the payer keeps the certificate and shows it with its answers to receipt queries.
+
+use std::io;
+use std::sync::Arc;
+
+use kupari_types::{CutEntry, Head, HeaderBody, MemberId, Receipt};
+
+use crate::feed::imports::import_receipt;
+use crate::history::HistoryBody;
+use crate::history::forgotten::{
+    UncertifiedReceipt, find_forgotten_head, find_uncertified_receipt,
+};
+use crate::leader::Committed;
+use crate::message::Direction::{Incoming, Outgoing};
+use crate::message::{PeerMessage, ReceiptQuery};
+use crate::state::Record;
+use crate::step::context::Context;
+
+/// Keeps the stored remittances that merging `entries` is about to drop, with their locked payments.
+pub(crate) fn keep_stored_remittances(context: &mut Context, entries: &[CutEntry]) {
+    for payer in entries.iter().map(CutEntry::payer) {
+        let state = context.state();
+        if let Some((lock, proof)) =
+            state.get_lock(payer).zip(state.stored_remittances().get(&payer))
+            && let chunks = lock.payments().select_chunks(context.member)
+            && !chunks.is_empty()
+        {
+            let (header, remittances) = (lock.header().clone(), proof.clone());
+            let receipt = Box::new(UncertifiedReceipt { header, chunks, remittances });
+            context.record(Record::AppendHistory(HistoryBody::UncertifiedReceipt(receipt)));
+        }
+    }
+}
+
+/// Keeps the member's own head, if it may certify payments that the history lacks.
+pub(super) fn keep_forgotten_head(context: &mut Context) {
+    let state = context.state();
+    if let Some(head) = state.cut().get_head(context.member)
+        && (head.header().has_payments() || head.header().is_seal())
+        && state.sum_uncovered(Outgoing) > 0
+    {
+        context.record(Record::AppendHistory(HistoryBody::ForgottenHead(head.clone())));
+    }
+}
+
+/// Shows `payee` the first forgotten head that its `query` may be about.
+pub(crate) fn send_forgotten_head(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    payee: MemberId,
+    query: ReceiptQuery,
+) -> io::Result<()> {
+    let has_lost_receipts = committed.state.get_uncovered_amount(Outgoing, payee) > 0
+        || committed.state.get_gap(Outgoing, payee).is_some();
+    if query.direction == Incoming
+        && has_lost_receipts
+        && let Some(head) = find_forgotten_head(committed.history, query.from_sequence)?
+    {
+        context.send(payee, PeerMessage::AuditHead(Arc::new(head)));
+    }
+    Ok(())
+}
+
+/// Imports the receipt that the unverified `head` completes, if there is one. Its payer is a member.
+pub(crate) fn complete_receipt(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    head: &Head,
+) -> io::Result<()> {
+    let (payer, payee) = (head.header().payer, context.member);
+    let index = match head.header().body {
+        HeaderBody::Seal { previous_index } => previous_index,
+        _ => head.header().index,
+    };
+    let state = context.state();
+    let is_complete = state.get_uncovered_amount(Incoming, payer) == 0
+        && state.get_coverage(Incoming, payer).hole.is_none();
+    if !is_complete
+        && !state.imported_receipts().contains_key(&(payer, index))
+        && let Some(kept) = find_uncertified_receipt(committed.history, payer, index)?
+        && let Head { certified, signature } =
+            head.certify_previous(&kept.header).unwrap_or_else(|| head.clone())
+        && certified.header == kept.header
+    {
+        let (chunks, remittances) = (kept.chunks, Some(kept.remittances));
+        let receipt = Receipt { certified, signature, payee, chunks, remittances };
+        if let Err(error) = import_receipt(context, committed, &receipt)? {
+            tracing::debug!(?error, index, "the stored remittances yield no receipt");
+        }
+    }
+    Ok(())
+}

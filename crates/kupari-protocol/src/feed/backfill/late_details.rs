@@ -1,0 +1,82 @@
+//! Records the details of incoming payments that the feed has already reported without them.
+
+use std::io;
+
+use kupari_types::{MemberId, Receipt};
+
+use crate::history::HistoryBody;
+use crate::history::query::has_remittances;
+use crate::leader::Committed;
+use crate::message::Direction::Incoming;
+use crate::message::ReceiptPage;
+use crate::state::Record;
+use crate::step::context::Context;
+
+/// Fills the oldest part of the hole in the feed of `payer` from `page`. Returns the sequence number
+/// to continue from, if the page made progress.
+///
+/// A batch is recorded at most once: only in the step that moves the hole past it, and only if the
+/// history lacks its remittances. The history can show that only for its committed part.
+pub(super) fn deliver_late_details(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    payer: MemberId,
+    page: ReceiptPage,
+) -> io::Result<Option<u64>> {
+    if context.state().import_count() != committed.state.import_count() {
+        return Ok(None);
+    }
+    let committed_sequence = committed.state.get_coverage(Incoming, payer).next_sequence;
+    let next_sequence = page.next_sequence.min(committed_sequence);
+    let hole = context.state().get_coverage(Incoming, payer).hole;
+    let Some((start, end)) =
+        hole.filter(|&(start, _)| next_sequence > start.max(page.query.from_sequence))
+    else {
+        return Ok(None);
+    };
+    // Every read precedes the first record, because a page that fails is applied again.
+    let mut late_receipts = Vec::new();
+    for receipt in page.receipts {
+        let header = &receipt.certified.header;
+        if receipt.remittances.is_some()
+            && (start..end.min(next_sequence)).contains(&header.first_sequence)
+            && !has_remittances(committed.history, header)?
+        {
+            late_receipts.push(receipt);
+        }
+    }
+    // A payer must not be able to cause a write with each empty page.
+    let needs_record = next_sequence >= end || !late_receipts.is_empty();
+    for receipt in late_receipts {
+        context.record_lazily(Record::AppendHistory(HistoryBody::DetailsReceived(receipt)));
+    }
+    if needs_record {
+        context.record_lazily(Record::DeliverLate { payer, receipts: Vec::new(), next_sequence });
+    }
+    Ok(Some(next_sequence))
+}
+
+/// Records the details in a client's verified `receipt`, if the feed has passed its batch without them.
+/// Returns false if that is unknown, because a record that may have them is not committed.
+pub(crate) fn import_late_details(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    receipt: &Receipt,
+) -> io::Result<bool> {
+    let (state, header) = (context.state(), &receipt.certified.header);
+    let [coverage, committed_coverage] =
+        [state, committed.state].map(|state| state.get_coverage(Incoming, header.payer));
+    if receipt.remittances.is_none()
+        || !state.has_reported_batch(header)
+        || has_remittances(committed.history, header)?
+    {
+        return Ok(true);
+    }
+    let is_committed = committed.state.has_reported_batch(header)
+        && (coverage.hole, state.import_count())
+            == (committed_coverage.hole, committed.state.import_count());
+    if is_committed {
+        context.record(Record::ImportDetails(receipt.clone()));
+    }
+    Ok(is_committed)
+}

@@ -1,0 +1,61 @@
+//! Creates receipt pages, and checks those of other members against the cut.
+
+use std::io;
+
+use kupari_types::{MemberId, Receipt};
+
+use crate::catch_up::fetch_queue::FetchReason;
+use crate::history::query::read_receipts;
+use crate::leader::Committed;
+use crate::message::Direction::{Incoming, Outgoing};
+use crate::message::{ReceiptPage, ReceiptQuery};
+use crate::step::context::Context;
+use crate::step::invalid::InvalidData;
+
+/// Checks that `page` is about the right pair, and trims it to the part that the cut covers.
+pub(super) fn trim_page(
+    context: &mut Context,
+    peer: MemberId,
+    page: &mut ReceiptPage,
+) -> Result<(), InvalidData> {
+    let [payer, payee] = context.state().get_pair(page.query.direction, peer);
+    if page.receipts.iter().any(|receipt| [receipt.payer(), receipt.payee] != [payer, payee]) {
+        return Err(InvalidData("receipt of another pair of members"));
+    }
+    let cut = context.state().cut();
+    page.next_sequence = page.next_sequence.min(cut.get_next_sequence(payer));
+    let (head_index, get_index) =
+        (cut.get_index(payer), |receipt: &Receipt| receipt.certified.header.index);
+    if let Some(later) =
+        page.receipts.extract_if(.., |receipt| get_index(receipt) > head_index).last()
+    {
+        context.fetch_queue.push(peer, FetchReason::Heads(vec![(payer, get_index(&later))]));
+    }
+    Ok(())
+}
+
+/// Answers `peer` from the committed history.
+pub(crate) fn create_receipt_page(
+    committed: &mut Committed<'_>,
+    peer: MemberId,
+    query: ReceiptQuery,
+) -> io::Result<ReceiptPage> {
+    let direction = match query.direction {
+        Incoming => Outgoing,
+        Outgoing => Incoming,
+    };
+    let state = committed.state;
+    let pair = state.get_pair(direction, peer);
+    let (mut receipts, page_end) = read_receipts(committed.history, pair, query.from_sequence)?;
+    // The member may still be fetching these very payments itself. A payer does not know until the
+    // end whether its payee has left one out, and so where its own gap is.
+    let coverage = state.get_coverage(direction, peer);
+    let known_end = match (state.get_uncovered_amount(direction, peer), direction) {
+        (0, _) => state.cut().get_next_sequence(pair[0]),
+        (_, Incoming) => coverage.next_sequence,
+        (_, Outgoing) => coverage.get_first_unaccounted_sequence(),
+    };
+    receipts.retain(|receipt| receipt.certified.header.first_sequence < known_end);
+    let next_sequence = page_end.unwrap_or(u64::MAX).min(known_end);
+    Ok(ReceiptPage { query, receipts, next_sequence, gap: state.get_gap(direction, peer) })
+}

@@ -1,0 +1,215 @@
+//! Gets the payments of imported receipts into the cut and the feed.
+//!
+//! A receipt may hold the only copy of its certificate and of its remittances. So it stays in the
+//! member's state until neither is needed, and every leader resumes the work from there.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{HeaderBody, MemberId, Receipt, get_generation};
+
+use super::backfill::import_late_details;
+use super::incoming::Feed;
+use crate::api::RequestError;
+use crate::catch_up::audit::audit_receipt;
+use crate::history::catch_damage;
+use crate::history::query::contradicts_remittances;
+use crate::leader::Committed;
+use crate::message::Direction::Incoming;
+use crate::message::PeerMessage;
+use crate::state::{MemberState, Record};
+use crate::step::context::Context;
+
+/// The number and the encoded size of the kept receipts, beyond which an import is turned away.
+const MAX_RECEIPT_COUNT: usize = 4_096;
+const MAX_RECEIPT_BYTES: usize = 16 << 20;
+const SCAN_INTERVAL_MS: u64 = 100;
+/// The most receipts that one scan looks up in the history.
+const MAX_LOOKUPS_PER_SCAN: usize = 32;
+/// The delay between broadcasts of a certificate doubles this often, from one gossip interval.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+/// What this leader has done for one receipt.
+#[derive(Default)]
+struct Progress {
+    backoff_exponent: u32,
+    next_broadcast_ms: u64,
+    has_passed_remittances: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Importer {
+    /// By payer and batch index.
+    progress: BTreeMap<(MemberId, u64), Progress>,
+    next_scan_ms: u64,
+}
+
+/// Verifies a client's `receipt`, and records it unless its payments and details are in the feed.
+pub(crate) fn import_receipt(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    receipt: &Receipt,
+) -> io::Result<Result<(), RequestError>> {
+    if let Err(reason) = verify_receipt(context, receipt) {
+        return Ok(Err(RequestError::InvalidReceipt(reason)));
+    }
+    // A dishonest payer could give a batch of an earlier release two sets of remittances.
+    if contradicts_remittances(committed.history, receipt)? {
+        let reason = "the member has received this payment with another id or other texts";
+        return Ok(Err(RequestError::InvalidReceipt(reason.to_owned())));
+    }
+    let header = &receipt.certified.header;
+    audit_receipt(context, committed, receipt)?;
+    if context.state().has_reported_batch(header)
+        && import_late_details(context, committed, receipt)?
+    {
+        return Ok(Ok(()));
+    }
+    let receipts = context.state().imported_receipts();
+    let kept = receipts.get(&(header.payer, header.index));
+    if kept.is_none_or(|kept| kept.remittances.is_none() && receipt.remittances.is_some()) {
+        if receipts.len() >= MAX_RECEIPT_COUNT
+            || get_encoded_size(&(receipts, receipt)) > MAX_RECEIPT_BYTES
+        {
+            return Ok(Err(RequestError::Overloaded));
+        }
+        context.record(Record::KeepReceipt(Arc::new(receipt.clone())));
+    }
+    Ok(Ok(()))
+}
+
+fn verify_receipt(context: &mut Context, receipt: &Receipt) -> Result<(), String> {
+    receipt.verify(&mut context.verifier).map_err(|error| error.to_string())?;
+    if receipt.payee != context.member || !context.committee.contains(receipt.payer()) {
+        Err("the payee is another member".to_owned())
+    } else if is_omitted_by_seal(context.state(), receipt) {
+        Err("the ledger has sealed the payer's chain without this payment".to_owned())
+    } else {
+        Ok(())
+    }
+}
+
+/// Returns the index of the last header in the cut that `payer` signed itself.
+fn get_last_signed_index(state: &MemberState, payer: MemberId) -> u64 {
+    match state.cut().get_head(payer).map(|head| &head.header().body) {
+        Some(&HeaderBody::Seal { previous_index }) => previous_index,
+        _ => state.cut().get_index(payer),
+    }
+}
+
+/// Returns whether the cut shows that a seal has timed out without the batch of `receipt`.
+fn is_omitted_by_seal(state: &MemberState, receipt: &Receipt) -> bool {
+    let (header, payer) = (&receipt.certified.header, receipt.payer());
+    let exceeds_total = header.first_sequence >= state.get_coverage(Incoming, payer).next_sequence
+        && receipt.compute_amount() > state.get_uncovered_amount(Incoming, payer).into();
+    header.generation() < get_generation(state.cut().get_index(payer))
+        && (header.index > get_last_signed_index(state, payer) || exceeds_total)
+}
+
+impl Importer {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        feed: &mut Feed,
+    ) -> io::Result<()> {
+        if context.state().imported_receipts().is_empty()
+            || !context.poll_deadline(self.next_scan_ms)
+        {
+            return Ok(());
+        }
+        self.next_scan_ms = context.schedule(SCAN_INTERVAL_MS);
+        let keys = context.state().imported_receipts().keys();
+        let payers = BTreeSet::from_iter(keys.map(|&(payer, _)| payer));
+        self.broadcast_certificate(context, &payers);
+        payers.iter().for_each(|&payer| self.deliver_receipts(context, feed, payer));
+        self.drop_finished_receipts(context, committed)
+    }
+
+    /// Shows everybody the certificate that has been due for longest. Its endorsers hold the batch and
+    /// its ancestors, apply them and announce that.
+    fn broadcast_certificate(&mut self, context: &mut Context, payers: &BTreeSet<MemberId>) {
+        let get_key = |receipt: &Receipt| (receipt.payer(), receipt.certified.header.index);
+        let unapplied =
+            payers.iter().filter_map(|&payer| context.state().find_unapplied_receipt(payer));
+        let earliest = unapplied.min_by_key(|receipt| {
+            self.progress.get(&get_key(receipt)).map(|progress| progress.next_broadcast_ms)
+        });
+        let Some(receipt) = earliest else { return };
+        let progress = self.progress.entry(get_key(receipt)).or_default();
+        if progress.next_broadcast_ms <= context.now_ms() {
+            progress.next_broadcast_ms =
+                context.now_ms() + (context.tuning.gossip_ms << progress.backoff_exponent);
+            if context.has_quorum_connected() {
+                progress.backoff_exponent = MAX_BACKOFF_EXPONENT.min(progress.backoff_exponent + 1);
+            }
+            context.broadcast(PeerMessage::Certified(Box::new(receipt.certified.clone())));
+        }
+    }
+
+    /// Delivers the applied receipts of `payer` if they are all that its feed lacks. Otherwise only
+    /// the `feed` knows whether an earlier payment is missing, so it gets their remittances.
+    fn deliver_receipts(&mut self, context: &mut Context, feed: &mut Feed, payer: MemberId) {
+        let state = context.state();
+        let last_index = get_last_signed_index(state, payer);
+        let (mut deliverable, mut amount) = (Vec::new(), 0);
+        for receipt in state.iter_imported_receipts(payer) {
+            let header = &receipt.certified.header;
+            let is_due = header.index <= last_index && !state.has_reported_batch(header);
+            let Some(proof) = receipt.remittances.as_ref().filter(|_| is_due) else { continue };
+            let progress = self.progress.entry((payer, header.index)).or_default();
+            if !std::mem::replace(&mut progress.has_passed_remittances, true) {
+                feed.handle_remittances(context, payer, header.index, proof.clone(), 0);
+            }
+            // The cut does not show whether an earlier seal has omitted a batch.
+            if header.generation() == get_generation(last_index) {
+                amount += receipt.compute_amount();
+                deliverable.push(receipt.clone());
+            }
+        }
+        if amount == u128::from(state.get_uncovered_amount(Incoming, payer)) {
+            for receipt in deliverable {
+                context.record(Record::Deliver(Receipt::clone(&receipt)));
+            }
+        }
+    }
+
+    /// Drops the receipts that have nothing left to add, after adding any details that the feed lacks.
+    fn drop_finished_receipts(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+    ) -> io::Result<()> {
+        let state = context.state();
+        let finished = state.imported_receipts().values().filter(|receipt| {
+            let header = &receipt.certified.header;
+            state.has_reported_batch(header) || is_omitted_by_seal(state, receipt)
+        });
+        for receipt in Vec::from_iter(finished.take(MAX_LOOKUPS_PER_SCAN).cloned()) {
+            let (payer, index) = (receipt.payer(), receipt.certified.header.index);
+            if is_omitted_by_seal(context.state(), &receipt) {
+                let payer = context.committee.get_name(payer);
+                tracing::error!(
+                    payer,
+                    index,
+                    "a seal has omitted the batch of an imported receipt"
+                );
+            } else {
+                match catch_damage(import_late_details(context, committed, &receipt))? {
+                    Ok(true) => {}
+                    Ok(false) => break,
+                    // A scan after the repair finishes this receipt.
+                    Err(_) => continue,
+                }
+            }
+            self.progress.remove(&(payer, index));
+            context.record_lazily(Record::DropReceipt(payer, index));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+use kupari_types::testing::TestNetwork;
+use kupari_types::{Batch, Cut, CutEntry, Head, PaymentList, Remittance, RemittanceSet};
+
+use super::*;
+use crate::Effect;
+use crate::api::MissingRange;
+use crate::chain::apply::apply_certified;
+use crate::history::MemoryHistory;
+
+const PAYER: MemberId = MemberId(1);
+
+struct Fixture {
+    network: TestNetwork,
+    context: Context,
+    importer: Importer,
+    /// The payer's cut, which the member gets only by [`Fixture::merge_cut`].
+    payer_cut: Cut,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let network = TestNetwork::new(4, 100);
+        let mut payer_cut = Cut::new(&network.committee);
+        network.pay(&mut payer_cut, PAYER, &[]);
+        let context = Context::from_test_network(&network);
+        Self { network, context, importer: Importer::default(), payer_cut }
+    }
+
+    fn create_receipt(&mut self, amount: u64) -> Receipt {
+        let (payee, remittance) = (self.context.member, Remittance::new("id".into(), "".into()));
+        let list = PaymentList::new([(payee, amount)]);
+        let remittances = RemittanceSet::new(&[0; 16], [(payee, &remittance)]);
+        let header = self.payer_cut.create_payment_header(PAYER, &list, remittances.root());
+        let batch = Batch::new(self.network.sign_batch(header.unwrap()).signed().clone(), list);
+        let head = self.network.certify(&batch, &[1, 2, 3].map(MemberId));
+        self.payer_cut.apply_batch(&batch, head.clone());
+        let remittances = remittances.into_proofs().next().map(|(_, proof)| proof);
+        Receipt { remittances, ..Receipt::new(Head::clone(&head), batch.payments(), payee) }
+    }
+
+    fn merge_cut(&mut self) {
+        let entries = Vec::from_iter(self.payer_cut.get_entry(PAYER));
+        apply_certified(&mut self.context, entries, Vec::new()).unwrap();
+    }
+
+    fn import_receipt(&mut self, receipt: &Receipt) -> Result<(), RequestError> {
+        let (state, history) = (&self.context.state().clone(), &mut MemoryHistory::default());
+        let mut committed = Committed { state, applied_index: 0, history };
+        import_receipt(&mut self.context, &mut committed, receipt).unwrap()
+    }
+
+    /// Advances the importer a minute later. Returns whether it broadcast a certificate.
+    fn run_scan(&mut self) -> bool {
+        let context = &mut self.context;
+        context.now.monotonic_ms += 60_000;
+        let (state, history) = (&context.state().clone(), &mut MemoryHistory::default());
+        let (mut committed, mut feed) =
+            (Committed { state, applied_index: 0, history }, Feed::new(context));
+        self.importer.advance(context, &mut committed, &mut feed).unwrap();
+        let mut effects = context.effects.drain(..);
+        effects.any(|effect| matches!(effect, Effect::Broadcast(PeerMessage::Certified(_))))
+    }
+
+    /// Returns the sum that the feed has reported, and the number of kept receipts.
+    fn get_progress(&self) -> (u64, usize) {
+        let state = self.context.state();
+        (state.get_coverage(Incoming, PAYER).total, state.imported_receipts().len())
+    }
+}
+
+#[test]
+fn every_leader_repeats_the_certificate_until_the_payment_is_delivered() {
+    let mut fixture = Fixture::new();
+    let receipt = fixture.create_receipt(5);
+    fixture.import_receipt(&receipt).unwrap();
+    assert!(fixture.run_scan() && fixture.run_scan());
+    fixture.importer = Importer::default();
+    assert!(fixture.run_scan());
+    fixture.merge_cut();
+    assert!(!fixture.run_scan() && !fixture.run_scan());
+    assert_eq!(fixture.get_progress(), (5, 0));
+}
+
+#[test]
+fn receipt_behind_a_missing_payment_adds_its_details_after_the_range() {
+    let mut fixture = Fixture::new();
+    let [_, receipt] = [3, 5].map(|amount| fixture.create_receipt(amount));
+    fixture.merge_cut();
+    fixture.import_receipt(&receipt).unwrap();
+    fixture.import_receipt(&Receipt { remittances: None, ..receipt }).unwrap();
+    fixture.run_scan();
+    assert_eq!(fixture.get_progress(), (0, 1));
+    let range =
+        MissingRange { counterparty: PAYER, first_sequence: 1, last_sequence: 2, amount: 8 };
+    fixture.context.record(Record::ReportRange(Incoming, range));
+    fixture.run_scan();
+    assert_eq!((fixture.get_progress(), fixture.context.state().import_count()), ((8, 0), 1));
+}
+
+#[test]
+fn receipt_that_a_seal_has_omitted_is_refused() {
+    let mut fixture = Fixture::new();
+    let (network, tip) = (&fixture.network, fixture.payer_cut.get_tip(PAYER));
+    let head =
+        Head::sign_seal(&network.committee, &*network.ledger_keys, tip.create_seal_header(1, 0));
+    let seal = CutEntry { head: head.into(), totals: tip.totals().clone().into() };
+    apply_certified(&mut fixture.context, vec![seal], Vec::new()).unwrap();
+    let receipt = fixture.create_receipt(5);
+    assert!(matches!(fixture.import_receipt(&receipt), Err(RequestError::InvalidReceipt(_))));
+}

@@ -1,0 +1,227 @@
+//! Puts incoming payments into the history, in sequence order for each payer.
+//!
+//! Money is spendable as soon as its batch is applied. Only the event waits: for the remittance,
+//! which the payer sends separately, and for earlier payments that a merged cut skipped.
+
+mod early;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{MemberId, Receipt, RemittanceProof};
+
+use self::early::{EarlyRemittances, estimate_memory_bytes, limit_fetch_delay_ms};
+use super::backfill::Backfill;
+use crate::api::MissingRange;
+use crate::chain::recent::AppliedBatch;
+use crate::message::Direction::Incoming;
+use crate::state::Record;
+use crate::step::context::Context;
+
+/// The memory for payments that wait for earlier ones, or for their remittances.
+const MAX_UNDELIVERED_BYTES: usize = 32 << 20;
+
+/// An applied batch that pays the member.
+pub(crate) struct IncomingBatch {
+    pub applied: AppliedBatch,
+    /// The payer's total for the member before this batch.
+    pub total_before: u64,
+}
+
+struct Undelivered {
+    receipt: Receipt,
+    total_before: u64,
+    byte_count: usize,
+    applied_ms: u64,
+}
+
+/// A payer with payments that are not in the history yet.
+#[derive(Default)]
+struct Inbox {
+    undelivered: VecDeque<Undelivered>,
+    /// The sum of their sizes. The queue is long while the feed catches up.
+    undelivered_bytes: usize,
+    /// Whether the timeout for the payer's receipts is stopped, and when it last started again.
+    is_suspended: bool,
+    resumed_ms: u64,
+}
+
+pub(crate) struct Feed {
+    inboxes: BTreeMap<MemberId, Inbox>,
+    early: EarlyRemittances,
+    /// Set while there is no inbox. Nothing then needs a scan before the cut version changes, or before
+    /// this deadline.
+    idle: Option<(u64, u64)>,
+}
+
+impl Feed {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            inboxes: context.committee.members().map(|payer| (payer, Inbox::default())).collect(),
+            early: EarlyRemittances::new(context),
+            idle: None,
+        }
+    }
+
+    pub fn handle_remittances(
+        &mut self,
+        context: &Context,
+        payer: MemberId,
+        index: u64,
+        proof: RemittanceProof,
+        certificate_timeout_ms: u64,
+    ) {
+        let fetch_ms =
+            context.now_ms() + limit_fetch_delay_ms(context, payer, certificate_timeout_ms);
+        self.early.insert_proof(context, (payer, index), proof, fetch_ms);
+        let idle = self.idle.filter(|_| index > context.state().cut().get_index(payer));
+        self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(fetch_ms)));
+    }
+
+    pub fn advance(&mut self, context: &mut Context, backfill: &mut Backfill) {
+        self.early.store_proofs(context);
+        if context.state().needs_repeatable_totals() {
+            context.record(Record::LimitRepeatableEvents);
+        }
+        if let Some((version, deadline_ms)) = self.idle
+            && version == context.cut_version()
+            && !context.poll_deadline(deadline_ms)
+        {
+            return;
+        }
+        for payer in context.merged_payers.drain(..) {
+            self.inboxes.entry(payer).or_default();
+        }
+        for IncomingBatch { applied, total_before } in std::mem::take(&mut context.incoming_batches)
+        {
+            let head = applied.head.as_ref().clone();
+            let receipt = Receipt::new(head, applied.batch.payments(), context.member);
+            let (payer, byte_count) = (receipt.payer(), get_encoded_size(&receipt));
+            let (inbox, applied_ms) = (self.inboxes.entry(payer).or_default(), context.now_ms());
+            inbox.undelivered_bytes += byte_count;
+            inbox.undelivered.push_back(Undelivered {
+                receipt,
+                total_before,
+                byte_count,
+                applied_ms,
+            });
+        }
+        self.early.attach_proofs(context, |(payer, index), proof| {
+            self.inboxes.get_mut(&payer).is_some_and(|inbox| inbox.attach_remittances(index, proof))
+        });
+        self.inboxes.retain(|&payer, inbox| inbox.advance(context, backfill, payer));
+        self.limit_memory();
+        let deadline_ms = self.early.advance(context);
+        self.idle = self.inboxes.is_empty().then_some((context.cut_version(), deadline_ms));
+    }
+
+    /// Shortens the longest inbox. Payments that need not wait have left already, so a payer that
+    /// withholds details cannot displace them. What is dropped is fetched again.
+    fn limit_memory(&mut self) {
+        while self.inboxes.values().map(|inbox| inbox.undelivered_bytes).sum::<usize>()
+            > MAX_UNDELIVERED_BYTES
+            && let Some(inbox) =
+                self.inboxes.values_mut().max_by_key(|inbox| inbox.undelivered_bytes)
+            && let Some(dropped) = inbox.undelivered.pop_back()
+        {
+            inbox.undelivered_bytes -= dropped.byte_count;
+        }
+    }
+}
+
+impl Inbox {
+    /// Returns whether anything is still outstanding.
+    fn advance(&mut self, context: &mut Context, backfill: &mut Backfill, payer: MemberId) -> bool {
+        self.deliver_ready(context, backfill, payer);
+        if context.state().get_uncovered_amount(Incoming, payer) == 0 {
+            return false;
+        }
+        let stalled_since_ms = backfill.require_incoming(context, payer);
+        if self.is_suspended {
+            self.resumed_ms = context.now_ms();
+        }
+        // A client may have seen these payments before a rollback, and would not recognize their sum
+        // by its event id. While no later payment waits behind them, nothing is gained by giving up.
+        self.is_suspended = context.state().may_repeat_all_events(payer)
+            && self.undelivered.is_empty()
+            && !context.peers.is_reachable(payer, context.now_ms());
+        let deadline_ms = stalled_since_ms.max(self.resumed_ms) + context.tuning.details_timeout_ms;
+        if !self.is_suspended && context.poll_deadline(deadline_ms) {
+            self.report_gap(context, backfill, payer);
+        }
+        true
+    }
+
+    /// Returns whether `proof` has the missing remittances of the batch at `index`.
+    fn attach_remittances(&mut self, index: u64, proof: RemittanceProof) -> bool {
+        let has_index = |batch: &&mut Undelivered| batch.receipt.certified.header.index == index;
+        let Some(batch) = self.undelivered.iter_mut().rfind(has_index) else { return false };
+        if batch.receipt.remittances.is_some() || !batch.receipt.matches_remittances(&proof) {
+            return false;
+        }
+        let byte_count = estimate_memory_bytes(&proof);
+        batch.receipt.remittances = Some(proof);
+        batch.byte_count += byte_count;
+        self.undelivered_bytes += byte_count;
+        true
+    }
+
+    fn deliver_ready(&mut self, context: &mut Context, backfill: &Backfill, payer: MemberId) {
+        while let Some(next) = self.undelivered.front() {
+            let coverage = *context.state().get_coverage(Incoming, payer);
+            let header = &next.receipt.certified.header;
+            // The coverage exceeds `total_before` if the payer overstated the sum of a gap.
+            let is_covered = header.next_sequence() <= coverage.next_sequence
+                || next.total_before < coverage.total;
+            // A payer that is still sending earlier receipts has not withheld this remittance.
+            let approach_ms = backfill.get_approach_ms(payer, header.first_sequence);
+            let waiting_since_ms = next.applied_ms.max(approach_ms.unwrap_or(0));
+            let is_ready = is_covered
+                || next.total_before == coverage.total
+                    && (next.receipt.remittances.is_some()
+                        || context
+                            .poll_deadline(waiting_since_ms + context.tuning.details_timeout_ms));
+            let Some(next) = self.undelivered.pop_front_if(|_| is_ready) else { return };
+            self.undelivered_bytes -= next.byte_count;
+            if !is_covered {
+                context.record(Record::Deliver(next.receipt));
+            }
+        }
+    }
+
+    /// Gives up on the payments up to the end of the payer's gap, the first undelivered batch or the
+    /// head. A payer that lies about its gap moves amounts between its own events, whose sum never
+    /// exceeds its certified total.
+    fn report_gap(&mut self, context: &mut Context, backfill: &mut Backfill, payer: MemberId) {
+        let (cut, coverage) =
+            (context.state().cut(), context.state().get_coverage(Incoming, payer));
+        let (end_sequence, total) = match self.undelivered.front() {
+            Some(next) => (next.receipt.certified.header.first_sequence, next.total_before),
+            None => (cut.get_next_sequence(payer), cut.get_totals(payer).get(context.member)),
+        };
+        let gap = backfill.get_gap(payer).filter(|gap| {
+            coverage.is_before_end(gap) && gap.next_sequence < end_sequence && gap.total <= total
+        });
+        let (end_sequence, total) =
+            gap.map_or((end_sequence, total), |gap| (gap.next_sequence, gap.total));
+        if total > coverage.total {
+            // A payer whose pages passed the end has left out a receipt, which may be an earlier one.
+            let is_in_order = coverage.next_sequence < end_sequence
+                && backfill.get_approach_ms(payer, end_sequence - 1).is_some();
+            let unaccounted_sequence = coverage.get_first_unaccounted_sequence();
+            let range = MissingRange {
+                counterparty: payer,
+                first_sequence: if is_in_order {
+                    coverage.next_sequence.max(1)
+                } else {
+                    unaccounted_sequence
+                },
+                last_sequence: end_sequence - 1,
+                amount: total - coverage.total,
+            };
+            context.record(Record::ReportRange(Incoming, range));
+            backfill.handle_reported_gap(context, payer);
+            context.wake_at(0);
+        }
+    }
+}

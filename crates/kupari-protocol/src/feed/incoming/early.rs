@@ -1,0 +1,295 @@
+//! Remittances that arrived before their batch was applied, as most do.
+//!
+//! They cannot be verified yet, so they expire, and a payer is charged for their memory until they
+//! prove genuine. When the memory is full, the payer with the highest charge loses its own. Whatever
+//! is dropped can be fetched again, unless the payer has lost its disks.
+//!
+//! A seal may execute the locked batch of such a payer minutes later. Its payees then have the only
+//! copy of the ids, without which it holds every payment. So the remittances of a batch that stays
+//! locked do not expire. Those of each payer's next batch also go into the member's state, where they
+//! outlast its leader: on arrival, or with the lock if they are large.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use kupari_types::encoding::get_encoded_size;
+use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId, Remittance, RemittanceProof, Usage};
+use rand::seq::IndexedRandom;
+
+use crate::catch_up::fetch_queue::FetchReason;
+use crate::state::Record;
+use crate::step::context::Context;
+
+/// How many batches beyond its head a payer's remittances are kept for.
+const INDEX_WINDOW: u64 = 32;
+const MAX_MEMORY_BYTES: usize = 32 << 20;
+const LIFETIME_MS: u64 = 20_000;
+/// For each payer. It bounds what 99 Byzantine payers add to the state to 6 MiB.
+const MAX_STORED_BYTES: usize = 64 << 10;
+/// Larger remittances are stored while those of all payers stay within this.
+const MAX_TOTAL_STORED_BYTES: usize = 24 << 20;
+/// Above the longest encoded remittance. A payer must have a large batch locked to store much.
+const MAX_STORED_BYTES_PER_PAYMENT: usize = 2 << 10;
+/// The least time before a member looks for the certificate of a payer that it has no link to.
+const MIN_POLL_DELAY_MS: u64 = 50;
+
+struct Entry {
+    proof: RemittanceProof,
+    memory_bytes: usize,
+    /// When the payer is asked for the certificate, if it has not arrived.
+    fetch_ms: u64,
+    received_ms: u64,
+    encoded_bytes: usize,
+}
+
+pub(super) struct EarlyRemittances {
+    /// By payer and batch index.
+    entries: BTreeMap<(MemberId, u64), Entry>,
+    memory_bytes: usize,
+    unverified_bytes: Usage,
+    /// The payers that may have an entry that is not in the member's state.
+    unstored_payers: BTreeSet<MemberId>,
+    /// By payer, the encoded size of the proof that was stored last.
+    stored_bytes: Vec<usize>,
+}
+
+impl EarlyRemittances {
+    pub fn new(context: &Context) -> Self {
+        let mut early = Self {
+            entries: BTreeMap::new(),
+            memory_bytes: 0,
+            unverified_bytes: Usage::new(context.committee.member_count()),
+            unstored_payers: BTreeSet::new(),
+            stored_bytes: vec![0; context.committee.member_count()],
+        };
+        for (&payer, proof) in context.state().stored_remittances() {
+            let index = context.state().cut().get_index(payer) + 1;
+            early.stored_bytes[payer.index()] = get_encoded_size(proof);
+            early.insert_proof(context, (payer, index), proof.clone(), u64::MAX);
+        }
+        early
+    }
+
+    pub fn insert_proof(
+        &mut self,
+        context: &Context,
+        key: (MemberId, u64),
+        proof: RemittanceProof,
+        fetch_ms: u64,
+    ) {
+        let ((payer, index), now_ms) = (key, context.now_ms());
+        let memory_bytes = estimate_memory_bytes(&proof);
+        if index > context.state().cut().get_index(payer) + INDEX_WINDOW
+            || proof.group.remittances.len() > MAX_BATCH_PAYMENTS
+        {
+            return;
+        }
+        self.remove_entry(key);
+        self.unstored_payers.insert(payer);
+        let encoded_bytes = get_encoded_size(&proof);
+        let entry = Entry { proof, memory_bytes, fetch_ms, received_ms: now_ms, encoded_bytes };
+        self.entries.insert(key, entry);
+        self.memory_bytes += memory_bytes;
+        self.unverified_bytes.add_units(now_ms, payer, memory_bytes as i64);
+        while self.memory_bytes > MAX_MEMORY_BYTES
+            && let Some(&key) = self
+                .entries
+                .keys()
+                .max_by_key(|(payer, _)| self.unverified_bytes.get_units(now_ms, *payer))
+        {
+            self.remove_entry(key);
+        }
+    }
+
+    /// Passes the proofs of applied batches to `attach`, which returns whether a proof is genuine.
+    pub fn attach_proofs(
+        &mut self,
+        context: &Context,
+        mut attach: impl FnMut((MemberId, u64), RemittanceProof) -> bool,
+    ) {
+        let cut = context.state().cut();
+        for (key, entry) in
+            self.entries.extract_if(.., |&(payer, index), _| index <= cut.get_index(payer))
+        {
+            self.memory_bytes -= entry.memory_bytes;
+            if attach(key, entry.proof) {
+                self.unverified_bytes.add_units(
+                    context.now_ms(),
+                    key.0,
+                    -(entry.memory_bytes as i64),
+                );
+            }
+        }
+    }
+
+    /// Stores the proof of each payer's next batch. It runs in the step that locks a batch, so the
+    /// record is durable before the endorsement is sent.
+    pub fn store_proofs(&mut self, context: &mut Context) {
+        self.unstored_payers.retain(|&payer| {
+            let index = context.state().cut().get_index(payer) + 1;
+            let stored_payers = context.state().stored_remittances().keys();
+            let sum_stored_bytes =
+                || stored_payers.map(|other| self.stored_bytes[other.index()]).sum();
+            if let Some(entry) = self.entries.get(&(payer, index))
+                && entry.can_store_proof(context, payer, sum_stored_bytes)
+            {
+                self.stored_bytes[payer.index()] = entry.encoded_bytes;
+                context.record_lazily(Record::StoreRemittances(payer, entry.proof.clone()));
+            }
+            let is_stored = context.state().stored_remittances().contains_key(&payer);
+            let unstored_keys = (payer, index + u64::from(is_stored))..=(payer, u64::MAX);
+            self.entries.range(unstored_keys).next().is_some()
+        });
+    }
+
+    /// Asks for the certificates that are overdue, and drops expired proofs. Returns the next deadline.
+    pub fn advance(&mut self, context: &mut Context) -> u64 {
+        let mut deadline_ms = u64::MAX;
+        self.entries.retain(|&(payer, index), entry| {
+            if context.state().get_lock(payer).is_some_and(|lock| lock.header().index == index) {
+                entry.received_ms = context.now_ms();
+            }
+            let expires_at_ms = entry.received_ms + LIFETIME_MS;
+            if expires_at_ms <= context.now_ms() {
+                self.memory_bytes -= entry.memory_bytes;
+                return false;
+            }
+            if entry.fetch_ms <= context.now_ms() {
+                entry.fetch_certificate(context, payer, index);
+            }
+            deadline_ms = deadline_ms.min(entry.fetch_ms).min(expires_at_ms);
+            true
+        });
+        context.wake_at(deadline_ms);
+        deadline_ms
+    }
+
+    fn remove_entry(&mut self, key: (MemberId, u64)) {
+        self.memory_bytes -= self.entries.remove(&key).map_or(0, |entry| entry.memory_bytes);
+    }
+}
+
+/// Returns how long a member waits for the certificate that follows the remittances of `payer`.
+pub(super) fn limit_fetch_delay_ms(context: &Context, payer: MemberId, timeout_ms: u64) -> u64 {
+    if context.peers.is_reachable(payer, context.now_ms()) {
+        return timeout_ms;
+    }
+    timeout_ms.min(MIN_POLL_DELAY_MS.max(3 * context.cadence.get_round_ms()))
+}
+
+impl Entry {
+    fn can_store_proof(
+        &self,
+        context: &Context,
+        payer: MemberId,
+        sum_stored_bytes: impl FnOnce() -> usize,
+    ) -> bool {
+        let stored = context.state().stored_remittances();
+        let fits_with_lock = |lock: &Arc<Batch>| {
+            self.encoded_bytes
+                <= lock.header().sequence_count as usize * MAX_STORED_BYTES_PER_PAYMENT
+                && self.encoded_bytes + sum_stored_bytes() <= MAX_TOTAL_STORED_BYTES
+        };
+        !stored.contains_key(&payer)
+            && (self.encoded_bytes <= MAX_STORED_BYTES
+                || context.state().get_lock(payer).is_some_and(fits_with_lock))
+    }
+
+    /// A member without a link to the payer may lack one to the aggregator too. It polls other
+    /// members, at doubling intervals.
+    fn fetch_certificate(&mut self, context: &mut Context, payer: MemberId, index: u64) {
+        let (now_ms, reason) = (context.now_ms(), FetchReason::Heads(vec![(payer, index)]));
+        self.fetch_ms = u64::MAX;
+        if context.peers.is_reachable(payer, now_ms) {
+            context.fetch_queue.push(payer, reason);
+        } else if let Some(&peer) = context.list_reachable_peers().choose(&mut context.rng) {
+            self.fetch_ms = now_ms + MIN_POLL_DELAY_MS.max(now_ms - self.received_ms);
+            context.fetch_queue.push(peer, reason);
+        }
+    }
+}
+
+/// A short remittance is several times larger in memory than encoded.
+pub(super) fn estimate_memory_bytes(proof: &RemittanceProof) -> usize {
+    let item_bytes = size_of::<Remittance>() + size_of::<[String; 4]>();
+    size_of::<Entry>() + get_encoded_size(proof) + item_bytes * proof.group.remittances.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::RemittanceSet;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    fn create_proof(remittance_count: usize) -> RemittanceProof {
+        let remittance = Remittance::default();
+        let remittances = std::iter::repeat_n((MemberId(0), &remittance), remittance_count);
+        RemittanceSet::new(&[0; 16], remittances).into_proofs().next().unwrap().1
+    }
+
+    #[test]
+    fn small_proof_is_stored_on_arrival_and_large_one_with_its_lock() {
+        let network = TestNetwork::new(4, 0);
+        let mut context = Context::from_test_network(&network);
+        let (mut early, mut cut) = (EarlyRemittances::new(&context), context.state().cut().clone());
+        let [small_payer, large_payer, oversized_payer] = [1, 2, 3].map(MemberId);
+        for (payer, count) in [
+            (small_payer, 1),
+            (large_payer, MAX_BATCH_PAYMENTS),
+            (oversized_payer, MAX_BATCH_PAYMENTS),
+        ] {
+            early.insert_proof(&context, (payer, 1), create_proof(count), u64::MAX);
+        }
+        let mut list_stored_payers = |context: &mut Context| {
+            early.store_proofs(context);
+            Vec::from_iter(context.state().stored_remittances().keys().copied())
+        };
+        assert_eq!(list_stored_payers(&mut context), [small_payer]);
+        let locks =
+            [(large_payer, MAX_BATCH_PAYMENTS), (oversized_payer, 1)].map(|(payer, count)| {
+                network.pay(&mut cut, payer, &vec![(MemberId(0), 1); count]).into()
+            });
+        context.record(Record::create_lock(locks));
+        assert_eq!(list_stored_payers(&mut context), [small_payer, large_payer]);
+        let entries = Vec::from_iter(cut.get_entry(large_payer));
+        context.record(Record::Advance { entries, batches: Vec::new() });
+        assert_eq!(list_stored_payers(&mut context), [small_payer]);
+    }
+
+    #[test]
+    fn unverified_remittances_are_bounded_expire_and_do_not_displace_another_payers() {
+        let mut context = Context::from_test_network(&TestNetwork::new(300, 0));
+        let (mut early, honest_key) = (EarlyRemittances::new(&context), (MemberId(299), 1));
+        let filler = create_proof(75);
+        let fill_memory = |early: &mut EarlyRemittances, context: &Context| {
+            for key in (1..100)
+                .flat_map(|payer| (1..=2 * INDEX_WINDOW).map(move |index| (MemberId(payer), index)))
+            {
+                early.insert_proof(context, key, filler.clone(), u64::MAX);
+                assert!(early.memory_bytes <= MAX_MEMORY_BYTES);
+            }
+            assert!(early.memory_bytes > MAX_MEMORY_BYTES * 99 / 100);
+        };
+        for _ in 0..5 {
+            fill_memory(&mut early, &context);
+            context.now.monotonic_ms += LIFETIME_MS / 2;
+        }
+        early.insert_proof(&context, honest_key, create_proof(10_000), u64::MAX);
+        early.insert_proof(
+            &context,
+            (MemberId(100), 1),
+            create_proof(MAX_BATCH_PAYMENTS + 1),
+            u64::MAX,
+        );
+        fill_memory(&mut early, &context);
+        assert!(
+            early.entries.contains_key(&honest_key)
+                && !early.entries.contains_key(&(MemberId(100), 1))
+        );
+
+        context.now.monotonic_ms += LIFETIME_MS;
+        assert_eq!(early.advance(&mut context), u64::MAX);
+        assert_eq!((early.entries.len(), early.memory_bytes), (0, 0));
+    }
+}

@@ -1,0 +1,3 @@
+//! The peer messages that carry the details of payments.
+
+pub(crate) mod receipts;

@@ -1,0 +1,116 @@
+//! Adds the details of saved payments to the history.
+
+use std::collections::BTreeMap;
+
+use kupari_types::{MemberId, Receipt, RemittanceProof};
+
+use crate::api::MissingRange;
+use crate::history::HistoryBody;
+use crate::message::{Direction, ReceiptGap};
+use crate::state::{HistorySink, MemberState, Stage};
+
+impl MemberState {
+    pub(crate) fn stored_remittances(&self) -> &BTreeMap<MemberId, RemittanceProof> {
+        &self.stored_remittances
+    }
+
+    pub(crate) fn deliver_incoming(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
+        let header = &receipt.certified.header;
+        let coverage = &mut self.incoming[header.payer.index()];
+        let certified_total = self.cut.get_totals(header.payer).get(self.member);
+        coverage.extend(header.next_sequence(), get_amount(receipt), certified_total);
+        if receipt.remittances.is_none() {
+            coverage.widen_hole(header.first_sequence);
+        }
+        history.push_received(self.time_ms, receipt);
+    }
+
+    pub(crate) fn recover_outgoing(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
+        let (header, amount) = (&receipt.certified.header, get_amount(receipt));
+        let certified_total = self.cut.get_totals(self.member).get(receipt.payee);
+        self.outgoing[receipt.payee.index()].extend(
+            header.next_sequence(),
+            amount,
+            certified_total,
+        );
+        for remittance in receipt.iter_transfers().filter_map(|transfer| transfer.remittance) {
+            if let Some((payment, Stage::Queued(queue_index))) = self.outbox.find(&remittance.id)
+                && payment.request.payee == receipt.payee
+            {
+                self.remove_queued_payment(queue_index);
+            }
+        }
+        history.push(self.time_ms, || HistoryBody::Recovered(receipt.clone()));
+        if receipt.remittances.is_none() {
+            self.add_unrecovered(MissingRange::from_sent(receipt));
+        }
+    }
+
+    pub(crate) fn report_missing(
+        &mut self,
+        direction: Direction,
+        range: MissingRange,
+        history: &mut HistorySink<'_>,
+    ) {
+        match direction {
+            Direction::Incoming => {
+                let coverage = &mut self.incoming[range.counterparty.index()];
+                coverage.skip_range(&range);
+                coverage.widen_hole(range.first_sequence);
+                history.push(self.time_ms, || HistoryBody::Missing(range));
+            }
+            Direction::Outgoing => {
+                self.outgoing[range.counterparty.index()].skip_range(&range);
+                self.add_unrecovered(range);
+            }
+        }
+    }
+
+    pub(crate) fn report_range(
+        &mut self,
+        direction: Direction,
+        range: MissingRange,
+        history: &mut HistorySink<'_>,
+    ) {
+        self.report_missing(direction, range, history);
+        if direction == Direction::Outgoing {
+            history.push(self.time_ms, || HistoryBody::Unrecovered(range));
+        }
+        let earlier = self.get_gap(direction, range.counterparty);
+        let gap = ReceiptGap {
+            first_sequence: earlier.map_or(range.first_sequence, |gap| gap.first_sequence),
+            next_sequence: range.last_sequence + 1,
+            total: self.get_coverage(direction, range.counterparty).total,
+        };
+        self.gaps.insert((direction, range.counterparty), gap);
+    }
+
+    fn add_unrecovered(&mut self, range: MissingRange) {
+        match self.unrecovered.iter_mut().find(|earlier| earlier.counterparty == range.counterparty)
+        {
+            Some(earlier) => {
+                earlier.first_sequence = earlier.first_sequence.min(range.first_sequence);
+                earlier.last_sequence = range.last_sequence;
+                earlier.amount += range.amount;
+            }
+            None => self.unrecovered.push(range),
+        }
+    }
+}
+
+impl MissingRange {
+    /// Returns the range of the member's own payments in the delivered `receipt`.
+    pub(crate) fn from_sent(receipt: &Receipt) -> Self {
+        let header = &receipt.certified.header;
+        Self {
+            counterparty: receipt.payee,
+            first_sequence: header.first_sequence,
+            last_sequence: header.next_sequence() - 1,
+            amount: get_amount(receipt),
+        }
+    }
+}
+
+fn get_amount(receipt: &Receipt) -> u64 {
+    receipt.compute_amount().try_into().expect("a delivered receipt is part of a u64 total")
+}

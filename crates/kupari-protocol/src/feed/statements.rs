@@ -1,0 +1,274 @@
+//! Copies into the history what the ledger did to the member's account: each change of its funds
+//! without a payment, and its part of each settlement. Reverts both if the ledger discards their blocks.
+
+mod deposits;
+mod payouts;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use kupari_types::ledger::api::{DepositList, DepositQuery, SettlementQuery};
+use kupari_types::ledger::{LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, Settlement, SettlementList};
+
+use self::deposits::{
+    list_used_totals, record_fetched_deposits, split_deposits, sum_listed_deposits,
+};
+use self::payouts::{
+    PAYOUT_KINDS, record_final_payouts, record_settled_payouts, update_payout_backlog,
+};
+use crate::Effect;
+use crate::api::{AccountChange, AccountChangeKind, DiscardedStatements};
+use crate::history::HistoryBody;
+use crate::state::{MemberState, Record};
+use crate::step::context::Context;
+
+const FETCH_TIMEOUT_MS: u64 = 1_000;
+/// For each of an account's sums, the kind of an increase and of a decrease.
+pub(crate) const CHANGE_KINDS: [(AccountChangeKind, AccountChangeKind); 4] = [
+    (AccountChangeKind::Deposit, AccountChangeKind::DepositReversal),
+    (AccountChangeKind::Release, AccountChangeKind::ReleaseReversal),
+    (AccountChangeKind::Slashing, AccountChangeKind::SlashingReversal),
+    (AccountChangeKind::Reward, AccountChangeKind::RewardReversal),
+];
+
+pub(crate) struct StatementKeeper {
+    /// The block up to which the history has the account's changes. Each is recorded in the step that
+    /// observes its block, and so in the same log entry, which lets a new leader start from the state.
+    reported_view: Arc<LedgerView>,
+    next_fetch_ms: u64,
+}
+
+impl StatementKeeper {
+    pub fn new(context: &Context) -> Self {
+        Self { reported_view: context.state().ledger().clone(), next_fetch_ms: 0 }
+    }
+
+    pub fn handle_settlements(&mut self, context: &mut Context, list: SettlementList) {
+        self.follow_view(context);
+        let (SettlementList { query, mut settlements }, latest_number) =
+            (list, get_latest_number(context));
+        let covered_numbers = query.last.saturating_sub(query.limit)..query.last;
+        // A statement follows the events of its deposits.
+        if covered_numbers.contains(&context.state().statements().count)
+            && context.state().get_deposit_backlog().is_none()
+        {
+            settlements.retain(|settlement| settlement.block.number > latest_number);
+            settlements.reverse();
+            let state = context.state();
+            // An earlier release may have kept the statement of a discarded block.
+            let record = match state.statements().latest.as_ref().zip(settlements.first()) {
+                Some((latest, next)) if !next.may_follow(latest) => {
+                    Record::StartRevision(state.find_settlement_before(latest.block.height))
+                }
+                _ => {
+                    settlements.iter().for_each(|it| record_settled_payouts(context, it));
+                    report_reused_numbers(context, &settlements);
+                    Record::CopySettlements { settlements, last_number: query.last }
+                }
+            };
+            context.record(record);
+            self.next_fetch_ms = 0;
+        }
+    }
+
+    pub fn handle_deposits(&mut self, context: &mut Context, list: DepositList) {
+        self.follow_view(context);
+        let view = &self.reported_view;
+        if context.state().get_deposit_backlog() == Some(list.query.after_total)
+            && view.contains_block(list.query.get_block_id())
+        {
+            let is_complete = record_fetched_deposits(context, view, list);
+            record_changes(context, list_account_changes(context, view, view), is_complete);
+            self.next_fetch_ms = 0;
+        }
+    }
+
+    fn follow_view(&mut self, context: &mut Context) {
+        if self.reported_view.height != context.state().ledger().height {
+            self.report_account_changes(context);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        self.follow_view(context);
+        record_final_payouts(context);
+        let (count, settlement_count) =
+            (context.state().statements().count, self.reported_view.settlement_count);
+        let deposit_backlog = context.state().get_deposit_backlog();
+        if count >= settlement_count && deposit_backlog.is_none()
+            || context.is_backlogged()
+            || !context.poll_deadline(self.next_fetch_ms)
+        {
+            return;
+        }
+        self.next_fetch_ms = context.schedule(FETCH_TIMEOUT_MS);
+        if let Some(after_total) = deposit_backlog {
+            context.effects.push(Effect::FetchDeposits(DepositQuery {
+                member: context.member.0,
+                after_total,
+                block_run_id: self.reported_view.get_block_id().run_id,
+                block_height: self.reported_view.height,
+            }));
+        } else {
+            let last = settlement_count.min(count + MAX_PAIRED_SETTLEMENT_LIMIT);
+            context.effects.push(Effect::FetchSettlements(SettlementQuery {
+                member: context.member.0,
+                last,
+                limit: MAX_PAIRED_SETTLEMENT_LIMIT.min(last - get_latest_number(context)),
+                with_pairs: true,
+                block_run_id: Some(self.reported_view.get_block_id().run_id),
+                block_height: Some(self.reported_view.height),
+                ..SettlementQuery::default()
+            }));
+        }
+    }
+
+    fn report_account_changes(&mut self, context: &mut Context) {
+        let view = context.state().ledger().clone();
+        let earlier_view = std::mem::replace(&mut self.reported_view, view.clone());
+        let changes = list_account_changes(context, &earlier_view, &view);
+        let [_, released, _, rewarded] =
+            list_history_totals(context, context.state(), &earlier_view);
+        update_payout_backlog(context, [released, rewarded]);
+        if view.has_discarded_block(earlier_view.get_block_id()) {
+            let fork_height = view.lineage.find_fork_height(&earlier_view.lineage).unwrap_or(0);
+            let latest = context.state().find_settlement_before(fork_height);
+            let latest_number = latest.as_ref().map_or(0, |latest| latest.block.number);
+            let is_reversal = |change: &AccountChange| {
+                CHANGE_KINDS.iter().any(|&(_, reversal_kind)| change.kind == reversal_kind)
+            };
+            // A revision changes the ids of later events, so it starts only if an event is reverted.
+            let has_reverted_event =
+                latest_number < get_latest_number(context) || changes.iter().any(is_reversal);
+            let used_totals = list_used_totals(context, &earlier_view);
+            context.record_lazily(match has_reverted_event {
+                true => Record::StartRevision(latest),
+                // This chain may have the settlements that the discarded one had lost.
+                false => {
+                    Record::AddStatements { settlements: Vec::new(), last_number: latest_number }
+                }
+            });
+            if let Some(mut used) = used_totals {
+                used.revision = context.state().get_revision();
+                let [max_released, max_rewarded] = used.max_payout_totals;
+                used.max_payout_totals = [max_released.max(released), max_rewarded.max(rewarded)];
+                context.record_lazily(Record::SetUsedTotals(used));
+            }
+        }
+        record_changes(context, changes, false);
+    }
+}
+
+/// Records the `changes` up to the observed view. If that does not list each of their deposits, the
+/// deposits wait until the ledger has, unless `may_sum_deposits`. Payouts wait for their statement.
+fn record_changes(context: &mut Context, mut changes: Vec<AccountChange>, may_sum_deposits: bool) {
+    let (view, is_deposit) = (context.state().ledger(), |change: &AccountChange| {
+        change.kind == AccountChangeKind::Deposit
+    });
+    let reported_total =
+        changes.iter().find(|change| is_deposit(change)).map(|first| first.total - first.amount);
+    let backlog = reported_total.filter(|total| {
+        !may_sum_deposits
+            && total + sum_listed_deposits(context, view) < list_totals(context, view)[0]
+    });
+    changes.retain(|change| backlog.is_none() || !is_deposit(change));
+    changes.retain(|change| !PAYOUT_KINDS.contains(&change.kind));
+    changes.into_iter().for_each(|change| record_change(context, change));
+    if backlog != context.state().get_deposit_backlog() {
+        context.record_lazily(Record::SetDepositBacklog(backlog));
+    }
+}
+
+fn record_change(context: &mut Context, change: AccountChange) {
+    let revision = match change.kind {
+        AccountChangeKind::Deposit => context.state().get_deposit_revision(change.total),
+        kind => match PAYOUT_KINDS.iter().position(|&payout_kind| payout_kind == kind) {
+            Some(kind_index) => context.state().get_payout_revision(kind_index, change.total),
+            None => context.state().get_revision(),
+        },
+    };
+    context.record_lazily(Record::AppendHistory(match revision {
+        0 => HistoryBody::Account(change),
+        revision => HistoryBody::RevisedAccount(change, revision),
+    }));
+}
+
+/// Reports that statement numbers may be reused, if `settlements` has the first one after a restore
+/// from a view of 0.1.0. Such a view does not count its settlements, so the numbers continue from the
+/// ledger's backup. The history never had the later statements, but clients may have read them.
+fn report_reused_numbers(context: &mut Context, settlements: &[Settlement]) {
+    let (state, lineage) = (context.state(), &context.state().ledger().lineage);
+    let first_run_height = lineage.find_fork_height(&Default::default());
+    let Some(restore_height) =
+        first_run_height.filter(|&height| height > 1 && lineage.has_restore_at(height))
+    else {
+        return;
+    };
+    let follows_restore = |settlement: &Settlement| settlement.block.height >= restore_height;
+    if !state.statements().latest.as_deref().is_some_and(follows_restore)
+        && let Some(Settlement { block, .. }) = settlements.iter().find(|it| follows_restore(it))
+    {
+        let revision = state.get_statement_revision(block.height);
+        let discarded = DiscardedStatements { first_number: block.number, revision };
+        context.record(Record::AppendHistory(HistoryBody::StatementsDiscarded(discarded)));
+    }
+}
+
+/// Returns the sums of `CHANGE_KINDS` in the history of `state`, which has reported `view`. They
+/// include the changes that release 0.1.0 observed, which get a correction instead of an event.
+pub(crate) fn list_history_totals(
+    context: &Context,
+    state: &MemberState,
+    view: &LedgerView,
+) -> [u128; 4] {
+    let mut totals = list_totals(context, view);
+    totals[0] = state.get_deposit_backlog().unwrap_or(totals[0]);
+    if let Some(payout_totals) = state.get_payout_backlog() {
+        [totals[1], totals[3]] = payout_totals;
+    }
+    totals
+}
+
+fn list_totals(context: &Context, view: &LedgerView) -> [u128; 4] {
+    let genesis = &context.committee.genesis().members[context.member.index()];
+    let account = view.get_account(context.member);
+    let deposited = account.deposited.saturating_sub(genesis.deposit_minor.into());
+    let slashed = genesis.bond_minor.saturating_sub(account.bond);
+    [deposited, account.released, slashed.into(), account.rewarded]
+}
+
+/// Returns the deposits less the releases that the view of `state` has and its history lacks.
+pub(crate) fn sum_unreported_changes(context: &Context, state: &MemberState) -> i128 {
+    let view = state.ledger();
+    let sum_changes =
+        |[deposited, released, ..]: [u128; 4]| deposited.cast_signed() - released.cast_signed();
+    sum_changes(list_totals(context, view)) - sum_changes(list_history_totals(context, state, view))
+}
+
+fn list_account_changes(
+    context: &Context,
+    earlier_view: &LedgerView,
+    view: &LedgerView,
+) -> Vec<AccountChange> {
+    let earlier_totals = list_history_totals(context, context.state(), earlier_view);
+    let totals = list_totals(context, view);
+    let changes = CHANGE_KINDS.into_iter().enumerate().map(|(index, (kind, reversal_kind))| {
+        let (earlier_total, total) = (earlier_totals[index], totals[index]);
+        AccountChange {
+            kind: if total < earlier_total { reversal_kind } else { kind },
+            amount: total.abs_diff(earlier_total),
+            total,
+            ledger_height: view.height,
+        }
+    });
+    let split_change = |change: AccountChange| match change.kind {
+        AccountChangeKind::Deposit => split_deposits(context, view, change),
+        _ => vec![change],
+    };
+    changes.flat_map(split_change).filter(|change| change.amount > 0).collect()
+}
+
+fn get_latest_number(context: &Context) -> u64 {
+    context.state().statements().get_latest_number()
+}

@@ -1,0 +1,469 @@
+//! Chooses the queued payments for the next batch, and fails those that will never be paid.
+
+mod funds_check;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use kupari_types::ledger::AccountStatus;
+use kupari_types::{Header, MAX_BATCH_REMITTANCE_BYTES, MemberId, PaymentList, RemittanceSet};
+use rand::RngExt;
+
+use self::funds_check::FundsCheck;
+pub(crate) use self::funds_check::answer_funds_query;
+use super::failures::{decide_failure, get_decision_capacity};
+use crate::api::{Failure, FundsPolicy, Priority};
+use crate::history::{AcceptedPayment, split_payments};
+use crate::state::{Claim, MemberState, Outbox, PendingBatch, QueueIndex, Record};
+use crate::step::context::Context;
+
+/// Also the longest delay of a scheduled payment, because each check wakes the leader.
+const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
+/// This long before its expiry, a funded payment stops waiting for the funds check of another.
+const EXPIRY_MARGIN_MS: u64 = 3_000;
+/// Each scan reads all payments that wait for a funds check, so this many delay the next by 1 ms.
+const RESCANNED_PAYMENTS_PER_MS: u64 = 500;
+
+/// An index of the queue, so that scheduled and unfunded payments are not read for every batch. Only
+/// the claims are replicated: a new leader builds the rest again. A payment that has left the queue stays
+/// in it until it is reached, or until such entries outnumber the others.
+///
+/// A held payment drops out of the index, and [`BatchBuilder::reset`] brings it back.
+#[derive(Default)]
+pub(crate) struct BatchBuilder {
+    /// The payments from this queue index on are in none of the next three collections yet.
+    first_unscanned: QueueIndex,
+    /// The exceptions, which are in `ready` with a claim from before a reset or a failover.
+    retained_indexes: BTreeSet<QueueIndex>,
+    /// Exceeds the `ready_ms` of each inherited claim.
+    ready_offset_ms: u64,
+    /// By `process_after_ms`.
+    scheduled: Timers,
+    /// Due, and to be examined by the next scan. A payment that waits for a funds check, its own or
+    /// another's, stays here, so each scan derives the blockers and reservations from the queue.
+    ready: Vec<Candidate>,
+    next_scan_ms: u64,
+    /// Due, and passed over for lack of funds under [`FundsPolicy::Queue`].
+    unfunded: Vec<Candidate>,
+    smallest_unfunded: Option<u64>,
+    /// The payments from this queue index on are not in `expiries` yet. Most never get there.
+    first_without_expiry: QueueIndex,
+    expiries: Timers,
+    next_expiry_check_ms: u64,
+    /// The failures that a scan has found, until [`get_decision_capacity`] lets them be decided.
+    undecided_failures: BTreeMap<QueueIndex, Failure>,
+    pub funds_check: FundsCheck,
+    /// Whether the member had forgotten ids during a scan since the last reset.
+    had_forgotten_ids: bool,
+    /// The latest header that was built here, and the parts that it commits to.
+    built: Option<(Header, PaymentList, RemittanceSet)>,
+}
+
+/// Sorts in the order in which payments are offered funds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    priority: Priority,
+    queue_index: QueueIndex,
+    /// The amount if the payment has been passed over under [`FundsPolicy::Queue`], and otherwise 0.
+    /// With less available, a scan passes it over again without reading it.
+    required_amount: u64,
+    /// The monotonic time of the first scan in which the payment was due, plus `ready_offset_ms`.
+    /// An inherited claim keeps the value from its leader.
+    ready_ms: u64,
+    claim: Option<Claim>,
+}
+
+/// Queue indexes by Unix time.
+#[derive(Default)]
+struct Timers(BinaryHeap<Reverse<(u64, QueueIndex)>>);
+
+impl Timers {
+    fn push(&mut self, unix_ms: u64, queue_index: QueueIndex) {
+        self.0.push(Reverse((unix_ms, queue_index)));
+    }
+
+    fn pop_due(&mut self, unix_ms: u64) -> Option<QueueIndex> {
+        self.0.peek().filter(|Reverse((due_ms, _))| *due_ms <= unix_ms)?;
+        self.0.pop().map(|Reverse((_, queue_index))| queue_index)
+    }
+}
+
+/// Makes `header` the pending one, with the block that it must name, and returns the result.
+pub(crate) fn record_batch(
+    context: &mut Context,
+    mut header: Header,
+    salt_seed: [u8; 16],
+    queue_indexes: Vec<QueueIndex>,
+) -> Header {
+    header.block_height = header.block_height.max(context.named_blocks.get_target_height());
+    context.record(Record::BuildBatch { header: header.clone(), salt_seed, queue_indexes });
+    header
+}
+
+impl BatchBuilder {
+    /// Continues the claims that the previous leader has recorded in `state`.
+    pub fn new(state: &MemberState) -> Self {
+        let (mut builder, holds) = (Self::default(), state.get_holds());
+        for (&queue_index, &(claim, ready_ms)) in state.claims() {
+            if let Some(payment) = state.outbox().queue().get(&queue_index)
+                && holds.find_reason(queue_index, &payment.request).is_none()
+            {
+                let (priority, claim) = (payment.request.options.priority, Some(claim));
+                builder.ready_offset_ms = builder.ready_offset_ms.max(ready_ms.saturating_add(1));
+                builder.retained_indexes.insert(queue_index);
+                builder.ready.push(Candidate {
+                    priority,
+                    queue_index,
+                    required_amount: 0,
+                    ready_ms,
+                    claim,
+                });
+            }
+        }
+        builder
+    }
+
+    /// Replicates the claims that the latest scan has changed.
+    fn record_claims(&self, context: &mut Context) {
+        let claims =
+            self.ready.iter().filter_map(|it| Some((it.queue_index, (it.claim?, it.ready_ms))));
+        let (claims, recorded_claims) = (BTreeMap::from_iter(claims), context.state().claims());
+        let removals = recorded_claims.keys().filter(|index| !claims.contains_key(index));
+        let updates =
+            claims.iter().filter(|&(index, claim)| recorded_claims.get(index) != Some(claim));
+        let mut changes = Vec::from_iter(removals.map(|&index| (index, None)));
+        changes.extend(updates.map(|(&index, &claim)| (index, Some(claim))));
+        if !changes.is_empty() {
+            context.record(Record::UpdateClaims(changes));
+        }
+    }
+
+    /// Makes the next scans read the whole queue. The claims remain.
+    pub fn reset(&mut self) {
+        let Self { mut ready, ready_offset_ms, funds_check, .. } = std::mem::take(self);
+        ready.retain(|candidate| candidate.claim.is_some());
+        let retained_indexes = ready.iter().map(|candidate| candidate.queue_index).collect();
+        *self = Self { ready, retained_indexes, ready_offset_ms, funds_check, ..Self::default() };
+    }
+
+    /// Returns whether a payment is due, and was passed over for lack of funds.
+    pub fn has_unfunded_payment(&self, outbox: &Outbox) -> bool {
+        let claimants = self.ready.iter().filter(|entry| entry.claim == Some(Claim::Unfunded));
+        let mut candidates = self.unfunded.iter().rev().chain(claimants);
+        candidates.any(|candidate| outbox.queue().contains_key(&candidate.queue_index))
+    }
+
+    /// Records a batch of the payments that are due and funded, by priority and then oldest first.
+    /// Returns whether there were any.
+    ///
+    /// A payment gets its sequence number only here, so an unfunded one never blocks the chain.
+    pub fn build_batch(&mut self, context: &mut Context) -> bool {
+        let (mut queue_indexes, failures) = match self.list_omitted_payments(context) {
+            Some(queue_indexes) => (queue_indexes, Vec::new()),
+            None if context.poll_deadline(self.next_scan_ms) => self.scan_queue(context),
+            None => return false,
+        };
+        self.undecided_failures.extend(failures);
+        self.record_claims(context);
+        if queue_indexes.is_empty() {
+            return false;
+        }
+        // A batch is certified as a whole, so the order within it has no effect.
+        queue_indexes.sort_unstable();
+        let salt_seed = context.rng.random();
+        let state = context.state();
+        let payments =
+            queue_indexes.iter().map(|queue_index| state.outbox().queue()[queue_index].as_ref());
+        let (list, remittances) = split_payments(None, &salt_seed, payments);
+        let header = state.cut().create_payment_header(context.member, &list, remittances.root());
+        let header = header.expect("the scan checked every total");
+        self.built =
+            Some((record_batch(context, header, salt_seed, queue_indexes), list, remittances));
+        true
+    }
+
+    /// Returns the payments that a seal has omitted, if they are the next batch. They are requeued if
+    /// a restore of the ledger has reverted their funds, or the closing that refused one of them.
+    fn list_omitted_payments(&mut self, context: &mut Context) -> Option<Vec<QueueIndex>> {
+        let (state, omitted) = (context.state(), context.state().omitted_payments());
+        if omitted.sequences.is_empty() || !is_account_active(context) {
+            return None;
+        }
+        let queue_indexes = Vec::from_iter(omitted.sequences.keys().copied());
+        if omitted.amount <= state.get_saved_balance()
+            && !queue_indexes.iter().any(|index| state.decided_failures().contains_key(index))
+        {
+            return Some(queue_indexes);
+        }
+        context.record(Record::RequeueOmittedPayments);
+        self.reset();
+        None
+    }
+
+    /// Returns the two parts of `pending`. They are computed only if batching did not leave them.
+    pub fn take_parts(&mut self, pending: &PendingBatch) -> (PaymentList, RemittanceSet) {
+        match self.built.take() {
+            Some((header, list, remittances)) if header == pending.header => (list, remittances),
+            _ => {
+                let payments = pending.payments.iter().map(|(_, payment)| payment.as_ref());
+                split_payments(Some(&pending.header), &pending.salt_seed, payments)
+            }
+        }
+    }
+
+    /// Moves every payment that may have become payable to `ready`, and sorts that.
+    fn collect_ready(&mut self, outbox: &Outbox, due_by_ms: u64, ready_ms: u64, available: u128) {
+        for (&queue_index, payment) in outbox.queue().range(self.first_unscanned..) {
+            self.first_unscanned = queue_index + 1;
+            if self.retained_indexes.remove(&queue_index) {
+                continue;
+            }
+            let options = &payment.request.options;
+            match options.process_after_ms {
+                Some(due_ms) => self.scheduled.push(due_ms, queue_index),
+                None => self.ready.push(Candidate {
+                    priority: options.priority,
+                    queue_index,
+                    required_amount: 0,
+                    ready_ms,
+                    claim: None,
+                }),
+            }
+        }
+        while let Some(queue_index) = self.scheduled.pop_due(due_by_ms) {
+            let priority =
+                outbox.queue().get(&queue_index).map(|payment| payment.request.options.priority);
+            self.ready.extend(priority.map(|priority| Candidate {
+                priority,
+                queue_index,
+                required_amount: 0,
+                ready_ms,
+                claim: None,
+            }));
+        }
+        if self.smallest_unfunded.take_if(|amount| u128::from(*amount) <= available).is_some() {
+            self.ready.append(&mut self.unfunded);
+        }
+        // The list consists of a few sorted runs, which the stable sort merges in linear time.
+        self.ready.sort();
+    }
+
+    /// Returns the sum of the reservations that remain, and removes the others. `available` goes to
+    /// the claims in the order in which they were ready, so only an earlier payment displaces one.
+    fn renew_reservations(&mut self, state: &MemberState, mut available: u128) -> u128 {
+        let mut claimants =
+            Vec::from_iter(self.ready.iter_mut().filter(|candidate| candidate.claim.is_some()));
+        claimants.sort_by_key(|candidate| candidate.ready_ms);
+        let mut reserved = 0;
+        for candidate in claimants {
+            let queue_index = candidate.queue_index;
+            let has_failed = state.decided_failures().contains_key(&queue_index)
+                || self.undecided_failures.contains_key(&queue_index);
+            let amount = (state.outbox().queue().get(&queue_index))
+                .map(|payment| u128::from(payment.request.amount))
+                .filter(|&amount| !has_failed && amount <= available);
+            available -= amount.unwrap_or(0);
+            if candidate.claim == Some(Claim::Reserved) {
+                reserved += amount.unwrap_or(0);
+                candidate.claim = amount.and(candidate.claim);
+            }
+        }
+        reserved
+    }
+
+    fn scan_queue(&mut self, context: &Context) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
+        let (state, time) = (context.state(), context.clock.get_bounds(context.now));
+        let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
+        self.had_forgotten_ids |= holds.has_forgotten_ids;
+        let ready_ms = context.now_ms().saturating_add(self.ready_offset_ms);
+        self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available);
+        let mut reserved = self.renew_reservations(state, available);
+        let reservations = self.ready.iter().filter(|entry| entry.claim == Some(Claim::Reserved));
+        let reserved_since_ms = reservations.map(|entry| entry.ready_ms).min().unwrap_or(u64::MAX);
+        let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
+        let mut totals = BTreeMap::<MemberId, u64>::new();
+        let (mut remittance_bytes, mut examined_count) = (0, self.ready.len());
+        let mut pass_over = |candidate: Candidate, amount: u64| {
+            self.smallest_unfunded = Some(self.smallest_unfunded.unwrap_or(amount).min(amount));
+            self.unfunded.push(candidate);
+        };
+        // A payment in the funds check blocks those that sort after it and were ready no earlier,
+        // so a stream of new ones starves nothing.
+        let (mut blocked_since_ms, mut waiting) = (u64::MAX, Vec::new());
+        for (index, &candidate) in self.ready.iter().enumerate() {
+            if u128::from(candidate.required_amount) > available {
+                pass_over(candidate, candidate.required_amount);
+                continue;
+            }
+            let queue_index = candidate.queue_index;
+            let Some(payment) = state.outbox().queue().get(&queue_index) else { continue };
+            let (request, payee, amount) =
+                (&payment.request, payment.request.payee, payment.request.amount);
+            let new_remittance_bytes = remittance_bytes + request.remittance.count_bytes();
+            if queue_indexes.len() == context.tuning.max_batch_payments
+                || new_remittance_bytes > MAX_BATCH_REMITTANCE_BYTES
+            {
+                examined_count = index;
+                break;
+            }
+            let total =
+                totals.entry(payee).or_insert(state.cut().get_totals(context.member).get(payee));
+            let block_deadline_ms = payment.get_expiry_ms().saturating_sub(EXPIRY_MARGIN_MS);
+            let is_refusable = request.options.on_insufficient_funds == FundsPolicy::Refuse;
+            let mut keep_waiting =
+                |claim| waiting.push(Candidate { required_amount: 0, claim, ..candidate });
+            if candidate.claim == Some(Claim::Reserved) {
+                reserved -= u128::from(amount);
+            }
+            if state.decided_failures().contains_key(&queue_index)
+                || self.undecided_failures.contains_key(&queue_index)
+            {
+                continue;
+            } else if let Some(failure) = find_failure(context, time.earliest_ms, payment) {
+                failures.push((queue_index, failure));
+            } else if holds.find_reason(queue_index, request).is_some() {
+                continue;
+            } else if let Some(failure) = context.failure_key.find_failure(state, payment.id()) {
+                // No confirmation overrides a failure from before a rollback.
+                failures.push((queue_index, failure));
+            } else if payment.get_expiry_ms() <= time.latest_ms {
+                // The clocks disagree on whether it has expired.
+                self.scheduled.push(0, queue_index);
+            } else if let Some(due_ms) = request.options.process_after_ms
+                && due_ms > time.latest_ms
+            {
+                // Its inherited claim is from a clock that was ahead.
+                self.scheduled.push(due_ms, queue_index);
+            } else if request.options.process_after_ms > Some(time.earliest_ms) {
+                // This leader's clock samples do not show yet that an inherited claim is due.
+                if candidate.claim == Some(Claim::Reserved) {
+                    reserved += u128::from(amount);
+                }
+                keep_waiting(candidate.claim);
+            } else if u128::from(amount) > available && !is_refusable {
+                pass_over(Candidate { required_amount: amount, claim: None, ..candidate }, amount);
+            } else if u128::from(amount) > available {
+                if !self.funds_check.contains(queue_index) {
+                    self.funds_check.request_round(queue_index);
+                }
+                blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
+                keep_waiting(Some(Claim::Unfunded));
+            } else if u128::from(amount) > available - reserved {
+                // It never blocks the oldest reservation, so the waits have no cycle.
+                if is_refusable && reserved_since_ms < candidate.ready_ms {
+                    blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
+                }
+                keep_waiting(is_refusable.then_some(Claim::Unfunded));
+            } else if candidate.ready_ms >= blocked_since_ms && time.latest_ms < block_deadline_ms {
+                reserved += u128::from(amount);
+                keep_waiting(Some(Claim::Reserved));
+            } else if let Some(new_total) = total.checked_add(amount) {
+                (*total, available) = (new_total, available - u128::from(amount));
+                remittance_bytes = new_remittance_bytes;
+                queue_indexes.push(queue_index);
+            } else {
+                failures.push((queue_index, Failure::TotalOverflow));
+            }
+        }
+        let delay_ms = waiting.len() as u64 / RESCANNED_PAYMENTS_PER_MS;
+        self.next_scan_ms = context.now_ms() + delay_ms.min(EXPIRY_CHECK_INTERVAL_MS);
+        self.ready.splice(..examined_count, waiting);
+        (queue_indexes, failures)
+    }
+
+    /// Fails the queued payments that can never be paid, even while no batch can be built.
+    pub fn fail_payments(&mut self, context: &mut Context) {
+        self.collect_failures(context);
+        if let Some(unfunded_indexes) = self.funds_check.advance(context) {
+            for queue_index in unfunded_indexes {
+                self.undecided_failures.entry(queue_index).or_insert(Failure::InsufficientFunds);
+            }
+            self.next_scan_ms = 0;
+            context.wake_at(0);
+        }
+        if self.undecided_failures.is_empty() {
+            return;
+        }
+        let mut capacity = get_decision_capacity(context.state());
+        while capacity > 0
+            && let Some((queue_index, failure)) = self.undecided_failures.pop_first()
+        {
+            if context.state().outbox().queue().contains_key(&queue_index) {
+                decide_failure(context, queue_index, failure);
+                capacity -= 1;
+            }
+        }
+        if capacity == 0 {
+            context.schedule(EXPIRY_CHECK_INTERVAL_MS);
+        }
+    }
+
+    fn collect_failures(&mut self, context: &mut Context) {
+        if context.state().outbox().queue().is_empty()
+            || !context.poll_deadline(self.next_expiry_check_ms)
+        {
+            return;
+        }
+        let (state, now_ms) = (context.state(), context.clock.get_bounds(context.now).earliest_ms);
+        let (queue, holds) = (state.outbox().queue(), state.get_holds());
+        if !is_account_active(context) || self.had_forgotten_ids && !holds.has_forgotten_ids {
+            self.reset();
+        }
+        self.had_forgotten_ids |= holds.has_forgotten_ids;
+        self.remove_stale_entries(state.outbox());
+        let find_failure = |queue_index| {
+            let payment = queue.get(&queue_index)?;
+            let failure = find_failure(context, now_ms, payment).or_else(|| {
+                let is_released = holds.find_reason(queue_index, &payment.request).is_none();
+                is_released.then(|| context.failure_key.find_failure(state, payment.id()))?
+            })?;
+            Some((queue_index, failure))
+        };
+        let mut failures = Vec::new();
+        for (&queue_index, payment) in queue.range(self.first_without_expiry..) {
+            self.first_without_expiry = queue_index + 1;
+            match find_failure(queue_index) {
+                Some(failure) => failures.push(failure),
+                None => self.expiries.push(payment.get_expiry_ms(), queue_index),
+            }
+        }
+        failures
+            .extend(std::iter::from_fn(|| self.expiries.pop_due(now_ms)).filter_map(find_failure));
+        self.undecided_failures.extend(failures);
+        self.next_expiry_check_ms = context.schedule(EXPIRY_CHECK_INTERVAL_MS);
+    }
+
+    /// Keeps each collection within twice the length of the queue, in amortized constant time.
+    fn remove_stale_entries(&mut self, outbox: &Outbox) {
+        let queue = outbox.queue();
+        for Timers(heap) in [&mut self.scheduled, &mut self.expiries] {
+            if heap.len() > 2 * queue.len() {
+                heap.retain(|Reverse((_, queue_index))| queue.contains_key(queue_index));
+            }
+        }
+        if self.unfunded.len() > 2 * queue.len() {
+            self.unfunded.retain(|candidate| queue.contains_key(&candidate.queue_index));
+        }
+    }
+}
+
+fn is_account_active(context: &Context) -> bool {
+    context.state().ledger().get_account(context.member).status == AccountStatus::Active
+}
+
+/// Returns why the queued `payment` fails at the Unix time `now_ms`, whatever the member's funds are.
+fn find_failure(context: &Context, now_ms: u64, payment: &AcceptedPayment) -> Option<Failure> {
+    let (state, request) = (context.state(), &payment.request);
+    let failure = if state.is_possible_duplicate(request) && !state.is_held_for_recovery(request) {
+        Failure::PossibleDuplicate
+    } else if !is_account_active(context) {
+        Failure::AccountClosed
+    } else if payment.get_expiry_ms() <= now_ms {
+        Failure::Expired
+    } else {
+        return None;
+    };
+    (!state.is_failure_deferred(request)).then_some(failure)
+}

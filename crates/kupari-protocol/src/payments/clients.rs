@@ -1,0 +1,600 @@
+//! Executes the requests of the member's own clients.
+//!
+//! Writes change the working state at once. Every answer is built from the committed state, after
+//! the gate has shown that this node still led when the request arrived, and that every record from
+//! before then is committed. So no answer omits what the leader had already decided.
+//!
+//! Two answers wait for less. Events that follow a known cursor are right on any node, unless there
+//! are none, which asserts the end of the feed. The status must be available while a write is stuck.
+
+mod aliases;
+mod anchoring;
+mod cancellations;
+mod capacity;
+mod lookups;
+mod queue_changes;
+mod submit;
+mod unbacked_failures;
+mod views;
+
+use std::collections::{BTreeMap, HashSet};
+use std::io;
+
+use kupari_replication::Term;
+use kupari_types::text::may_have_equivalent;
+
+use aliases::{find_alias_payment, resolve_quoted_key};
+use anchoring::{Answer, HeldAnswers};
+use cancellations::{Cancellations, needs_backup};
+use capacity::ReservedFunds;
+use lookups::Lookups;
+use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
+use submit::Submit;
+use unbacked_failures::UnbackedFailures;
+use views::{create_listing, find_id_failures, get_balance, get_payment, get_receipt};
+
+use super::failures::has_uncommitted_failure;
+use crate::api::{
+    AlertVersion, COMMIT_TIMEOUT_MS, CheckVersion, Cursor, EventStart, MAX_EVENT_LIMIT,
+    MemberStatus, Request, RequestError, Response, find_path_segment,
+};
+use crate::feed::backfill::Backfill;
+use crate::feed::imports::import_receipt;
+use crate::history::query::{PaymentSearch, contains_cursor, read_events};
+use crate::history::{HistoryPosition, IdState, catch_damage};
+use crate::leader::Committed;
+use crate::node_io::Origin;
+use crate::state::{Record, Recovery};
+use crate::step::context::Context;
+use crate::step::gate::Action;
+
+/// The number of calls, and of payments in them, beyond which submissions are turned away.
+const MAX_CALLS: usize = 20_000;
+const MAX_CALL_PAYMENTS: usize = 250_000;
+/// A submission of up to this many payments has twice that limit, so that large ones cannot keep it out.
+const MAX_SMALL_CALL_PAYMENTS: usize = 150;
+/// The further calls that other requests may use, so that submissions cannot keep readers out.
+/// It exceeds the long polls that the API of three nodes admits.
+const RESERVED_CALLS: usize = 8_192;
+
+pub(crate) type CallId = u64;
+
+enum Work {
+    Submit(Submit),
+    Events { after: EventStart, limit: u32 },
+    Answer { answer: Answer, needs_backup: bool },
+    Other(Request),
+}
+
+struct Call {
+    origin: Origin,
+    work: Work,
+    wait_until_ms: u64,
+    /// Whether the gate has released the call.
+    is_confirmed: bool,
+    /// For the finished payments that the call names.
+    search: PaymentSearch,
+}
+
+impl Call {
+    fn get_payment_count(&self) -> usize {
+        if let Work::Submit(submit) = &self.work { submit.row_count() } else { 0 }
+    }
+
+    /// Returns the ids that may have had their final status for any length of time.
+    fn list_known_ids(&self) -> Vec<&str> {
+        match &self.work {
+            Work::Submit(submit) => submit.iter_repeated_ids().collect(),
+            Work::Other(
+                Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
+            ) => vec![id],
+            _ => Vec::new(),
+        }
+    }
+
+    /// Returns whether releasing the call does more than answer it.
+    fn has_later_effect(&self) -> bool {
+        matches!(self.work, Work::Other(Request::Cancel { .. } | Request::Settle))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    next_id: CallId,
+    /// Calls that wait at the gate, oldest first, with the time at which each fails.
+    gated: BTreeMap<CallId, (Call, u64)>,
+    lookups: Lookups,
+    /// Calls that wait for the history to grow, or for their time to pass.
+    waiting: Vec<Call>,
+    /// The history's end when `waiting` was last examined.
+    examined_history_end: HistoryPosition,
+    /// The earliest `wait_until_ms` in `waiting`.
+    next_deadline_ms: u64,
+    payment_count: usize,
+    reserved_funds: ReservedFunds,
+    alert_version: AlertVersion,
+    check_version: CheckVersion,
+    cancellations: Cancellations,
+    pub held_answers: HeldAnswers,
+    pub is_settlement_requested: bool,
+}
+
+/// Until its skip is certified, the member cannot know which ids it has paid. What it receives does
+/// not depend on that, and stays readable while the skip waits for a quorum or a seal.
+fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
+    match request {
+        Request::GetMemberStatus | Request::Settle => true,
+        Request::GetEvents { .. }
+        | Request::GetReceipt { .. }
+        | Request::ImportReceipt(_)
+        | Request::EndAbstention
+        | Request::GetBalance => stage == Recovery::Skip,
+        Request::List(query) => query.limit == 0 && stage == Recovery::Skip,
+        Request::Submit { .. }
+        | Request::SubmitWithQuotedKey { .. }
+        | Request::SubmitChecked { .. }
+        | Request::Requeue(_)
+        | Request::GetPayment { .. }
+        | Request::Cancel { .. }
+        | Request::Confirm { .. }
+        | Request::Reconcile { .. }
+        | Request::FindIdFailures(_)
+        | Request::SetBalanceAlert { .. } => false,
+    }
+}
+
+/// Reads the history entries that resolving the ids of `request` needs, so that a damaged one fails
+/// the request before any of its rows has changed the state.
+fn check_spellings(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    request: &Request,
+) -> io::Result<()> {
+    let mut check_id = |id: &String| {
+        if may_have_equivalent(id) {
+            for id in find_path_segment(id).into_iter().chain([id.as_str()]) {
+                context.ids.resolve_id(committed.history, &mut id.to_owned())?;
+            }
+        }
+        Ok(())
+    };
+    match request {
+        Request::Submit { payments, .. } | Request::Requeue(payments) => {
+            payments.iter().try_for_each(|payment| check_id(&payment.remittance.id))
+        }
+        Request::SubmitChecked { payment, .. } => check_id(&payment.remittance.id),
+        Request::SubmitWithQuotedKey { payment, quoted_key, .. } => {
+            [&payment.remittance.id, quoted_key].into_iter().try_for_each(check_id)
+        }
+        Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id } => {
+            check_id(id)
+        }
+        _ => Ok(()),
+    }
+}
+
+const RECOVERY_BLOCKER: &str = "recovery after a restart of its nodes";
+
+fn create_recovery_error() -> RequestError {
+    RequestError::NotReady(RECOVERY_BLOCKER.to_owned())
+}
+
+impl Clients {
+    pub fn new(term: Term) -> Self {
+        Self { alert_version: (term, 0), check_version: (term, 0), ..Self::default() }
+    }
+
+    fn is_overloaded(&self, request: &Request) -> bool {
+        let call_count = self.gated.len()
+            + self.waiting.len()
+            + self.lookups.calls.len()
+            + self.cancellations.get_answer_count()
+            + self.held_answers.get_answer_count();
+        let payment_count = self.payment_count + self.cancellations.row_count;
+        match request {
+            _ if self.held_answers.get_row_count() >= MAX_CALL_PAYMENTS => {
+                *request != Request::GetMemberStatus
+            }
+            Request::Submit { payments, .. } if payments.len() > MAX_SMALL_CALL_PAYMENTS => {
+                call_count >= MAX_CALLS || payment_count >= MAX_CALL_PAYMENTS
+            }
+            Request::Submit { .. }
+            | Request::SubmitWithQuotedKey { .. }
+            | Request::SubmitChecked { .. } => {
+                call_count >= MAX_CALLS || payment_count >= 2 * MAX_CALL_PAYMENTS
+            }
+            _ => call_count >= MAX_CALLS + RESERVED_CALLS,
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        origin: Origin,
+        mut request: Request,
+    ) -> io::Result<()> {
+        let stages = [context.state().recovery(), committed.state.recovery()];
+        if !stages.into_iter().flatten().all(|stage| is_allowed_in_recovery(&request, stage)) {
+            context.respond(origin, Err(create_recovery_error()));
+            return Ok(());
+        }
+        if self.is_overloaded(&request) {
+            context.respond(origin, Err(RequestError::Overloaded));
+            return Ok(());
+        }
+        if let Err(error) = catch_damage(check_spellings(context, committed, &request))? {
+            context.respond(origin, Err(error));
+            return Ok(());
+        }
+        let wait_until_ms = context.now_ms() + request.get_wait_ms();
+        let work = match request {
+            Request::Submit { payments, .. } => Work::Submit(Submit::accept(
+                context,
+                committed,
+                &mut self.reserved_funds,
+                payments,
+            )?),
+            Request::Requeue(mut payments) => {
+                // A reconciliation removes the range that would identify a paid one as a duplicate.
+                payments.retain(|payment| !context.state().was_reconciled(payment.payee));
+                // Failing it again while ids are forgotten would make it a possible duplicate.
+                payments.retain(|payment| {
+                    context
+                        .failure_key
+                        .find_failure(context.state(), &payment.remittance.id)
+                        .is_none()
+                });
+                let (funds, create_record) = (&mut self.reserved_funds, Record::AcceptUnconfirmed);
+                Work::Submit(Submit::accept_with(
+                    context,
+                    committed,
+                    funds,
+                    payments,
+                    create_record,
+                )?)
+            }
+            Request::SubmitWithQuotedKey { mut payment, quoted_key, .. } => {
+                resolve_quoted_key(context, committed, &mut payment.remittance.id, quoted_key)?;
+                let funds = &mut self.reserved_funds;
+                Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
+            }
+            Request::SubmitChecked { mut payment, check_version, .. } => {
+                if context.ids.resolve_id(committed.history, &mut payment.remittance.id)?
+                    == IdState::Unused
+                {
+                    if check_version != self.check_version {
+                        context.respond(origin, Err(RequestError::CheckOutdated));
+                        return Ok(());
+                    }
+                    self.check_version.1 += 1;
+                }
+                let funds = &mut self.reserved_funds;
+                Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
+            }
+            Request::GetEvents { after, limit, .. } => {
+                Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
+            }
+            Request::Cancel { ref mut id, may_cancel_withdrawal } => {
+                if let Err(error) =
+                    catch_damage(cancel_payment(context, committed, id, may_cancel_withdrawal))?
+                {
+                    context.respond(origin, Err(error));
+                    return Ok(());
+                }
+                Work::Other(request)
+            }
+            Request::Reconcile { payee } if payee > context.committee.ledger_payee() => {
+                context.respond(origin, Err(RequestError::NotFound));
+                return Ok(());
+            }
+            Request::Reconcile { payee } => {
+                reconcile_payee(context, payee);
+                Work::Other(request)
+            }
+            Request::GetPayment { ref mut id } => {
+                context.ids.resolve_id(committed.history, id)?;
+                Work::Other(request)
+            }
+            Request::Confirm { ref mut id } => {
+                context.ids.resolve_id(committed.history, id)?;
+                confirm_payment(context, id);
+                Work::Other(request)
+            }
+            Request::EndAbstention => {
+                context.record(Record::SetAbstention(None));
+                Work::Other(request)
+            }
+            Request::ImportReceipt(ref receipt) => {
+                if let Err(error) =
+                    catch_damage(import_receipt(context, committed, receipt))?.flatten()
+                {
+                    context.respond(origin, Err(error));
+                    return Ok(());
+                }
+                Work::Other(request)
+            }
+            Request::SetBalanceAlert { alert, expected_version } => {
+                if expected_version.is_some_and(|version| version != self.alert_version) {
+                    context.respond(origin, Err(RequestError::AlertChanged));
+                    return Ok(());
+                }
+                self.alert_version.1 += 1;
+                context.record(Record::SetBalanceAlert(alert));
+                Work::Other(request)
+            }
+            // The registry includes uncommitted records, so it is read before the call enters the gate.
+            Request::FindIdFailures(ids) => {
+                let unbacked_failures = UnbackedFailures::new(context);
+                let needs_backup = ids.iter().any(|id| unbacked_failures.contains_id(id));
+                let failures = catch_damage(find_id_failures(context, committed, ids))?;
+                Work::Answer { answer: failures.map(Response::IdFailures), needs_backup }
+            }
+            request => Work::Other(request),
+        };
+        let search = PaymentSearch::default();
+        let call = Call { origin, work, wait_until_ms, is_confirmed: false, search };
+        self.payment_count += call.get_payment_count();
+        if let Work::Events { after: EventStart::Cursor(cursor), .. } = call.work
+            && catch_damage(contains_cursor(committed.history, cursor))? == Ok(true)
+        {
+            return self.answer_or_wait(context, committed, call);
+        }
+        self.wait_at_gate(context, call);
+        Ok(())
+    }
+
+    fn wait_at_gate(&mut self, context: &mut Context, call: Call) {
+        let id = self.next_id;
+        self.next_id += 1;
+        let action = Action::Answer(id);
+        match call.work {
+            Work::Submit(_) => context.gate.push_action(action, context.get_lazy_deadline_ms()),
+            Work::Other(Request::GetMemberStatus) => context.gate.push_read(action),
+            _ => context.after_commit(action),
+        }
+        self.gated.insert(id, (call, context.schedule(COMMIT_TIMEOUT_MS)));
+    }
+
+    /// Continues a call that the gate has released.
+    pub fn handle_released(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        id: CallId,
+        backfill: &Backfill,
+        get_status: impl FnOnce(&Context) -> MemberStatus,
+    ) -> io::Result<()> {
+        let Some((mut call, _)) = self.gated.remove(&id) else { return Ok(()) };
+        call.is_confirmed = true;
+        // A failure takes a second commit, which the answer must not precede.
+        let is_failing = |id: &str| has_uncommitted_failure(context, committed.state, id);
+        let needs_commit = match &call.work {
+            Work::Submit(submit) => submit.iter_ids().any(is_failing),
+            Work::Other(
+                Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
+            ) => is_failing(id),
+            _ => false,
+        };
+        if needs_commit {
+            self.wait_at_gate(context, call);
+            return Ok(());
+        }
+        let ids = call.list_known_ids().into_iter();
+        let finished_ids = ids.filter(|id| !committed.state.outbox().contains(id));
+        call.search = PaymentSearch::new(committed.history, finished_ids)?;
+        if call.search.get_next_position().is_some() {
+            self.lookups.calls.push_back(call);
+            context.wake_at(0);
+            return Ok(());
+        }
+        let result = match &mut call.work {
+            Work::Events { after: EventStart::Cursor(cursor), .. }
+                if let result = catch_damage(contains_cursor(committed.history, *cursor))?
+                    && result != Ok(true) =>
+            {
+                result.and(Err(RequestError::UnknownCursor))
+            }
+            Work::Events { .. } => return self.answer_or_wait(context, committed, call),
+            Work::Submit(_)
+            | Work::Other(
+                Request::GetPayment { .. } | Request::Cancel { .. } | Request::Confirm { .. },
+            ) => return self.answer_payment_call(context, committed, call),
+            Work::Answer { answer, needs_backup: true } => {
+                self.cancellations.hold_answer(
+                    context,
+                    committed.state,
+                    call.origin,
+                    answer.clone(),
+                );
+                return Ok(());
+            }
+            Work::Answer { answer, .. } => answer.clone(),
+            Work::Other(Request::GetReceipt { payer, sequence }) => {
+                catch_damage(get_receipt(context, committed, *payer, *sequence))?
+                    .flatten()
+                    .map(Response::Receipt)
+            }
+            Work::Other(Request::List(query)) => Ok(Response::Listing(create_listing(
+                context,
+                committed,
+                backfill,
+                *query,
+                self.check_version,
+            ))),
+            Work::Other(Request::GetBalance | Request::SetBalanceAlert { .. }) => {
+                Ok(Response::Balance(get_balance(context, committed, self.alert_version)))
+            }
+            Work::Other(Request::GetMemberStatus) => {
+                let mut status = get_status(context);
+                // Calls are refused until the end of a recovery is committed too.
+                if committed.state.recovery().is_some() {
+                    status.is_accepting = false;
+                    status.waiting_on.get_or_insert_with(|| RECOVERY_BLOCKER.to_owned());
+                }
+                Ok(Response::MemberStatus(status))
+            }
+            Work::Other(request) => {
+                self.is_settlement_requested |= *request == Request::Settle;
+                Ok(Response::Done)
+            }
+        };
+        self.held_answers.send_answer(context, committed.state, call.origin, result);
+        Ok(())
+    }
+
+    /// Continues a call about the member's own payments, whose `search` is complete.
+    fn answer_payment_call(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        call: Call,
+    ) -> io::Result<()> {
+        let (id, is_cancellation) = match &call.work {
+            Work::Other(Request::GetPayment { id } | Request::Confirm { id }) => (id, false),
+            Work::Other(Request::Cancel { id, .. }) => (id, true),
+            _ => return self.answer_or_wait(context, committed, call),
+        };
+        let result = get_payment(context, committed, id, call.search.found);
+        let result = result.and_then(|result| match result {
+            Err(RequestError::NotFound) if is_cancellation => {
+                find_alias_payment(context, committed, id)
+            }
+            result => Ok(result),
+        });
+        let result = catch_damage(result)?.flatten().map(Response::Payment);
+        if is_cancellation && needs_backup(context, committed.state, &result)
+            || matches!(&result, Ok(Response::Payment(payment))
+                if UnbackedFailures::new(context).contains_payment(payment))
+        {
+            self.cancellations.hold_answer(context, committed.state, call.origin, result);
+        } else {
+            self.held_answers.send_answer(context, committed.state, call.origin, result);
+        }
+        Ok(())
+    }
+
+    fn answer_or_wait(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        mut call: Call,
+    ) -> io::Result<()> {
+        let is_due = context.poll_deadline(call.wait_until_ms);
+        let response = match &mut call.work {
+            Work::Submit(submit) => (is_due || submit.is_finished(committed.state))
+                .then(|| {
+                    let finished = std::mem::take(&mut call.search.found);
+                    catch_damage(submit.create_response(context, committed, finished))
+                })
+                .transpose()?,
+            Work::Events { after, limit } => {
+                let cursor = match *after {
+                    EventStart::Cursor(cursor) => cursor,
+                    EventStart::Latest => {
+                        Cursor { position: committed.history.get_end(), ..Cursor::default() }
+                    }
+                };
+                let page = read_events(committed.history, cursor, *limit as usize);
+                let (events, next_cursor) = match catch_damage(page)? {
+                    Ok(page) => page,
+                    Err(error) => {
+                        context.respond(call.origin, Err(error));
+                        return Ok(());
+                    }
+                };
+                *after = EventStart::Cursor(next_cursor);
+                if events.is_empty() && next_cursor.position != committed.history.get_end() {
+                    // An empty page would assert the end of the feed, so the next step reads on.
+                    self.next_deadline_ms = 0;
+                    context.wake_at(0);
+                    self.waiting.push(call);
+                    return Ok(());
+                }
+                if is_due && events.is_empty() && !call.is_confirmed {
+                    self.wait_at_gate(context, call);
+                    return Ok(());
+                }
+                (is_due || !events.is_empty())
+                    .then_some(Ok(Response::Events { events, next_cursor }))
+            }
+            Work::Answer { .. } | Work::Other(_) => None,
+        };
+        if let Some(response) = response {
+            self.payment_count -= call.get_payment_count();
+            if needs_backup(context, committed.state, &response) {
+                self.cancellations.hold_answer(context, committed.state, call.origin, response);
+            } else {
+                self.held_answers.send_answer(context, committed.state, call.origin, response);
+            }
+        } else {
+            self.next_deadline_ms = self.next_deadline_ms.min(call.wait_until_ms);
+            self.waiting.push(call);
+        }
+        Ok(())
+    }
+
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+    ) -> io::Result<()> {
+        for (call, error) in self.lookups.advance(context, committed.history)? {
+            if let Some(error) = error {
+                self.payment_count -= call.get_payment_count();
+                context.respond(call.origin, Err(error));
+            } else {
+                self.answer_payment_call(context, committed, call)?;
+            }
+        }
+        while let Some((origin, answer)) = self.cancellations.pop_answer(context) {
+            self.held_answers.send_answer(context, committed.state, origin, answer);
+        }
+        self.held_answers.advance(context, committed.state);
+        while let Some(oldest) = self.gated.first_entry()
+            && context.poll_deadline(oldest.get().1)
+        {
+            let (call, _) = oldest.remove();
+            self.payment_count -= call.get_payment_count();
+            let reason = "its other nodes to confirm the request";
+            context.respond(call.origin, Err(RequestError::NotReady(reason.to_owned())));
+        }
+        let history_end = committed.history.get_end();
+        if self.examined_history_end != history_end || context.poll_deadline(self.next_deadline_ms)
+        {
+            (self.examined_history_end, self.next_deadline_ms) = (history_end, u64::MAX);
+            for call in std::mem::take(&mut self.waiting) {
+                self.answer_or_wait(context, committed, call)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails the calls of `origins`, whose clients have disconnected, and frees what they hold.
+    pub fn abandon_calls(&mut self, context: &mut Context, origins: &HashSet<Origin>) {
+        let is_abandoned = |call: &Call| origins.contains(&call.origin) && !call.has_later_effect();
+        let gated = self.gated.extract_if(.., |_, (call, _)| is_abandoned(call));
+        let waiting = self.waiting.extract_if(.., |call| is_abandoned(call));
+        let calls = std::mem::take(&mut self.lookups.calls).into_iter();
+        let (reading, remaining): (Vec<_>, Vec<_>) = calls.partition(is_abandoned);
+        self.lookups.calls = remaining.into();
+        for call in gated.map(|(_, (call, _))| call).chain(waiting).chain(reading) {
+            self.payment_count -= call.get_payment_count();
+            context.respond(
+                call.origin,
+                Err(RequestError::NotReady("the client to reconnect".to_owned())),
+            );
+        }
+    }
+
+    /// Fails every open call, because this node no longer leads.
+    pub fn abort(self, context: &mut Context) {
+        let calls = self.gated.into_values().map(|(call, _)| call).chain(self.waiting);
+        let calls = calls.chain(self.lookups.calls);
+        let held_origins =
+            self.cancellations.into_origins().chain(self.held_answers.into_origins());
+        for origin in calls.map(|call| call.origin).chain(held_origins) {
+            context.respond(origin, Err(RequestError::create_leader_change()));
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Holds back a sole writer's answers until the loss of its disk would be detected.
+//!
+//! What a pair's sole writer commits is on one disk. If that disk is lost, the sibling continues
+//! from an older queue, in which a cancelled payment may still wait. The member notices, and holds
+//! that queue, if a header that was built after the change is certified. So an answer that shows
+//! the queue leaves only once such a header is, or once the sibling has the change too.
+//!
+//! Saved and incoming payments can be fetched again, and wait for nothing.
+
+use std::collections::VecDeque;
+
+use kupari_types::ledger::AccountStatus;
+
+use crate::api::{
+    COMMIT_TIMEOUT_MS, EventBody, PaymentStatus, PaymentView, RequestError, Response,
+};
+use crate::node_io::Origin;
+use crate::state::MemberState;
+use crate::step::context::Context;
+
+pub(super) type Answer = Result<Response, RequestError>;
+
+struct HeldAnswer {
+    origin: Origin,
+    answer: Answer,
+    /// The index of the member's own header that must be certified first.
+    anchor_index: u64,
+    deadline_ms: u64,
+}
+
+pub(crate) struct HeldAnswers {
+    /// Whether committed entries may be on this node's disk alone.
+    pub is_sole_writer: bool,
+    /// Oldest first.
+    answers: VecDeque<HeldAnswer>,
+    row_count: usize,
+}
+
+impl Default for HeldAnswers {
+    /// A request can arrive before the leader's first step, which sets `is_sole_writer`.
+    fn default() -> Self {
+        Self { is_sole_writer: true, answers: VecDeque::new(), row_count: 0 }
+    }
+}
+
+/// Returns the lowest index at which a header can follow all changes to the queue in `state`, or
+/// `None` if a certified one does already, or the account pays nothing any more.
+fn find_anchor_index(context: &Context, state: &MemberState) -> Option<u64> {
+    let pending = state.outbox().pending().map(|batch| &batch.header);
+    if state.ledger().get_account(context.member).status != AccountStatus::Active {
+        None
+    } else if state.outbox().has_unanchored_change() {
+        Some(pending.map_or(state.cut().get_index(context.member), |header| header.index) + 1)
+    } else {
+        pending.filter(|header| !header.is_skip()).map(|header| header.index)
+    }
+}
+
+/// A seal may drop a skip even if it is certified, and follows no change itself. So neither is an anchor.
+fn is_anchored(context: &Context, state: &MemberState, anchor_index: u64) -> bool {
+    let head = state.cut().get_head(context.member).map(|head| &head.certified.header);
+    head.is_some_and(|header| {
+        header.index >= anchor_index && !header.is_skip() && !header.is_seal()
+    }) || find_anchor_index(context, state).is_none()
+}
+
+fn is_saved(payment: &PaymentView) -> bool {
+    matches!(payment.status, PaymentStatus::Saved { .. } | PaymentStatus::Settled { .. })
+}
+
+/// Returns the number of rows in `answer` that show the state of the queue, or a payment's failure.
+fn count_queue_rows(answer: &Answer) -> usize {
+    match answer {
+        Ok(Response::Submitted(results)) => (results.iter())
+            .filter(|result| !result.as_ref().is_ok_and(|submission| is_saved(&submission.payment)))
+            .count(),
+        Ok(Response::Payment(payment)) => usize::from(!is_saved(payment)),
+        Ok(Response::Events { events, .. }) => (events.iter())
+            .filter(
+                |event| matches!(&event.body, EventBody::Finished(payment) if !is_saved(payment)),
+            )
+            .count(),
+        // A search goes on to read the failed payments in the history.
+        Ok(Response::Listing(listing)) => 1 + listing.unfinished.len(),
+        // A cancellation of an unused id has the last answer too.
+        Ok(Response::Balance(_)) | Err(RequestError::NotFound) => 1,
+        _ => 0,
+    }
+}
+
+impl HeldAnswers {
+    pub fn get_answer_count(&self) -> usize {
+        self.answers.len()
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    /// Sends `answer`, which was built from the `committed` state, as soon as that is safe.
+    pub fn send_answer(
+        &mut self,
+        context: &mut Context,
+        committed: &MemberState,
+        origin: Origin,
+        answer: Answer,
+    ) {
+        let row_count = if self.is_sole_writer { count_queue_rows(&answer) } else { 0 };
+        let Some(anchor_index) = find_anchor_index(context, committed).filter(|_| row_count > 0)
+        else {
+            return context.respond(origin, answer);
+        };
+        self.row_count += row_count;
+        let deadline_ms = context.schedule(COMMIT_TIMEOUT_MS);
+        self.answers.push_back(HeldAnswer { origin, answer, anchor_index, deadline_ms });
+    }
+
+    pub fn advance(&mut self, context: &mut Context, committed: &MemberState) {
+        while let Some(held) = self.answers.front() {
+            let is_safe =
+                !self.is_sole_writer || is_anchored(context, committed, held.anchor_index);
+            let Some(held) = self
+                .answers
+                .pop_front_if(|held| is_safe || context.poll_deadline(held.deadline_ms))
+            else {
+                return;
+            };
+            self.row_count -= count_queue_rows(&held.answer);
+            let reason = "a quorum to certify the changes to the queue, which are on one disk";
+            let answer =
+                if is_safe { held.answer } else { Err(RequestError::NotReady(reason.to_owned())) };
+            context.respond(held.origin, answer);
+        }
+    }
+
+    pub fn into_origins(self) -> impl Iterator<Item = Origin> {
+        self.answers.into_iter().map(|held| held.origin)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::state::Record;
+
+    #[test]
+    fn answer_is_held_until_the_leader_knows_that_it_is_no_sole_writer() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
+        context.record(Record::CancelId("id".to_owned()));
+        let (committed, mut answers) = (context.state().clone(), HeldAnswers::default());
+        answers.send_answer(
+            &mut context,
+            &committed,
+            Origin::Local(0),
+            Err(RequestError::NotFound),
+        );
+        assert!(context.effects.is_empty());
+        answers.is_sole_writer = false;
+        answers.advance(&mut context, &committed);
+        assert_eq!(context.effects.len(), 1);
+    }
+}

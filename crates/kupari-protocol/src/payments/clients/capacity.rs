@@ -1,0 +1,121 @@
+//! Which new payments the queue has room for.
+//!
+//! Payments that wait may fill it to its limits. Beyond those is a reserve for payments that the next
+//! batch can pay, so that waiting ones never keep them out.
+
+use crate::api::{MAX_SUBMIT_PAYMENTS, PaymentRequest};
+use crate::step::context::Context;
+
+/// The ids, texts and metadata in the queue beyond which new payments need the reserve. Together
+/// with that, it keeps a snapshot within one message to a sibling.
+const MAX_QUEUED_TEXT_BYTES: usize = 96 << 20;
+const RESERVED_TEXT_BYTES: usize = 8 << 20;
+
+/// The funds that the payments in the reserve need until a batch takes them.
+#[derive(Default)]
+pub(super) struct ReservedFunds {
+    /// The index of the member's latest header, certified or pending, when they were admitted.
+    header_index: u64,
+    amount: u128,
+}
+
+/// The size of the queue, with the payments of one request that are admitted so far.
+pub(super) struct QueueSize {
+    payment_count: usize,
+    text_bytes: usize,
+}
+
+impl QueueSize {
+    pub fn new(context: &Context) -> Self {
+        let outbox = context.state().outbox();
+        Self { payment_count: outbox.queue().len(), text_bytes: outbox.queued_text_bytes() }
+    }
+
+    /// Counts `request` and returns true if the queue has room for it.
+    pub fn admit_payment(
+        &mut self,
+        context: &Context,
+        funds: &mut ReservedFunds,
+        request: &PaymentRequest,
+    ) -> bool {
+        let max_count = context.tuning.max_queued_payments;
+        let is_admitted = self.payment_count < max_count && self.text_bytes < MAX_QUEUED_TEXT_BYTES
+            || self.payment_count < max_count + max_count.min(MAX_SUBMIT_PAYMENTS)
+                && self.text_bytes < MAX_QUEUED_TEXT_BYTES + RESERVED_TEXT_BYTES
+                && funds.reserve_amount(context, request);
+        if is_admitted {
+            self.payment_count += 1;
+            self.text_bytes += request.count_text_bytes();
+        }
+        is_admitted
+    }
+}
+
+impl ReservedFunds {
+    /// Returns whether `request` has expired, or else is due and funded, and counts its amount. A rollback may
+    /// still hold it for a confirmation, which a client can give only once it is queued.
+    fn reserve_amount(&mut self, context: &Context, request: &PaymentRequest) -> bool {
+        let state = context.state();
+        let header_index =
+            state.cut().get_index(context.member) + u64::from(state.outbox().pending().is_some());
+        if header_index != self.header_index {
+            *self = Self { header_index, amount: 0 };
+        }
+        let now_ms = context.clock.get_bounds(context.now).earliest_ms;
+        // It needs no funds and leaves the queue at once. The console dismisses an id in this way.
+        if request.options.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
+            return true;
+        }
+        let amount = self.amount + u128::from(request.amount);
+        let is_payable = amount <= state.get_available_balance()
+            && request.options.process_after_ms.is_none_or(|due_ms| due_ms <= now_ms)
+            && !state.is_held_for_recovery(request);
+        if is_payable {
+            self.amount = amount;
+        }
+        is_payable
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::testing::TestNetwork;
+    use kupari_types::{MemberId, Remittance};
+
+    use super::*;
+    use crate::api::PaymentOptions;
+
+    #[test]
+    fn full_queue_admits_expired_payments_up_to_the_reserve() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
+        context.tuning.max_queued_payments = 1;
+        let (mut size, mut funds) = (QueueSize::new(&context), ReservedFunds::default());
+        let remittance = Remittance::new("id".to_owned(), String::new());
+        let options = PaymentOptions { expires_at_ms: Some(0), ..PaymentOptions::default() }.into();
+        let request = PaymentRequest { remittance, payee: MemberId(1), amount: 1, options };
+        let results = [(); 3].map(|()| size.admit_payment(&context, &mut funds, &request));
+        assert_eq!(results, [true, true, false]);
+    }
+
+    #[test]
+    fn full_queue_admits_only_due_payments_up_to_the_balance_and_the_reserve() {
+        let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
+        context.tuning.max_queued_payments = 2;
+        let (mut size, mut funds) = (QueueSize::new(&context), ReservedFunds::default());
+        for (amount, process_after_ms, expected) in [
+            (101, None, true),
+            (101, None, true),
+            (101, None, false),
+            (1, Some(u64::MAX), false),
+            (60, None, true),
+            (60, None, false),
+            (1, None, true),
+            (1, None, false),
+        ] {
+            let remittance = Remittance::new("id".to_owned(), String::new());
+            let options = PaymentOptions { process_after_ms, ..PaymentOptions::default() }.into();
+            let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
+            assert_eq!(size.admit_payment(&context, &mut funds, &request), expected, "{request:?}");
+        }
+    }
+}

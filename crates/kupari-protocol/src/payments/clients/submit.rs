@@ -1,0 +1,148 @@
+//! Accepts payments, each id once.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use super::aliases::has_cancelled_alias;
+use super::capacity::{QueueSize, ReservedFunds};
+use super::views::PaymentLookup;
+use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
+use crate::history::query::OwnPayment;
+use crate::history::{AcceptedPayment, IdState};
+use crate::leader::Committed;
+use crate::payments::failures::decide_failure;
+use crate::state::{MemberState, Record};
+use crate::step::context::Context;
+
+/// This many payments are worth a sync of their own. They would otherwise lengthen the one that
+/// the next endorsement or batch waits for.
+const MIN_EAGER_PAYMENT_COUNT: usize = 256;
+
+/// The payments of one request, from their acceptance to the answer.
+pub(super) struct Submit {
+    /// Each valid payment, with whether its id had been accepted before.
+    rows: Vec<Result<(Arc<AcceptedPayment>, bool), PaymentError>>,
+    /// The number of leading rows that are known to have a final status.
+    finished_count: usize,
+}
+
+impl Submit {
+    /// Records the payments whose ids are new. A repeat changes nothing, because it may be arbitrarily old.
+    pub fn accept(
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        reserved_funds: &mut ReservedFunds,
+        payments: Vec<PaymentRequest>,
+    ) -> io::Result<Self> {
+        Self::accept_with(context, committed, reserved_funds, payments, Record::Accept)
+    }
+
+    /// Like [`Self::accept`], with the record that `create_record` returns for the new payments.
+    pub fn accept_with(
+        context: &mut Context,
+        committed: &mut Committed<'_>,
+        reserved_funds: &mut ReservedFunds,
+        payments: Vec<PaymentRequest>,
+        create_record: fn(Vec<Arc<AcceptedPayment>>) -> Record,
+    ) -> io::Result<Self> {
+        let accepted_at_ms = context.get_timestamp_ms();
+        let mut queue_size = QueueSize::new(context);
+        let mut accepted = Vec::new();
+        let mut rows = Vec::with_capacity(payments.len());
+        for mut request in payments {
+            if let Err(error) = request.validate(&context.committee, context.member) {
+                rows.push(Err(error));
+                continue;
+            }
+            let id_state = context.ids.resolve_id(committed.history, &mut request.remittance.id)?;
+            let payment = Arc::new(AcceptedPayment { request, accepted_at_ms });
+            let outcome = match id_state {
+                IdState::Used => Ok(true),
+                IdState::Cancelled => {
+                    accept_as_failed(context, &payment, Failure::Cancelled);
+                    Ok(false)
+                }
+                IdState::Unused
+                    if let Some(failure) =
+                        context.failure_key.find_failure(context.state(), payment.id()) =>
+                {
+                    accept_as_failed(context, &payment, failure);
+                    Ok(true)
+                }
+                IdState::Unused if !is_path_safe(payment.id()) => Err(PaymentError::InvalidId),
+                IdState::Unused if has_cancelled_alias(context, committed, payment.id())? => {
+                    accept_as_failed(context, &payment, Failure::Cancelled);
+                    Ok(false)
+                }
+                IdState::Unused
+                    if !queue_size.admit_payment(context, reserved_funds, &payment.request) =>
+                {
+                    Err(PaymentError::QueueFull)
+                }
+                IdState::Unused => {
+                    context.ids.note_accepted(payment.id());
+                    accepted.push(payment.clone());
+                    Ok(false)
+                }
+            };
+            rows.push(outcome.map(|is_replay| (payment, is_replay)));
+        }
+        match accepted.len() {
+            0 => {}
+            1..MIN_EAGER_PAYMENT_COUNT => context.record_lazily(create_record(accepted)),
+            _ => context.record(create_record(accepted)),
+        }
+        Ok(Self { rows, finished_count: 0 })
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = &str> {
+        self.rows.iter().flatten().map(|(payment, _)| payment.id())
+    }
+
+    /// Iterates over the ids that had been accepted before.
+    pub fn iter_repeated_ids(&self) -> impl Iterator<Item = &str> {
+        let rows = self.rows.iter().flatten();
+        rows.filter(|(_, is_replay)| *is_replay).map(|(payment, _)| payment.id())
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Returns whether every accepted payment has a final status in the committed `state`.
+    pub fn is_finished(&mut self, state: &MemberState) -> bool {
+        let rows = self.rows[self.finished_count..].iter();
+        let is_open =
+            |(payment, _): &(Arc<AcceptedPayment>, bool)| state.outbox().contains(payment.id());
+        self.finished_count += rows.take_while(|row| !row.as_ref().is_ok_and(is_open)).count();
+        self.finished_count == self.rows.len()
+    }
+
+    /// Returns the result of each row. The acceptance must be committed. `finished` has the payments
+    /// that are read already.
+    pub fn create_response(
+        &self,
+        context: &Context,
+        committed: &mut Committed<'_>,
+        finished: HashMap<String, OwnPayment>,
+    ) -> io::Result<Response> {
+        let lookup = PaymentLookup::new(context, committed, self.iter_ids(), finished)?;
+        let results = self.rows.iter().map(|row| match row {
+            Ok((payment, is_replay)) => lookup.create_submission(&payment.request, *is_replay),
+            Err(error) => Some(Err(error.clone())),
+        });
+        let missing =
+            || io::Error::new(io::ErrorKind::InvalidData, "history lacks an accepted payment");
+        results.collect::<Option<_>>().map(Response::Submitted).ok_or_else(missing)
+    }
+}
+
+/// Records `payment`, whose id has already failed.
+fn accept_as_failed(context: &mut Context, payment: &Arc<AcceptedPayment>, failure: Failure) {
+    context.ids.note_accepted(payment.id());
+    context.record(Record::Accept(vec![payment.clone()]));
+    let state = context.state();
+    let (&queue_index, _) = state.outbox().queue().last_key_value().expect("it was just accepted");
+    decide_failure(context, queue_index, failure);
+}

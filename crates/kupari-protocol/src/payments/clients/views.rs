@@ -1,0 +1,266 @@
+//! Answers to clients, from committed state only.
+
+use std::collections::HashMap;
+use std::io;
+
+use kupari_types::ledger::AccountStatus;
+use kupari_types::{MemberId, Receipt};
+
+use super::aliases::has_cancelled_alias;
+use crate::api::{
+    AlertVersion, Balance, CheckVersion, Cursor, Failure, ListQuery, Listing, MAX_LIST_LIMIT,
+    PaymentError, PaymentRequest, PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
+};
+use crate::feed::backfill::Backfill;
+use crate::feed::statements::sum_unreported_changes;
+use crate::history::query::{OwnPayment, find_payments, find_receipt, find_statement};
+use crate::history::{AcceptedPayment, IdState};
+use crate::leader::Committed;
+use crate::message::Direction;
+use crate::state::{Holds, MemberState, QueueIndex, Stage};
+use crate::step::context::Context;
+
+pub(super) fn get_balance(
+    context: &Context,
+    committed: &Committed<'_>,
+    alert_version: AlertVersion,
+) -> Balance {
+    let (state, ledger) = (committed.state, committed.state.ledger());
+    let (account, settled_view) =
+        (ledger.get_account(context.member), &state.statements().settled_view);
+    let settled_account = settled_view.get_account(context.member);
+    let (settled, bond, ledger_height) = match state.statements().get_settlement_after_view() {
+        Some(latest) => {
+            (latest.account.compute_balance(), latest.account.bond, latest.block.height)
+        }
+        None => (settled_account.settled, settled_account.bond, settled_view.height),
+    };
+    let available = state.get_available_balance();
+    // Payments that a seal has omitted are about to be requeued if their funds are gone.
+    let pending_out = state.get_saved_balance() - available;
+    let unfunded = state.get_pending_amount() - pending_out;
+    let queued = state.outbox().queued_amount() - state.omitted_payments().amount + unfunded;
+    let can_withdraw = account.status == AccountStatus::Active && !ledger.is_halted;
+    Balance {
+        available,
+        pending_out,
+        queued,
+        saved: state.get_saved_balance(),
+        settled,
+        bond,
+        withdrawable: if can_withdraw { available.saturating_sub(queued) } else { 0 },
+        unreported: state.sum_uncovered(Direction::Incoming)
+            - state.sum_uncovered(Direction::Outgoing)
+            + sum_unreported_changes(context, state),
+        ledger_height,
+        cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
+        time_ms: context.get_timestamp_ms(),
+        alert: state.balance_alert(),
+        alert_version,
+    }
+}
+
+/// Returns, for each of `ids` that has no payment, how a payment with it would fail at once.
+pub(super) fn find_id_failures(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    ids: Vec<String>,
+) -> io::Result<Vec<Option<Failure>>> {
+    let find_failure = |mut id| {
+        Ok(match context.ids.resolve_id(committed.history, &mut id)? {
+            IdState::Used => None,
+            IdState::Cancelled => Some(Failure::Cancelled),
+            IdState::Unused => (context.failure_key.find_failure(context.state(), &id))
+                .or(has_cancelled_alias(context, committed, &id)?.then_some(Failure::Cancelled)),
+        })
+    };
+    ids.into_iter().map(find_failure).collect()
+}
+
+/// `finished` has the payments that are read already.
+pub(super) fn get_payment(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    id: &str,
+    finished: HashMap<String, OwnPayment>,
+) -> io::Result<Result<PaymentView, RequestError>> {
+    let lookup = PaymentLookup::new(context, committed, [id].into_iter(), finished)?;
+    Ok(match lookup.find(id) {
+        Some(payment) => Ok(payment.view),
+        None if lookup.holds.has_forgotten_ids => Err(RequestError::create_forgotten_payments()),
+        None => Err(RequestError::NotFound),
+    })
+}
+
+pub(super) fn get_receipt(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    payer: MemberId,
+    sequence: u64,
+) -> io::Result<Result<Box<Receipt>, RequestError>> {
+    let state = committed.state;
+    let is_fetching = || match payer == context.member {
+        true => state.sum_uncovered(Direction::Outgoing) > 0,
+        false => state.get_uncovered_amount(Direction::Incoming, payer) > 0,
+    };
+    let is_certified =
+        context.committee.contains(payer) && sequence < state.cut().get_next_sequence(payer);
+    Ok(match find_receipt(committed.history, payer, sequence)? {
+        Some(receipt) => Ok(Box::new(receipt)),
+        None if is_certified && is_fetching() => {
+            Err(RequestError::NotReady("receipts from the other party".to_owned()))
+        }
+        None => Err(RequestError::NotFound),
+    })
+}
+
+pub(super) fn create_listing(
+    context: &Context,
+    committed: &Committed<'_>,
+    backfill: &Backfill,
+    query: ListQuery,
+    check_version: CheckVersion,
+) -> Listing {
+    let (state, statements) = (committed.state, committed.state.statements());
+    let (ledger, member_count) = (state.ledger(), context.committee.member_count());
+    // A migrated view does not count its settlements, and any checkpoint may have caused one.
+    let has_uncounted_settlement = ledger.is_migrated() && ledger.checkpoint_height > 0;
+    let lookup = PaymentLookup::from_parts(context, state, HashMap::new());
+    let limit = query.limit.min(MAX_LIST_LIMIT) as usize;
+    let payments =
+        state.outbox().list_payments(query.boundary_queue_index, query.is_descending, limit);
+    let unfinished = payments
+        .into_iter()
+        .filter_map(|(queue_index, payment)| Some((queue_index, lookup.find(payment.id())?.view)));
+    let silent_counterparties = backfill.list_silent_counterparties(context);
+    let list_totals = |direction, count| {
+        let counterparties = (0..).map(MemberId).take(count);
+        let get_total = |counterparty| match silent_counterparties.contains(counterparty) {
+            true => u64::MAX,
+            false => state.get_coverage(direction, counterparty).total,
+        };
+        counterparties.map(get_total).collect()
+    };
+    Listing {
+        unfinished: unfinished.collect(),
+        history_end: committed.history.get_end(),
+        settled_next_sequences: (context.committee.members())
+            .map(|payer| statements.get_settled_next_sequence(payer))
+            .collect(),
+        settled_time_ms: statements.get_settled_time_ms(),
+        statement_count: statements.count,
+        settlement_count: ledger.settlement_count.max(has_uncounted_settlement.into()),
+        received_totals: list_totals(Direction::Incoming, member_count),
+        sent_totals: list_totals(Direction::Outgoing, member_count + 1),
+        unrecovered_payees: state.list_unrecovered_payees(),
+        check_version,
+    }
+}
+
+/// Changes the status of the saved `payments` that have settled. Reads each statement once.
+fn mark_settled<'a>(
+    context: &Context,
+    committed: &mut Committed<'_>,
+    payments: impl Iterator<Item = &'a mut OwnPayment>,
+) -> io::Result<()> {
+    let settled_end = committed.state.statements().get_settled_next_sequence(context.member);
+    let mut settled = Vec::from_iter(payments.filter_map(|payment| match payment.view.status {
+        PaymentStatus::Saved { sequence } if sequence < settled_end => Some((sequence, payment)),
+        _ => None,
+    }));
+    settled.sort_unstable_by_key(|&(sequence, _)| sequence);
+    let (mut statement, mut next_sequence) = (None, 0);
+    for (sequence, payment) in settled {
+        if sequence >= next_sequence {
+            let found = find_statement(committed.history, sequence)?;
+            (statement, next_sequence) =
+                found.map_or((None, u64::MAX), |(id, sequences)| (Some(id), sequences.end));
+        }
+        payment.view.status = PaymentStatus::Settled { sequence, statement };
+    }
+    Ok(())
+}
+
+/// Looks up the member's own payments, wherever each one is.
+pub(super) struct PaymentLookup<'a> {
+    state: &'a MemberState,
+    holds: Holds<'a>,
+    unix_ms: u64,
+    finished: HashMap<String, OwnPayment>,
+}
+
+impl<'a> PaymentLookup<'a> {
+    /// Reads the payments of `ids` that are neither in the outbox nor in `finished`.
+    pub fn new<'b>(
+        context: &Context,
+        committed: &mut Committed<'a>,
+        ids: impl Iterator<Item = &'b str>,
+        mut finished: HashMap<String, OwnPayment>,
+    ) -> io::Result<Self> {
+        let state = committed.state;
+        let ids = ids.filter(|id| !state.outbox().contains(id) && !finished.contains_key(*id));
+        finished.extend(find_payments(committed.history, ids)?);
+        mark_settled(context, committed, finished.values_mut())?;
+        Ok(Self::from_parts(context, state, finished))
+    }
+
+    fn from_parts(
+        context: &Context,
+        state: &'a MemberState,
+        finished: HashMap<String, OwnPayment>,
+    ) -> Self {
+        // Without other clocks the lower bound is near 0, and would call every overdue payment scheduled.
+        let earliest_ms = context.clock.get_bounds(context.now).earliest_ms;
+        let unix_ms = earliest_ms.max(context.get_timestamp_ms());
+        Self { state, holds: state.get_holds(), unix_ms, finished }
+    }
+
+    pub fn find(&self, id: &str) -> Option<OwnPayment> {
+        let Some((payment, stage)) = self.state.outbox().find(id) else {
+            return self.finished.get(id).cloned();
+        };
+        let status = match stage {
+            Stage::Pending { sequence } => PaymentStatus::Pending { sequence },
+            Stage::Queued(queue_index) => self.create_queued_status(queue_index, payment),
+        };
+        Some(OwnPayment::new(payment, status))
+    }
+
+    fn create_queued_status(
+        &self,
+        queue_index: QueueIndex,
+        payment: &AcceptedPayment,
+    ) -> PaymentStatus {
+        if let Some(&sequence) = self.state.omitted_payments().sequences.get(&queue_index) {
+            return PaymentStatus::Pending { sequence };
+        }
+        let request = &payment.request;
+        let available = self.state.get_available_balance().try_into().unwrap_or(u64::MAX);
+        let shortfall = request.amount.saturating_sub(available);
+        let waiting_on = if let Some(reason) = self.holds.find_reason(queue_index, request) {
+            WaitingOn::Hold(reason)
+        } else if request.options.process_after_ms.is_some_and(|due_ms| due_ms > self.unix_ms) {
+            WaitingOn::ProcessAfter
+        } else if shortfall > 0 {
+            WaitingOn::Funds
+        } else {
+            WaitingOn::EarlierPayment
+        };
+        PaymentStatus::Queued { waiting_on, expires_at_ms: payment.get_expiry_ms(), shortfall }
+    }
+
+    /// Returns the result for `request`, whose id is accepted, or `None` if it is not.
+    pub fn create_submission(
+        &self,
+        request: &PaymentRequest,
+        is_replay: bool,
+    ) -> Option<Result<Submission, PaymentError>> {
+        let OwnPayment { view, are_options_known } = self.find(&request.remittance.id)?;
+        Some(match request.find_different_field(&view, are_options_known) {
+            Some(field) => {
+                Err(PaymentError::IdConflict { id: view.remittance.id, field: field.to_owned() })
+            }
+            None => Ok(Submission { payment: view, is_replay }),
+        })
+    }
+}

@@ -1,0 +1,222 @@
+//! Keeps the member's latest failed ids at other members, so that they stay failed after a rollback.
+//!
+//! The chain reveals every forgotten payment, but not a forgotten cancellation. Without this backup, a
+//! delayed retry of a payment that was both accepted and cancelled after the restored copy looks new.
+//!
+//! # The argument
+//!
+//! Every other member is a custodian, which keeps a copy of the member's [`FailureLog`] in its
+//! replicated state. A cancellation is answered only once q - 1 custodians have committed its entry,
+//! and a recovery takes the copies of q - 1 before the member accepts a payment. The two sets share f
+//! members. A member that has lost writes counts toward f itself, so one of those is honest.
+//!
+//! A custodian lacks the key, so it cannot read, add, change or remove an entry. It can only return
+//! an older copy. If a copy has dropped entries that the member lacks, the member holds its payments.
+//!
+//! The answer to a submission that shows a failure waits in the same way, and so does a read that shows
+//! one. A failure goes to a few successors at once, and to the other custodians with the next such answer.
+
+mod custodian;
+mod key;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use kupari_types::{Committee, Digest, MemberId};
+
+pub(crate) use self::custodian::{find_copy_for_recovery, store_suffix};
+pub(crate) use self::key::FailureKey;
+use crate::message::{FailureLog, FailurePosition, PeerMessage};
+use crate::state::{MemberState, Record, Recovery};
+use crate::step::context::Context;
+use crate::step::invalid::InvalidData;
+
+/// The successors of a member are this many members after it.
+const SUCCESSOR_COUNT: usize = 8;
+const ACK_TIMEOUT_MS: u64 = 2_000;
+/// The timeout doubles this often for a custodian that stores nothing.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+/// What this leader knows about one custodian.
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// The end of its copy, once it has answered on the present link.
+    end: Option<FailurePosition>,
+    /// The length of the prefix of the member's log that it has committed.
+    stored_count: u64,
+    /// The length of the log in the request that it has yet to answer.
+    sent_count: Option<u64>,
+    attempt_count: u32,
+    next_send_ms: u64,
+}
+
+pub(crate) struct FailureBackup {
+    /// By member.
+    progress: Vec<Progress>,
+    /// The length of the prefix that goes to every custodian.
+    required_count: u64,
+    /// The length of the prefix that a quorum has.
+    replicated_count: u64,
+    /// The log's length after the latest union, which may have moved any entry up to there.
+    union_count: u64,
+    /// The tag of the log that was sent last, by that log's end.
+    cached_tag: Option<(FailurePosition, Digest)>,
+    /// The end of the committed log when `progress` was last scanned.
+    scanned_end: FailurePosition,
+    next_scan_ms: u64,
+    /// The owners that wait for this member's commit, each with the copy to return.
+    pending_acks: BTreeMap<MemberId, Option<FailureLog>>,
+}
+
+impl FailureBackup {
+    /// An earlier leader may have left any entry of the member's `log` unsent.
+    pub fn new(committee: &Committee, log: &FailureLog) -> Self {
+        let mut backup = Self {
+            progress: vec![Progress::default(); committee.member_count()],
+            required_count: log.end.count,
+            replicated_count: 0,
+            union_count: 0,
+            cached_tag: None,
+            scanned_end: log.end,
+            next_scan_ms: 0,
+            pending_acks: BTreeMap::new(),
+        };
+        backup.update_replicated_count(committee);
+        backup
+    }
+
+    /// `peer` may have lost its copy while the link was down.
+    pub fn handle_connected(&mut self, peer: MemberId) {
+        (self.progress[peer.index()], self.next_scan_ms) = (Progress::default(), 0);
+    }
+
+    /// Sends the first `count` entries of the log to every custodian.
+    pub fn request_replication(&mut self, count: u64) {
+        (self.required_count, self.next_scan_ms) = (self.required_count.max(count), 0);
+    }
+
+    /// Returns whether a quorum has what were the first `count` entries under this leader.
+    pub fn is_replicated(&self, count: u64) -> bool {
+        self.replicated_count >= count.max(self.union_count)
+    }
+
+    fn update_replicated_count(&mut self, committee: &Committee) {
+        let mut counts = Vec::from_iter(self.progress.iter().map(|progress| progress.stored_count));
+        counts.sort_unstable();
+        let quorum_counts = counts.into_iter().rev().take(committee.quorum_size() - 1);
+        self.replicated_count = quorum_counts.min().unwrap_or(u64::MAX);
+    }
+}
+
+fn is_successor(committee: &Committee, custodian: MemberId, owner: MemberId) -> bool {
+    let member_count = committee.member_count();
+    let distance = (custodian.index() + member_count - owner.index()) % member_count;
+    (1..=SUCCESSOR_COUNT).contains(&distance)
+}
+
+/// Sends only what is `committed`, and so final.
+pub(crate) fn advance(context: &mut Context, committed: &MemberState) {
+    custodian::send_acks(context, committed);
+    let (log, now_ms) = (committed.get_failure_log(context.member), context.now_ms());
+    let FailureBackup { scanned_end, next_scan_ms, required_count, .. } = context.failure_backup;
+    // A restored log must not replace a copy before the recovery has read it.
+    if committed.recovery() == Some(Recovery::Locks)
+        || context.state().recovery() == Some(Recovery::Locks)
+        || scanned_end == log.end && !context.poll_deadline(next_scan_ms)
+    {
+        return;
+    }
+    // After a rollback, a successor that the recovery did not hear may have the only copy.
+    let may_have_failures = log.end.count > 0 || committed.may_repeat_events();
+    let mut next_scan_ms = u64::MAX;
+    for peer in (0..).map(MemberId).take(context.committee.member_count()) {
+        let mut progress = context.failure_backup.progress[peer.index()];
+        let is_urgent = progress.stored_count < required_count.min(log.end.count);
+        let is_due = is_urgent
+            || may_have_failures
+                && progress.end != Some(log.end)
+                && is_successor(&context.committee, peer, context.member);
+        if !is_due || peer == context.member || !context.peers.is_connected(peer) {
+            continue;
+        }
+        if progress.next_send_ms <= now_ms {
+            let suffix = create_suffix(context, log, progress.end);
+            context.send(peer, PeerMessage::FailedIds { suffix, is_urgent });
+            progress.sent_count = Some(log.end.count);
+            progress.next_send_ms = now_ms + (ACK_TIMEOUT_MS << progress.attempt_count);
+            progress.attempt_count = MAX_BACKOFF_EXPONENT.min(progress.attempt_count + 1);
+            context.failure_backup.progress[peer.index()] = progress;
+        }
+        next_scan_ms = next_scan_ms.min(progress.next_send_ms);
+    }
+    let backup = &mut context.failure_backup;
+    (backup.scanned_end, backup.next_scan_ms) = (log.end, next_scan_ms);
+    context.wake_at(next_scan_ms);
+}
+
+/// Returns what a copy that ends at `copy_end` lacks of `log`.
+fn create_suffix(
+    context: &mut Context,
+    log: &FailureLog,
+    copy_end: Option<FailurePosition>,
+) -> FailureLog {
+    let copy_end = copy_end.unwrap_or(log.end);
+    let shared_count = if log.contains(copy_end) { copy_end.count } else { 0 };
+    let cached_tag = &mut context.failure_backup.cached_tag;
+    cached_tag.take_if(|(end, _)| *end != log.end);
+    let (end, tag) =
+        *cached_tag.get_or_insert_with(|| (log.end, context.failure_key.compute_tag(log)));
+    FailureLog { end, ids: log.iter_ids_after(shared_count).collect(), tag }
+}
+
+pub(crate) fn handle_ack(
+    context: &mut Context,
+    custodian: MemberId,
+    end: FailurePosition,
+    copy: Option<FailureLog>,
+) -> Result<(), InvalidData> {
+    let Some(sent_count) = context.failure_backup.progress[custodian.index()].sent_count.take()
+    else {
+        return Ok(());
+    };
+    copy.map_or(Ok(()), |copy| recover_failed_ids(context, copy))?;
+    let is_prefix = context.state().get_failure_log(context.member).contains(end);
+    let backup = &mut context.failure_backup;
+    let progress = &mut backup.progress[custodian.index()];
+    progress.stored_count = if is_prefix { end.count } else { 0 };
+    // A custodian that stores less than it got is not sent the same entries again before the timeout.
+    if progress.end.replace(end).is_none() || progress.stored_count >= sent_count.max(1) {
+        (progress.attempt_count, progress.next_send_ms, backup.next_scan_ms) = (0, 0, 0);
+    }
+    backup.update_replicated_count(&context.committee);
+    let count =
+        backup.replicated_count.min(context.state().get_failure_log(context.member).end.count);
+    if context.failure_backup.is_replicated(count)
+        && count > context.state().backed_up_failure_count()
+    {
+        context.record_lazily(Record::SetBackedUpFailureCount(count));
+    }
+    Ok(())
+}
+
+/// Adds what the member has forgotten of a custodian's `copy` to its state.
+pub(crate) fn recover_failed_ids(
+    context: &mut Context,
+    copy: FailureLog,
+) -> Result<(), InvalidData> {
+    let state = context.state();
+    let (log, capacity) = (state.get_failure_log(context.member), state.get_failure_capacity());
+    if copy.end.count == 0 || log.contains(copy.end) {
+        return Ok(());
+    } else if copy.tag != context.failure_key.compute_tag(&copy) {
+        return Err(InvalidData("returned failed ids have an invalid tag"));
+    }
+    if log.compute_union(&copy, capacity).is_some() {
+        context.record(Record::RecoverFailedIds(copy));
+        let count = context.state().get_failure_log(context.member).end.count;
+        context.failure_backup.union_count = count;
+        context.failure_backup.request_replication(count);
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Stores the other members' logs of failed ids, and returns them.
+
+use kupari_types::MemberId;
+use kupari_types::encoding::get_encoded_size;
+
+use super::is_successor;
+use crate::message::{FailureLog, FailurePosition, PeerMessage};
+use crate::state::{MemberState, Record};
+use crate::step::context::Context;
+use crate::step::invalid::InvalidData;
+
+/// A byte for the log costs its sender as much as this many bytes of an answer.
+const WRITE_COST_FACTOR: usize = 4;
+
+/// Returns the number of bytes to charge to `owner`.
+pub(crate) fn store_suffix(
+    context: &mut Context,
+    owner: MemberId,
+    suffix: FailureLog,
+    is_urgent: bool,
+) -> Result<usize, InvalidData> {
+    let state = context.state();
+    let (stored, capacity) = (state.get_failure_log(owner), state.get_failure_capacity());
+    if !suffix.is_valid(capacity) {
+        return Err(InvalidData("too many failed ids"));
+    }
+    let copy = is_ahead(stored, suffix.end).then(|| stored.clone());
+    let byte_count = WRITE_COST_FACTOR * get_encoded_size(&suffix) + get_encoded_size(&copy);
+    if stored.can_apply_suffix(&suffix, capacity) {
+        let record = Record::StoreFailedIds(owner, suffix);
+        if is_urgent { context.record(record) } else { context.record_lazily(record) }
+    }
+    context.failure_backup.pending_acks.insert(owner, copy);
+    Ok(byte_count)
+}
+
+/// Acknowledges the copies that are committed.
+pub(super) fn send_acks(context: &mut Context, committed: &MemberState) {
+    for (owner, copy) in std::mem::take(&mut context.failure_backup.pending_acks) {
+        let end = committed.get_failure_log(owner).end;
+        if end == context.state().get_failure_log(owner).end {
+            context.send(owner, PeerMessage::FailedIdsAck { end, copy });
+        } else {
+            context.failure_backup.pending_acks.insert(owner, copy);
+        }
+    }
+}
+
+/// Returns the copy for a recovering `owner` whose own log ends at `end`. A shorter copy is rarely
+/// more than a prefix, so only the few successors send one.
+pub(crate) fn find_copy_for_recovery(
+    context: &Context,
+    owner: MemberId,
+    end: FailurePosition,
+) -> Option<FailureLog> {
+    let stored = context.state().get_failure_log(owner);
+    let may_diverge = stored.end != end && is_successor(&context.committee, context.member, owner);
+    (may_diverge || is_ahead(stored, end)).then(|| stored.clone())
+}
+
+/// Returns whether `stored` cannot be a prefix of a log that ends at `end`.
+fn is_ahead(stored: &FailureLog, end: FailurePosition) -> bool {
+    stored.end != end && stored.end.count >= end.count
+}

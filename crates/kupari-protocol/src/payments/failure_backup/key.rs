@@ -1,0 +1,54 @@
+//! The keyed hashes by which only a member itself can read or create its log of failed ids.
+
+use std::sync::LazyLock;
+
+use kupari_types::encoding::{decode, encode};
+use kupari_types::text::normalize_text;
+use kupari_types::{Digest, Domain};
+
+use crate::api::Failure;
+use crate::history::{HistoryBody, HistoryEntry};
+use crate::message::{FailedId, FailureLog};
+use crate::state::MemberState;
+
+/// Every failure, in the order of their encodings.
+static FAILURES: LazyLock<Vec<Failure>> =
+    LazyLock::new(|| (0..).map_while(|code| decode(&[code]).ok()).collect());
+
+pub(crate) struct FailureKey(pub Digest);
+
+impl FailureKey {
+    /// Returns the function from an encoded failure to the entry for `id`. It is linear with secret
+    /// coefficients, so it takes one hash, and one of its values reveals no other.
+    fn hash_id(&self, id: &str) -> impl Fn(u8) -> FailedId + use<> {
+        let Digest(bytes) = Digest::compute(Domain::MemberSecret, &(self.0, &*normalize_text(id)));
+        let [offset, factor] = [0, 1].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        move |code| FailedId { fingerprint: factor.wrapping_mul(code.into()).wrapping_add(offset) }
+    }
+
+    /// Returns how `id` failed before a rollback, if `state` has recovered that.
+    pub fn find_failure(&self, state: &MemberState, id: &str) -> Option<Failure> {
+        let recovered_ids = state.recovered_failed_ids();
+        let create_entry = (!recovered_ids.is_empty()).then(|| self.hash_id(id))?;
+        let mut failures = (0..).zip(&*FAILURES);
+        Some(*failures.find(|&(code, _)| recovered_ids.contains(&create_entry(code)))?.1)
+    }
+
+    pub fn find_failed_id(&self, entry: &HistoryEntry) -> Option<FailedId> {
+        let (id, failure) = match &entry.body {
+            HistoryBody::Failed(payment, failure) => (payment.id(), *failure),
+            HistoryBody::CancelledId(id) => (id.as_str(), Failure::Cancelled),
+            _ => return None,
+        };
+        Some(self.compute_failed_id(id, failure))
+    }
+
+    pub fn compute_failed_id(&self, id: &str, failure: Failure) -> FailedId {
+        self.hash_id(id)(encode(&failure)[0])
+    }
+
+    /// `u32::MAX` is the length of no id, so no tag is the hash of one.
+    pub(super) fn compute_tag(&self, log: &FailureLog) -> Digest {
+        Digest::compute(Domain::MemberSecret, &(self.0, u32::MAX, log.end, &log.ids))
+    }
+}

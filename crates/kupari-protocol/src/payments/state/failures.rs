@@ -1,0 +1,70 @@
+//! Every member's log of failed ids, and what this member has recovered from copies of its own.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::LazyLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::MemberId;
+
+use crate::message::{FailedId, FailureLog, compute_failure_capacity};
+use crate::state::MemberState;
+
+static EMPTY_LOG: LazyLock<FailureLog> = LazyLock::new(FailureLog::default);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Failures {
+    /// By owner, this member included.
+    logs: BTreeMap<MemberId, FailureLog>,
+    /// The member's failures that its history lost in a rollback.
+    recovered_ids: BTreeSet<FailedId>,
+    /// Whether it lost others too, and no operator has reconciled that.
+    pub has_gap: bool,
+}
+
+impl MemberState {
+    pub(crate) fn get_failure_log(&self, owner: MemberId) -> &FailureLog {
+        self.failures.logs.get(&owner).unwrap_or(&EMPTY_LOG)
+    }
+
+    pub(crate) fn get_failure_capacity(&self) -> usize {
+        compute_failure_capacity(self.locks.len())
+    }
+
+    pub(crate) fn backed_up_failure_count(&self) -> u64 {
+        self.backed_up_failure_count
+    }
+
+    pub(crate) fn recovered_failed_ids(&self) -> &BTreeSet<FailedId> {
+        &self.failures.recovered_ids
+    }
+
+    /// Returns whether an id that looks new may have been cancelled before a rollback.
+    pub(crate) fn has_forgotten_failures(&self) -> bool {
+        self.failures.has_gap
+    }
+
+    pub(crate) fn log_failed_id(&mut self, id: FailedId) {
+        let capacity = self.get_failure_capacity();
+        self.failures.logs.entry(self.member).or_default().push(id, capacity);
+    }
+
+    pub(crate) fn store_failed_ids(&mut self, owner: MemberId, suffix: &FailureLog) {
+        let capacity = self.get_failure_capacity();
+        self.failures.logs.entry(owner).or_default().apply_suffix(suffix, capacity);
+    }
+
+    pub(crate) fn recover_failed_ids(&mut self, copy: &FailureLog) {
+        let capacity = self.get_failure_capacity();
+        let Failures { logs, recovered_ids, has_gap } = &mut self.failures;
+        let log = logs.entry(self.member).or_default();
+        let known_ids: HashSet<&FailedId> = log.ids.iter().collect();
+        recovered_ids.extend(copy.ids.iter().filter(|id| !known_ids.contains(id)));
+        *has_gap |= log.has_gap_before(copy);
+        if let Some(union) = log.compute_union(copy, capacity) {
+            if !union.contains(log.end) {
+                self.backed_up_failure_count = 0;
+            }
+            *log = union;
+        }
+    }
+}

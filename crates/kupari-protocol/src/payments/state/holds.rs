@@ -1,0 +1,164 @@
+//! Which queued payments wait after a rollback, so that no id is paid twice.
+//!
+//! # The argument
+//!
+//! The cut shows how much the member's chain pays each payee, and the history accounts for the part
+//! whose ids it knows. A batch is built only on the chain's head, so every forgotten payment shows
+//! as a difference between the two before another is signed. While there is one, an id that looks new
+//! may be a forgotten one, whatever payee the request names now. So nothing is paid until the ids are
+//! back, unless a client states that its id is unpaid or an operator reconciles.
+//!
+//! A client cannot know that about a request whose answer it never got. Its confirmation therefore
+//! never releases a payment that could be a forgotten one unchanged.
+
+use kupari_types::MemberId;
+
+use crate::api::{Failure, HoldReason, PaymentRequest};
+use crate::message::Direction::Outgoing;
+use crate::state::{MemberState, QueueIndex};
+
+/// The holds of one state. Creating it takes time linear in the number of members.
+#[derive(Clone, Copy)]
+pub(crate) struct Holds<'a> {
+    state: &'a MemberState,
+    pub has_forgotten_ids: bool,
+}
+
+impl Holds<'_> {
+    /// Returns why the queued payment at `queue_index` must not be batched, if so.
+    pub fn find_reason(
+        &self,
+        queue_index: QueueIndex,
+        request: &PaymentRequest,
+    ) -> Option<HoldReason> {
+        if self.state.is_held_for_recovery(request) {
+            Some(HoldReason::Recovery)
+        } else if self.state.outbox.is_unconfirmed(queue_index)
+            || self.may_reuse_id(queue_index)
+            || self.state.has_forgotten_failures() && !self.state.confirmed.contains(&queue_index)
+        {
+            Some(HoldReason::Confirmation)
+        } else {
+            None
+        }
+    }
+
+    /// Returns what to report for `failure`, which by itself says that the id was never paid.
+    ///
+    /// A restored payment may have a forgotten one's id too: it may have been accepted after an earlier
+    /// rollback, or by a log entry that was never committed.
+    pub fn qualify_failure(&self, queue_index: QueueIndex, failure: Failure) -> Failure {
+        let request = &self.state.outbox.queue()[&queue_index].request;
+        match self.may_reuse_id(queue_index) || self.state.may_be_unanswered_retry(request) {
+            true => Failure::PossibleDuplicate,
+            false => failure,
+        }
+    }
+
+    fn may_reuse_id(&self, queue_index: QueueIndex) -> bool {
+        self.has_forgotten_ids && !self.state.confirmed.contains(&queue_index)
+    }
+}
+
+impl MemberState {
+    /// Returns the queued and pending payments in their order, except those that are about to fail.
+    pub fn list_unfinished_payments(&self) -> Vec<PaymentRequest> {
+        let payments = self.outbox.list_payments(0, false, usize::MAX).into_iter();
+        payments
+            .filter(|(queue_index, _)| !self.decided_failures.contains_key(queue_index))
+            .map(|(_, payment)| payment.request.clone())
+            .collect()
+    }
+
+    pub(crate) fn get_holds(&self) -> Holds<'_> {
+        Holds { state: self, has_forgotten_ids: self.has_forgotten_ids() }
+    }
+
+    /// Returns whether the member may have paid an id that it does not know, apart from the payments
+    /// that an operator has reconciled.
+    pub(crate) fn has_forgotten_ids(&self) -> bool {
+        self.iter_unrecovered_payees().any(|payee| !self.reconciled_payees.contains(&payee))
+    }
+
+    /// Returns whether an operator has reconciled `payee`, even before the latest rollback.
+    pub(crate) fn was_reconciled(&self, payee: MemberId) -> bool {
+        self.reconciled_payees.contains(&payee) || self.reconciliation_indexes.contains_key(&payee)
+    }
+
+    fn iter_payees(&self) -> impl Iterator<Item = MemberId> {
+        (0..).map(MemberId).take(self.outgoing.len())
+    }
+
+    fn iter_unrecovered_payees(&self) -> impl Iterator<Item = MemberId> {
+        let unanswered =
+            self.iter_payees().filter(|&payee| self.get_uncovered_amount(Outgoing, payee) > 0);
+        unanswered.chain(self.unrecovered.iter().map(|range| range.counterparty))
+    }
+
+    /// Returns the payees that may have forgotten payments, each with whether it is reconciled. Until
+    /// the recovery from a rollback ends, the cut may lack a saved batch too.
+    pub(crate) fn list_unrecovered_payees(&self) -> Vec<(MemberId, bool)> {
+        let create_entry = |payee| (payee, self.reconciled_payees.contains(&payee));
+        match self.recovery.is_some() && self.is_rollback_reported {
+            true => self.iter_payees().map(create_entry).collect(),
+            false => self.iter_unrecovered_payees().map(create_entry).collect(),
+        }
+    }
+
+    /// Returns whether `request` may be a retry of one of the [`MemberState::unrecovered`] payments.
+    pub(crate) fn is_possible_duplicate(&self, request: &PaymentRequest) -> bool {
+        let mut ranges = self.unrecovered.iter();
+        ranges.any(|range| range.counterparty == request.payee && request.amount <= range.amount)
+    }
+
+    /// Returns whether the payee of `request` has yet to return ids that the member has lost. No
+    /// payment to it is batched until then.
+    pub(crate) fn is_held_for_recovery(&self, request: &PaymentRequest) -> bool {
+        self.get_uncovered_amount(Outgoing, request.payee) > 0
+    }
+
+    /// Returns whether `request` may repeat a payment whose id its payee has yet to return.
+    fn may_be_unanswered_retry(&self, request: &PaymentRequest) -> bool {
+        request.amount <= self.get_uncovered_amount(Outgoing, request.payee)
+    }
+
+    /// Returns whether `request` must not fail yet, because the payee's receipt may replace it. A
+    /// reconciliation ends that wait, so that a payee that never answers cannot fill the queue.
+    pub(crate) fn is_failure_deferred(&self, request: &PaymentRequest) -> bool {
+        self.may_be_unanswered_retry(request) && !self.reconciled_payees.contains(&request.payee)
+    }
+
+    /// Returns the queue index of the first payment after the reconciliation of `payee`, if there
+    /// has been one since the latest rollback.
+    pub(crate) fn get_reconciliation_index(&self, payee: MemberId) -> Option<QueueIndex> {
+        let queue_index = self.reconciliation_indexes.get(&payee);
+        queue_index.copied().filter(|_| self.reconciled_payees.contains(&payee))
+    }
+
+    pub(crate) fn set_reconciliation_index(&mut self, payee: MemberId) {
+        self.reconciliation_indexes.insert(payee, self.outbox.next_queue_index());
+    }
+
+    pub(crate) fn confirm_payment(&mut self, queue_index: QueueIndex) {
+        self.outbox.confirm(queue_index);
+        self.confirmed.insert(queue_index);
+        let queue = self.outbox.queue();
+        if self.confirmed.len() > 2 * queue.len() {
+            self.confirmed.retain(|queue_index| queue.contains_key(queue_index));
+        }
+    }
+
+    pub(crate) fn remove_unrecovered(&mut self, payee: MemberId) {
+        self.unrecovered.retain(|range| range.counterparty != payee);
+    }
+
+    /// The member itself is no payee, and stands for its forgotten failures. A payment that they hold
+    /// may be a retry of one, so it still needs a confirmation afterwards.
+    pub(crate) fn reconcile_payee(&mut self, payee: MemberId) {
+        if payee == self.member && std::mem::take(&mut self.failures.has_gap) {
+            self.outbox.mark_queue_unconfirmed(&self.confirmed);
+        }
+        self.remove_unrecovered(payee);
+        self.reconciled_payees.insert(payee);
+    }
+}

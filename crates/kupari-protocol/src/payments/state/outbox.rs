@@ -1,0 +1,223 @@
+//! The member's own payments between acceptance and their final status.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::Header;
+
+use super::queued_ids::QueuedIds;
+use crate::history::AcceptedPayment;
+
+/// The position of a payment in the order of acceptance.
+pub(crate) type QueueIndex = u64;
+
+/// The one batch that the member may have signed and that is not certified yet.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PendingBatch {
+    pub header: Header,
+    pub salt_seed: [u8; 16],
+    /// In sequence order, which is also queue index order.
+    pub payments: Vec<(QueueIndex, Arc<AcceptedPayment>)>,
+}
+
+/// Where an unfinished payment is.
+pub(crate) enum Stage {
+    Queued(QueueIndex),
+    Pending { sequence: u64 },
+}
+
+/// The queued payments and the pending batch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(init = index_queue)]
+pub(crate) struct Outbox {
+    queue: BTreeMap<QueueIndex, Arc<AcceptedPayment>>,
+    queued_amount: u128,
+    queued_text_bytes: usize,
+    pending: Option<PendingBatch>,
+    /// Covers both the queue and the pending batch.
+    #[borsh(skip)]
+    queue_indexes_by_id: QueuedIds,
+    next_queue_index: QueueIndex,
+    /// The payments from before a rollback, or before the reconciliation of forgotten failures, that no
+    /// client has confirmed. A lost write may have cancelled or refused any of them.
+    unconfirmed: BTreeSet<QueueIndex>,
+    /// Whether a payment was accepted or failed after the last header was built. Until the next
+    /// header, the chain would not reveal a rollback of that change.
+    has_unanchored_change: bool,
+}
+
+impl Outbox {
+    fn index_queue(&mut self) {
+        let pending = self.pending.iter().flat_map(|batch| &batch.payments);
+        for (&queue_index, payment) in
+            pending.map(|(queue_index, it)| (queue_index, it)).chain(&self.queue)
+        {
+            self.queue_indexes_by_id.insert(queue_index, payment.clone());
+        }
+    }
+
+    pub fn queue(&self) -> &BTreeMap<QueueIndex, Arc<AcceptedPayment>> {
+        &self.queue
+    }
+
+    pub fn queued_amount(&self) -> u128 {
+        self.queued_amount
+    }
+
+    pub fn queued_text_bytes(&self) -> usize {
+        self.queued_text_bytes
+    }
+
+    pub fn next_queue_index(&self) -> QueueIndex {
+        self.next_queue_index
+    }
+
+    pub fn pending(&self) -> Option<&PendingBatch> {
+        self.pending.as_ref()
+    }
+
+    pub fn is_unconfirmed(&self, queue_index: QueueIndex) -> bool {
+        self.unconfirmed.contains(&queue_index)
+    }
+
+    /// Returns whether the pending batch has a payment from before a rollback.
+    pub fn is_pending_unconfirmed(&self) -> bool {
+        let mut payments = self.pending.iter().flat_map(|batch| &batch.payments);
+        payments.any(|&(queue_index, _)| self.is_unconfirmed(queue_index))
+    }
+
+    pub fn has_unanchored_change(&self) -> bool {
+        self.has_unanchored_change
+    }
+
+    pub fn contains(&self, id: &str) -> bool {
+        self.queue_indexes_by_id.get(id).is_some()
+    }
+
+    pub fn find(&self, id: &str) -> Option<(&AcceptedPayment, Stage)> {
+        let queue_index = self.queue_indexes_by_id.get(id)?;
+        if let Some(payment) = self.queue.get(&queue_index) {
+            return Some((payment, Stage::Queued(queue_index)));
+        }
+        let pending = self.pending.as_ref()?;
+        let offset = pending
+            .payments
+            .binary_search_by_key(&queue_index, |(queue_index, _)| *queue_index)
+            .ok()?;
+        let sequence = pending.header.first_sequence + offset as u64;
+        Some((&pending.payments[offset].1, Stage::Pending { sequence }))
+    }
+
+    /// Returns the first `limit` queued or pending payments from `boundary` upward or, if
+    /// `is_descending`, from below `boundary` downward.
+    pub fn list_payments(
+        &self,
+        boundary: QueueIndex,
+        is_descending: bool,
+        limit: usize,
+    ) -> Vec<(QueueIndex, &AcceptedPayment)> {
+        let pending = self.pending.as_ref().map_or(&[][..], |batch| &batch.payments);
+        let (below, above) = pending.split_at(pending.partition_point(|entry| entry.0 < boundary));
+        let (pending, queued): (Vec<_>, Vec<_>) = if is_descending {
+            let queued = self.queue.range(..boundary).rev();
+            (below.iter().rev().take(limit).collect(), queued.take(limit).collect())
+        } else {
+            (above.iter().take(limit).collect(), self.queue.range(boundary..).take(limit).collect())
+        };
+        let payments =
+            pending.into_iter().map(|(queue_index, payment)| (queue_index, payment)).chain(queued);
+        let mut payments: Vec<_> =
+            payments.map(|(&queue_index, it)| (queue_index, it.as_ref())).collect();
+        payments.sort_by_key(|&(queue_index, _)| queue_index.abs_diff(boundary));
+        payments.truncate(limit);
+        payments
+    }
+
+    pub(crate) fn accept(&mut self, payment: Arc<AcceptedPayment>) {
+        self.queue_indexes_by_id.insert(self.next_queue_index, payment.clone());
+        self.enqueue(self.next_queue_index, payment);
+        self.next_queue_index += 1;
+        self.has_unanchored_change = true;
+    }
+
+    pub(crate) fn accept_unconfirmed(&mut self, payment: Arc<AcceptedPayment>) {
+        self.unconfirmed.insert(self.next_queue_index);
+        self.accept(payment);
+    }
+
+    /// Notes a change that clients see, although the queue stays the same.
+    pub(crate) fn note_change(&mut self) {
+        self.has_unanchored_change = true;
+    }
+
+    /// Makes every unfinished payment unconfirmed. A pending one is held only if it is requeued.
+    pub(crate) fn require_confirmation(&mut self) {
+        self.unconfirmed = self.queue_indexes_by_id.iter_queue_indexes().collect();
+    }
+
+    /// Makes every queued payment unconfirmed, except those at `confirmed_indexes`.
+    pub(crate) fn mark_queue_unconfirmed(&mut self, confirmed_indexes: &BTreeSet<QueueIndex>) {
+        let indexes = self.queue.keys().filter(|index| !confirmed_indexes.contains(index));
+        self.unconfirmed.extend(indexes);
+    }
+
+    pub(crate) fn confirm(&mut self, queue_index: QueueIndex) {
+        self.unconfirmed.remove(&queue_index);
+    }
+
+    fn enqueue(&mut self, queue_index: QueueIndex, payment: Arc<AcceptedPayment>) {
+        self.queued_amount += u128::from(payment.request.amount);
+        self.queued_text_bytes += payment.request.count_text_bytes();
+        self.queue.insert(queue_index, payment);
+    }
+
+    fn dequeue(&mut self, queue_index: QueueIndex) -> Arc<AcceptedPayment> {
+        let payment = self.queue.remove(&queue_index).expect("records name only queued payments");
+        self.queued_amount -= u128::from(payment.request.amount);
+        self.queued_text_bytes -= payment.request.count_text_bytes();
+        payment
+    }
+
+    pub(crate) fn remove(&mut self, queue_index: QueueIndex) -> Arc<AcceptedPayment> {
+        let payment = self.dequeue(queue_index);
+        self.queue_indexes_by_id.remove(queue_index, &payment);
+        self.unconfirmed.remove(&queue_index);
+        self.has_unanchored_change = true;
+        payment
+    }
+
+    pub(crate) fn start_batch(
+        &mut self,
+        header: Header,
+        salt_seed: [u8; 16],
+        queue_indexes: &[QueueIndex],
+    ) {
+        assert!(self.pending.is_none(), "a member has at most one uncertified batch");
+        let payments = queue_indexes
+            .iter()
+            .map(|&queue_index| (queue_index, self.dequeue(queue_index)))
+            .collect();
+        // A seal may drop a skip, even a certified one.
+        self.has_unanchored_change &= header.is_skip() && !header.is_version_1();
+        self.pending = Some(PendingBatch { header, salt_seed, payments });
+    }
+
+    pub(crate) fn requeue_batch(&mut self) {
+        for (queue_index, payment) in
+            self.pending.take().into_iter().flat_map(|batch| batch.payments)
+        {
+            self.enqueue(queue_index, payment);
+        }
+    }
+
+    /// Removes the pending batch if it is `certified`.
+    pub(crate) fn take_certified(&mut self, certified: &Header) -> Option<PendingBatch> {
+        let batch = self.pending.take_if(|batch| batch.header == *certified)?;
+        for (queue_index, payment) in &batch.payments {
+            self.unconfirmed.remove(queue_index);
+            self.queue_indexes_by_id.remove(*queue_index, payment);
+        }
+        Some(batch)
+    }
+}

@@ -1,0 +1,32 @@
+//! Messages that no honest member sends. Their sender is ignored for a while.
+
+use kupari_types::{Batch, MemberId};
+
+use super::context::Context;
+
+/// What is wrong with a peer's message.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct InvalidData(pub &'static str);
+
+/// Checks that `payers` are members, in increasing order.
+pub(crate) fn check_payer_order(
+    context: &Context,
+    payers: impl Iterator<Item = MemberId> + Clone,
+) -> Result<(), InvalidData> {
+    let is_valid = context.committee.are_ordered_members(payers);
+    is_valid.then_some(()).ok_or(InvalidData("payers are not members in increasing order"))
+}
+
+/// Checks that `items` has one item per member.
+pub(crate) fn check_member_list<T>(context: &Context, items: &[T]) -> Result<(), InvalidData> {
+    let is_valid = items.len() == context.committee.member_count();
+    is_valid.then_some(()).ok_or(InvalidData("list does not have one item per member"))
+}
+
+/// Checks [`Batch::has_valid_payees`].
+pub(crate) fn check_payees(batch: &Batch) -> Result<(), InvalidData> {
+    batch
+        .has_valid_payees()
+        .then_some(())
+        .ok_or(InvalidData("batch with a payment to its own payer"))
+}

@@ -1,0 +1,76 @@
+//! Which members are reachable, what they have cost, and which have misbehaved.
+
+use kupari_types::{Committee, FairShare, MemberId, ShareLimits};
+
+/// The time that verifying a certificate takes.
+pub(crate) const PAIRING_COST_US: u64 = 1_800;
+/// The time that validating a small batch and its signature takes.
+pub(crate) const BATCH_COST_US: u64 = 40;
+/// The microseconds of verification that add nothing to the cut. A third of the members can cause a
+/// quarter of a second per second.
+pub(crate) const VERIFICATION_LIMITS: ShareLimits =
+    ShareLimits { reserved_per_second: 450_000, reserved_burst: 10_000, spare_per_second: 100_000 };
+/// The same for submitted batches of other payers than the sender. Those payers decide how many there
+/// are, so they must not use up the allowance for the sender's own messages.
+const FORWARDED_VERIFICATION_LIMITS: ShareLimits =
+    ShareLimits { reserved_per_second: 45_000, reserved_burst: 2_000, spare_per_second: 60_000 };
+
+#[derive(Clone, Default)]
+struct Peer {
+    is_connected: bool,
+    banned_until_ms: u64,
+}
+
+pub(crate) struct Peers {
+    member: MemberId,
+    peers: Vec<Peer>,
+    connected_count: usize,
+    pub verification_us: FairShare,
+    forwarded_verification_us: FairShare,
+}
+
+impl Peers {
+    pub fn new(committee: &Committee, member: MemberId) -> Self {
+        let mut peers = vec![Peer::default(); committee.member_count()];
+        peers[member.index()].is_connected = true;
+        let verification_us = FairShare::new(VERIFICATION_LIMITS, peers.len());
+        let forwarded_verification_us = FairShare::new(FORWARDED_VERIFICATION_LIMITS, peers.len());
+        Self { member, peers, verification_us, forwarded_verification_us, connected_count: 1 }
+    }
+
+    /// Returns the allowances for verifying forwarded batches, or else those for any other message.
+    pub fn get_verification_share(&mut self, is_forwarded: bool) -> &mut FairShare {
+        if is_forwarded { &mut self.forwarded_verification_us } else { &mut self.verification_us }
+    }
+
+    pub fn set_connected(&mut self, member: MemberId, is_connected: bool) {
+        let was_connected =
+            std::mem::replace(&mut self.peers[member.index()].is_connected, is_connected);
+        self.connected_count =
+            self.connected_count + usize::from(is_connected) - usize::from(was_connected);
+    }
+
+    /// Includes this member.
+    pub fn connected_count(&self) -> usize {
+        self.connected_count
+    }
+
+    pub fn is_connected(&self, member: MemberId) -> bool {
+        self.peers[member.index()].is_connected
+    }
+
+    pub fn ban(&mut self, member: MemberId, until_ms: u64) {
+        if member != self.member {
+            self.peers[member.index()].banned_until_ms = until_ms;
+        }
+    }
+
+    pub fn is_banned(&self, member: MemberId, now_ms: u64) -> bool {
+        now_ms < self.peers[member.index()].banned_until_ms
+    }
+
+    /// Returns whether an answer from `member` could arrive and be heard.
+    pub fn is_reachable(&self, member: MemberId, now_ms: u64) -> bool {
+        self.peers[member.index()].is_connected && !self.is_banned(member, now_ms)
+    }
+}
