@@ -1,18 +1,12 @@
 //! Payment runs: the validation of a whole file, its submission and its result file.
 
-mod amount;
-mod calendar_names;
 mod converted_ids;
-mod csv_file;
 mod duplicates;
 mod hidden_duplicates;
-mod pain_file;
 mod preview;
 mod results;
 mod rollback;
 mod submit;
-mod time_zone;
-mod validate;
 
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
@@ -26,12 +20,12 @@ use kupari_client::amount::{format_decimal, parse_decimal};
 use kupari_client::api::{NewPayment, PaymentCheck, Status};
 use kupari_client::{MemberClient, NodeClient};
 use kupari_files::table::{decode_text, read_bytes};
+pub use kupari_payment_files::time_zone::find_offset_zone;
+use kupari_payment_files::{Row, Validator, csv_file, pain_file, time_zone};
 
 use self::preview::Preview;
 use self::results::{ResultFile, Summary, read_interrupted_ids, read_unpaid_ids};
 pub use self::submit::{Accepted, interpret_replayed};
-pub use self::time_zone::find_offset_zone;
-use self::validate::Validator;
 
 /// The number of errors or warnings that are printed in full.
 const MAX_PRINTED_MESSAGES: usize = 100;
@@ -71,13 +65,6 @@ pub struct RunArgs {
     /// cancelled rows from the file first.
     #[arg(long, requires = "file", conflicts_with = "payee")]
     confirm_rolled_back: bool,
-}
-
-/// One valid payment of a file.
-#[derive(Debug, PartialEq, Eq)]
-struct Row {
-    line: u64,
-    payment: NewPayment,
 }
 
 /// Validates the file and, unless that fails, pays its rows. Fails unless every row is saved or

@@ -14,10 +14,10 @@ use kupari_client::MemberClient;
 use kupari_client::api::{Direction, NewPayment, PaymentCheck, PaymentQuery};
 
 use super::Row;
-use super::calendar_names::{get_month_abbreviation, parse_month_name};
-use super::csv_file::dates::{parse_serial_date, split_time_of_day};
 use super::hidden_duplicates::SEARCH_LIMIT;
 use super::preview::check_rows;
+use kupari_payment_files::calendar_names::{get_month_abbreviation, parse_month_name};
+use kupari_payment_files::csv_file::dates::{parse_serial_date, split_time_of_day};
 
 /// Bounds the memory of the lookups.
 const CHUNK_ROW_COUNT: usize = 256;

@@ -9,13 +9,13 @@ use kupari_client::MemberClient;
 use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
 use kupari_node::reports::INVOICE_LIST_KEY;
+use kupari_payment_files::REQUESTED_TIME_KEY;
 use kupari_types::text::simplify_text;
 use serde::Serialize;
 
 use super::Row;
 use super::duplicates::get_label;
 use super::hidden_duplicates::mark_hidden_duplicates;
-use super::pain_file::REQUESTED_TIME_KEY;
 use super::submit::compute_chunk_row_count;
 
 const CONCURRENT_CHECK_COUNT: usize = 3;

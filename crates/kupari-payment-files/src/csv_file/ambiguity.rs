@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use jiff::fmt::strtime::BrokenDownTime;
 use kupari_client::spreadsheet::FORMULA_PREFIXES;
 
-use crate::payment_run::amount::GROUP_SEPARATORS;
+use crate::amount::GROUP_SEPARATORS;
 
 /// Rejects an id that a spreadsheet changes or has changed: a changed id would be paid again.
 pub fn check_id(id: &str) -> Result<()> {

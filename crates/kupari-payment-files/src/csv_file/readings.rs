@@ -7,8 +7,8 @@ use kupari_files::table::{Record, Records};
 
 use super::currencies::is_amount_unit;
 use super::{AMOUNT_COLUMN, CURRENCY_COLUMN, ColumnIndexes, FIRST_TEXT_COLUMN, PAYEE_COLUMN};
-use crate::payment_run::amount::{parse_amount, strip_currency};
-use crate::payment_run::validate::Validator;
+use crate::amount::{parse_amount, strip_currency};
+use crate::validate::Validator;
 
 /// What a file as a whole shows about its columns.
 pub struct Layout {

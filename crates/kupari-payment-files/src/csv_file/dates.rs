@@ -6,7 +6,7 @@ use jiff::tz::{TimeZone, offset};
 use jiff::{Span, ToSpan};
 use kupari_types::text::normalize_text;
 
-use crate::payment_run::calendar_names::{
+use crate::calendar_names::{
     get_month_abbreviation, is_weekday_abbreviation, is_weekday_name, parse_month_name,
     parse_rare_month_name,
 };

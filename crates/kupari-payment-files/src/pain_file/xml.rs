@@ -9,7 +9,7 @@ use kupari_client::amount::parse_decimal;
 use quick_xml::events::Event;
 use roxmltree::Node;
 
-use crate::payment_run::time_zone::convert_local_time;
+use crate::time_zone::convert_local_time;
 
 /// Returns the encoding that the XML declaration at the start of `bytes` names.
 pub fn find_declared_encoding(bytes: &[u8]) -> Result<Option<&'static Encoding>> {

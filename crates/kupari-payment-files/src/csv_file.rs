@@ -3,7 +3,7 @@
 mod ambiguity;
 mod constraints;
 mod currencies;
-pub(super) mod dates;
+pub mod dates;
 mod readings;
 mod titles;
 

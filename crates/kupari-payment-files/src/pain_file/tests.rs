@@ -4,7 +4,7 @@ use kupari_types::Remittance;
 
 use super::*;
 
-const FILE: &str = include_str!("../../../../../docs/examples/pain.001.001.09.xml");
+const FILE: &str = include_str!("../../../../docs/examples/pain.001.001.09.xml");
 const HELSINKI: &str = "EET-2EEST,M3.5.0/3,M10.5.0/4";
 
 fn validate_text(text: &str) -> Result<Validator> {

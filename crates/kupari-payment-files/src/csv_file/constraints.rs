@@ -13,9 +13,9 @@ use super::dates::{
     translate_written_date,
 };
 use super::find_metadata_key;
-use crate::payment_run::calendar_names::parse_rare_month_abbreviation;
-use crate::payment_run::time_zone::{convert_local_time, find_offset_zone};
-use crate::payment_run::validate::Validator;
+use crate::calendar_names::parse_rare_month_abbreviation;
+use crate::time_zone::{convert_local_time, find_offset_zone};
+use crate::validate::Validator;
 
 const PAYER_COLUMNS: [&str; 3] = ["payer", "debtor", "from"];
 /// A column whose name starts with one of these, such as `payer name`, may also name the payer.

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail};
 use roxmltree::Node;
 
 use super::xml::{find_element, list_texts};
-use crate::payment_run::validate::Validator;
+use crate::validate::Validator;
 
 /// Returns the account id and then the names of the party `role`.
 fn list_identifiers(element: Node, role: &str) -> Result<Vec<String>> {

@@ -15,9 +15,9 @@ use super::constraints::{
     is_unrelated_word, list_cell_readings,
 };
 use super::dates::{is_month_and_year, list_date_readings, split_zone};
-use crate::payment_run::calendar_names::is_weekday_name;
-use crate::payment_run::time_zone::convert_local_time;
-use crate::payment_run::validate::Validator;
+use crate::calendar_names::is_weekday_name;
+use crate::time_zone::convert_local_time;
+use crate::validate::Validator;
 
 /// Bounds the work per title.
 const MAX_WORD_COUNT: usize = 256;
