@@ -16,9 +16,9 @@ use kupari_types::ledger::api::{
     AccountList, DepositList, DepositQuery, Outcome, Problem, SettlementQuery, TransactionStatus,
 };
 use kupari_types::ledger::{
-    Block, BlockId, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView,
-    Settlement, SettlementList, SignedCut, SignedTransaction, StatusAnswer, Transaction,
-    UpdateAnswer, UpdateQuery,
+    Block, HeightAnswer, LedgerSigned, LedgerStatement, LedgerUpdate, LedgerView, Settlement,
+    SettlementList, SignedCut, SignedTransaction, StatusAnswer, Transaction, UpdateAnswer,
+    UpdateQuery,
 };
 use kupari_types::{Committee, Digest, MemberId};
 use reqwest::{RequestBuilder, StatusCode};
@@ -45,8 +45,6 @@ pub enum LedgerError {
     InvalidSignature,
     #[error("the ledger rejected the transaction in block {height}: {reason}")]
     Rejected { height: u64, reason: String },
-    #[error("as of block {0}, the deposit waits for a withdrawal that a restore has discarded")]
-    Deferred(u64),
     #[error("the ledger, or a proxy in front of it, responded with HTTP {0}")]
     UnexpectedStatus(StatusCode),
     #[error("there is no result after {0:?}")]
@@ -62,7 +60,7 @@ impl LedgerError {
             Self::Transport(error) => !error.is_builder(),
             Self::Refused(problem) => problem.retryable,
             Self::UnexpectedStatus(status) => crate::http::is_transient_status(status.as_u16()),
-            Self::ResponseTimeout(_) | Self::Deferred(_) => true,
+            Self::ResponseTimeout(_) => true,
             _ => false,
         }
     }
@@ -195,19 +193,6 @@ impl LedgerClient {
         self.connection.send_request(request).await.map(drop)
     }
 
-    /// Tells a restore of the ledger that the member has acted on `view`, whose signature it lacks.
-    pub async fn attest_view(&self, view: &LedgerView) -> Result<(), LedgerError> {
-        let request = self.connection.create_post_request("view/attest", encode(view));
-        self.connection.send_request(request).await.map(drop)
-    }
-
-    /// Asks a restore of the ledger whether it has the accepted cut of `block`. It refuses the call with
-    /// [`Problem::UNKNOWN_BLOCK`] if it does not.
-    pub async fn check_cut(&self, block: BlockId) -> Result<(), LedgerError> {
-        let path = format!("cuts/{}/{}", block.run_id, block.height);
-        self.connection.send_request(self.connection.create_get_request(&path)).await.map(drop)
-    }
-
     /// Gives `cut` to a restore of the ledger.
     pub async fn present_cut(&self, cut: &SignedCut) -> Result<(), LedgerError> {
         let request = self.connection.create_post_request("cuts", encode(cut));
@@ -315,7 +300,6 @@ impl LedgerClient {
                 }
                 Outcome::Queued => self.wait_for_outcome(&id).await?,
                 Outcome::Applied { height } | Outcome::Redundant { height } => return Ok(height),
-                Outcome::Deferred { height } => return Err(LedgerError::Deferred(height)),
                 Outcome::Rejected { height, reason } => {
                     return Err(LedgerError::Rejected { height, reason });
                 }

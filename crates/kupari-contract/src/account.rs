@@ -20,8 +20,8 @@ pub(crate) struct Flows {
     inflow: u128,
     /// Includes `withdrawals`.
     outflow: u128,
-    pub(crate) withdrawals: u64,
-    pub(crate) next_sequence: u64,
+    withdrawals: u64,
+    next_sequence: u64,
 }
 
 impl Flows {
@@ -34,17 +34,12 @@ impl Flows {
         }
     }
 
-    /// Returns whether no amount is smaller than in `other`.
-    pub(crate) fn has_amounts(&self, other: &Self) -> bool {
+    /// Returns whether no field is smaller than in `other`.
+    pub(crate) fn covers(&self, other: &Self) -> bool {
         self.inflow >= other.inflow
             && self.outflow >= other.outflow
             && self.withdrawals >= other.withdrawals
-    }
-
-    /// Returns whether these flows, of `member`, are those of a prefix of its chain in `cut`.
-    pub(crate) fn is_covered(&self, cut: &Cut, member: MemberId) -> bool {
-        self.outflow <= cut.get_outflow(member)
-            && self.next_sequence <= cut.get_next_sequence(member)
+            && self.next_sequence >= other.next_sequence
     }
 }
 
@@ -71,14 +66,8 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    /// Rebuilds the account of `view` for a ledger without an accepted cut. The heads and locks
-    /// that protected the payees of a closing account are lost, so its window runs again, until
-    /// `closing_height`. A closed account keeps the height of its last seal's header.
-    ///
-    /// A chain that was ever sealed is sealed again, because nobody may hold the header of its
-    /// latest seal. The generation is new, so that no report counts whose candidates are lost, and no
-    /// header of a discarded block has the index of the new one.
-    pub(crate) fn from_view(view: &AccountView, height: u64, closing_height: u64) -> Self {
+    /// Rebuilds the account of `view`. A seal that is under way loses its candidates and reports.
+    pub(crate) fn from_view(view: &AccountView) -> Self {
         Self {
             matured: Flows {
                 inflow: view.settled + view.settled_outflow + view.released - view.deposited,
@@ -93,12 +82,9 @@ impl Account {
             deposited: view.deposited,
             released: view.released,
             bond: view.bond,
-            closing_height: match view.status {
-                AccountStatus::Closing => Some(closing_height),
-                _ => view.closing_height,
-            },
-            generation: view.generation + Generation::from(view.generation > 0),
-            seal: (view.generation > 0).then(|| Seal::new(height)),
+            closing_height: view.closing_height,
+            generation: view.generation,
+            seal: view.seal.as_ref().map(|seal| Seal::new(seal.start_height)),
             next_request_height: 0,
             reservation: view.reservation,
             writer_record: view.writer_record,
@@ -111,21 +97,6 @@ impl Account {
         self.wallet = self.wallet.checked_sub(amount.into()).ok_or(error)?;
         self.deposited += u128::from(amount);
         Ok(())
-    }
-
-    /// Like [`Account::add_deposit`], but first matures what the wallet lacks, if the member's total of
-    /// `withdrawals` covers that. Returns whether it did. The settled balance cannot decrease.
-    pub(crate) fn redeposit_withdrawals(&mut self, amount: u64, withdrawals: u64) -> bool {
-        let deficit = u128::from(amount).saturating_sub(self.wallet);
-        if deficit > withdrawals.saturating_sub(self.matured.withdrawals).into() {
-            return false;
-        }
-        self.mature_flows(Flows {
-            outflow: self.matured.outflow + deficit,
-            withdrawals: self.matured.withdrawals + deficit as u64,
-            ..self.matured
-        });
-        self.add_deposit(amount).is_ok()
     }
 
     /// Takes the `flows` of a cut that has matured, and moves its new withdrawals to the wallet.
@@ -166,26 +137,14 @@ impl Account {
         }
     }
 
-    /// Restarts a seal that is under way, with its candidates, in a new generation for the reasons
-    /// in [`Account::from_view`].
+    /// Restarts a seal that is under way. The generation is new, so that no report
+    /// counts whose candidates are lost, and no header of a lost block has the index of the new one.
     pub(crate) fn restart_seal(&mut self, height: u64, closing_height: u64) {
         let Some(seal) = &mut self.seal else { return };
-        let candidates = std::mem::take(&mut seal.candidates);
         *seal = Seal::new(height);
-        seal.candidates = candidates;
         self.generation += 1;
         if self.status == AccountStatus::Closing {
             self.closing_height = Some(closing_height);
-        }
-    }
-
-    /// Moves the window of a seal that is under way by `block_count` blocks.
-    pub(crate) fn postpone_seal(&mut self, block_count: u64) {
-        let Some(seal) = &mut self.seal else { return };
-        seal.start_height += block_count;
-        if self.status == AccountStatus::Closing {
-            self.closing_height =
-                self.closing_height.map(|height| height.saturating_add(block_count));
         }
     }
 
@@ -233,11 +192,8 @@ impl Account {
     /// Returns the largest solvent outflow with this `inflow`. The reserve is not part of it, so
     /// an unfunded reservation cannot keep a checkpoint out. Members must compute the same, in
     /// [`AccountView::compute_outflow_limit`], or they could apply a cut that cannot be settled.
-    ///
-    /// The matured outflow is the larger only while a restored cut lacks matured inflow, and no
-    /// challenge window starts until it has that inflow.
     pub(crate) fn compute_outflow_limit(&self, inflow: u128) -> u128 {
-        (self.deposited + inflow).saturating_sub(self.released).max(self.matured.outflow)
+        (self.deposited + inflow).saturating_sub(self.released)
     }
 
     /// Pays out what a closed account can spare.
@@ -246,8 +202,7 @@ impl Account {
             && self.closing_height.is_some_and(|closing_height| closing_height <= height)
         {
             let reserve = self.reservation.map_or(0, |reservation| reservation.outflow);
-            // The matured outflow is the largest only while the accepted cut is lost.
-            let committed = accepted_outflow.max(reserve).max(self.matured.outflow);
+            let committed = accepted_outflow.max(reserve);
             let amount = self.compute_outflow_limit(self.matured.inflow).saturating_sub(committed);
             self.released += amount;
             self.wallet += amount;

@@ -3,7 +3,7 @@
 //! The accepted cut is solvent, and so is an honest sender's. Their merge is then solvent too (see
 //! [`Cut`]), whatever was accepted in between, so nobody can invalidate an honest checkpoint.
 
-use kupari_types::{CertificateVerifier, Committee, Cut, CutEntry, MemberId};
+use kupari_types::{CertificateVerifier, Committee, Cut, CutEntry};
 
 use crate::ExecutionError;
 use crate::account::Account;
@@ -32,16 +32,6 @@ pub(crate) fn merge_entries(
             return Err(ExecutionError::ShrunkTotals(entry.payer()));
         }
         merged.merge_entry(entry);
-    }
-    // This can fail only after a restore. Every honest member has merged the matured cut, unless it
-    // has seen no block since that cut was accepted. Nobody may hold the header of a seal, which the
-    // repeated seal then replaces.
-    let is_uncovered = |&payer: &MemberId| {
-        let account = &accounts[payer.index()];
-        account.seal.is_none() && !account.matured.is_covered(&merged, payer)
-    };
-    if let Some(payer) = committee.members().find(is_uncovered) {
-        return Err(ExecutionError::BehindMaturedCut(payer));
     }
     // No inflow shrank, so only a payer whose head moved can have become insolvent.
     for payer in new_entries.iter().map(|entry| entry.payer()) {

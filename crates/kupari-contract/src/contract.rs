@@ -14,15 +14,14 @@ use kupari_types::{
 };
 
 use crate::account::Account;
-use crate::restore::RestoreState;
 use crate::settlement::{MaturedCut, SettlementQueue};
 use crate::transfers::{TransferLog, merge_transfers};
-use crate::{AuthenticatedTransaction, checkpoint};
+use crate::{AuthenticatedTransaction, checkpoint, v7};
 
 /// The reporter gets one part in this many of a slashed bond. A Byzantine member can report itself through
 /// an accomplice, so most of the bond must go to nobody.
 const REWARD_DIVISOR: u64 = 10;
-const VERIFIED_CERTIFICATE_CAPACITY: usize = 8_192;
+pub(crate) const VERIFIED_CERTIFICATE_CAPACITY: usize = 8_192;
 
 /// Why a transaction changed nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,8 +35,6 @@ pub enum ExecutionError {
     Insolvent { payer: MemberId, outflow: u128, limit: u128 },
     #[error("invalid fraud proof: {0}")]
     InvalidProof(#[from] FraudProofError),
-    #[error("the restored ledger needs every settled payment, but some of payer {0} are missing")]
-    BehindMaturedCut(MemberId),
     #[error("generation {0} has not started, or is the last that a chain can have")]
     UnsealableGeneration(Generation),
     #[error("the member may request its next seal in block {0}")]
@@ -73,8 +70,8 @@ pub struct ContractState {
     /// The merge of every accepted checkpoint.
     pub(crate) accepted: Cut,
     pub(crate) settlements: SettlementQueue,
-    #[borsh(deserialize_with = "crate::restore::decode_suffix")]
-    pub(crate) restore: RestoreState,
+    #[borsh(deserialize_with = "v7::decode_suffix")]
+    pub(crate) legacy_restore: v7::RestoreState,
 }
 
 /// The result of [`Contract::execute_block`].
@@ -114,16 +111,13 @@ impl Contract {
     /// Resumes from a `view` that a contract of the same `committee` produced, and those of the
     /// `earlier_transfers` up to it that are known.
     ///
-    /// A view has no cut, so the accepted cut is empty until a checkpoint covers the matured one.
-    /// Whatever had not matured is accepted again, with a new window.
+    /// The accepted cut is empty, so a `view` with accepted heads needs [`Contract::rebuild`].
     pub fn from_view(
         committee: Arc<Committee>,
         signer: Arc<dyn Signer>,
         view: &LedgerView,
         earlier_transfers: Vec<WalletTransfer>,
     ) -> Self {
-        let closing_height = compute_closing_height(&committee, view.height);
-        let accounts = view.accounts.iter();
         let state = ContractState {
             height: view.height,
             time_ms: view.time_ms,
@@ -132,17 +126,14 @@ impl Contract {
             checkpoint_height: view.checkpoint_height,
             is_halted: view.is_halted,
             forfeited: view.forfeited,
-            accounts: accounts
-                .map(|account| Account::from_view(account, view.height, closing_height))
-                .collect(),
+            accounts: view.accounts.iter().map(Account::from_view).collect(),
             accepted: Cut::new(&committee),
             settlements: SettlementQueue {
                 count: view.settlement_count,
                 time_ms: view.time_ms,
-                is_window_due: view.height > 0,
                 ..SettlementQueue::default()
             },
-            restore: RestoreState::from_view(view),
+            legacy_restore: v7::RestoreState::default(),
         };
         Self::from_state(committee, signer, state, merge_transfers(earlier_transfers, view))
     }
@@ -185,7 +176,7 @@ impl Contract {
         self.transfers.count_forgotten_ids()
     }
 
-    /// Returns the lineage that the next views have. No rule reads it.
+    /// Returns the lineage that the next views have.
     pub fn lineage_mut(&mut self) -> &mut Lineage {
         &mut self.state.lineage
     }
@@ -220,10 +211,7 @@ impl Contract {
             lineage: state.lineage.clone(),
             transfer_count: self.transfers().len() as u64,
             recent_transfers: self.transfers.get_recent_transfers().to_vec(),
-            discarded_funds: self.collect_discarded_funds(),
-            max_seal_outflows: (self.committee.members())
-                .filter_map(|payer| Some((payer, self.find_max_seal_outflow(payer)?)))
-                .collect(),
+            legacy_suffix: Default::default(),
         }
     }
 
@@ -239,13 +227,9 @@ impl Contract {
         (self.state.height, self.state.time_ms) = (height, time_ms);
         let mut block = Block { height, time_ms, previous, transactions: Vec::new() };
         let mut statuses = Vec::with_capacity(transactions.len());
-        self.execute_pending_transfers();
         for AuthenticatedTransaction { id, signed, .. } in transactions {
             let result = self.execute_transaction(&signed);
             let outcome = match result {
-                Ok(_) if self.resolve_transfer(&signed).is_some_and(|it| self.is_deferred(&it)) => {
-                    Outcome::Deferred { height }
-                }
                 Ok(true) => Outcome::Applied { height },
                 Ok(false) => Outcome::Redundant { height },
                 Err(error) => Outcome::Rejected { height, reason: error.to_string() },
@@ -258,9 +242,7 @@ impl Contract {
         self.state.block_digest = block.compute_digest(&self.committee);
         let (mut matured, mut has_started_window) = (None, false);
         if !self.state.is_halted {
-            self.execute_sealed_redeposits();
-            self.add_backup_candidates();
-            self.finish_seals(previous_view.has_lost_cut());
+            self.finish_seals();
             matured = self.pay_out_funds();
             has_started_window = self.start_window(&previous_view, matured.is_some());
         } else if let Some(checkpoint_height) = self.repeated_checkpoint_height.take() {
@@ -289,8 +271,9 @@ impl Contract {
             Transaction::ReportSeals(reports) => Ok(self.add_reports(get_sender(), reports)),
             Transaction::Deposit { .. }
             | Transaction::Credit { .. }
-            | Transaction::AliasedTransfer { .. } => self
-                .execute_or_defer_transfer(self.resolve_transfer(signed).expect("is a transfer")),
+            | Transaction::AliasedTransfer { .. } => {
+                self.execute_transfer(self.resolve_transfer(signed).expect("is a transfer"))
+            }
             Transaction::CloseAccount => {
                 Ok(accounts[get_sender().index()].start_closing(height, closing_height))
             }
@@ -318,7 +301,6 @@ impl Contract {
         let height = self.state.height;
         let transfers = ids.map(|id| WalletTransfer { height, member, kind, id, amount });
         let used = transfers.iter().find(|it| self.transfers.is_used(member, kind, it.id));
-        let used = used.or_else(|| transfers.iter().find(|it| self.is_deferred(it)));
         Some(*used.unwrap_or(&transfers[0]))
     }
 
@@ -327,38 +309,18 @@ impl Contract {
         &mut self,
         entries: &[CutEntry],
     ) -> Result<bool, ExecutionError> {
-        let has_advanced = self.merge_with_backup(entries) || self.merge_entries(entries)?;
-        self.prune_backup_heads();
-        Ok(has_advanced)
-    }
-
-    /// Like [`Contract::merge_checkpoint`], without the heads of a backup.
-    pub(crate) fn merge_entries(&mut self, entries: &[CutEntry]) -> Result<bool, ExecutionError> {
         let ContractState { accepted, accounts, .. } = &mut self.state;
         let (committee, verifier) = (&self.committee, &mut self.verifier);
         let has_advanced =
-            match checkpoint::merge_entries(committee, verifier, accepted, accounts, entries) {
-                Err(ExecutionError::Insolvent { .. })
-                    if self.merge_with_pending_deposits(entries) =>
-                {
-                    true
-                }
-                result => result?,
-            };
+            checkpoint::merge_entries(committee, verifier, accepted, accounts, entries)?;
         if has_advanced {
             self.state.checkpoint_height = self.state.height;
         }
         Ok(has_advanced)
     }
 
-    pub(crate) fn execute_transfer(
-        &mut self,
-        kind: TransferKind,
-        member: MemberId,
-        id: Digest,
-        amount: u64,
-    ) -> Result<bool, ExecutionError> {
-        let transfer = WalletTransfer { height: self.state.height, member, kind, id, amount };
+    fn execute_transfer(&mut self, transfer: WalletTransfer) -> Result<bool, ExecutionError> {
+        let WalletTransfer { member, kind, amount, .. } = transfer;
         if !self.transfers.validate_transfer(&transfer)? {
             return Ok(false);
         }
@@ -432,14 +394,10 @@ impl Contract {
         let previous_funds = previous_view.accounts.iter().map(get_funds);
         let have_funds_moved = view.accounts.iter().map(get_funds).ne(previous_funds);
         let LedgerView { height, checkpoint_height, .. } = view;
-        let is_cut_whole = !view.has_lost_cut()
-            && self.has_matured_amounts(&self.state.accepted)
-            && !self.committee.members().any(|payer| self.is_behind_matured_cut(payer));
         let ContractState { accepted, settlements, .. } = &mut self.state;
         settlements.is_window_due |= checkpoint_height == height
             || have_funds_moved && !has_settled && settlements.pending.is_empty();
-        is_cut_whole
-            && settlements.start_window(&self.committee, accepted, checkpoint_height, height)
+        settlements.start_window(&self.committee, accepted, checkpoint_height, height)
     }
 }
 

@@ -24,10 +24,10 @@ const REQUEST_INTERVAL_BLOCKS: u64 = 8;
 /// A seal that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Seal {
-    pub(crate) start_height: u64,
+    start_height: u64,
     reporters: MemberSet,
     /// The valid, funded batches above the accepted head, without a skip. Empty after a fork.
-    pub(crate) candidates: Vec<Arc<Batch>>,
+    candidates: Vec<Arc<Batch>>,
 }
 
 impl Seal {
@@ -114,7 +114,7 @@ impl Contract {
 
     /// Returns the part of the chain `batches` that honest members could have endorsed above the
     /// accepted head, up to its first skip.
-    pub(crate) fn select_valid_batches<'a>(
+    fn select_valid_batches<'a>(
         &self,
         payer: MemberId,
         batches: &'a [Arc<Batch>],
@@ -122,13 +122,10 @@ impl Contract {
         let (accepted, account) = (&self.state.accepted, &self.state.accounts[payer.index()]);
         let batches = select_descendants(batches, accepted, payer);
         let outflow_limit = account.compute_outflow_limit(accepted.get_inflow(payer));
-        // A lost seal of an earlier release may have executed a batch that pays its own payer.
-        let repeats_lost_seal =
-            self.state.restore.may_omit_saved_payment(payer, accepted.get_outflow(payer));
         let mut tip = accepted.get_tip(payer);
         let valid = batches.iter().take_while(|batch| {
             !batch.header().is_skip()
-                && (batch.has_valid_payees() || repeats_lost_seal)
+                && batch.has_valid_payees()
                 && batch.header().outflow <= outflow_limit
                 && batch.signed().verify(&self.committee)
                 && tip.check_extension(batch).map(|next| tip = next).is_ok()
@@ -152,23 +149,15 @@ impl Contract {
         has_changed
     }
 
-    /// Ends the seals that have enough reports, or whose closing window ends in this block. A block
-    /// does not count toward a window if the seal could not take the members' heads and locks in it.
-    pub(crate) fn finish_seals(&mut self, has_lost_cut: bool) {
+    /// Ends the seals that have enough reports, or whose closing window ends in this block.
+    pub(crate) fn finish_seals(&mut self) {
         let (committee, height) = (self.committee.clone(), self.state.height);
         let window = committee.genesis().parameters.closing_window_blocks;
-        let payers = if has_lost_cut { Vec::new() } else { self.list_unblocked_payers() };
         for payer in committee.members() {
-            let account = &mut self.state.accounts[payer.index()];
-            let Some(seal) = &account.seal else { continue };
-            if payers.binary_search(&payer).is_err() {
-                account.postpone_seal((seal.start_height < height).into());
-                continue;
-            }
-            // Any other candidate may differ from the one that a lost seal has executed.
-            let outflow = (self.state.restore.find_backup_outflow(payer, &seal.candidates))
-                .unwrap_or(self.state.accepted.get_outflow(payer));
-            let required_count = match self.state.restore.may_omit_saved_payment(payer, outflow) {
+            let Some(seal) = &self.state.accounts[payer.index()].seal else { continue };
+            // A block that a restore has missed may have ended this seal, and any single member may
+            // have saved its payments.
+            let required_count = match self.state.lineage.has_restore_at(seal.start_height + 1) {
                 true => committee.member_count(),
                 false => committee.quorum_size(),
             };
@@ -180,27 +169,11 @@ impl Contract {
         }
     }
 
-    /// Returns the payers whose seals may end, in order. While the accepted cut lacks matured amounts,
-    /// which may fund locks, those are only the seals whose outcomes together supply them.
-    fn list_unblocked_payers(&self) -> Vec<MemberId> {
-        if self.has_matured_amounts(&self.state.accepted) {
-            return self.committee.members().collect();
-        }
-        let is_behind = |&payer: &MemberId| self.is_behind_matured_cut(payer);
-        let payers = Vec::from_iter(self.committee.members().filter(is_behind));
-        let mut outcome = self.state.accepted.clone();
-        for entry in payers.iter().filter_map(|&payer| self.create_seal_entry(payer)) {
-            outcome.merge_entry(&entry);
-        }
-        if self.has_matured_amounts(&outcome) { payers } else { Vec::new() }
-    }
-
     fn finish_seal(&mut self, payer: MemberId) {
         let (entry, state) = (self.create_seal_entry(payer), &mut self.state);
         let account = &mut state.accounts[payer.index()];
         account.seal = None;
         account.finish_closing(state.height);
-        state.restore.remove_seal(payer);
         let Some(entry) = entry else { return };
         if entry.head.header().outflow > state.accepted.get_outflow(payer) {
             state.checkpoint_height = state.height;
@@ -212,15 +185,9 @@ impl Contract {
     fn create_seal_entry(&self, payer: MemberId) -> Option<CutEntry> {
         let account = &self.state.accounts[payer.index()];
         let seal = account.seal.as_ref().filter(|_| account.reservation.is_none())?;
-        let max_outflow = self.find_max_seal_outflow(payer);
-        let candidates = (seal.candidates.iter().map(Arc::as_ref))
-            .take_while(|batch| max_outflow.is_none_or(|max| batch.header().outflow <= max));
+        let candidates = seal.candidates.iter().map(Arc::as_ref);
         let tip = self.state.accepted.get_tip(payer).append_checked(candidates);
-        let mut header = tip.create_seal_header(account.generation, self.state.height);
-        // The headers that a restore has lost may have used up more sequence numbers.
-        let lost_count = account.matured.next_sequence.saturating_sub(header.first_sequence);
-        header.sequence_count =
-            header.sequence_count.max(lost_count.try_into().unwrap_or(u32::MAX));
+        let header = tip.create_seal_header(account.generation, self.state.height);
         let head = Arc::new(Head::sign_seal(&self.committee, self.signer.as_ref(), header));
         Some(CutEntry { head, totals: Arc::new(tip.totals().clone()) })
     }

@@ -8,7 +8,7 @@ use kupari_types::{Digest, MemberId};
 use crate::ExecutionError;
 
 /// The number of latest transfers in a view.
-pub(crate) const RECENT_TRANSFER_COUNT: usize = 1_024;
+const RECENT_TRANSFER_COUNT: usize = 1_024;
 /// A member may make this many deposits, and one more per [`BLOCKS_PER_DEPOSIT`] since genesis.
 /// That bounds the memory and disk space that its ids take.
 const INITIAL_DEPOSIT_QUOTA: u64 = 10_000;
@@ -25,10 +25,10 @@ const FORGOTTEN_TRANSFER: WalletTransfer = WalletTransfer {
 };
 
 /// Identifies a transfer within one chain.
-pub(crate) type TransferKey = (MemberId, TransferKind, Digest);
+type TransferKey = (MemberId, TransferKind, Digest);
 
 /// Returns the member, kind and id of `transfer`, which identify it within one chain.
-pub fn get_transfer_key(transfer: &WalletTransfer) -> TransferKey {
+fn get_transfer_key(transfer: &WalletTransfer) -> TransferKey {
     (transfer.member, transfer.kind, transfer.id)
 }
 
@@ -38,7 +38,9 @@ pub(crate) fn merge_transfers(
     view: &LedgerView,
 ) -> Vec<WalletTransfer> {
     let recent_keys: HashSet<_> = view.recent_transfers.iter().map(get_transfer_key).collect();
-    earlier_transfers.retain(|transfer| !recent_keys.contains(&get_transfer_key(transfer)));
+    earlier_transfers.retain(|transfer| {
+        transfer.height <= view.height && !recent_keys.contains(&get_transfer_key(transfer))
+    });
     let earlier_count = (view.transfer_count as usize).saturating_sub(recent_keys.len());
     earlier_transfers.resize(earlier_count.max(earlier_transfers.len()), FORGOTTEN_TRANSFER);
     earlier_transfers.extend(&view.recent_transfers);
@@ -95,11 +97,6 @@ impl TransferLog {
         }
     }
 
-    /// Returns the executed amount with the member, kind and id of `transfer`.
-    pub(crate) fn find_amount(&self, transfer: &WalletTransfer) -> Option<u64> {
-        self.amounts.get(&(transfer.member, transfer.kind, transfer.id)).copied()
-    }
-
     /// Appends `transfer`, unless its id is known.
     pub(crate) fn insert(&mut self, transfer: WalletTransfer) {
         let WalletTransfer { member, kind, id, amount, .. } = transfer;
@@ -116,14 +113,6 @@ impl TransferLog {
 
     pub(crate) fn count_forgotten_ids(&self) -> u64 {
         self.transfers.iter().filter(|&transfer| *transfer == FORGOTTEN_TRANSFER).count() as u64
-    }
-
-    /// Returns whether a transfer whose id is forgotten may have been executed at or above `height`.
-    pub(crate) fn may_have_forgotten_since(&self, height: u64) -> bool {
-        let last_index = self.transfers.iter().rposition(|&it| it == FORGOTTEN_TRANSFER);
-        last_index.is_some_and(|index| {
-            self.transfers.get(index + 1).is_none_or(|next| next.height >= height)
-        })
     }
 
     pub(crate) fn as_slice(&self) -> &[WalletTransfer] {

@@ -94,7 +94,7 @@ impl ContractState {
                 time_ms: self.time_ms,
                 is_window_due: false,
             },
-            restore: Default::default(),
+            legacy_restore: Default::default(),
         };
         Contract::from_state(committee, signer, state, transfers)
     }

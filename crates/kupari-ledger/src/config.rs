@@ -28,8 +28,7 @@ pub struct Config {
     /// Whether other machines may read without TLS, as a proxy that terminates TLS must.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_plaintext: bool,
-    /// A `data_directory` whose latest block is not after this Unix time is first completed by
-    /// [`restore_directory`](crate::restore_directory).
+    /// Has no effect. Earlier versions started a restore with it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ignore_views_until_ms: Option<u64>,
 }

@@ -4,6 +4,7 @@ mod access;
 mod capacity;
 mod download;
 mod problem;
+mod restore;
 mod server;
 #[cfg(test)]
 mod tests;
@@ -38,9 +39,9 @@ use self::access::{Reader, identify_sender, require_reader};
 use self::capacity::Capacity;
 use self::download::{MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block};
 use self::problem::ApiError;
+pub(crate) use self::restore::create_restore_router;
 pub(crate) use self::server::accept_connections;
 pub(crate) use self::tls::create_tls_acceptor;
-pub(crate) use self::updates::create_restore_router;
 use self::upload::Upload;
 use crate::producer::Shared;
 

@@ -1,6 +1,5 @@
 //! The ledger process: the contract of `kupari-contract` with a clock, a disk and an HTTP API.
 
-mod attestations;
 mod block_files;
 mod clock;
 mod config;
@@ -38,21 +37,7 @@ const FILE_DESCRIPTOR_COUNT: u64 = 256;
 pub async fn run_ledger(config: &Config) -> Result<()> {
     let (committee, keys) = config.load_identity()?;
     let committee = Arc::new(committee);
-    if let Some(time_ms) = config.ignore_views_until_ms {
-        let contract =
-            Storage::from_config(config, &committee)?.read_contract(&committee, &keys)?;
-        if contract.create_view().time_ms <= time_ms {
-            let summary = restore_directory(config, RestoreOptions::default()).await?;
-            tracing::info!(?summary, "restored data_directory because of ignore_views_until_ms");
-        }
-    }
-    let summary = restore::repeat_restore(config).await.context(
-        "data_directory lacks a block that this ledger published. Put the latest directory back or, \
-         if it is lost, stop the ledger's service and run kupari ledger restore",
-    )?;
-    if let Some(summary) = summary {
-        tracing::warn!(?summary, "restored data_directory again, because a node had a later block");
-    }
+    restore::finish_legacy_restore(config).await?;
     let mut storage = Storage::from_config(config, &committee)?;
     let (contract, rollback) =
         (storage.read_contract(&committee, &keys)?, RollbackDetector::new(config));

@@ -1,6 +1,5 @@
 //! The block loop: select, execute, commit, and only then publish.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -21,7 +20,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::clock::{BlockClock, Reading};
-use crate::restore::find_fork_height;
 use crate::rollback::RollbackDetector;
 use crate::settlements::SettlementDirectory;
 use crate::storage::{BlockDirectory, Storage};
@@ -51,9 +49,8 @@ impl Publication {
         let view = contract.create_view();
         let signed_view = Arc::new(LedgerSigned::sign(committee, keys, view.clone()));
         let unchanged = previous.filter(|previous| previous.view.has_same_state(&view));
-        // An earlier version may have published the stored block without these fields.
-        let may_differ = previous.is_none()
-            && (view.discarded_funds != Default::default() || !view.max_seal_outflows.is_empty());
+        // An earlier version may have published the stored block with a `legacy_suffix`.
+        let may_differ = previous.is_none() && view.lineage.has_restore();
         let unchanged_height = unchanged
             .map_or(view.height + u64::from(may_differ), |previous| previous.unchanged_height);
         let mut deposits = previous.map(|previous| previous.deposits.clone()).unwrap_or_default();
@@ -87,15 +84,6 @@ impl Publication {
     }
 }
 
-/// The views of discarded blocks that were presented to this process, by run.
-#[derive(Default)]
-struct DiscardedViews {
-    /// The latest one that waits for a block.
-    queued: BTreeMap<u64, LedgerView>,
-    /// The greatest height whose effects a committed block has kept.
-    kept_heights: BTreeMap<u64, u64>,
-}
-
 /// What the block loop shares with the HTTP handlers.
 pub(crate) struct Shared {
     pub(crate) committee: Arc<Committee>,
@@ -104,7 +92,6 @@ pub(crate) struct Shared {
     pub(crate) settlements: SettlementDirectory,
     pub(crate) publication: watch::Sender<Arc<Publication>>,
     pub(crate) rollback: RollbackDetector,
-    discarded_views: Mutex<DiscardedViews>,
     /// The members that have asked for an update since the previous block started.
     followers: Mutex<MemberSet>,
     /// Whether a member may have missed the latest settlement, from this process or an earlier one.
@@ -121,22 +108,6 @@ impl Shared {
     /// Blocks while a fraud proof is verified, so call it outside the asynchronous threads.
     pub(crate) fn lock_mempool(&self) -> MutexGuard<'_, Mempool> {
         self.mempool.lock().expect("no holder of the mempool panics")
-    }
-
-    /// Makes the next block keep the effects of the verified `view`. The restore that discarded its run
-    /// may have seen only an earlier block. Returns whether a committed block has kept them already.
-    pub(crate) fn add_discarded_view(&self, view: LedgerView) -> bool {
-        let (mut views, BlockId { run_id, height }) =
-            (self.lock_discarded_views(), view.get_block_id());
-        let is_kept = views.kept_heights.get(&run_id).is_some_and(|&kept| kept >= height);
-        if !is_kept && views.queued.get(&run_id).is_none_or(|earlier| earlier.height < height) {
-            views.queued.insert(run_id, view);
-        }
-        is_kept
-    }
-
-    fn lock_discarded_views(&self) -> MutexGuard<'_, DiscardedViews> {
-        self.discarded_views.lock().expect("no holder of the views panics")
     }
 
     /// Notes that `member` has named a block that this ledger has not lost.
@@ -186,7 +157,6 @@ impl Producer {
             settlements: storage.settlements.clone(),
             blocks: storage.blocks.clone(),
             publication: watch::Sender::new(publication),
-            discarded_views: Mutex::default(),
             followers: Mutex::default(),
             is_settlement_check_due: true.into(),
             mempool: Mutex::new(Mempool::new(committee.clone(), view)),
@@ -255,10 +225,6 @@ impl Producer {
         }
         let Shared { committee, keys, settlements, .. } = &*self.shared;
         let start = Instant::now();
-        let forks = std::mem::take(&mut self.shared.lock_discarded_views().queued);
-        for fork in forks.values() {
-            self.contract.discard_fork(fork, find_fork_height(&self.contract.create_view(), fork));
-        }
         let transactions = self.shared.lock_mempool().select_transactions();
         let executed = self.contract.execute_block(time_ms, transactions);
         let height = executed.block.height;
@@ -276,11 +242,6 @@ impl Producer {
         mempool.finish_block(&executed);
         self.shared.publication.send_replace(publication);
         drop(mempool);
-        for (run_id, fork) in forks {
-            let mut views = self.shared.lock_discarded_views();
-            let kept_height = views.kept_heights.entry(run_id).or_default();
-            *kept_height = fork.height.max(*kept_height);
-        }
         if !executed.statuses.is_empty() {
             tracing::info!(
                 height,

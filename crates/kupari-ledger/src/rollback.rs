@@ -24,11 +24,6 @@ use crate::storage::{
 
 const MARKER_FILE_NAME: &str = "lost-block";
 
-/// Returns whether a node's `block` shows that the ledger, whose latest view is `view`, lost data.
-pub(crate) fn is_block_lost(view: &LedgerView, block: BlockId) -> bool {
-    !view.contains_block(block) && !view.has_discarded_block(block)
-}
-
 /// Compares published views with one data directory.
 pub(crate) struct RollbackDetector {
     /// Holds the lost view or the named blocks, so that a restart does not continue the fork.
@@ -58,7 +53,7 @@ impl RollbackDetector {
             })?;
         // Up to f of the named blocks may be invented.
         ensure!(
-            blocks.iter().any(|&block| !is_block_lost(view, block)),
+            blocks.iter().any(|&block| view.contains_block(block)),
             describe_loss(find_min_height(&blocks))
         );
         Ok(())

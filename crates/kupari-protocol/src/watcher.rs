@@ -22,6 +22,7 @@ use kupari_types::{Committee, CutEntry, MemberId, MemberSet, Parameters, Time};
 pub use self::ledger_heads::{LedgerHeads, MissingHeads};
 use self::lock_schedule::LockSubmission;
 pub use self::stall::{LedgerLinkEvent, SettlementStall};
+pub(crate) use self::transactions::create_whole_checkpoints;
 pub use self::transactions::{
     SettlementState, create_checkpoint, create_lock_submission, iter_fraud_proofs,
 };
@@ -360,9 +361,7 @@ impl Watcher {
                     || to_ms(view.height - view.checkpoint_height) > view.time_ms - start_ms
             }
         };
-        if (has_started || view.has_lost_cut() || self.spends_pending_deposit(state, view))
-            && !is_covered(outflows, view, &self.unsettleable_payers)
-        {
+        if has_started && !is_covered(outflows, view, &self.unsettleable_payers) {
             self.tasks[Reason::Interval as usize] = Some(self.create_task(outflows, view.height));
         }
     }
@@ -465,18 +464,6 @@ impl Watcher {
         checkpoint.inspect(|_| self.status.last_submission_height = Some(view.height))
     }
 
-    /// Returns whether a head in `state` spends a pending deposit. Until the ledger has both, other
-    /// members find that payer insolvent.
-    fn spends_pending_deposit(&self, state: &impl SettlementState, view: &LedgerView) -> bool {
-        let (cut, deposits) = (state.cut(), &view.discarded_funds.pending_deposits);
-        deposits.iter().map(|deposit| deposit.member).any(|payer| {
-            let account = view.get_account(payer);
-            let limit = account.compute_outflow_limit(cut.get_inflow(payer));
-            !self.unsettleable_payers.contains(payer)
-                && cut.get_outflow(payer) > limit.max(account.accepted_outflow)
-        })
-    }
-
     /// Returns the number of blocks for which this node lets others go first.
     ///
     /// Nodes are ranked in an order that rotates with the interval, and the tiers have 1, 3, 12,
@@ -515,7 +502,5 @@ fn iter_uncovered_payers(outflows: &[u128], view: &LedgerView) -> impl Iterator<
 }
 
 fn is_covered(outflows: &[u128], view: &LedgerView, unsettleable_payers: &MemberSet) -> bool {
-    // A ledger without its cut settles nothing, so it needs a checkpoint even if that has only skips.
-    !view.has_lost_cut()
-        && iter_uncovered_payers(outflows, view).all(|payer| unsettleable_payers.contains(payer))
+    iter_uncovered_payers(outflows, view).all(|payer| unsettleable_payers.contains(payer))
 }

@@ -71,9 +71,11 @@ pub(crate) fn sign_view(committee: &Committee, view: &LedgerView) -> Signature {
 impl Simulation {
     pub fn produce_block(&mut self) -> Outcome {
         self.queue.schedule(self.config.parameters.block_interval_ms, Event::ProduceBlock);
-        if self.ledger.is_down {
-            return Ok(());
-        }
+        if self.ledger.is_down { Ok(()) } else { self.publish_block() }
+    }
+
+    /// Executes the next block, checks it, and sends it to the nodes.
+    pub fn publish_block(&mut self) -> Outcome {
         let executed = self.ledger.server.produce_block(
             (START_UNIX_MS + self.queue.now_ms())
                 .saturating_add_signed(self.ledger.clock_offset_ms),

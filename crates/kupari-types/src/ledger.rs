@@ -2,13 +2,13 @@
 
 pub mod api;
 mod credential;
-mod discarded_funds;
 mod fraud_proof;
 mod lineage;
 mod settlement;
 mod signed;
 mod update;
 pub mod v1;
+pub mod v7;
 mod view;
 mod writer_record;
 
@@ -17,7 +17,6 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::credential::Credential;
-pub use self::discarded_funds::DiscardedFunds;
 pub use self::fraud_proof::{FraudProof, FraudProofError};
 pub use self::lineage::{BlockId, Lineage};
 pub use self::settlement::{

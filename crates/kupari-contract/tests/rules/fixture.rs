@@ -17,8 +17,6 @@ pub const ENDORSER: MemberId = MemberId(3);
 pub struct Fixture {
     pub network: TestNetwork,
     pub ledger: MemoryLedger,
-    /// Whether the contract of `ledger` was rebuilt from a view.
-    pub is_restored: bool,
 }
 
 pub fn create_id(number: u64) -> Digest {
@@ -49,7 +47,6 @@ impl Fixture {
         Self {
             ledger: MemoryLedger::new(network.committee.clone(), network.ledger_keys.clone()),
             network,
-            is_restored: false,
         }
     }
 
@@ -174,20 +171,14 @@ impl Fixture {
     pub fn produce_block(&mut self) -> ExecutedBlock {
         let executed = self.ledger.produce_block(self.get_height() * 1_000);
         let (view, cut) = (&executed.view, self.ledger.contract().accepted_cut());
-        // The missing payments may fund another member's settled outflow.
-        let lacks_settled_payments = (self.network.committee.members())
-            .any(|member| cut.get_outflow(member) < view.get_account(member).settled_outflow);
         let (mut funds_in, mut funds_out) = (0, view.forfeited);
         for (member, account) in self.network.committee.members().zip(&view.accounts) {
             funds_in += account.deposited + u128::from(TestNetwork::BOND);
             funds_out +=
                 account.settled + u128::from(account.bond) + account.withdrawn + account.rewarded;
-            let may_lack_funds = view.has_lost_cut()
-                || lacks_settled_payments && cut.get_outflow(member) <= account.settled_outflow;
             assert!(
-                self.is_restored && may_lack_funds
-                    || cut.get_outflow(member) + account.released
-                        <= account.deposited + cut.get_inflow(member)
+                cut.get_outflow(member) + account.released
+                    <= account.deposited + cut.get_inflow(member)
             );
         }
         assert_eq!(funds_in, funds_out);

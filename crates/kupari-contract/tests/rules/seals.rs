@@ -1,6 +1,5 @@
 //! What a seal executes, and when it ends.
 
-use kupari_contract::{Contract, MemoryLedger};
 use kupari_types::ledger::{AccountStatus, FraudProof, Transaction};
 use kupari_types::{Batch, Cut, CutEntry, Digest, Header, MemberId, PaymentList};
 
@@ -111,20 +110,6 @@ fn payment_to_its_own_payer_is_executed_with_a_version_1_header() {
     assert_eq!(fixture.get_settled_balances(), [950, 1_050, 1_000, 1_000]);
 }
 
-/// An earlier release may have executed it in a block that the restore has lost.
-#[test]
-fn payment_to_its_own_payer_is_executed_by_a_seal_that_a_restore_repeats() {
-    let (mut fixture, cut) = start_seal();
-    let (committee, keys) = (&fixture.network.committee, fixture.network.ledger_keys.clone());
-    let contract = Contract::from_view(committee.clone(), keys, fixture.ledger.view(), Vec::new());
-    fixture.ledger = MemoryLedger::from_contract(committee.clone(), contract);
-    fixture.assert_applied(PAYEE, fixture.create_checkpoint(&cut));
-    let lock = fixture.network.create_batch(&cut, PAYER, &[(PAYER, 1), (PAYEE, 50)]);
-    fixture.assert_applied(PAYER, create_locks(&[lock]));
-    fixture.produce_blocks(CLOSING_WINDOW + CHALLENGE_WINDOW);
-    assert_eq!(fixture.get_settled_balances(), [850, 1_150, 1_000, 1_000]);
-}
-
 #[test]
 fn certified_head_voids_the_candidates_that_conflict_with_it() {
     let (mut fixture, mut cut) = start_seal();
@@ -197,29 +182,4 @@ fn closing_during_a_requested_seal_ends_with_that_seal() {
         (account.status, account.generation, account.released),
         (AccountStatus::Closed, 1, 900)
     );
-}
-
-#[test]
-fn seal_executes_a_lock_that_spends_a_pending_deposit() {
-    let mut fixture = Fixture::new(4);
-    let committee = fixture.network.committee.clone();
-    let cut = fixture.create_cut(&[(PAYER, committee.ledger_payee(), DEPOSIT)]);
-    fixture.settle_cut(&cut);
-    fixture.assert_applied(PAYER, create_deposit(1, DEPOSIT));
-    let mut contract = Contract::new(committee.clone(), fixture.network.ledger_keys.clone());
-    contract.discard_fork(fixture.ledger.view(), 1);
-    fixture.ledger = MemoryLedger::from_contract(committee, contract);
-
-    // This cut is in its window, and lacks the withdrawal, when the deposit is executed.
-    let earlier_cut = fixture.create_cut(&[(ENDORSER, ACCOMPLICE, 5)]);
-    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&earlier_cut));
-    fixture.assert_applied(PAYER, Transaction::CloseAccount);
-    fixture.assert_applied(ENDORSER, fixture.create_checkpoint(&cut));
-    let locks = create_locks(&[fixture.network.create_batch(&cut, PAYER, &[(PAYEE, DEPOSIT)])]);
-    fixture.submit_transaction(ENDORSER, locks).unwrap();
-    finish_seal(&mut fixture);
-    fixture.produce_blocks(CLOSING_WINDOW);
-    assert_eq!(fixture.get_settled_balances(), [0, 2_000, 1_005, 995]);
-    assert_eq!(fixture.get_account(PAYER).wallet, 0);
-    fixture.assert_redundant(PAYER, create_deposit(1, DEPOSIT));
 }

@@ -38,8 +38,8 @@ pub(super) enum ApiError {
     LostBlock(u64),
     #[error("the ledger's data directory is being restored")]
     Restoring,
-    #[error("a restore has discarded block {0}, whose transfers the next block executes again")]
-    DiscardedBlockQueued(u64),
+    #[error("the ledger's data directory is being restored, which needs this node's cuts")]
+    CutRequired,
     #[error("the ledger has lost block {0}, and stops until its data directory is restored")]
     RolledBack(u64),
     #[error("the ledger is shutting down")]
@@ -92,9 +92,8 @@ impl IntoResponse for ApiError {
             Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, "unauthorized", false),
             Self::TlsRequired => (StatusCode::FORBIDDEN, "tls_required", false),
             Self::LostBlock(_) => (StatusCode::CONFLICT, Problem::UNKNOWN_BLOCK, true),
-            Self::Restoring | Self::DiscardedBlockQueued(_) => {
-                (StatusCode::SERVICE_UNAVAILABLE, Problem::RESTORING, true)
-            }
+            Self::CutRequired => (StatusCode::SERVICE_UNAVAILABLE, Problem::CUT_REQUIRED, true),
+            Self::Restoring => (StatusCode::SERVICE_UNAVAILABLE, Problem::RESTORING, true),
             Self::RolledBack(_) => (StatusCode::SERVICE_UNAVAILABLE, "rolled_back", true),
             Self::ShuttingDown => (StatusCode::SERVICE_UNAVAILABLE, "shutting_down", true),
         };

@@ -5,7 +5,6 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::Config;
-use crate::rollback::is_block_lost;
 
 impl Producer {
     /// Starts a run of `contract` in a new directory.
@@ -54,7 +53,7 @@ fn assert_fork_is_noticed(follower_count: u16, lost_block_count: u64) {
     let latest = original.produce_blocks(lost_block_count, 4).get_view();
     let fork = resumed.produce_blocks(lost_block_count + 2, 1).get_view();
     assert!(
-        is_block_lost(&fork, latest.get_block_id()) && !fork.may_follow(&latest),
+        !fork.contains_block(latest.get_block_id()) && !fork.may_follow(&latest),
         "members follow a resumed ledger that lacks their block"
     );
 }

@@ -17,7 +17,7 @@ use kupari_protocol::watcher::{LedgerLinkEvent, SettlementStall};
 use kupari_types::Committee;
 use kupari_types::ledger::api::Problem;
 use kupari_types::ledger::{
-    LedgerUpdate, LedgerView, ObservedView, SignedCut, UpdateAnswer, UpdateQuery,
+    BlockId, LedgerUpdate, LedgerView, ObservedView, SignedCut, UpdateAnswer, UpdateQuery,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -73,7 +73,7 @@ impl Follower {
         if self.observed_views.wait_for(Option::is_some).await.is_err() {
             return;
         }
-        let (mut backoff, mut is_failing) = (POLL_BACKOFF, false);
+        let (mut backoff, mut is_failing, mut refused_height) = (POLL_BACKOFF, false, 0);
         // The core needs an answer at once at the start, after a failure, and for missing heads.
         let (mut wait_ms, mut head_indexes) = (0, Vec::new());
         loop {
@@ -84,11 +84,23 @@ impl Follower {
                     continue;
                 }
             };
+            let is_cut_required = has_problem_code(&answer, Problem::CUT_REQUIRED);
+            if let Some(cut) = self.cut.as_ref().filter(|_| is_cut_required) {
+                // A restore answers with an error, and asks again if it still needs the cut.
+                drop(self.client.present_cut(cut).await);
+            }
             let result = match answer {
                 Ok(Some(answer)) => self.store_answer(answer, wait_ms > 0).await,
                 Ok(None) => continue,
                 Err(error) => Err(error.into()),
             };
+            // Only this member may hold the heads of a discarded block, so it submits them after each block.
+            let stall = result.as_ref().err().and_then(|error| error.downcast_ref());
+            let is_new_refusal = matches!(stall, Some(&SettlementStall::DiscardedBlock { latest_height, .. })
+                if std::mem::replace(&mut refused_height, latest_height) != latest_height);
+            if is_cut_required || is_new_refusal {
+                drop(inputs.send(Input::LedgerLink(LedgerLinkEvent::CutRequired)).await);
+            }
             let was_failing = std::mem::replace(&mut is_failing, result.is_err());
             let input = match result {
                 Ok(update) => {
@@ -123,7 +135,7 @@ impl Follower {
         observed.filter(|observed| !self.stored.view.may_follow(&observed.view))
     }
 
-    /// Names the latest block that the node or its member has acted on, which is its vote in a restore.
+    /// Names the latest block that the node or its member has acted on.
     /// Presents that view if the ledger lacks its block.
     async fn fetch_answer(
         &self,
@@ -135,7 +147,7 @@ impl Follower {
         if !latest.view.may_follow(&self.stored.view)
             && let Err(error) = self.present_view(&self.stored).await
         {
-            // A restore answers every call with an error, and still needs the vote.
+            // A restore answers every call with an error, and still needs the query.
             debug!(%error, "cannot confirm a block of another fork than the member's");
         }
         let query = UpdateQuery {
@@ -145,39 +157,22 @@ impl Follower {
             head_indexes,
             time_ms: read_unix_time_ms(),
         };
-        let mut result = self.client.fetch_update(&query).await;
-        if has_problem_code(&result, Problem::UNKNOWN_BLOCK) {
-            result = self.present_view(latest).await.and(result);
+        let result = self.client.fetch_update(&query).await;
+        if !has_problem_code(&result, Problem::UNKNOWN_BLOCK) || latest.signature.is_none() {
+            return result;
         }
-        if has_problem_code(&result, Problem::RESTORING) {
-            if query.has_view {
-                self.send_observed_vote(query).await;
-            }
-            self.present_cut().await;
-        }
-        result
-    }
-
-    /// Gives the stored cut to a restore that lacks it.
-    async fn present_cut(&self) {
-        let block = self.cut_view.get_block_id();
-        if block.height > 0
-            && has_problem_code(&self.client.check_cut(block).await, Problem::UNKNOWN_BLOCK)
-            && let Some(cut) = &self.cut
-        {
-            // A restore answers with an error, and the next attempt repeats the check.
-            drop(self.client.present_cut(cut).await);
-        }
+        self.present_view(latest).await?;
+        // The ledger has not stopped, so a restore has discarded that block.
+        let query = UpdateQuery { after: BlockId::default(), has_view: false, wait_ms: 0, ..query };
+        self.client.fetch_update(&query).await
     }
 
     /// Stores the accepted cut of `view` or a later block, if a restore from `view` could need it.
     async fn store_cut(&mut self, view: &LedgerView) -> Result<()> {
-        // A seal that follows no new payment has no effect that its repeat would lack.
         let is_current = self.cut_view.contains_block(view.get_block_id())
             || view.contains_block(self.cut_view.get_block_id())
-                && (view.count_ended_seals() == self.cut_view.count_ended_seals()
-                    || view.checkpoint_height == self.cut_view.checkpoint_height);
-        if is_current || !view.has_settled_payments() {
+                && view.count_ended_seals() == self.cut_view.count_ended_seals();
+        if is_current {
             return Ok(());
         }
         let answer = self.fetch_answer(0, vec![0; self.committee.member_count()]).await?;
@@ -188,7 +183,7 @@ impl Follower {
         let (cut_view, _) =
             cut.clone().verify(&self.committee).ok_or(LedgerError::InvalidSignature)?;
         ensure!(
-            cut_view.contains_block(view.get_block_id()) && cut_view.has_settled_payments(),
+            cut_view.contains_block(view.get_block_id()),
             "the accepted cut of block {} does not follow block {}",
             cut_view.height,
             view.height
@@ -200,22 +195,10 @@ impl Follower {
         Ok(())
     }
 
-    /// Tells a restore up to which block the member has acted on the stored view's chain.
-    async fn send_observed_vote(&self, query: UpdateQuery) {
-        let block =
-            self.observed_views.borrow().as_ref().map(|observed| observed.view.get_block_id());
-        if let Some(after) = block.filter(|&block| self.stored.view.contains_block(block)) {
-            let query = UpdateQuery { after, has_view: false, wait_ms: 0, ..query };
-            // A restore answers with an error, and the next attempt repeats the vote.
-            drop(self.client.fetch_update(&query).await);
-        }
-    }
-
     async fn present_view(&self, observed: &ObservedView) -> Result<(), LedgerError> {
         match observed.to_signed() {
             Some(signed) => self.client.confirm_view(&signed).await,
-            // Only a restore serves this call, and always with an error.
-            None => self.client.attest_view(&observed.view).await.or(Ok(())),
+            None => Ok(()),
         }
     }
 
@@ -226,13 +209,16 @@ impl Follower {
         let signed_view = answer.view.expand(earlier).ok_or(LedgerError::InvalidSignature)?;
         let signature = signed_view.signature();
         let view = signed_view.verify(committee).ok_or(LedgerError::InvalidSignature)?;
-        // The restore may not have seen these blocks, whose transfers the ledger then executes.
-        for earlier in self.find_unstored_view().iter().chain([&self.stored]) {
-            if view.has_discarded_block(earlier.view.get_block_id()) {
-                self.present_view(earlier).await?;
-            }
-        }
         let (height, stored_height) = (view.height, self.stored.view.height);
+        for ObservedView { view: earlier, .. } in
+            self.find_unstored_view().iter().chain([&self.stored])
+        {
+            ensure!(
+                !view.has_discarded_view(earlier)
+                    || height > earlier.height && view.may_follow(earlier),
+                SettlementStall::DiscardedBlock { height: earlier.height, latest_height: height }
+            );
+        }
         ensure!(
             height >= stored_height + u64::from(is_next),
             "the answer has block {height}, but this node already has block {stored_height}"

@@ -1,5 +1,5 @@
 //! Copies into the history what the ledger did to the member's account: each change of its funds
-//! without a payment, and its part of each settlement. Reverts both if the ledger discards their blocks.
+//! without a payment, and its part of each settlement.
 
 mod deposits;
 mod payouts;
@@ -9,16 +9,14 @@ mod tests;
 use std::sync::Arc;
 
 use kupari_types::ledger::api::{DepositList, DepositQuery, SettlementQuery};
-use kupari_types::ledger::{LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, Settlement, SettlementList};
+use kupari_types::ledger::{LedgerView, MAX_PAIRED_SETTLEMENT_LIMIT, SettlementList};
 
-use self::deposits::{
-    list_used_totals, record_fetched_deposits, split_deposits, sum_listed_deposits,
-};
+use self::deposits::{record_fetched_deposits, split_deposits, sum_listed_deposits};
 use self::payouts::{
     PAYOUT_KINDS, record_final_payouts, record_settled_payouts, update_payout_backlog,
 };
 use crate::Effect;
-use crate::api::{AccountChange, AccountChangeKind, DiscardedStatements};
+use crate::api::{AccountChange, AccountChangeKind};
 use crate::history::HistoryBody;
 use crate::state::{MemberState, Record};
 use crate::step::context::Context;
@@ -63,7 +61,6 @@ impl StatementKeeper {
                 }
                 _ => {
                     settlements.iter().for_each(|it| record_settled_payouts(context, it));
-                    report_reused_numbers(context, &settlements);
                     Record::CopySettlements { settlements, last_number: query.last }
                 }
             };
@@ -131,31 +128,6 @@ impl StatementKeeper {
         let [_, released, _, rewarded] =
             list_history_totals(context, context.state(), &earlier_view);
         update_payout_backlog(context, [released, rewarded]);
-        if view.has_discarded_block(earlier_view.get_block_id()) {
-            let fork_height = view.lineage.find_fork_height(&earlier_view.lineage).unwrap_or(0);
-            let latest = context.state().find_settlement_before(fork_height);
-            let latest_number = latest.as_ref().map_or(0, |latest| latest.block.number);
-            let is_reversal = |change: &AccountChange| {
-                CHANGE_KINDS.iter().any(|&(_, reversal_kind)| change.kind == reversal_kind)
-            };
-            // A revision changes the ids of later events, so it starts only if an event is reverted.
-            let has_reverted_event =
-                latest_number < get_latest_number(context) || changes.iter().any(is_reversal);
-            let used_totals = list_used_totals(context, &earlier_view);
-            context.record_lazily(match has_reverted_event {
-                true => Record::StartRevision(latest),
-                // This chain may have the settlements that the discarded one had lost.
-                false => {
-                    Record::AddStatements { settlements: Vec::new(), last_number: latest_number }
-                }
-            });
-            if let Some(mut used) = used_totals {
-                used.revision = context.state().get_revision();
-                let [max_released, max_rewarded] = used.max_payout_totals;
-                used.max_payout_totals = [max_released.max(released), max_rewarded.max(rewarded)];
-                context.record_lazily(Record::SetUsedTotals(used));
-            }
-        }
         record_changes(context, changes, false);
     }
 }
@@ -192,27 +164,6 @@ fn record_change(context: &mut Context, change: AccountChange) {
         0 => HistoryBody::Account(change),
         revision => HistoryBody::RevisedAccount(change, revision),
     }));
-}
-
-/// Reports that statement numbers may be reused, if `settlements` has the first one after a restore
-/// from a view of 0.1.0. Such a view does not count its settlements, so the numbers continue from the
-/// ledger's backup. The history never had the later statements, but clients may have read them.
-fn report_reused_numbers(context: &mut Context, settlements: &[Settlement]) {
-    let (state, lineage) = (context.state(), &context.state().ledger().lineage);
-    let first_run_height = lineage.find_fork_height(&Default::default());
-    let Some(restore_height) =
-        first_run_height.filter(|&height| height > 1 && lineage.has_restore_at(height))
-    else {
-        return;
-    };
-    let follows_restore = |settlement: &Settlement| settlement.block.height >= restore_height;
-    if !state.statements().latest.as_deref().is_some_and(follows_restore)
-        && let Some(Settlement { block, .. }) = settlements.iter().find(|it| follows_restore(it))
-    {
-        let revision = state.get_statement_revision(block.height);
-        let discarded = DiscardedStatements { first_number: block.number, revision };
-        context.record(Record::AppendHistory(HistoryBody::StatementsDiscarded(discarded)));
-    }
 }
 
 /// Returns the sums of `CHANGE_KINDS` in the history of `state`, which has reported `view`. They

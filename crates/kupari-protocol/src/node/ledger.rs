@@ -8,7 +8,9 @@ use super::{Effect, Node, Result};
 use crate::history::HistoryStore;
 use crate::leader::{HeightBound, Leader};
 use crate::state::{HistorySink, MemberState};
-use crate::watcher::{LedgerLinkEvent, STALL_BLOCK_COUNT, SettlementStall};
+use crate::watcher::{
+    LedgerLinkEvent, STALL_BLOCK_COUNT, SettlementStall, create_whole_checkpoints,
+};
 
 /// A missing block or submission counts as a stall after [`STALL_BLOCK_COUNT`] block intervals, and
 /// at least this time, for networks with very short blocks.
@@ -104,6 +106,11 @@ impl<H: HistoryStore> Node<H> {
             }
             LedgerLinkEvent::SubmissionFailed(error) => health.submission_error = Some(error),
             LedgerLinkEvent::SubmissionQueued => health.submission_error = None,
+            LedgerLinkEvent::CutRequired => {
+                let checkpoints =
+                    create_whole_checkpoints(&self.committee, self.get_watched_state());
+                self.effects.extend(checkpoints.into_iter().map(Effect::SubmitTransaction));
+            }
         }
     }
 

@@ -10,7 +10,6 @@ use kupari_types::ledger::{FraudProof, LedgerView};
 use kupari_types::{Batch, Committee, Cut, CutEntry, MemberId, MemberSet, Totals};
 
 use super::SettlementState;
-use super::transactions::find_lost_head;
 
 /// The latest accepted head of each payer that this process has fetched.
 #[derive(Default)]
@@ -102,7 +101,7 @@ impl LedgerHeads {
         let mut inflows = Vec::from_iter(committee.members().map(|payee| cut.get_inflow(payee)));
         let empty_totals = Totals::new(committee);
         let use_accepted_totals = |inflows: &mut [u128], payer| {
-            let entry = self.get_entry(view, payer).or_else(|| find_lost_head(state, view, payer));
+            let entry = self.get_entry(view, payer);
             let totals = entry.map_or(&empty_totals, |entry| &entry.totals);
             for (inflow, (payee, total)) in inflows.iter_mut().zip(totals.iter()) {
                 *inflow =
@@ -121,11 +120,7 @@ impl LedgerHeads {
             }
         }
         while let Some(payer) = committee.members().find(|&payer| {
-            let account = view.get_account(payer);
-            let withdrawals = cut.get_totals(payer).get(committee.ledger_payee());
-            let inflow = inflows[payer.index()] + view.sum_funded_deposits(payer, withdrawals);
-            // A restored ledger accepts a settled outflow before the inflow that funded it.
-            let limit = account.compute_outflow_limit(inflow).max(account.settled_outflow);
+            let limit = view.get_account(payer).compute_outflow_limit(inflows[payer.index()]);
             is_ahead(payer) && !payers.contains(payer) && cut.get_outflow(payer) > limit
         }) {
             // Any payee may become insolvent in turn, so one query fetches every head.

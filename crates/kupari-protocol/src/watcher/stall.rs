@@ -11,6 +11,8 @@ pub enum LedgerLinkEvent {
     SubmissionFailed(String),
     /// The ledger has queued a checkpoint, lock or fraud proof.
     SubmissionQueued,
+    /// A restore of the ledger may lack heads that this node holds.
+    CutRequired,
 }
 
 /// Why saved payments are not being settled, as far as one node can tell.
@@ -21,6 +23,11 @@ pub enum SettlementStall {
     Halted,
     #[error("the ledger has lost block {0}, which the member has acted on")]
     LostBlock(u64),
+    #[error(
+        "a restore of the ledger has discarded block {height}, which the member has acted on, and block \
+         {latest_height} lacks its effects; repeat its deposits and closings, or restore the member"
+    )]
+    DiscardedBlock { height: u64, latest_height: u64 },
     #[error("cannot follow the ledger: {0}")]
     FetchFailed(String),
     #[error("the ledger has produced no block after block {0}")]

@@ -20,7 +20,6 @@ struct State {
     locks: BTreeMap<MemberId, Vec<Arc<Batch>>>,
     observed_time_ms: u64,
     evidence: Vec<FraudProof>,
-    accepted_heads: BTreeMap<MemberId, CutEntry>,
 }
 
 impl SettlementState for State {
@@ -38,10 +37,6 @@ impl SettlementState for State {
 
     fn get_observed_time_ms(&self) -> u64 {
         self.observed_time_ms
-    }
-
-    fn accepted_heads(&self) -> &BTreeMap<MemberId, CutEntry> {
-        &self.accepted_heads
     }
 }
 
@@ -70,7 +65,6 @@ impl Fixture {
                 locks: BTreeMap::new(),
                 observed_time_ms: 0,
                 evidence: Vec::new(),
-                accepted_heads: BTreeMap::new(),
             },
             watchers: nodes.into_iter().map(create_watcher).collect(),
             network,

@@ -1,10 +1,9 @@
 //! Builds ledger transactions from one node's state. Offline tools use these functions too.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::ledger::{AccountView, FraudProof, LedgerView, Transaction};
-use kupari_types::{Batch, Committee, Cut, CutEntry, MemberId, MemberSet};
+use kupari_types::{Batch, Committee, Cut, MemberId, MemberSet};
 
 use super::LedgerHeads;
 use crate::MemberState;
@@ -20,8 +19,6 @@ pub trait SettlementState {
     fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof>;
     /// Returns the time of the latest block that the member has observed, or 0.
     fn get_observed_time_ms(&self) -> u64;
-    /// Returns the latest head that the ledger had accepted of each payer while it was unsettleable.
-    fn accepted_heads(&self) -> &BTreeMap<MemberId, CutEntry>;
 }
 
 impl SettlementState for MemberState {
@@ -40,14 +37,10 @@ impl SettlementState for MemberState {
     fn get_observed_time_ms(&self) -> u64 {
         self.ledger().time_ms
     }
-
-    fn accepted_heads(&self) -> &BTreeMap<MemberId, CutEntry> {
-        self.accepted_heads()
-    }
 }
 
 /// Returns the part of the cut that is ahead of `view`, if there is one. The ledger merges all of
-/// it or nothing, so of the `unsettleable_payers` it has only accepted heads that a restore has lost.
+/// it or nothing, so it leaves out the `unsettleable_payers`.
 pub fn create_checkpoint(
     committee: &Committee,
     state: &impl SettlementState,
@@ -57,26 +50,24 @@ pub fn create_checkpoint(
     let cut = state.cut();
     let entries: Vec<_> = (committee.members())
         .filter(|&payer| cut.get_index(payer) > view.get_account(payer).accepted_index)
-        .filter_map(|payer| match unsettleable_payers.contains(payer) {
-            true => find_lost_head(state, view, payer).cloned(),
-            false => cut.get_entry(payer),
-        })
+        .filter(|&payer| !unsettleable_payers.contains(payer))
+        .filter_map(|payer| cut.get_entry(payer))
         .collect();
     (!entries.is_empty()).then_some(Transaction::SubmitCheckpoint { entries, locks: Vec::new() })
 }
 
-/// Returns the stored accepted head of `payer`, if the ledger of `view` has none and needs the stored
-/// heads to cover its matured cut. They may fund each other, so they are submitted together.
-pub(super) fn find_lost_head<'a>(
-    state: &'a impl SettlementState,
-    view: &LedgerView,
-    payer: MemberId,
-) -> Option<&'a CutEntry> {
-    let heads = state.accepted_heads();
-    let is_lost = |payer| view.get_account(payer).accepted_index == 0;
-    let is_required =
-        |&payer: &MemberId| is_lost(payer) && view.get_account(payer).settled_next_sequence > 0;
-    heads.get(&payer).filter(|_| is_lost(payer) && heads.keys().any(is_required))
+/// Returns every head in `state`, for a restore of the ledger: the cut, and the heads that the ledger
+/// had accepted of unsettleable payers.
+pub(crate) fn create_whole_checkpoints(
+    committee: &Committee,
+    state: &MemberState,
+) -> Vec<Transaction> {
+    let cuts: [Vec<_>; 2] = [
+        committee.members().filter_map(|payer| state.cut().get_entry(payer)).collect(),
+        state.accepted_heads().values().cloned().collect(),
+    ];
+    let cuts = cuts.into_iter().filter(|entries| !entries.is_empty());
+    cuts.map(|entries| Transaction::SubmitCheckpoint { entries, locks: Vec::new() }).collect()
 }
 
 /// Iterates over the evidence whose effect `view` does not show.

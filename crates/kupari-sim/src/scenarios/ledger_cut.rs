@@ -1,14 +1,14 @@
 //! Certificates that only the ledger has seen, releases that a member has missed, checkpoints that
-//! never arrive, and a ledger that has lost its cut.
+//! never arrive, and a ledger that has lost both copies.
 
 use std::sync::Arc;
 
-use kupari_contract::{Contract, MemoryLedger};
+use kupari_contract::{Contract, HeadPool, MemoryLedger};
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::Bundle;
 use kupari_protocol::watcher::SettlementStall;
 use kupari_types::ledger::{AccountStatus, DAY_MS, Transaction};
-use kupari_types::{Batch, MemberId};
+use kupari_types::{Batch, Cut, MemberId};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
 use crate::crypto::get_ledger_keys;
@@ -244,15 +244,26 @@ fn members_endorse_no_released_funds_after_a_hidden_pause() {
     spend_released_funds_after_pause(true).unwrap();
 }
 
-/// Rebuilds the ledger from its latest view, as after the loss of its disk.
+/// Rebuilds the ledger from its latest view and the members' cuts, as after the loss of both copies.
 fn restore_ledger(simulation: &mut Simulation) -> Outcome {
     simulation.ledger.is_down = true;
     simulation.run_for(1_000)?;
     let (committee, view) = (&simulation.committee, simulation.ledger.view());
-    let contract = Contract::from_view(committee.clone(), get_ledger_keys(), view, Vec::new());
+    let list_entries =
+        |cut: &Cut| Vec::from_iter(committee.members().filter_map(|it| cut.get_entry(it)));
+    // Simulated nodes have no `ledger-cut` file, in which real ones store the heads of seals.
+    let mut entries = list_entries(simulation.ledger.server.contract().accepted_cut());
+    entries.retain(|entry| entry.head.header().is_seal());
+    for process in simulation.hosts.iter().flat_map(|host| &host.process) {
+        entries.extend(list_entries(process.node.get_committed_state().cut()));
+    }
+    let mut heads = HeadPool::new(committee.clone());
+    entries.iter().for_each(|entry| _ = heads.insert_entry(entry).unwrap());
+    let mut contract = Contract::rebuild(get_ledger_keys(), view, &heads, Vec::new()).unwrap();
+    contract.start_restore(1);
     simulation.ledger.server = MemoryLedger::from_contract(committee.clone(), contract);
     simulation.ledger.is_down = false;
-    Ok(())
+    simulation.publish_block()
 }
 
 #[test]

@@ -226,8 +226,6 @@ pub enum Outcome {
     Redundant { height: u64 },
     /// It is invalid and changed nothing.
     Rejected { height: u64, reason: String },
-    /// It is a deposit that waits for a withdrawal of a discarded fork. A later block executes it.
-    Deferred { height: u64 },
 }
 
 impl Outcome {
@@ -237,7 +235,6 @@ impl Outcome {
             Self::Queued => None,
             Self::Applied { height }
             | Self::Redundant { height }
-            | Self::Deferred { height }
             | Self::Rejected { height, .. } => Some(height),
         }
     }
@@ -264,6 +261,8 @@ impl Problem {
     pub const UNKNOWN_BLOCK: &str = "unknown_block";
     /// The `code` for every call while `kupari ledger restore` listens in place of the ledger.
     pub const RESTORING: &str = "restoring";
+    /// The `code` by which that command asks a node for its cuts.
+    pub const CUT_REQUIRED: &str = "cut_required";
     /// The `code` for a transaction whose sender has too many others in the queue.
     pub const QUOTA_EXCEEDED: &str = "quota_exceeded";
 }

@@ -5,15 +5,11 @@
 //! once, so a run id and a height identify a block and all its ancestors. A ledger that starts from
 //! an older copy of its data repeats heights under a new run id.
 
-use std::collections::BTreeSet;
-use std::iter::once;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Marks a restore in a [`Lineage`]. The next run starts at the same height, so this one has no block.
+/// Nor has the run before it, whose id is the epoch of the restore.
 const RESTORE_RUN_ID: u64 = u64::MAX;
-/// A truncated run is listed a second time, XORed with this mask, if the restore kept its transfers.
-const KEPT_RUN_MASK: u64 = 1 << 63;
 
 /// Identifies a block among those of all forks. The default is genesis.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,12 +20,12 @@ pub struct BlockId {
     pub height: u64,
 }
 
-/// The runs that produced a chain. It grows by 16 bytes with each run and each restore.
+/// The runs that produced a chain. It grows by 16 bytes with each run, and by 32 with each restore.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
     /// The first block of each run after run 0, in height order.
     first_blocks: Vec<BlockId>,
-    /// The runs whose blocks outside this chain a restore has discarded.
+    /// The runs whose blocks outside this chain a restore of data version 7 or earlier has discarded.
     truncated_run_ids: Vec<u64>,
 }
 
@@ -40,7 +36,9 @@ impl Lineage {
     }
 
     /// Notes a restore whose first block is at `height`. The run of that block must start next.
-    pub fn mark_restore(&mut self, height: u64) {
+    /// `epoch` must exceed that of every earlier restore, on any chain.
+    pub fn mark_restore(&mut self, height: u64, epoch: u64) {
+        self.start_run(BlockId { run_id: epoch, height });
         self.start_run(BlockId { run_id: RESTORE_RUN_ID, height });
     }
 
@@ -56,10 +54,11 @@ impl Lineage {
             .any(|first| first.run_id == RESTORE_RUN_ID && first.height <= height)
     }
 
-    /// Returns the first block of the latest marked restore.
-    pub fn find_restore_height(&self) -> Option<u64> {
-        let marker = self.first_blocks.iter().rfind(|first| first.run_id == RESTORE_RUN_ID);
-        marker.map(|marker| marker.height)
+    /// Returns the epoch of the latest restore, or 0 if none has one.
+    pub fn get_restore_epoch(&self) -> u64 {
+        let is_restore =
+            |pair: &&[BlockId]| pair[1] == BlockId { run_id: RESTORE_RUN_ID, ..pair[0] };
+        self.first_blocks.windows(2).rfind(is_restore).map_or(0, |pair| pair[0].run_id)
     }
 
     /// Returns the id of the chain's block at `height`, if the chain is that long.
@@ -74,34 +73,14 @@ impl Lineage {
         heights.filter(|&height| self.get_block_id(height) != other.get_block_id(height)).min()
     }
 
-    /// Discards the blocks of `fork` from `fork_height` on, and those that it had discarded.
-    pub fn discard_fork(&mut self, fork: &Self, fork_height: u64) {
-        let later_runs = fork.first_blocks.iter().filter(|first| first.height > fork_height);
-        let run_ids =
-            once(fork.get_block_id(fork_height).run_id).chain(later_runs.map(|first| first.run_id));
-        self.truncated_run_ids.extend(&fork.truncated_run_ids);
-        self.truncate_runs(run_ids);
+    /// Returns whether this chain was restored after `other` had started the run `run_id`.
+    pub(super) fn supersedes(&self, other: &Self, run_id: u64) -> bool {
+        self.get_restore_epoch() > other.get_restore_epoch()
+            || self.truncated_run_ids.contains(&run_id)
     }
 
-    /// Discards the blocks of `run_ids` that are outside this chain.
-    pub fn truncate_runs(&mut self, run_ids: impl Iterator<Item = u64>) {
-        let mut truncated_ids = BTreeSet::from_iter(self.truncated_run_ids.drain(..));
-        for run_id in run_ids {
-            if truncated_ids.insert(run_id) {
-                truncated_ids.insert(run_id ^ KEPT_RUN_MASK);
-            }
-        }
-        self.truncated_run_ids.extend(truncated_ids);
-    }
-
-    /// Returns whether the release that discarded `block`, of a fork from `fork_height` on, keeps the
-    /// transfers of discarded blocks. Data version 5 shows that only by a restore at `fork_height`.
-    pub fn keeps_transfers(&self, block: BlockId, fork_height: u64) -> bool {
-        self.has_restore_at(fork_height)
-            || self.truncated_run_ids.contains(&(block.run_id ^ KEPT_RUN_MASK))
-    }
-
-    pub(super) fn is_run_truncated(&self, block: BlockId) -> bool {
-        self.truncated_run_ids.contains(&block.run_id)
+    /// Returns whether a restore of any version may have discarded a block.
+    pub fn has_restore(&self) -> bool {
+        self.follows_restore(u64::MAX) || !self.truncated_run_ids.is_empty()
     }
 }

@@ -4,8 +4,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    AccountStatus, ClaimKind, DiscardedFunds, LedgerStatement, Lineage, ReplicaId, Reservation,
-    SealView, WriterRecord,
+    AccountStatus, ClaimKind, LedgerStatement, Lineage, ReplicaId, Reservation, SealView,
+    WriterRecord,
 };
 use crate::{Digest, Domain, Position};
 
@@ -79,8 +79,7 @@ impl LedgerView {
             lineage: Lineage::default(),
             transfer_count: 0,
             recent_transfers: Vec::new(),
-            discarded_funds: DiscardedFunds::default(),
-            max_seal_outflows: Default::default(),
+            legacy_suffix: Default::default(),
         }
     }
 }
@@ -93,30 +92,6 @@ impl super::LedgerView {
             && self.lineage == Lineage::default()
             && (self.settlement_count, self.transfer_count) == (0, 0)
             && self.accounts.iter().all(|account| account.wallet == 0)
-    }
-
-    /// Sets the fields that [`LedgerView::migrate`] leaves empty, so that a ledger can continue from
-    /// this view. `backup` is that ledger's own view, and has `known_transfer_count` of this chain's ids.
-    pub fn complete_version_1(
-        &mut self,
-        genesis: &Self,
-        backup: Option<&Self>,
-        known_transfer_count: u64,
-    ) {
-        let (backup, mut transfer_count) = (backup.unwrap_or(genesis), known_transfer_count);
-        for (index, account) in self.accounts.iter_mut().enumerate() {
-            account.wallet = genesis.accounts[index].wallet;
-            // Only the net flow is known. A lower bound serves, because the first checkpoint must
-            // also cover `settled_next_sequence`.
-            let net_outflow = account.deposited.saturating_sub(account.settled + account.released);
-            let withdrawals = account.get_settled_withdrawals();
-            account.settled_outflow = account.settled_outflow.max(net_outflow).max(withdrawals);
-            transfer_count += u64::from(account.deposited > backup.accounts[index].deposited);
-        }
-        if self.recent_transfers.is_empty() {
-            self.transfer_count = transfer_count;
-        }
-        self.settlement_count = self.settlement_count.max(backup.settlement_count);
     }
 }
 

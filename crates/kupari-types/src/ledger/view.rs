@@ -1,24 +1,18 @@
 //! The public state of the ledger after one block.
 
-use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{
-    AccountStatus, AccountView, BlockId, DiscardedFunds, Lineage, WalletTransfer, WriterRecord,
-};
-use crate::encoding::create_decode_error;
+use super::v7::ViewSuffix;
+use super::{AccountStatus, AccountView, BlockId, Lineage, WalletTransfer, WriterRecord};
 use crate::{Committee, Digest, MemberId};
 
-/// Bits of the byte that encodes `is_halted`. An empty `discarded_funds` or `max_seal_outflows` is
-/// omitted, so the views that data versions 3 to 5 stored keep their encoding and their signatures.
+/// The other bits of its byte belong to [`ViewSuffix`].
 const HALTED_FLAG: u8 = 1;
-const DISCARDED_FUNDS_FLAG: u8 = 2;
-const MAX_SEAL_OUTFLOWS_FLAG: u8 = 4;
 
-/// The public state of the ledger after one block. A ledger that has lost its disk is rebuilt from
-/// this and a member's cut.
+/// The public state of the ledger after one block. A ledger that has lost both copies is rebuilt from
+/// this and the members' cuts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LedgerView {
     /// The height of the block; 0 for genesis.
@@ -43,27 +37,18 @@ pub struct LedgerView {
     pub transfer_count: u64,
     /// The latest of them, oldest first, so that a backup that lacks them can be completed.
     pub recent_transfers: Vec<WalletTransfer>,
-    /// What discarded forks have left to later blocks.
-    pub discarded_funds: DiscardedFunds,
-    /// For each closed account whose seal is being repeated, the outflow with which that seal had ended.
-    pub max_seal_outflows: BTreeMap<MemberId, u128>,
+    /// Empty, unless an earlier version signed the view.
+    pub legacy_suffix: ViewSuffix,
 }
 
 impl BorshSerialize for LedgerView {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let has_funds = self.discarded_funds != DiscardedFunds::default();
-        let has_outflows = !self.max_seal_outflows.is_empty();
-        let flags = (u8::from(self.is_halted) * HALTED_FLAG)
-            | (u8::from(has_funds) * DISCARDED_FUNDS_FLAG)
-            | (u8::from(has_outflows) * MAX_SEAL_OUTFLOWS_FLAG);
+        let flags = (u8::from(self.is_halted) * HALTED_FLAG) | self.legacy_suffix.get_flags();
         (self.get_stamp(), self.checkpoint_height, self.settlement_count, flags)
             .serialize(writer)?;
         (self.forfeited, &self.accounts, &self.lineage).serialize(writer)?;
         (self.transfer_count, &self.recent_transfers).serialize(writer)?;
-        if has_funds {
-            self.discarded_funds.serialize(writer)?;
-        }
-        if has_outflows { self.max_seal_outflows.serialize(writer) } else { Ok(()) }
+        self.legacy_suffix.write_fields(writer)
     }
 }
 
@@ -74,22 +59,6 @@ impl BorshDeserialize for LedgerView {
             <(_, _, u8)>::deserialize_reader(reader)?;
         let (forfeited, accounts, lineage, transfer_count, recent_transfers) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let has_funds = flags & DISCARDED_FUNDS_FLAG != 0;
-        let discarded_funds = match has_funds {
-            true => DiscardedFunds::deserialize_reader(reader)?,
-            false => DiscardedFunds::default(),
-        };
-        let has_outflows = flags & MAX_SEAL_OUTFLOWS_FLAG != 0;
-        let max_seal_outflows = match has_outflows {
-            true => BTreeMap::deserialize_reader(reader)?,
-            false => BTreeMap::new(),
-        };
-        if flags > (HALTED_FLAG | DISCARDED_FUNDS_FLAG | MAX_SEAL_OUTFLOWS_FLAG)
-            || has_outflows && max_seal_outflows.is_empty()
-            || has_funds && discarded_funds == DiscardedFunds::default()
-        {
-            return Err(create_decode_error("a view has invalid flags"));
-        }
         Ok(Self {
             height,
             time_ms,
@@ -102,8 +71,7 @@ impl BorshDeserialize for LedgerView {
             lineage,
             transfer_count,
             recent_transfers,
-            discarded_funds,
-            max_seal_outflows,
+            legacy_suffix: ViewSuffix::read_fields(reader, flags & !HALTED_FLAG)?,
         })
     }
 }
@@ -151,30 +119,13 @@ impl LedgerView {
             lineage: Lineage::default(),
             transfer_count: 0,
             recent_transfers: Vec::new(),
-            discarded_funds: DiscardedFunds::default(),
-            max_seal_outflows: BTreeMap::new(),
+            legacy_suffix: ViewSuffix::default(),
         }
     }
 
     /// Returns the account of `member`, which must be in range.
     pub fn get_account(&self, member: MemberId) -> &AccountView {
         &self.accounts[member.index()]
-    }
-
-    /// Returns the sum of the pending deposits of `payer` that the ledger executes together with a head
-    /// whose total of withdrawals is `withdrawals`, if that head is insolvent without them.
-    pub fn sum_funded_deposits(&self, payer: MemberId, withdrawals: u64) -> u128 {
-        let account = self.get_account(payer);
-        let funds = account.wallet
-            + u128::from(withdrawals).saturating_sub(account.get_settled_withdrawals());
-        let deposits = self.discarded_funds.pending_deposits.iter();
-        deposits.filter(|deposit| deposit.member == payer && !self.is_halted).fold(
-            0,
-            |sum, deposit| {
-                let next_sum = sum + u128::from(deposit.amount);
-                if next_sum <= funds { next_sum } else { sum }
-            },
-        )
     }
 
     /// Returns the id of the block.
@@ -203,19 +154,21 @@ impl LedgerView {
         block.height <= self.height && self.lineage.get_block_id(block.height) == block
     }
 
-    /// Returns whether a restore has discarded `block`, because it belongs to a fork.
-    pub fn has_discarded_block(&self, block: BlockId) -> bool {
-        !self.contains_block(block) && self.lineage.is_run_truncated(block)
+    /// Returns whether a restore of this chain has discarded the block of `other`. A restore discards
+    /// every earlier block that it does not continue, whether or not it has seen that block.
+    pub fn has_discarded_view(&self, other: &Self) -> bool {
+        let block = other.get_block_id();
+        !self.contains_block(block) && self.lineage.supersedes(&other.lineage, block.run_id)
     }
 
-    /// Returns whether a node that has acted on `earlier` may act on this view.
+    /// Returns whether a node that has acted on `earlier` may act on this view. Members never revert
+    /// anything, so one that has acted on a discarded block waits until this chain has its effects.
     pub fn may_follow(&self, earlier: &Self) -> bool {
-        let block = earlier.get_block_id();
-        self.contains_block(block) && !self.reverts(earlier) || self.has_discarded_block(block)
+        (self.contains_block(earlier.get_block_id()) || self.has_discarded_view(earlier))
+            && !self.reverts(earlier)
     }
 
-    /// Returns whether this view lacks an irreversible effect that `other` shows. That reveals a
-    /// fork within one run, as after a snapshot of a virtual machine's memory is resumed.
+    /// Returns whether this view lacks an irreversible effect that `other` shows.
     fn reverts(&self, other: &Self) -> bool {
         let list_counters = |account: &AccountView| {
             let flags = [account.is_slashed, account.closing_height.is_some()].map(u128::from);
@@ -224,18 +177,18 @@ impl LedgerView {
                 account.settled_next_sequence,
                 account.writer_record.ballot,
             ];
-            let amounts = [account.deposited, account.released, account.withdrawn];
+            let amounts = [
+                account.deposited,
+                account.released,
+                account.withdrawn,
+                account.rewarded,
+                account.settled_outflow,
+            ];
             amounts.into_iter().chain(indexes.map(u128::from)).chain(flags)
         };
         let counters = self.accounts.iter().flat_map(list_counters);
         let other_counters = other.accounts.iter().flat_map(list_counters);
         counters.zip(other_counters).any(|(counter, other_counter)| counter < other_counter)
-    }
-
-    /// Returns whether the accepted cut has every settled payment, as it does except after a restore.
-    pub fn has_settled_payments(&self) -> bool {
-        !self.has_lost_cut()
-            && self.accounts.iter().all(|it| it.accepted_outflow >= it.settled_outflow)
     }
 
     /// Returns the number of seals that have ended, or that a restore has replaced.
@@ -244,11 +197,5 @@ impl LedgerView {
             u64::from(account.generation).saturating_sub(account.seal.is_some().into())
         };
         self.accounts.iter().map(count_seals).sum()
-    }
-
-    /// Returns whether the ledger was rebuilt from a view, and has accepted no checkpoint since.
-    pub fn has_lost_cut(&self) -> bool {
-        self.checkpoint_height > 0
-            && self.accounts.iter().all(|account| account.accepted_index == 0)
     }
 }

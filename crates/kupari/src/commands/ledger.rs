@@ -20,7 +20,7 @@ pub enum Args {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Complete a stopped ledger's old, damaged or empty data directory from the members' nodes.
+    /// Rebuild a stopped ledger from the members' nodes, after the loss of both of its copies.
     Restore(RestoreArgs),
     /// As the issuer, add to a member's wallet.
     Credit(CreditArgs),
@@ -33,13 +33,15 @@ pub struct RestoreArgs {
     /// The ledger's configuration file.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// How many members must follow the restored chain. The default is a quorum, or fewer if the absent
-    /// members cannot change the result.
+    /// How many members must follow the restored chain. The default is a quorum.
     #[arg(long, value_name = "COUNT")]
     members: Option<usize>,
     /// Go on although the directory lacks the ids of some deposits and credits.
     #[arg(long)]
     forget_ids: bool,
+    /// Go on although some nodes hold blocks of another chain, whose transactions are then lost.
+    #[arg(long)]
+    discard_forks: bool,
     /// Print the result as JSON.
     #[arg(long)]
     json: bool,
@@ -81,8 +83,12 @@ pub struct AccountsArgs {
 pub async fn run(args: Args) -> Result<()> {
     match args {
         Args::Run { config } => run_ledger(&Config::load(&config)?).await,
-        Args::Restore(RestoreArgs { config, members, forget_ids, json }) => {
-            let options = RestoreOptions { member_count: members, may_forget_ids: forget_ids };
+        Args::Restore(RestoreArgs { config, members, forget_ids, discard_forks, json }) => {
+            let options = RestoreOptions {
+                member_count: members,
+                may_forget_ids: forget_ids,
+                may_discard_forks: discard_forks,
+            };
             restore_ledger(&config, options, json).await
         }
         Args::Credit(args) => credit_wallet(&args).await,
@@ -96,21 +102,14 @@ async fn restore_ledger(config_file: &Path, options: RestoreOptions, is_json: bo
         println!("{}", serde_json::to_string(&summary)?);
         return Ok(());
     }
-    let RestoreSummary {
-        height,
-        member_count,
-        discarded_block_count,
-        forgotten_id_count,
-        lost_transfer_count,
-    } = summary;
+    let RestoreSummary { height, member_count, discarded_block_count, forgotten_id_count } =
+        summary;
     println!("restored block {height}, which {member_count} members follow; start the ledger");
-    if lost_transfer_count > 0 {
+    if discarded_block_count > 0 {
         println!(
-            "discarded {discarded_block_count} blocks of forks, and lost up to {lost_transfer_count} \
-             of their deposits and credits; repeat them with their ids"
+            "discarded {discarded_block_count} blocks of forks; repeat their deposits, credits and \
+             closings with their ids"
         );
-    } else if discarded_block_count > 0 {
-        println!("discarded {discarded_block_count} blocks of forks, and kept their transfers");
     }
     if forgotten_id_count > 0 {
         println!("forgot the ids of {forgotten_id_count} deposits and credits");

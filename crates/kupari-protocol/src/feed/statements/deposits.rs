@@ -5,7 +5,7 @@ use kupari_types::ledger::{LedgerView, TransferKind, WalletTransfer};
 
 use super::{list_totals, record_change};
 use crate::api::{AccountChange, AccountChangeKind};
-use crate::state::{Record, UsedTotals};
+use crate::state::Record;
 use crate::step::context::Context;
 
 /// Iterates over the member's deposits that `view` lists, newest first.
@@ -69,19 +69,4 @@ pub(super) fn record_fetched_deposits(
     }
     context.record(Record::SetDepositBacklog(Some(reported_total)));
     recorded_count < MAX_DEPOSIT_LIMIT
-}
-
-/// Returns the state's used totals together with those of `discarded_view`, unless the former are unknown.
-pub(super) fn list_used_totals(
-    context: &Context,
-    discarded_view: &LedgerView,
-) -> Option<UsedTotals> {
-    let mut used = context.state().get_used_totals()?.clone();
-    let [mut total, ..] = list_totals(context, discarded_view);
-    for deposit in iter_listed_deposits(context, discarded_view) {
-        used.totals.insert(total);
-        total = total.saturating_sub(deposit.amount.into());
-    }
-    used.max_unlisted_total = used.max_unlisted_total.max(total);
-    Some(used)
 }

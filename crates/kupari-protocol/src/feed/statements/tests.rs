@@ -1,4 +1,4 @@
-//! A member that has acted on blocks which a restore of the ledger discards.
+//! How blocks and settlements become account changes and statements.
 
 use kupari_types::ledger::api::{DepositTotal, MAX_DEPOSIT_LIMIT};
 use kupari_types::ledger::{
@@ -7,6 +7,7 @@ use kupari_types::ledger::{
 use kupari_types::testing::TestNetwork;
 
 use super::*;
+use crate::api::DiscardedStatements;
 use crate::history::query::find_statement;
 use crate::history::{HistoryStore, MemoryHistory};
 use crate::state::HistorySink;
@@ -37,31 +38,6 @@ fn create_context() -> Context {
     context.record(Record::ObserveView(view.into()));
     context.record(create_statements_record(&[(1, 2), (2, 4), (3, 6)]));
     context
-}
-
-#[test]
-fn discarded_blocks_revert_their_statements_and_deposits() {
-    for (fork_height, reverted_amount, expected_count, expected_revision) in
-        [(5, 0, 0, 1), (20, 0, 1, 1), (31, 70, 3, 1), (31, 0, 3, 0)]
-    {
-        let mut context = create_context();
-        let (mut keeper, fork) = (StatementKeeper::new(&context), context.state().ledger().clone());
-        let mut view = LedgerView { height: 40, ..LedgerView::clone(&fork) };
-        view.lineage.start_run(BlockId { run_id: 2, height: fork_height });
-        view.lineage.discard_fork(&fork.lineage, fork_height);
-        view.accounts[0].deposited -= reverted_amount;
-        let changes = list_account_changes(&context, &fork, &view);
-        let expected = (reverted_amount > 0).then_some((AccountChangeKind::DepositReversal, 70, 0));
-        assert!(
-            changes.iter().map(|change| (change.kind, change.amount, change.total)).eq(expected)
-        );
-
-        context.record(Record::ObserveView(view.into()));
-        keeper.advance(&mut context);
-        assert_eq!(context.state().statements().count, expected_count);
-        assert_eq!(get_latest_number(&context), expected_count);
-        assert_eq!(context.state().get_revision(), expected_revision);
-    }
 }
 
 #[test]
@@ -164,31 +140,6 @@ fn unlisted_deposits_are_fetched_in_pages_before_any_statement() {
 }
 
 #[test]
-fn only_a_deposit_that_may_repeat_a_discarded_total_has_a_revision() {
-    let mut context = create_context();
-    let mut fork = LedgerView { height: 36, ..LedgerView::clone(context.state().ledger()) };
-    let mut view = LedgerView { height: 40, ..fork.clone() };
-    let (member, kind, id) = (context.member, TransferKind::Deposit, Default::default());
-    fork.accounts[0].deposited += 30;
-    fork.recent_transfers.push(WalletTransfer { height: 36, member, kind, id, amount: 30 });
-    view.lineage.start_run(BlockId { run_id: 2, height: 36 });
-    view.lineage.discard_fork(&context.state().ledger().lineage, 36);
-    view.lineage.discard_fork(&fork.lineage, 36);
-    let mut keeper = StatementKeeper::new(&context);
-    for view in [fork, view] {
-        context.record(Record::ObserveView(view.into()));
-        keeper.advance(&mut context);
-    }
-    let list_revisions = |context: &Context| {
-        [60, 80, 100, 101].map(|total| context.state().get_deposit_revision(total))
-    };
-    assert_eq!(list_revisions(&context), [1, 0, 1, 0]);
-    // An earlier version starts a revision without its totals.
-    context.record(Record::StartRevision(None));
-    assert_eq!(list_revisions(&context), [2; 4]);
-}
-
-#[test]
 fn statement_after_a_gap_has_a_revision_that_depends_on_its_numbers() {
     let list_revisions = |numbers: &[u64]| {
         let mut state = Context::from_test_network(&TestNetwork::new(4, 100)).state().clone();
@@ -229,21 +180,4 @@ fn release_is_reported_by_its_settlement_or_by_a_halt() {
     assert_eq!(sum_unreported_changes(&context, context.state()), -5);
     keeper.advance(&mut context);
     assert_eq!(context.state().get_payout_backlog(), None);
-}
-
-#[test]
-fn only_a_release_that_may_repeat_a_reverted_total_has_a_revision() {
-    let mut context = create_context();
-    let mut view = LedgerView::clone(context.state().ledger());
-    (view.height, view.accounts[0].released) = (36, 100);
-    context.record(Record::ObserveView(view.clone().into()));
-    let mut keeper = StatementKeeper::new(&context);
-    (view.height, view.accounts[0].released) = (40, 0);
-    view.lineage.start_run(BlockId { run_id: 2, height: 36 });
-    view.lineage.discard_fork(&context.state().ledger().lineage, 36);
-    context.record(Record::ObserveView(view.into()));
-    keeper.advance(&mut context);
-    let revisions = [(0, 100), (0, 101), (1, 100)]
-        .map(|(kind_index, total)| context.state().get_payout_revision(kind_index, total));
-    assert_eq!(revisions, [1, 0, 0]);
 }

@@ -1,0 +1,112 @@
+//! Collects what the members' nodes present to a restore: their latest views, and their cuts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kupari_contract::{Contract, HeadPool, IncompleteCut};
+use kupari_types::crypto::SecretKeys;
+use kupari_types::ledger::{BlockId, LedgerView};
+use kupari_types::{Committee, CutEntry, CutError, MemberId, MemberSet};
+
+/// One member may add the heads of this many cuts from each [`CutSource`], which bounds the memory.
+const MAX_CUTS_PER_MEMBER: usize = 8;
+
+/// Where a node has a cut from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CutSource {
+    /// Its member's state, which changes with every payment.
+    Member,
+    /// Its copy of the accepted cut.
+    Ledger,
+}
+
+/// The latest known view of one chain. The ledger has signed it, so no member can invent one.
+pub(super) struct Chain {
+    pub(super) view: LedgerView,
+    /// The members that have named a block of this chain.
+    pub(super) followers: MemberSet,
+}
+
+pub(crate) struct Collector {
+    member_count: usize,
+    keys: Arc<SecretKeys>,
+    /// There are several only if the ledger has forked.
+    pub(super) chains: Vec<Chain>,
+    pub(super) heads: HeadPool,
+    head_counts: BTreeMap<(MemberId, CutSource), usize>,
+    /// Whether `heads` lacked an accepted head at the latest [`Collector::check_heads`].
+    pub(crate) needs_heads: bool,
+}
+
+impl Collector {
+    pub(super) fn new(committee: Arc<Committee>, keys: Arc<SecretKeys>) -> Self {
+        Self {
+            member_count: committee.member_count(),
+            keys,
+            chains: Vec::new(),
+            heads: HeadPool::new(committee),
+            head_counts: BTreeMap::new(),
+            needs_heads: true,
+        }
+    }
+
+    /// Notes that `member` has acted on `block`. Returns whether a known chain contains it. If not,
+    /// the node must present its view.
+    pub(crate) fn add_follower(&mut self, member: MemberId, block: BlockId) -> bool {
+        // A node without a view may have lost its disk, so it shows nothing about later blocks.
+        if block.height == 0 {
+            return true;
+        }
+        let mut is_known = false;
+        for chain in self.chains.iter_mut().filter(|chain| chain.view.contains_block(block)) {
+            chain.followers.insert(member);
+            is_known = true;
+        }
+        is_known
+    }
+
+    /// Takes a verified `view`.
+    pub(crate) fn add_view(&mut self, view: LedgerView) {
+        if self.chains.iter().any(|chain| chain.view.contains_block(view.get_block_id())) {
+            return;
+        }
+        match self.chains.iter_mut().find(|chain| view.contains_block(chain.view.get_block_id())) {
+            Some(chain) => chain.view = view,
+            None => self.chains.push(Chain { view, followers: MemberSet::default() }),
+        }
+    }
+
+    /// Takes the unverified `entries` of one cut, unless `member` has used up its quota.
+    pub(crate) fn add_cut(
+        &mut self,
+        member: MemberId,
+        source: CutSource,
+        entries: &[CutEntry],
+    ) -> Result<(), CutError> {
+        let head_count = self.head_counts.entry((member, source)).or_default();
+        if *head_count < MAX_CUTS_PER_MEMBER * self.member_count {
+            for entry in entries.iter().take(self.member_count) {
+                *head_count += usize::from(self.heads.insert_entry(entry)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the chain that most members follow. A tie goes to the latest.
+    pub(super) fn find_main_chain(&self) -> Option<&Chain> {
+        self.chains.iter().max_by_key(|Chain { view, followers }| {
+            (followers.len(), view.lineage.get_restore_epoch(), view.height)
+        })
+    }
+
+    /// Fails if the heads do not suffice to continue the main chain. Updates `needs_heads`.
+    pub(super) fn check_heads(&mut self) -> Result<(), IncompleteCut> {
+        self.needs_heads = true;
+        let Some(Chain { view, .. }) = self.find_main_chain() else { return Ok(()) };
+        let contract = Contract::rebuild(self.keys.clone(), view, &self.heads, Vec::new())?;
+        let mut accounts = (0..).map(MemberId).zip(&view.accounts);
+        self.needs_heads = accounts
+            .any(|(payer, it)| contract.accepted_cut().get_index(payer) < it.accepted_index);
+        Ok(())
+    }
+}
