@@ -478,6 +478,6 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Documents contradicted each other](bugs/tests/documents-contradict.md)
 - [Two failover scenarios failed on an overloaded machine](bugs/tests/failover-scenarios-need-fast-payments.md)
 - [The record check failed if one member lacked a lost settlement](bugs/tests/record-check-ignores-lost-settlement.md)
-- [The test of sabotaged relays can miss its attack (open)](bugs/tests/relay-test-misses-its-attack.md)
+- [The test of sabotaged relays can miss its attack](bugs/tests/relay-test-misses-its-attack.md)
 - [Restore scenarios had no verdict if a node reached the ledger late](bugs/tests/restore-scenarios-miss-late-exit.md)
-- [The test of a silent quorum fails with slow rounds (open)](bugs/tests/silent-quorum-test-needs-fast-rounds.md)
+- [The test of a silent quorum fails with slow rounds](bugs/tests/silent-quorum-test-needs-fast-rounds.md)

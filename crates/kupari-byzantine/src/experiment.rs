@@ -19,6 +19,8 @@ use crate::plan::{PLAN_FILE, Plan, assign_behaviors, list_behaviors};
 
 /// The time allowed for the start of each member, before the turn of `--first-aggregators`.
 const STARTUP_MS_PER_MEMBER: u64 = 100;
+/// How much later than planned the load may start, and still meet a Byzantine relay.
+const RELAY_RANKING_MARGIN_MS: u64 = 120_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,7 +55,7 @@ pub struct Args {
     /// The time between ledger blocks.
     #[arg(long, value_name = "DURATION", default_value = "5s", value_parser = parse_duration)]
     block_interval: Duration,
-    /// Replaces the honest nodes' `max_direct_bytes`. With 0, every bundle goes through relays.
+    /// Replaces every node's `max_direct_bytes`. With 0, every bundle goes through relays.
     #[arg(long, value_name = "BYTES")]
     max_direct_bytes: Option<usize>,
     /// Also run this fault schedule, as `kupari bench --faults` does.
@@ -125,9 +127,14 @@ fn create_plan(devnet: &Devnet, args: &Args) -> Result<(Plan, u64)> {
         (read_unix_time_ms() + STARTUP_MS_PER_MEMBER * args.members as u64).div_ceil(rotation_ms);
     let mut ranking = rank_aggregators(devnet.committee());
     ranking.rotate_left(turn as usize % args.members);
-    let first_relay = rank_relays(devnet.committee(), turn * rotation_ms)[0];
+    // Two of each ranking, because an aggregator is never its own relay. The ranking may change
+    // between now and the end of the load.
+    let load_end_ms = turn * rotation_ms + args.duration.as_millis() as u64;
+    let first_relays = [read_unix_time_ms(), load_end_ms + RELAY_RANKING_MARGIN_MS]
+        .map(|unix_ms| rank_relays(devnet.committee(), unix_ms).into_iter().take(2));
+    let first_relays = Vec::from_iter(first_relays.into_iter().flatten());
     let behaviors =
-        assign_behaviors(ranking, first_relay, count, first_aggregators, attacks, *seed);
+        assign_behaviors(ranking, &first_relays, count, first_aggregators, attacks, *seed);
     let plan =
         Plan { behaviors, bundle_rate: *bundle_rate, request_rate: *request_rate, seed: *seed };
     Ok((plan, turn * rotation_ms))

@@ -18,7 +18,7 @@ use kupari_node::clock::Clock;
 use kupari_node::ledger_link::LedgerLink;
 use kupari_node::transport::{Endpoint, Event};
 use kupari_protocol::history::MemoryHistory;
-use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, Tuning};
+use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
 use kupari_sim::{Behavior, is_censored};
 use kupari_types::encoding::decode;
 use kupari_types::ledger::{LedgerView, ObservedView};
@@ -84,7 +84,7 @@ impl Member {
         };
         let clock = Clock::start();
         let create_core = |_| {
-            let (member, seed, tuning) = (setup.member, rand::random(), Tuning::default());
+            let (member, seed, tuning) = (setup.member, rand::random(), setup.config.get_tuning());
             let options = NodeOptions { member, replica: 0, replicas: vec![0], seed, tuning };
             let (committee, keys) = (setup.committee.clone(), setup.keys.clone());
             let (log, history) = Default::default();

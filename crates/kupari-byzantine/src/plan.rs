@@ -48,18 +48,18 @@ impl Plan {
 }
 
 /// Gives `first_aggregators` to the first members of `ranking`, and deals `attacks` to random
-/// others until `byzantine_count` members have a behavior. `first_relay` is one of them, because
+/// others until `byzantine_count` members have a behavior. `first_relays` are among them, because
 /// a small committee has so few relays that all of them could be honest.
 pub fn assign_behaviors(
     mut ranking: Vec<MemberId>,
-    first_relay: MemberId,
+    first_relays: &[MemberId],
     byzantine_count: usize,
     first_aggregators: &[Behavior],
     attacks: &[Behavior],
     seed: u64,
 ) -> BTreeMap<u16, Vec<Behavior>> {
     ranking[first_aggregators.len()..].shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
-    ranking[first_aggregators.len()..].sort_by_key(|&member| member != first_relay);
+    ranking[first_aggregators.len()..].sort_by_key(|member| !first_relays.contains(member));
     let roles = BEHAVIORS_BY_ROLE
         .map(|role| Vec::from_iter(role.iter().copied().filter(|attack| attacks.contains(attack))));
     let deal_behaviors = |index: usize| -> Vec<Behavior> {

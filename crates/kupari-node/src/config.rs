@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use kupari_protocol::Tuning;
 use kupari_types::ledger::ReplicaId;
 use serde::{Deserialize, Serialize};
 
@@ -41,9 +42,9 @@ pub struct Config {
     pub worker_threads: Option<NonZeroUsize>,
     /// Where old history goes. With `None` it stays in `data_directory`.
     pub archive: Option<ArchiveConfig>,
-    /// Replaces the default of [`kupari_protocol::Tuning::max_direct_bytes`].
+    /// Replaces the default of [`Tuning::max_direct_bytes`].
     pub max_direct_bytes: Option<usize>,
-    /// Replaces the default of [`kupari_protocol::Tuning::recent_bytes`].
+    /// Replaces the default of [`Tuning::recent_bytes`].
     pub retained_batch_bytes: Option<usize>,
     /// The HTTP API.
     #[serde(default)]
@@ -51,6 +52,14 @@ pub struct Config {
 }
 
 impl Config {
+    /// Returns the protocol's default parameters with this configuration's replacements.
+    pub fn get_tuning(&self) -> Tuning {
+        let mut tuning = Tuning::default();
+        tuning.max_direct_bytes = self.max_direct_bytes.unwrap_or(tuning.max_direct_bytes);
+        tuning.recent_bytes = self.retained_batch_bytes.unwrap_or(tuning.recent_bytes);
+        tuning
+    }
+
     /// Reads the file at `path` and the environment's settings. Resolves relative paths against the
     /// file's directory.
     pub fn load(path: &Path) -> Result<Self> {

@@ -34,6 +34,8 @@ pub(crate) struct Client {
     pub payments: Vec<TrackedPayment>,
     pub feed: Feed,
     pub latest_balance: Option<Balance>,
+    /// The `waiting_on` of the latest member status.
+    pub waiting_reason: Option<String>,
 }
 
 /// A request in progress, with what the client knew when it sent it.
@@ -73,7 +75,13 @@ fn create_id(amount: u64) -> String {
 
 impl Client {
     pub fn new(member: MemberId) -> Self {
-        Self { member, payments: Vec::new(), feed: Feed::default(), latest_balance: None }
+        Self {
+            member,
+            payments: Vec::new(),
+            feed: Feed::default(),
+            latest_balance: None,
+            waiting_reason: None,
+        }
     }
 
     /// Adds a payment of about `unit_count` units, and returns its index.
@@ -282,6 +290,11 @@ impl Simulation {
         self.send_request(group, 1, request, kind);
     }
 
+    #[cfg(test)]
+    pub fn request_member_status(&mut self, group: GroupId) {
+        self.send_request(group, 1, Request::GetMemberStatus, CallKind::Other);
+    }
+
     /// Sends `request` to `node_count` random nodes of `group`. Those that are down miss it.
     fn send_request(
         &mut self,
@@ -387,6 +400,8 @@ impl Simulation {
                 if let Response::Balance(balance) = response {
                     self.check_balance(group, &balance)?;
                     self.groups[group].client.latest_balance = Some(balance);
+                } else if let Response::MemberStatus(status) = response {
+                    self.groups[group].client.waiting_reason = status.waiting_on;
                 }
                 Ok(())
             }

@@ -12,6 +12,7 @@ mod pacing;
 mod relays;
 mod restores;
 mod seals;
+mod status;
 
 use std::sync::Arc;
 

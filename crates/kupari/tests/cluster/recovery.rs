@@ -262,7 +262,7 @@ async fn status_names_a_silent_quorum_and_a_stale_ledger(replica_count: u8) {
     let scenario = async || {
         cluster.wait_for_payments(MEMBER).await;
         cluster.pause(&silent_nodes).unwrap();
-        cluster.wait_for_reason(node, "a quorum to certify the pending batch").await;
+        cluster.wait_for_reason(node, "a quorum: 2 members are connected, and 3 are needed").await;
         cluster.resume(&silent_nodes).unwrap();
         cluster.wait_for_payments(MEMBER).await;
 

@@ -106,8 +106,13 @@ impl Cluster {
     /// Waits until both `/v1/status` and `/readyz` of `node` say that it waits on `reason`.
     pub async fn wait_for_reason(&self, node: NodeId, reason: &str) {
         let client = self.create_node_client(node);
+        let mut logged_reason = None;
         wait_until(&format!("node {node} waits on {reason:?}"), async || {
             let status = client.get_status().await.ok()?;
+            if logged_reason != status.waiting_on {
+                logged_reason.clone_from(&status.waiting_on);
+                eprintln!("node {node} waits on {logged_reason:?}");
+            }
             let Err(NodeError::Api(problem)) = client.check_ready().await else { return None };
             assert_eq!((problem.status, problem.code), (503, ErrorCode::NotReady));
             let is_reported = !status.ready && status.waiting_on?.contains(reason);
