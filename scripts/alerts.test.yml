@@ -1,5 +1,5 @@
 # For `promtool test rules`. Samples are one minute apart, which is Prometheus's default.
-rule_files: [../packaging/prometheus/alerts.yml]
+rule_files: [../packaging/prometheus/alerts.yml, ../packaging/prometheus/ledger-alerts.yml]
 evaluation_interval: 15s
 tests:
   - name: every node is down
@@ -138,3 +138,18 @@ tests:
           - exp_labels: {job: kupari, severity: warning}
             exp_annotations: {summary: The clock of the leading node differs from the network's.}
       - {alertname: KupariClockWrong, eval_time: 6m}
+
+  - name: the mirror is down, and then the ledger
+    interval: 1m
+    input_series:
+      - {series: 'kupari_mirror_available{job="kupari-ledger", instance="a"}', values: 1 0 0 1 stale}
+      - {series: 'up{job="kupari-ledger", instance="a"}', values: 1x3 0x2}
+    alert_rule_test:
+      - {alertname: KupariMirrorUnavailable, eval_time: 1m45s}
+      - alertname: KupariMirrorUnavailable
+        eval_time: 2m
+        exp_alerts: &mirror_alerts
+          - exp_labels: {job: kupari-ledger, instance: a, severity: critical}
+            exp_annotations: {summary: "The ledger or its mirror is down, so there are no new blocks."}
+      - {alertname: KupariMirrorUnavailable, eval_time: 3m}
+      - {alertname: KupariMirrorUnavailable, eval_time: 5m, exp_alerts: *mirror_alerts}

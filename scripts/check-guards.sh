@@ -42,8 +42,8 @@ check_guard() {
     seed_failure=$(run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" \
         --max-failures 1 2>/dev/null | grep '^seed .* failed' | sort -k2,2n | sed -n 1p) || true
     # The decoder tests run random seeds, not scripted scenarios.
-    scenario_failures=$(run_cargo test --lib -- --skip decoders:: 2>/dev/null |
-        sed -n 's/^    scenarios::/    /p') || true
+    scenario_failures=$(run_cargo test --lib --package kupari-mirror -- --skip decoders:: 2>/dev/null |
+        sed -En 's/^    (scenarios|tests)::/    /p') || true
     printf '%s\n' "$original" >"$file"
 
     printf '%s\n  %.160s\n' "$name" "${seed_failure:-no failure in $seed_count seeds}"
@@ -59,12 +59,24 @@ if ! $is_quick; then
     # A removed guard leaves unused code behind.
     export CARGO_TARGET_DIR=$work_directory/target RUSTFLAGS=--cap-lints=allow RUST_BACKTRACE=0
     # A failure counts only if the unmodified tree has none.
-    run_cargo test --lib >&2
+    run_cargo test --lib --package kupari-mirror >&2
     run_cargo run -- run --seed-count "$seed_count" --threads "$thread_count" | tail -n 1
 fi
 
 protocol=kupari-protocol/src
 safety=kupari-protocol/src/safety
+mirror=kupari-mirror/src
+check_guard mirror-before-publication $mirror/primary.rs \
+    'Append(commit.clone()), head)?;' 'Append(commit.clone()), head).ok();'
+check_guard mirror-append-cas $mirror/mirror.rs ' if commit.previous == store.head()' ''
+check_guard mirror-adopt-cas $mirror/mirror.rs ' if head == store.head()' ''
+check_guard mirror-prefix $mirror/primary.rs 'it.digest == head.digest' 'true'
+check_guard mirror-refill $mirror/primary.rs 'self.restart_presence_check();' ''
+check_guard mirror-session $mirror/mirror.rs 'session != self.session' 'false'
+check_guard mirror-confirmation $mirror/primary.rs \
+    ' || self.expect_head(&Request::GetHead, head).is_err()' ''
+check_guard mirror-scrub $mirror/primary/repair.rs 'files, CheckDepth::Contents' 'files, CheckDepth::Presence'
+check_guard mirror-file-digest $mirror/store.rs 'compute_file_digest(contents) == digest' 'true'
 check_guard lock $safety/endorsement.rs \
     'Validation::Conflict(other) => objections.push((index, Some(*other))),' 'Validation::Conflict(_) => {}'
 check_guard abstention $safety/endorsement.rs 'self.abstains_on(batch.header().payer)' 'false'

@@ -34,7 +34,7 @@ enum Server {
     #[command(subcommand, hide = true)]
     Node(Run),
     #[command(subcommand, hide = true)]
-    Ledger(Run),
+    Ledger(LedgerCommand),
     #[command(subcommand, hide = true)]
     Member(Run),
 }
@@ -47,6 +47,16 @@ enum Run {
     },
 }
 
+#[derive(clap::Subcommand)]
+enum LedgerCommand {
+    #[command(flatten)]
+    Run(Run),
+    Mirror {
+        #[arg(long)]
+        config: PathBuf,
+    },
+}
+
 fn main() -> anyhow::Result<()> {
     let CommandLine { server, experiment, log_filter } = CommandLine::parse();
     let layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_ansi(false);
@@ -54,12 +64,19 @@ fn main() -> anyhow::Result<()> {
     match server {
         None => experiment::run_experiment(experiment),
         Some(Server::Node(Run::Run { config })) => kupari_node::run_node(&config),
-        Some(Server::Ledger(Run::Run { config })) => run_ledger(config),
+        Some(Server::Ledger(command)) => run_ledger(command),
         Some(Server::Member(Run::Run { config })) => member::run_member(&config),
     }
 }
 
 #[tokio::main(worker_threads = 4)]
-async fn run_ledger(config_file: PathBuf) -> anyhow::Result<()> {
-    kupari_ledger::run_ledger(&kupari_ledger::Config::load(&config_file)?).await
+async fn run_ledger(command: LedgerCommand) -> anyhow::Result<()> {
+    match command {
+        LedgerCommand::Run(Run::Run { config }) => {
+            kupari_ledger::run_ledger(&kupari_ledger::Config::load(&config)?).await
+        }
+        LedgerCommand::Mirror { config } => {
+            kupari_ledger::run_mirror(&kupari_ledger::MirrorConfig::load(&config)?).await
+        }
+    }
 }

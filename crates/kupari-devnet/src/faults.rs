@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::input::{MAX_OFFSET_MS, read_file};
-use crate::{Devnet, NodeId, Target};
+use crate::{Devnet, LedgerRole, NodeId, Target};
 
 /// One step of a schedule.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,12 +58,20 @@ pub enum Action {
     KillAggregators {
         count: Option<usize>,
     },
-    /// Kills the ledger and every node.
+    /// Kills every process.
     KillAll,
     /// Starts every process that is down.
     RestartAll,
     KillLedger,
     RestartLedger,
+    PauseLedger,
+    ResumeLedger,
+    WipeLedger,
+    KillMirror,
+    RestartMirror,
+    PauseMirror,
+    ResumeMirror,
+    WipeMirror,
 }
 
 impl fmt::Display for Action {
@@ -126,8 +134,16 @@ impl Action {
             }
             Self::KillAll => devnet.kill_all(),
             Self::RestartAll => devnet.start_missing_processes().await,
-            Self::KillLedger => devnet.kill_ledger(),
-            Self::RestartLedger => devnet.restart_ledger().await,
+            Self::KillLedger => devnet.kill_role(LedgerRole::Primary),
+            Self::RestartLedger => devnet.restart_role(LedgerRole::Primary).await,
+            Self::PauseLedger => devnet.pause_role(LedgerRole::Primary),
+            Self::ResumeLedger => devnet.resume_role(LedgerRole::Primary),
+            Self::WipeLedger => devnet.wipe_role(LedgerRole::Primary),
+            Self::KillMirror => devnet.kill_role(LedgerRole::Mirror),
+            Self::RestartMirror => devnet.restart_role(LedgerRole::Mirror).await,
+            Self::PauseMirror => devnet.pause_role(LedgerRole::Mirror),
+            Self::ResumeMirror => devnet.resume_role(LedgerRole::Mirror),
+            Self::WipeMirror => devnet.wipe_role(LedgerRole::Mirror),
         }
     }
 

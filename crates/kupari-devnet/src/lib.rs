@@ -32,7 +32,9 @@ pub use demo::{create_demo, run_demo};
 pub use fault_test::{FaultKind, FaultTestOptions, FaultTestReport, run_fault_test};
 pub use faults::{Action, Fault, generate_faults, read_faults};
 pub use input::{read_deposits, read_groups, read_sites, read_trace};
-pub use network::{Devnet, DevnetOptions, Launcher, Layout, NodeState, Process, allocate_ports};
+pub use network::{
+    Devnet, DevnetOptions, Launcher, Layout, LedgerRole, NodeState, Process, allocate_ports,
+};
 pub use recovery_times::{Outage, RecoveryTimes, measure_recovery};
 pub use report::{GroupReport, MemberGroup, Percentiles, Report, Resources};
 pub use topology::{NodeId, Target};

@@ -3,6 +3,7 @@
 mod control;
 mod create;
 mod layout;
+mod ledger;
 mod manifest;
 mod options;
 mod partition;
@@ -25,6 +26,7 @@ use kupari_types::crypto::SecretKeys;
 use crate::{NodeId, Target};
 pub use layout::Layout;
 use layout::{HOSTS_DIRECTORY, LOAD_DIRECTORY};
+pub use ledger::LedgerRole;
 use manifest::{MANIFEST_FILE, Manifest};
 pub use options::DevnetOptions;
 pub use ports::allocate_ports;
@@ -151,10 +153,6 @@ impl Devnet {
     /// Returns whether `node` is local and has no process. Remote processes are not visible.
     pub(crate) fn is_known_down(&self, node: NodeId) -> bool {
         self.is_local(node) && self.get_process(node).get_pid().is_none()
-    }
-
-    fn is_ledger_local(&self) -> bool {
-        self.0.manifest.ledger.host == self.0.manifest.local_host
     }
 
     /// Returns the absolute directory.
@@ -286,11 +284,6 @@ impl Devnet {
         Process::for_node(self.directory(), node)
     }
 
-    /// Returns the files and the pid of the ledger.
-    pub fn get_ledger_process(&self) -> Process {
-        Process::for_ledger(self.directory())
-    }
-
     /// Returns a client of `node`.
     pub fn create_node_client(&self, node: NodeId) -> NodeClient {
         let (url, token) = (self.get_url(node), self.get_token(node.member));
@@ -344,6 +337,9 @@ impl Devnet {
         manifest.unexpected_exits = self.collect_unexpected_exits(&manifest);
         let result = change(&mut manifest);
         manifest.ledger.pid = self.get_ledger_process().get_pid();
+        if let Some(mirror) = &mut manifest.ledger_mirror {
+            mirror.pid = self.get_mirror_process().get_pid();
+        }
         for member in &mut manifest.members {
             for (node, replica) in member.nodes.iter_mut().zip(0..) {
                 node.pid = self.get_process(NodeId::new(member.index, replica)).get_pid();

@@ -3,6 +3,7 @@
 mod access;
 mod capacity;
 mod download;
+mod health;
 mod problem;
 mod restore;
 mod server;
@@ -25,6 +26,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use kupari_contract::{AuthenticatedTransaction, Limits};
+use kupari_mirror::{Disk, FileName};
 use kupari_pool::Pool;
 use kupari_types::Digest;
 use kupari_types::encoding::{decode, encode};
@@ -40,10 +42,10 @@ use self::capacity::Capacity;
 use self::download::{MAX_UNREAD_RESPONSES, limit_unread_responses, stream_block};
 use self::problem::ApiError;
 pub(crate) use self::restore::create_restore_router;
-pub(crate) use self::server::accept_connections;
-pub(crate) use self::tls::create_tls_acceptor;
+pub(crate) use self::server::{accept_connections, accept_socket};
+pub(crate) use self::tls::{TlsIdentity, create_tls_acceptor};
 use self::upload::Upload;
-use crate::producer::Shared;
+use crate::producer::{Publication, Shared};
 
 const BINARY: &str = "application/octet-stream";
 /// Bounds the bodies that are being read, or wait for a thread.
@@ -62,6 +64,10 @@ struct Server {
 }
 
 impl Server {
+    async fn confirm_publication(&self) -> Result<Arc<Publication>, ApiError> {
+        self.shared.confirm_publication().await.map_err(ApiError::Unconfirmed)
+    }
+
     async fn run_blocking<T: Send + 'static>(
         &self,
         threads: &Arc<Semaphore>,
@@ -87,9 +93,11 @@ pub(crate) fn create_router(access: Arc<AccessControl>, shared: Arc<Shared>) -> 
         mempool_threads: Arc::new(Semaphore::new(MAX_MEMPOOL_THREADS)),
         file_threads: Arc::new(Semaphore::new(MAX_FILE_THREADS)),
     };
-    // These reveal only the height, or concern a signed body that the caller already has.
+    // These reveal only the height and the mirror's health, or concern a signed body that the caller already has.
     let public_routes = Router::new()
         .route("/livez", get(StatusCode::OK))
+        .route("/readyz", get(health::get_readiness))
+        .route("/metrics", get(health::get_metrics))
         .route("/v1/height", get(get_height))
         .route("/v1/transactions", post(submit_transaction))
         .route("/v1/view/confirm", post(updates::confirm_view))
@@ -138,7 +146,7 @@ async fn get_height(
     State(server): ServerState,
     query: Result<Query<HeightQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
-    let (nonce, height) = (query?.nonce, server.shared.publication.borrow().view.height);
+    let (nonce, height) = (query?.nonce, server.confirm_publication().await?.view.height);
     Ok(create_signed_response(&server.shared, HeightAnswer { nonce, height }))
 }
 
@@ -152,10 +160,13 @@ async fn get_view(
     query: Result<Query<PollQuery>, QueryRejection>,
 ) -> Result<Response, ApiError> {
     let query = query?;
+    // The caller relies on this being the latest view, which no signature shows.
+    if query.after.is_none() {
+        server.confirm_publication().await?;
+    }
     let mut publications = server.shared.publication.subscribe();
     let next = publications
         .wait_for(|latest| query.after.is_none_or(|height| latest.view.height > height));
-    // A restarted node of a pair relies on this being the latest view, which no signature shows.
     let headers = [(CONTENT_TYPE, BINARY), (CACHE_CONTROL, "no-store")];
     Ok(match timeout_at(query.get_deadline(), next).await {
         Ok(Ok(latest)) => (headers, latest.encoded_view.clone()).into_response(),
@@ -168,9 +179,19 @@ async fn get_block(
     height: Result<Path<u64>, PathRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Path(height) = height?;
-    // The file of a later block may exist, but it is not committed.
+    // The file of a later block may exist, but it is not published.
     if height > server.shared.publication.borrow().view.height {
         return Err(ApiError::UnknownBlock(height));
+    }
+    let refill_block = move |shared: &Shared| {
+        if !shared.directory.has_file(FileName::Block(height)) {
+            // `stream_block` reports a failure.
+            let _ = shared.store.read_file(FileName::Block(height));
+        }
+        Ok(())
+    };
+    if server.shared.store.status.borrow().repairs.pending_file_count > 0 {
+        server.run_blocking(&server.file_threads, refill_block).await?;
     }
     Ok(([(CONTENT_TYPE, BINARY)], stream_block(server, height).await?))
 }
@@ -194,7 +215,6 @@ fn create_member_error(member_count: usize) -> ApiError {
 
 async fn list_settlements(
     State(server): ServerState,
-    Extension(Reader(reader)): Extension<Reader>,
     query: Result<Query<SettlementQuery>, QueryRejection>,
 ) -> Result<impl IntoResponse, ApiError> {
     let Query(query) = query?;
@@ -203,26 +223,19 @@ async fn list_settlements(
         return Err(create_member_error(member_count));
     }
     let read_signed_list = move |shared: &Shared| {
-        let view = shared.get_publication().view.clone();
+        let publication = shared.get_publication();
         // Otherwise a ledger that has lost blocks would omit settlements, or serve a fork's.
         if let Some((run_id, height)) = query.block_run_id.zip(query.block_height)
-            && !view.contains_block(BlockId { run_id, height })
+            && !publication.view.contains_block(BlockId { run_id, height })
         {
             return Err(ApiError::LostBlock(height));
         }
-        let list = shared.settlements.read_settlements(&query, &view).map_err(|error| {
-            tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
-            ApiError::UnreadableSettlement
-        })?;
-        if reader.is_some_and(|member| member.0 == query.member)
-            && let Err(error) = shared.settlements.record_omissions(&list, &view)
-        {
-            tracing::error!(error = format!("{error:#}"), "cannot record omitted settlements");
-        }
-        let latest_number = list.settlements.first().map_or(0, |latest| latest.block.number);
-        if latest_number < view.settlement_count && view.settlement_count <= query.last {
-            shared.request_settlement_check();
-        }
+        let list = shared.create_settlement_reader(&publication).read_settlements(&query).map_err(
+            |error| {
+                tracing::error!(error = format!("{error:#}"), "cannot read a settlement");
+                ApiError::UnreadableSettlement
+            },
+        )?;
         Ok(create_signed_response(shared, list))
     };
     server.run_blocking(&server.file_threads, read_signed_list).await

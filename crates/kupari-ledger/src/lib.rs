@@ -1,9 +1,9 @@
 //! The ledger process: the contract of `kupari-contract` with a clock, a disk and an HTTP API.
 
-mod block_files;
 mod clock;
 mod config;
 mod http;
+mod mirror;
 mod producer;
 mod restore;
 mod rollback;
@@ -21,11 +21,10 @@ use kupari_types::crypto::SecretKeys;
 use tokio::net::TcpListener;
 use tokio_rustls::TlsAcceptor;
 
-pub use self::config::Config;
+pub use self::config::{Config, MirrorConfig};
+pub use self::mirror::run_mirror;
 use self::producer::Producer;
 pub use self::restore::{RestoreOptions, RestoreSummary, restore_directory};
-use self::rollback::RollbackDetector;
-use self::storage::Storage;
 
 /// Several for each node of the largest network.
 const MAX_CONNECTIONS: u64 = 16_384;
@@ -37,18 +36,17 @@ const FILE_DESCRIPTOR_COUNT: u64 = 256;
 pub async fn run_ledger(config: &Config) -> Result<()> {
     let (committee, keys) = config.load_identity()?;
     let committee = Arc::new(committee);
+    config.get_mirror_address()?;
     restore::finish_legacy_restore(config).await?;
-    let mut storage = Storage::from_config(config, &committee)?;
-    let (contract, rollback) =
-        (storage.read_contract(&committee, &keys)?, RollbackDetector::new(config));
-    rollback.check_marker(&contract.create_view())?;
-    let endpoint = Endpoint::bind(config, &committee, &keys)?;
-    let producer = Producer::new(committee, keys, contract, storage, rollback)?;
+    let producer = Producer::new(committee.clone(), keys.clone(), config).await?;
     let shared = producer.get_shared();
+    shared.rollback.check_marker(&shared.get_publication().view)?;
+    let endpoint = Endpoint::bind(config, &committee, &keys)?;
     let router = http::create_router(endpoint.access.clone(), shared.clone());
     tokio::select! {
         never = endpoint.serve(router) => match never {},
         result = producer.run(&config.data_directory) => result,
+        Err(error) = shared.store.run_repairs() => Err(error),
         result = shared.rollback.wait_for_rollback() => result,
     }
 }

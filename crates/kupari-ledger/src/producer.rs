@@ -1,31 +1,38 @@
 //! The block loop: select, execute, commit, and only then publish.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use axum::body::Bytes;
-use kupari_contract::{Contract, DepositIndex, Mempool};
+use kupari_contract::{Contract, DepositIndex, ExecutedBlock, Mempool};
 use kupari_files::{HeightStore, read_uptime_ms};
+use kupari_mirror::{Catalog, Commit, Disk, FileName, Head};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::api::AccountList;
 use kupari_types::ledger::{
     AcceptedHeads, BlockId, LedgerSigned, LedgerView, SignedView, UpdateAnswer, UpdateQuery,
 };
-use kupari_types::{Committee, Cut, MemberId, MemberSet};
+use kupari_types::{Committee, Cut, Digest, MemberId, MemberSet};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::Config;
 use crate::clock::{BlockClock, Reading};
+use crate::mirror::MirroredStore;
 use crate::rollback::RollbackDetector;
-use crate::settlements::SettlementDirectory;
-use crate::storage::{BlockDirectory, Storage};
+use crate::settlements::{SettlementReader, encode_settlement_files};
+use crate::storage::{
+    DataDirectory, decode_contract, encode_state, encode_transfer_files, open_storage,
+};
 
 /// Every running node reconnects within this time after the ledger starts to listen.
 pub(crate) const RECONNECT_TIME: Duration = Duration::from_secs(5);
+/// How long a request waits for the mirror.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The latest durable state, signed and encoded once for all readers.
 pub(crate) struct Publication {
@@ -35,6 +42,7 @@ pub(crate) struct Publication {
     pub(crate) deposits: DepositIndex,
     signed_view: Arc<LedgerSigned<LedgerView>>,
     accepted: Cut,
+    catalog: Arc<Catalog>,
     /// The views from this height on differ only in their stamps.
     unchanged_height: u64,
 }
@@ -43,7 +51,7 @@ impl Publication {
     fn new(
         committee: &Committee,
         keys: &SecretKeys,
-        contract: &Contract,
+        Chain { contract, catalog, .. }: &Chain,
         previous: Option<&Self>,
     ) -> Result<Arc<Self>> {
         let view = contract.create_view();
@@ -61,6 +69,7 @@ impl Publication {
             accounts_json: serde_json::to_vec(&AccountList::from_view(committee, &view))?.into(),
             signed_view,
             accepted: contract.accepted_cut().clone(),
+            catalog: catalog.clone(),
             unchanged_height,
             view: view.into(),
         }))
@@ -88,14 +97,12 @@ impl Publication {
 pub(crate) struct Shared {
     pub(crate) committee: Arc<Committee>,
     pub(crate) keys: Arc<SecretKeys>,
-    pub(crate) blocks: BlockDirectory,
-    pub(crate) settlements: SettlementDirectory,
+    pub(crate) directory: DataDirectory,
+    pub(crate) store: Arc<MirroredStore>,
     pub(crate) publication: watch::Sender<Arc<Publication>>,
     pub(crate) rollback: RollbackDetector,
     /// The members that have asked for an update since the previous block started.
     followers: Mutex<MemberSet>,
-    /// Whether a member may have missed the latest settlement, from this process or an earlier one.
-    is_settlement_check_due: AtomicBool,
     mempool: Mutex<Mempool>,
     clock: Mutex<BlockClock>,
 }
@@ -119,9 +126,28 @@ impl Shared {
         self.followers.lock().expect("no holder of the followers panics")
     }
 
-    /// Makes the next block check the files of the latest settlement.
-    pub(crate) fn request_settlement_check(&self) {
-        self.is_settlement_check_due.store(true, Ordering::Relaxed);
+    /// Returns a publication that no block published before this call exceeds, even if this process
+    /// was resumed from a memory snapshot or has been replaced.
+    pub(crate) async fn confirm_publication(&self) -> Result<Arc<Publication>> {
+        let confirmation = async {
+            let (head, mut publications) =
+                (self.store.confirm_head().await?, self.publication.subscribe());
+            Ok(publications.wait_for(|latest| latest.view.height >= head.height).await?.clone())
+        };
+        (timeout(CONFIRMATION_TIMEOUT, confirmation).await)
+            .with_context(|| format!("the mirror did not answer within {CONFIRMATION_TIMEOUT:?}"))?
+    }
+
+    /// Returns a blocking reader of the settlements up to `publication`.
+    pub(crate) fn create_settlement_reader<'a>(
+        &self,
+        publication: &'a Publication,
+    ) -> SettlementReader<'a, impl Fn(FileName, Digest) -> Result<Vec<u8>>> {
+        let read_file = |name, digest| match self.directory.read_intact_file(name, digest) {
+            Some(contents) => Ok(contents),
+            None => self.store.read_file(name),
+        };
+        SettlementReader { catalog: &publication.catalog, read_file }
     }
 
     pub(crate) fn lock_clock(&self) -> MutexGuard<'_, BlockClock> {
@@ -129,41 +155,68 @@ impl Shared {
     }
 }
 
+/// A stored head, and what it describes.
+struct Chain {
+    head: Head,
+    contract: Contract,
+    catalog: Arc<Catalog>,
+}
+
+impl Chain {
+    /// Waits until both copies of `store` have the same head.
+    async fn load(
+        store: &Arc<MirroredStore>,
+        committee: &Arc<Committee>,
+        keys: &Arc<SecretKeys>,
+    ) -> Result<Self> {
+        let (committee, keys) = (committee.clone(), keys.clone());
+        let call = store.repeat_call(move |primary| {
+            let (head, state) = (primary.confirm_head()?, primary.store().state().to_vec());
+            match decode_contract(&state, |name| Ok(primary.read_file(name)?), &committee, &keys) {
+                Ok(contract) => Ok(Ok(Self { head, contract, catalog: primary.catalog().clone() })),
+                Err(error) => error.downcast().map_or_else(|error| Ok(Err(error)), Err),
+            }
+        });
+        call.await?.0
+    }
+}
+
 pub(crate) struct Producer {
     shared: Arc<Shared>,
-    contract: Contract,
-    storage: Storage,
+    chain: Chain,
     /// Whether more than f members had asked for the previous block, if this process produced it.
     was_followed: Option<bool>,
+    /// Whether the latest settlement of the loaded chain may be a gap.
+    is_gap_check_due: bool,
 }
 
 impl Producer {
-    /// Starts a new run after the latest block of `contract`.
-    pub(crate) fn new(
+    /// Waits for the mirror, and continues the longer of the two chains.
+    pub(crate) async fn new(
         committee: Arc<Committee>,
         keys: Arc<SecretKeys>,
-        mut contract: Contract,
-        storage: Storage,
-        rollback: RollbackDetector,
+        config: &Config,
     ) -> Result<Self> {
-        let publication = Publication::new(&committee, &keys, &contract, None)?;
+        let address = config.get_mirror_address()?;
+        let storage = open_storage(config.get_paths(), &committee, &keys)?;
+        let directory = storage.disk().clone();
+        let store = MirroredStore::new(storage, address, &committee, &keys)?;
+        let chain = Chain::load(&store, &committee, &keys).await?;
+        let publication = Publication::new(&committee, &keys, &chain, None)?;
         let view = publication.view.clone();
-        let run_id = rand::random_range(1..=u64::MAX);
-        contract.lineage_mut().start_run(BlockId { run_id, height: view.height + 1 });
         let clock = BlockClock::new(committee.member_count(), view.time_ms, Instant::now().into());
         let shared = Shared {
             keys,
-            rollback,
-            settlements: storage.settlements.clone(),
-            blocks: storage.blocks.clone(),
+            rollback: RollbackDetector::new(config),
+            directory,
+            store,
             publication: watch::Sender::new(publication),
             followers: Mutex::default(),
-            is_settlement_check_due: true.into(),
             mempool: Mutex::new(Mempool::new(committee.clone(), view)),
             clock: Mutex::new(clock),
             committee,
         };
-        Ok(Self { shared: Arc::new(shared), contract, storage, was_followed: None })
+        Ok(Self { shared: Arc::new(shared), chain, was_followed: None, is_gap_check_due: true })
     }
 
     pub(crate) fn get_shared(&self) -> Arc<Shared> {
@@ -178,15 +231,44 @@ impl Producer {
         let delay =
             compute_start_delay(data_directory, &self.shared.get_publication().view, interval);
         let mut start = Instant::now() + delay;
+        let mut statuses = self.shared.store.status.subscribe();
         loop {
-            sleep_until(start).await;
+            let adoption = statuses.wait_for(|status| status.head != self.chain.head);
+            if timeout_at(start, adoption).await.is_ok() {
+                self.reload_chain().await?;
+                start = Instant::now() + interval;
+                continue;
+            }
             start = Instant::now() + interval;
             let time_ms = self.shared.lock_clock().choose_block_time(Reading::read_system_clock());
-            self = tokio::task::spawn_blocking(move || self.produce_block(time_ms)).await??;
+            let is_delayed;
+            (self, is_delayed) = self.produce_block(time_ms).await?;
+            if is_delayed {
+                start = Instant::now() + interval;
+            }
         }
     }
 
-    /// Starts a new run if the members have stopped or resumed following the ledger.
+    /// Continues from the blocks that another process has stored on the mirror.
+    async fn reload_chain(&mut self) -> Result<()> {
+        let Shared { committee, keys, store, .. } = &*self.shared;
+        self.chain = Chain::load(store, committee, keys).await?;
+        (self.was_followed, self.is_gap_check_due) = (None, true);
+        tracing::warn!(
+            height = self.chain.head.height,
+            "the mirror had later blocks: this process was resumed from a snapshot, or a second ledger runs"
+        );
+        let publication = Publication::new(committee, keys, &self.chain, None)?;
+        let view = publication.view.clone();
+        *self.shared.lock_clock() =
+            BlockClock::new(committee.member_count(), view.time_ms, Instant::now().into());
+        let mut mempool = self.shared.lock_mempool();
+        *mempool = Mempool::new(committee.clone(), view);
+        self.shared.publication.send_replace(publication);
+        Ok(())
+    }
+
+    /// Starts a new run after a load, and if the members have stopped or resumed following the ledger.
     ///
     /// A process that is resumed from a memory snapshot repeats heights. A member that connects proves
     /// that, but only until the process passes its height. So the blocks that are produced without
@@ -194,52 +276,67 @@ impl Producer {
     fn update_run(&mut self, time_ms: u64) {
         let follower_count = std::mem::take(&mut *self.shared.lock_followers()).len();
         let is_followed = follower_count > self.shared.committee.fault_tolerance();
-        if self.was_followed.replace(is_followed) == Some(!is_followed) {
+        if self.was_followed.replace(is_followed) != Some(is_followed) {
             // The snapshot includes the state of the random number generator.
             let run_id = (rand::random::<u64>() ^ time_ms).clamp(1, u64::MAX - 1);
             let height = self.shared.get_publication().view.height + 1;
-            self.contract.lineage_mut().start_run(BlockId { run_id, height });
+            self.chain.contract.lineage_mut().start_run(BlockId { run_id, height });
         }
     }
 
-    /// Settles again if the latest settlement is lost, so that its payments get a statement.
-    fn repeat_lost_settlement(&mut self) -> Result<()> {
-        let (settlements, view) = (&self.shared.settlements, &self.shared.get_publication().view);
-        if !settlements.is_latest_lost(view)? {
-            return Ok(());
-        }
-        if !view.is_halted {
-            self.contract.repeat_settlement();
-        } else if let Some(checkpoint_height) = settlements.find_matured_height(view)? {
-            self.contract.repeat_halted_settlement(checkpoint_height);
+    /// Settles again if the latest settlement is a gap, because an idle network has no next one.
+    fn cover_settlement_gap(&mut self) -> Result<()> {
+        let publication = self.shared.get_publication();
+        let LedgerView { settlement_count, is_halted, .. } = *publication.view;
+        let reader = self.shared.create_settlement_reader(&publication);
+        if settlement_count > 0 && !is_halted && reader.is_gap(settlement_count)? {
+            self.chain.contract.repeat_settlement();
         }
         Ok(())
     }
 
-    pub(crate) fn produce_block(mut self, time_ms: u64) -> Result<Self> {
+    /// Executes the next block in memory, and returns its outputs.
+    fn execute_block(&mut self, time_ms: u64) -> (ExecutedBlock, Commit) {
         self.update_run(time_ms);
-        if self.shared.is_settlement_check_due.swap(false, Ordering::Relaxed)
-            && self.repeat_lost_settlement().is_err()
-        {
-            self.shared.request_settlement_check();
-        }
-        let Shared { committee, keys, settlements, .. } = &*self.shared;
-        let start = Instant::now();
+        self.is_gap_check_due = self.is_gap_check_due && self.cover_settlement_gap().is_err();
+        let (Shared { committee, keys, .. }, Chain { head, contract, catalog }) =
+            (&*self.shared, &mut self.chain);
+        let transfer_count = contract.transfers().len();
         let transactions = self.shared.lock_mempool().select_transactions();
-        let executed = self.contract.execute_block(time_ms, transactions);
-        let height = executed.block.height;
-        let block = LedgerSigned::sign(committee, &**keys, executed.block.clone());
-        settlements.record_block(committee, &executed, self.contract.accepted_cut())?;
-        self.storage.commit_block(height, &block, &self.contract)?;
+        let executed = contract.execute_block(time_ms, transactions);
+        let block = encode(&LedgerSigned::sign(committee, &**keys, executed.block.clone()));
+        let mut files =
+            encode_settlement_files(committee, catalog, &executed, contract.accepted_cut());
+        files.extend(encode_transfer_files(contract, transfer_count));
+        (executed, Commit { previous: *head, state: encode_state(contract), block, files })
+    }
+
+    /// Also returns whether the block had to wait for the mirror, or lost to another.
+    async fn produce_block(mut self, time_ms: u64) -> Result<(Self, bool)> {
+        let start = Instant::now();
+        let (executed, commit);
+        ((executed, commit), self) =
+            spawn_blocking(move || (self.execute_block(time_ms), self)).await?;
+        let call = self.shared.store.repeat_call(move |primary| {
+            Ok(primary
+                .commit_block(&commit)?
+                .then(|| (primary.store().head(), primary.catalog().clone())))
+        });
+        let (Some(stored), is_delayed) = call.await? else {
+            return self.reload_chain().await.map(|()| (self, true));
+        };
+        (self.chain.head, self.chain.catalog) = stored;
+        spawn_blocking(move || self.publish_block(&executed, start).map(|()| (self, is_delayed)))
+            .await?
+    }
+
+    fn publish_block(&self, executed: &ExecutedBlock, start: Instant) -> Result<()> {
+        let (Shared { committee, keys, .. }, height) = (&*self.shared, executed.block.height);
         let previous = self.shared.get_publication();
-        // A halt cancels the window that was to replace a lost settlement.
-        if executed.view.is_halted && !previous.view.is_halted {
-            self.shared.request_settlement_check();
-        }
-        let publication = Publication::new(committee, keys, &self.contract, Some(&previous))?;
+        let publication = Publication::new(committee, keys, &self.chain, Some(&previous))?;
         // Under one lock, so a client that sees either the view or an outcome can see the other.
         let mut mempool = self.shared.lock_mempool();
-        mempool.finish_block(&executed);
+        mempool.finish_block(executed);
         self.shared.publication.send_replace(publication);
         drop(mempool);
         if !executed.statuses.is_empty() {
@@ -251,7 +348,7 @@ impl Producer {
                 "committed a block"
             );
         }
-        Ok(self)
+        Ok(())
     }
 }
 
@@ -274,4 +371,4 @@ fn compute_start_delay(data_directory: &Path, view: &LedgerView, interval: Durat
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

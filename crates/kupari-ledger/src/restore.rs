@@ -5,6 +5,7 @@
 //! of a quorum has every deposit that such a payment spends.
 
 mod collector;
+mod directory;
 
 use std::sync::Arc;
 
@@ -19,10 +20,12 @@ use tokio::time::{Instant, sleep};
 
 use self::collector::Chain;
 pub(crate) use self::collector::{Collector, CutSource};
+use self::directory::{commit_base_block, read_intact_contract, read_intact_transfers};
 use crate::clock::Reading;
-use crate::producer::{Producer, RECONNECT_TIME};
+use crate::mirror::refill_copies;
+use crate::producer::RECONNECT_TIME;
 use crate::rollback::RollbackDetector;
-use crate::storage::Storage;
+use crate::storage::{Storage, open_storage};
 use crate::{Config, Endpoint, http};
 
 /// What the operator accepts in a restore.
@@ -59,6 +62,9 @@ pub async fn restore_directory(config: &Config, options: RestoreOptions) -> Resu
         (1..=max_count).contains(&required_count),
         "the member count is {required_count}, but must be 1 to {max_count}"
     );
+    // The restored chain supersedes the mirror's, so it must include all that the mirror has.
+    let cloned_config = config.clone();
+    tokio::task::spawn_blocking(move || refill_copies(&cloned_config)).await??;
     let restore = Restore::open(config, committee.into(), keys)?;
     let collector = Arc::new(Mutex::new(restore.create_collector()?));
     let endpoint = Endpoint::bind(config, &restore.committee, &restore.keys)?;
@@ -119,8 +125,8 @@ struct Restore {
 
 impl Restore {
     fn open(config: &Config, committee: Arc<Committee>, keys: Arc<SecretKeys>) -> Result<Self> {
-        let mut storage = Storage::from_config(config, &committee)?;
-        let stored = storage.read_intact_contract(&committee, &keys)?;
+        let storage = open_storage(config.get_paths(), &committee, &keys)?;
+        let stored = read_intact_contract(&storage, &committee, &keys)?;
         Ok(Self { committee, keys, storage, rollback: RollbackDetector::new(config), stored })
     }
 
@@ -153,7 +159,8 @@ impl Restore {
         {
             anyhow::bail!(
                 "data_directory forks from the members' chain at block {}. Replace it with an earlier \
-                 backup or an empty directory, and later repeat its deposits and credits with their ids",
+                 backup or an empty directory, empty the mirror's, and later repeat its deposits and \
+                 credits with their ids",
                 find_fork_height(view, &stored_view)
             );
         }
@@ -180,10 +187,10 @@ impl Restore {
             forgotten_id_count: contract.count_forgotten_ids(),
         };
         // The restored state differs from the published one at this height, so it takes a new block.
-        let producer =
-            Producer::new(self.committee, self.keys, contract, self.storage, self.rollback)?;
-        let producer = producer.produce_block(view.time_ms).context("cannot commit the restore")?;
-        producer.get_shared().rollback.remove_marker()?;
+        let identity = (&*self.committee, &*self.keys);
+        commit_base_block(&mut self.storage, identity, &mut contract, view.time_ms, Vec::new())
+            .context("cannot commit the restore")?;
+        self.rollback.remove_marker()?;
         Ok(summary)
     }
 
@@ -196,7 +203,7 @@ impl Restore {
     ) -> Result<Contract> {
         let transfers = match &self.stored {
             Some(stored) => stored.transfers().to_vec(),
-            None => self.storage.read_intact_transfers(view)?,
+            None => read_intact_transfers(&self.storage, view)?,
         };
         let contract = Contract::rebuild(self.keys.clone(), view, &collector.heads, transfers)?;
         let accepted_count = self.stored.as_ref().map_or(0, Contract::count_forgotten_ids);
@@ -216,8 +223,6 @@ impl Restore {
                 "dropping a deferred deposit; repeat it with its id"
             );
         }
-        let stored_view = self.stored.as_ref().map(Contract::create_view);
-        self.storage.discard_chain(stored_view.as_ref().map(|view| (view, view.height + 1)))?;
         Ok(contract)
     }
 }

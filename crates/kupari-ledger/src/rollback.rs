@@ -66,7 +66,7 @@ impl RollbackDetector {
     }
 
     pub(crate) fn remove_marker(&self) -> Result<()> {
-        remove_file_if_present(&self.marker_path)
+        Ok(remove_file_if_present(&self.marker_path)?)
     }
 
     /// Takes the verified `view` of a lost block. [`RollbackDetector::wait_for_rollback`] returns.

@@ -39,7 +39,9 @@ impl fmt::Display for FileName {
         match self {
             Self::Block(height) => write!(formatter, "blocks/{height}.block"),
             Self::Cut { height, version: 0 } => write!(formatter, "settlements/{height}.cut"),
-            Self::Cut { height, version } => write!(formatter, "settlements/{height}-{version}.cut"),
+            Self::Cut { height, version } => {
+                write!(formatter, "settlements/{height}-{version}.cut")
+            }
             Self::Settlement(number) => write!(formatter, "settlements/{number}.settlement"),
             Self::Omissions(member) => write!(formatter, "settlements/{member}.omitted"),
             Self::Transfers(index) => write!(formatter, "transfers/{index}"),

@@ -127,7 +127,11 @@ impl<D: Disk, L: Link> Primary<D, L> {
                     return Err(diverged);
                 }
                 self.expect_head(&Request::Adopt(remote, manifest), local)?;
-                tracing::info!(local_height, mirror_height, "the mirror adopted the ledger's state");
+                tracing::info!(
+                    local_height,
+                    mirror_height,
+                    "the mirror adopted the ledger's state"
+                );
             }
             Ordering::Less => {
                 let Response::Manifest(manifest) = self.send_request(&Request::GetManifest)? else {
@@ -140,7 +144,11 @@ impl<D: Disk, L: Link> Primary<D, L> {
                     return Err(diverged);
                 }
                 self.store.adopt(manifest)?;
-                tracing::info!(local_height, mirror_height, "the ledger adopted the mirror's state");
+                tracing::info!(
+                    local_height,
+                    mirror_height,
+                    "the ledger adopted the mirror's state"
+                );
             }
         }
         self.load_catalog()?;
@@ -152,7 +160,8 @@ impl<D: Disk, L: Link> Primary<D, L> {
     /// Returns whether the chain of `manifest` contains the lower `head`, or has a base above it.
     fn is_successor(&mut self, manifest: &Manifest, head: Head) -> Result<bool, Error> {
         let Some((index, offset)) = manifest.locate_record(head.height) else { return Ok(true) };
-        let has_head = |records: &[Record]| records.get(offset).is_some_and(|it| it.digest == head.digest);
+        let has_head =
+            |records: &[Record]| records.get(offset).is_some_and(|it| it.digest == head.digest);
         let Some((name, digest)) = manifest.iter_segments().nth(index) else {
             return Ok(has_head(&manifest.records));
         };

@@ -52,6 +52,11 @@ impl<D: Disk> Store<D> {
         &self.disk
     }
 
+    /// Returns whether the copy is empty only because its manifest is unreadable.
+    pub fn is_manifest_damaged(&self) -> bool {
+        self.damage.is_some()
+    }
+
     /// Returns the latest stored block.
     pub fn head(&self) -> Head {
         self.manifest.head
@@ -64,7 +69,12 @@ impl<D: Disk> Store<D> {
 
     /// Starts a new chain with `state` at `height` and those of `names` that are on the disk. It
     /// supersedes a copy whose head is below `height`, and diverges from any other.
-    pub fn install_base(&mut self, height: u64, state: Vec<u8>, names: &[FileName]) -> io::Result<()> {
+    pub fn install_base(
+        &mut self,
+        height: u64,
+        state: Vec<u8>,
+        names: &[FileName],
+    ) -> io::Result<()> {
         let hash_file = |&name| Some((name, compute_file_digest(&self.disk.read_file(name)?)));
         let files: Catalog = names.iter().filter_map(hash_file).collect();
         self.replace_manifest(Manifest::from_base(height, state, files), height)

@@ -38,6 +38,7 @@ pub(crate) enum FaultKind {
     LoseDisk,
     /// All nodes of a member return with old or empty disks.
     LoseAllDisks,
+    /// The ledger stops, and it or its mirror returns old or empty.
     StopLedger,
     DisconnectLedger,
     Deposit,
@@ -189,7 +190,7 @@ impl Simulation {
             }
             FaultKind::StopLedger if is_global_fault_due => {
                 self.ledger.is_down = true;
-                self.ledger.server.restart();
+                self.restart_ledger();
                 self.schedule_repair(Repair::StartLedger);
                 "fault: ledger outage"
             }

@@ -1,6 +1,7 @@
 //! The real contract and mempool, with block production, outages and the nodes' links to them.
 
 mod settlements;
+mod storage;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use kupari_types::{Committee, Digest, MemberId};
 use rand::RngExt;
 
 use self::settlements::Settlements;
+use self::storage::Storage;
 use crate::crypto::{RecordingSigner, get_ledger_keys};
 use crate::host::{HostId, ProcessId};
 use crate::report::{Outcome, require, violation};
@@ -32,6 +34,7 @@ pub(crate) struct Ledger {
     /// Of the latest view.
     pub signature: Signature,
     pub settlements: Settlements,
+    storage: Storage,
     pub is_down: bool,
     pub clock_offset_ms: i64,
     pub disconnected_hosts: BTreeSet<HostId>,
@@ -40,7 +43,7 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(committee: &Arc<Committee>) -> Self {
+    pub fn new(committee: &Arc<Committee>, seed: u64) -> Self {
         let mut view = LedgerView::from_genesis(committee);
         view.accounts.iter_mut().for_each(|account| account.wallet = OPENING_WALLET);
         let contract = Contract::from_view(committee.clone(), get_ledger_keys(), &view, Vec::new());
@@ -48,6 +51,7 @@ impl Ledger {
             server: MemoryLedger::from_contract(committee.clone(), contract),
             signature: sign_view(committee, &view),
             settlements: Settlements::default(),
+            storage: Storage::new(seed),
             is_down: false,
             clock_offset_ms: 0,
             disconnected_hosts: BTreeSet::new(),
@@ -80,6 +84,7 @@ impl Simulation {
             (START_UNIX_MS + self.queue.now_ms())
                 .saturating_add_signed(self.ledger.clock_offset_ms),
         );
+        self.ledger.storage.commit_block(&executed.block, self.ledger.server.contract());
         self.ledger.signature = sign_view(&self.committee, &executed.view);
         let accepted = self.ledger.server.contract().accepted_cut();
         self.ledger.settlements.record_block(&self.committee, &executed, accepted);

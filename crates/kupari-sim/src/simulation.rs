@@ -112,7 +112,7 @@ impl Simulation {
             groups: Vec::new(),
             hosts: Vec::new(),
             network: Network::new(&config),
-            ledger: Ledger::new(&committee),
+            ledger: Ledger::new(&committee, config.seed),
             adversary: Adversary::default(),
             checker: Checker::new(&config, &committee),
             report: Report::default(),

@@ -17,7 +17,7 @@ def reproduce_bug() -> str | None:
         height = get_ledger_state(cluster)["height"]
         ledger.kill()
         options = ["-f", "-y", "--successful-only", "-e", "trace=/^(fsync|accept4?|rename.*)$", "-o", trace_file]
-        command = ["strace", *options, ledger.binary, "ledger", "run", "--config", ledger.config_file]
+        command = ["strace", *options, *ledger.prepare_command()]
         process = subprocess.Popen(command, stderr=subprocess.DEVNULL, start_new_session=True)
         try:
             require_value(

@@ -5,8 +5,10 @@ import http.client
 import itertools
 import json
 import os
+import pathlib
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -68,10 +70,13 @@ class Server:
         self.process, self.is_paused, self.unexpected_exit_codes = None, False, []
         self.idle_connections = collections.deque()
 
+    def prepare_command(self):
+        return [self.binary, "node", "run", "--config", self.config_file]
+
     def start(self):
         if self.process:
             return
-        command = [self.binary, "ledger" if self.member is None else "node", "run", "--config", self.config_file]
+        command = self.prepare_command()
         with open(self.log_file, "ab") as log:
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         if self.member is not None:
@@ -192,6 +197,52 @@ class Server:
             cursor = response.body["next_cursor"]
 
 
+class MirrorServer(Server):
+    """The ledger's mirror."""
+
+    def __init__(self, binary, entry):
+        super().__init__(binary, entry)
+        self.name = "ledger-mirror"
+
+    def prepare_command(self):
+        return [self.binary, "ledger", "mirror", "--config", self.config_file]
+
+
+class LedgerServer(Server):
+    """The ledger. Each start also starts its mirror, if that is down."""
+
+    def __init__(self, binary, manifest):
+        super().__init__(binary, manifest["ledger"])
+        self.mirror = MirrorServer(binary, manifest["ledger_mirror"]) if "ledger_mirror" in manifest else None
+
+    def prepare_command(self):
+        if not self.mirror and "mirror" in subprocess.check_output([self.binary, "ledger", "--help"], text=True):
+            self.add_mirror()
+        if self.mirror:
+            self.mirror.start()
+        return [self.binary, "ledger", "run", "--config", self.config_file]
+
+    def add_mirror(self):
+        """Takes the upgrade step for a ledger that an earlier release has created."""
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            # No outgoing connection has this source address, so none takes the port meanwhile.
+            address = f"127.0.0.2:{listener.getsockname()[1]}"
+        directory = pathlib.Path(self.config_file).parent.with_name("ledger-mirror")
+        directory.mkdir()
+        entry = {
+            "url": "tcp://" + address,
+            "config_file": str(directory / "config.toml"),
+            "data_directory": str(directory / "data"),
+            "log_file": str(directory / "server.log"),
+        }
+        lines = pathlib.Path(self.config_file).read_text().splitlines()
+        identity = [line for line in lines if line.startswith(("genesis_file", "key_file"))]
+        mirror_lines = [*identity, 'data_directory = "data"', f'mirror_listen_address = "{address}"\n']
+        pathlib.Path(entry["config_file"]).write_text("\n".join(mirror_lines))
+        pathlib.Path(self.config_file).write_text("\n".join([*lines, f'mirror_address = "{address}"\n']))
+        self.mirror = MirrorServer(self.binary, entry)
+
+
 class Cluster:
     """A context manager. Only `kupari devnet create` is used; every server is a child of this process."""
 
@@ -206,7 +257,7 @@ class Cluster:
         require_value(result.returncode == 0, f"devnet create: {result.stderr}")
         with open(os.path.join(directory, "devnet.json")) as manifest_file:
             manifest = json.load(manifest_file)
-        self.ledger = Server(self.binary, manifest["ledger"])
+        self.ledger = LedgerServer(self.binary, manifest)
         self.members = [
             [
                 Server(self.binary, node, member["index"], replica, member["token"])
@@ -229,7 +280,7 @@ class Cluster:
         return self
 
     def __exit__(self, *_):
-        for server in self.nodes + [self.ledger]:
+        for server in filter(None, [*self.nodes, self.ledger, self.ledger.mirror]):
             server.kill()
             if self.log_directory and os.path.exists(server.log_file):
                 os.makedirs(self.log_directory, exist_ok=True)

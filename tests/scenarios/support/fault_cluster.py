@@ -176,13 +176,7 @@ class FaultCluster(Cluster):
         def start_process():
             if server.process:
                 return
-            command = [
-                self.binary,
-                "ledger" if server.member is None else "node",
-                "run",
-                "--config",
-                server.config_file,
-            ]
+            command = server.prepare_command()
             with open(server.log_file, "ab") as log:
                 server.process = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env={**os.environ, **server.environment}

@@ -42,7 +42,7 @@ class Network(Devnet):
         self.processes = {}
 
     def get_entry(self, key):
-        return self.manifest["ledger"] if key == "ledger" else self.manifest["members"][key[0]]["nodes"][key[1]]
+        return self.manifest[key] if isinstance(key, str) else self.manifest["members"][key[0]]["nodes"][key[1]]
 
     def list_nodes(self, member=None):
         return [
@@ -59,9 +59,12 @@ class Network(Devnet):
 
     def start_process(self, key, environment=None, prefix=()):
         entry = self.get_entry(key)
+        command = {"ledger": ["ledger", "run"], "ledger_mirror": ["ledger", "mirror"]}.get(key, ["node", "run"])
+        if key == "ledger" and "ledger_mirror" not in self.processes:
+            self.start_process("ledger_mirror")
         with open(entry["log_file"], "a") as log:
             self.processes[key] = subprocess.Popen(
-                [*prefix, BINARY, "ledger" if key == "ledger" else "node", "run", "--config", entry["config_file"]],
+                [*prefix, BINARY, *command, "--config", entry["config_file"]],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -16,7 +16,7 @@ use super::caller::{Caller, RETRY_DELAY};
 use super::repeater::repeat_in_flight;
 use super::{FaultTestOptions, RECOVERY_TIMEOUT, Random};
 use crate::transcript::Rollback;
-use crate::{NodeId, Target};
+use crate::{LedgerRole, NodeId, Target};
 
 /// A ready follower that is outside the write quorum may lack the latest answers, and so may its backup.
 const MAX_FOLLOWER_LAG_MS: u32 = 3_000;
@@ -60,6 +60,12 @@ pub enum FaultKind {
     WipeMember,
     /// Restore all nodes of a member from an older backup.
     RestoreMember,
+    /// Kill and restart the ledger's mirror.
+    KillMirror,
+    /// Erase the ledger's data.
+    WipeLedger,
+    /// Erase the data of the ledger's mirror.
+    WipeMirror,
 }
 
 /// One fault with all its random choices, which therefore do not depend on timing.
@@ -108,6 +114,8 @@ pub(super) async fn inject_faults(
         if loses_disk {
             replace_disks(caller, &fault).await?;
             wait_for_recovery(caller).await?;
+        } else if matches!(kind, FaultKind::WipeLedger | FaultKind::WipeMirror) {
+            replace_ledger_disk(caller, &fault).await?;
         } else {
             interrupt_nodes(caller, &fault).await?;
         }
@@ -163,8 +171,12 @@ async fn interrupt_nodes(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
             sleep(duration).await;
             devnet.restart(&nodes).await
         }
-        FaultKind::KillLedger | FaultKind::KillAll => {
-            if kind == FaultKind::KillAll { devnet.kill_all() } else { devnet.kill_ledger() }?;
+        FaultKind::KillLedger | FaultKind::KillMirror | FaultKind::KillAll => {
+            match kind {
+                FaultKind::KillLedger => devnet.kill_ledger()?,
+                FaultKind::KillMirror => devnet.kill_role(LedgerRole::Mirror)?,
+                _ => devnet.kill_all()?,
+            }
             sleep(duration).await;
             check_exits(caller)?;
             caller.run_command(&[&"devnet", &"up", &"--directory", &devnet.directory()]).await
@@ -229,6 +241,16 @@ async fn interrupt_nodes(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
             devnet.heal()
         }
     }
+}
+
+/// Erases the disk of the ledger or of its mirror, once the other has all data.
+async fn replace_ledger_disk(caller: &Caller, fault: &Fault) -> anyhow::Result<()> {
+    let is_mirror = fault.kind == FaultKind::WipeMirror;
+    let role = if is_mirror { LedgerRole::Mirror } else { LedgerRole::Primary };
+    caller.devnet.wait_for_ledger_redundancy().await?;
+    caller.devnet.wipe_role(role)?;
+    sleep(fault.duration).await;
+    caller.devnet.restart_role(role).await
 }
 
 /// Erases the disk of a node or all disks of its member, or restores them from a backup that is

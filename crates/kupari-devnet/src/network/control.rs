@@ -30,9 +30,14 @@ impl Devnet {
             Ok(())
         })?;
         self.resume(&nodes)?;
+        send_signals(&[self.get_ledger_process(), self.get_mirror_process()], Signal::CONT)?;
         self.start_missing_processes().await?;
         if has_layout {
             return Ok(());
+        }
+        // A ledger of an earlier version may still be running.
+        if self.read_manifest()?.ledger_mirror.is_some() {
+            self.wait_for_ledger_redundancy().await?;
         }
         self.wait_until_serving(nodes).await
     }
@@ -45,6 +50,7 @@ impl Devnet {
             send_signals(&processes, Signal::CONT)?;
             wait_for_exit(&processes, TERMINATION_TIMEOUT);
             self.kill_processes(&processes)?;
+            ports::release_ports(&self.get_mirror_process().directory)?;
             ports::release_ports(self.directory())
         })
     }
@@ -54,27 +60,14 @@ impl Devnet {
         self.update(|_| self.kill_processes(&self.list_processes(nodes)?))
     }
 
-    /// Kills the ledger.
-    pub fn kill_ledger(&self) -> anyhow::Result<()> {
-        self.update(|_| self.kill_processes(&[self.get_ledger_process()]))
-    }
-
-    /// Kills the ledger and every node.
+    /// Kills every process.
     pub fn kill_all(&self) -> anyhow::Result<()> {
         self.update(|_| self.kill_processes(&self.list_all_processes()))
     }
 
     /// Kills `nodes` and erases their data, but not their keys or configuration.
     pub fn wipe(&self, nodes: &[NodeId]) -> anyhow::Result<()> {
-        self.update(|_| {
-            let processes = self.list_processes(nodes)?;
-            self.kill_processes(&processes)?;
-            let directories = processes.iter().map(Process::get_data_directory);
-            directories.filter(|directory| directory.exists()).try_for_each(|directory| {
-                fs::remove_dir_all(&directory)
-                    .with_context(|| format!("cannot erase {}", directory.display()))
-            })
-        })
+        self.update(|_| self.wipe_processes(&self.list_processes(nodes)?))
     }
 
     /// Stops `nodes` with SIGSTOP. A node that is down stays down.
@@ -98,17 +91,9 @@ impl Devnet {
         self.wait_until_live(nodes).await
     }
 
-    /// Starts the ledger, after killing it if it runs, and waits until it answers.
-    pub async fn restart_ledger(&self) -> anyhow::Result<()> {
-        self.kill_ledger()?;
-        self.start_ledger().await
-    }
-
-    /// Starts the ledger and every node that is down, and waits until these answer.
+    /// Starts every process that is down, and waits until these answer.
     pub async fn start_missing_processes(&self) -> anyhow::Result<()> {
-        if self.is_ledger_local() {
-            self.start_ledger().await?;
-        }
+        self.start_ledger_processes().await?;
         let mut nodes = self.list_nodes();
         nodes.retain(|&node| self.is_known_down(node));
         self.update(|_| self.start_processes(&self.list_processes(&nodes)?))?;
@@ -118,14 +103,9 @@ impl Devnet {
     /// Runs the launcher's `command`, instead of `node`, as node 0 of each external member.
     pub fn start_external_members(&self, command: &'static str) -> anyhow::Result<()> {
         let members = self.options().external_members.iter();
-        let create_process = |&node| Process { command, ..self.get_process(NodeId::new(node, 0)) };
+        let create_process =
+            |&node| Process { command: [command, "run"], ..self.get_process(NodeId::new(node, 0)) };
         self.update(|_| self.start_processes(&Vec::from_iter(members.map(create_process))))
-    }
-
-    async fn start_ledger(&self) -> anyhow::Result<()> {
-        ensure!(self.is_ledger_local(), "the ledger runs on another host");
-        self.update(|_| self.start_processes(&[self.get_ledger_process()]))?;
-        self.wait_for_ledger().await
     }
 
     fn list_processes(&self, nodes: &[NodeId]) -> anyhow::Result<Vec<Process>> {
@@ -140,10 +120,13 @@ impl Devnet {
     pub(crate) fn list_all_processes(&self) -> Vec<Process> {
         let nodes =
             (0..self.member_count() as u16).flat_map(|member| self.list_member_nodes(member));
-        nodes.map(|node| self.get_process(node)).chain([self.get_ledger_process()]).collect()
+        nodes
+            .map(|node| self.get_process(node))
+            .chain([self.get_ledger_process(), self.get_mirror_process()])
+            .collect()
     }
 
-    fn start_processes(&self, processes: &[Process]) -> anyhow::Result<()> {
+    pub(super) fn start_processes(&self, processes: &[Process]) -> anyhow::Result<()> {
         if self.options().layout.is_none() {
             ports::claim_ports(self.directory(), &self.0.manifest.ports)?;
         }
@@ -154,7 +137,16 @@ impl Devnet {
         Ok(())
     }
 
-    fn kill_processes(&self, processes: &[Process]) -> anyhow::Result<()> {
+    pub(super) fn wipe_processes(&self, processes: &[Process]) -> anyhow::Result<()> {
+        self.kill_processes(processes)?;
+        let directories = processes.iter().map(Process::get_data_directory);
+        directories.filter(|directory| directory.exists()).try_for_each(|directory| {
+            fs::remove_dir_all(&directory)
+                .with_context(|| format!("cannot erase {}", directory.display()))
+        })
+    }
+
+    pub(super) fn kill_processes(&self, processes: &[Process]) -> anyhow::Result<()> {
         send_signals(processes, Signal::KILL)?;
         let has_exited = wait_for_exit(processes, KILL_TIMEOUT);
         let mut children = self.0.children.lock().unwrap_or_else(PoisonError::into_inner);

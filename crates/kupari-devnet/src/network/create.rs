@@ -12,12 +12,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use kupari_files::{
-    NetworkTerms, Registration, assemble_network, create_key_file, write_json, write_private_json,
-    write_toml,
+    Address, NetworkTerms, Registration, assemble_network, create_key_file, write_json,
+    write_private_json, write_toml,
 };
 use kupari_node::NetworkStamp;
 use kupari_node::http::{ApiConfig, Scope, create_token};
-use kupari_types::crypto::PublicKey;
+use kupari_types::crypto::SecretKeys;
 use kupari_types::{Committee, Genesis};
 use serde::Serialize;
 
@@ -30,7 +30,8 @@ const GENESIS_FILE: &str = "genesis.json";
 const ADDRESS_BOOK_FILE: &str = "addresses.json";
 const LEDGER_KEY_FILE: &str = "ledger/ledger.key";
 /// What a devnet without a layout creates beside the directories of the members.
-pub(super) const ENTRIES: [&str; 4] = [GENESIS_FILE, ADDRESS_BOOK_FILE, MANIFEST_FILE, "ledger"];
+pub(super) const ENTRIES: [&str; 5] =
+    [GENESIS_FILE, ADDRESS_BOOK_FILE, MANIFEST_FILE, "ledger", "ledger-mirror"];
 const LOOPBACK_HOST: &str = "127.0.0.1";
 const BOND: u64 = 100_000_000;
 /// Key generation waits for a disk sync per key, so more threads than cores help.
@@ -40,7 +41,11 @@ const THREAD_COUNT: usize = 32;
 pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Result<()> {
     let (ports, member_ports) = assign_ports(root, options)?;
     let creator = Creator { root, options };
-    let (ledger, ledger_key) = creator.create_ledger(ports.start)?;
+    let mirror_directory = options.resolve_directory(root, options.get_mirror_host());
+    let (mirror, mirror_address) = create_mirror(&mirror_directory, options, ports.end - 1)?;
+    let ledger = creator.create_ledger(ports.start, mirror_address)?;
+    let ledger_servers = [ledger.clone(), mirror.clone()];
+    let ledger_key = creator.create_shared_key(&ledger_servers, LEDGER_KEY_FILE)?.get_public_key();
     let (members, registrations) = creator.create_members(member_ports, &ledger.url)?;
     let parameters = options.compute_parameters()?;
     let terms = NetworkTerms {
@@ -55,11 +60,13 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
 
     let manifest = Manifest {
         ledger,
+        ledger_mirror: Some(mirror),
         members,
         genesis_file: options.refer_to_root(root, "").join(GENESIS_FILE),
         partition: Vec::new(),
         unexpected_exits: Vec::new(),
         ports,
+        added_ports: None,
         options: options.clone(),
         local_host: None,
     };
@@ -77,7 +84,7 @@ pub(super) fn create_files(root: &Path, options: &DevnetOptions) -> anyhow::Resu
 }
 
 /// Returns all ports, and those of each member. The ledger has the first. Then each node has an
-/// API port and a peer port.
+/// API port and a peer port. The mirror has the last.
 fn assign_ports(
     root: &Path,
     options: &DevnetOptions,
@@ -86,7 +93,7 @@ fn assign_ports(
     for member in 0..options.member_count {
         offsets.push(offsets[member] + 2 * u16::from(options.get_replica_count(member)));
     }
-    let port_count = offsets[options.member_count];
+    let port_count = offsets[options.member_count] + 1;
     let ports = match options.layout {
         None => ports::allocate_ports(root, port_count.into())?,
         Some(Layout { first_port, .. }) => {
@@ -99,16 +106,60 @@ fn assign_ports(
     Ok((ports.clone(), member_ports.collect()))
 }
 
+/// Writes the mirror's configuration under the `directory` of its host.
+pub(super) fn create_mirror(
+    directory: &Path,
+    options: &DevnetOptions,
+    port: u16,
+) -> anyhow::Result<(Server, Address)> {
+    let (root, host) = (options.refer_to_root(directory, ".."), options.get_mirror_host());
+    let config = kupari_ledger::MirrorConfig {
+        genesis_file: root.join(GENESIS_FILE),
+        key_file: root.join(LEDGER_KEY_FILE),
+        data_directory: DATA_DIRECTORY.into(),
+        settlement_directory: None,
+        mirror_listen_address: get_listen_address(host, port),
+    };
+    let server = create_server(directory, options, Process::for_mirror, host, port, &config)?;
+    let address = format_address(host, port);
+    Ok((Server { url: format!("tcp://{address}"), ..server }, address.parse()?))
+}
+
+/// Writes `config` to the directory that `locate_process` finds in the `directory` of `host`.
+fn create_server(
+    directory: &Path,
+    options: &DevnetOptions,
+    locate_process: impl Fn(&Path) -> Process,
+    host: Option<&str>,
+    port: u16,
+    config: &impl Serialize,
+) -> anyhow::Result<Server> {
+    create_private_directory(directory)?;
+    let process = locate_process(directory);
+    fs::create_dir_all(process.get_data_directory())?;
+    write_toml(&process.get_config_file(), config)?;
+    let process = locate_process(&options.refer_to_root(directory, ""));
+    Ok(Server {
+        url: format!("http://{}", format_address(host, port)),
+        host: host.map(str::to_owned),
+        pid: None,
+        data_directory: process.get_data_directory(),
+        config_file: process.get_config_file(),
+        log_file: process.get_log_file(),
+    })
+}
+
 struct Creator<'a> {
     root: &'a Path,
     options: &'a DevnetOptions,
 }
 
 impl Creator<'_> {
-    fn create_ledger(&self, port: u16) -> anyhow::Result<(Server, PublicKey)> {
+    fn create_ledger(&self, port: u16, mirror_address: Address) -> anyhow::Result<Server> {
         let (root, host) =
             (self.options.refer_to_root(self.root, ".."), self.options.get_ledger_host());
         let config = kupari_ledger::Config {
+            mirror_address: Some(mirror_address),
             settlement_directory: None,
             allow_plaintext: false,
             ignore_views_until_ms: None,
@@ -117,9 +168,21 @@ impl Creator<'_> {
             data_directory: DATA_DIRECTORY.into(),
             listen_address: get_listen_address(host, port),
         };
-        let server = self.create_server(Process::for_ledger, host, port, &config)?;
-        let keys = create_key_file(&self.get_directory(&server).join(LEDGER_KEY_FILE))?;
-        Ok((server, keys.get_public_key()))
+        let directory = self.options.resolve_directory(self.root, host);
+        create_server(&directory, self.options, Process::for_ledger, host, port, &config)
+    }
+
+    /// Writes one new key to `key_file` in the directory of each host of `servers`.
+    fn create_shared_key(&self, servers: &[Server], key_file: &str) -> anyhow::Result<SecretKeys> {
+        let paths: Vec<_> =
+            servers.iter().map(|server| self.get_directory(server).join(key_file)).collect();
+        let keys = create_key_file(&paths[0])?;
+        for path in paths.iter().filter(|&path| *path != paths[0]) {
+            path.parent().map_or(Ok(()), create_private_directory)?;
+            fs::copy(&paths[0], path)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(keys)
     }
 
     fn create_members(
@@ -183,46 +246,24 @@ impl Creator<'_> {
                 },
             };
             let locate_process = |directory: &Path| Process::for_node(directory, node);
-            nodes.push(self.create_server(locate_process, host, api_port, &config)?);
+            let directory = self.options.resolve_directory(self.root, host);
+            nodes.push(create_server(
+                &directory,
+                self.options,
+                locate_process,
+                host,
+                api_port,
+                &config,
+            )?);
             addresses.push(format_address(host, peer_port).parse()?);
         }
 
-        let paths: Vec<_> =
-            nodes.iter().map(|node| self.get_directory(node).join(&key_file)).collect();
-        let keys = create_key_file(&paths[0])?;
-        for path in paths.iter().filter(|&path| *path != paths[0]) {
-            fs::copy(&paths[0], path)
-                .with_context(|| format!("cannot write {}", path.display()))?;
-        }
+        let keys = self.create_shared_key(&nodes, &key_file)?;
         let record = keys.create_member_record(name.clone(), self.options.get_deposit(index), BOND);
         let registration =
             Registration::sign(&keys, Genesis::DEVNET_NAME.to_owned(), record, addresses);
         let key_file = self.options.refer_to_root(self.root, "").join(key_file);
         Ok((Member { index, name, token, key_file, nodes }, registration))
-    }
-
-    /// Writes `config` to the directory that `locate_process` finds in that of `host`.
-    fn create_server(
-        &self,
-        locate_process: impl Fn(&Path) -> Process,
-        host: Option<&str>,
-        port: u16,
-        config: &impl Serialize,
-    ) -> anyhow::Result<Server> {
-        let directory = self.options.resolve_directory(self.root, host);
-        create_private_directory(&directory)?;
-        let process = locate_process(&directory);
-        fs::create_dir_all(process.get_data_directory())?;
-        write_toml(&process.get_config_file(), config)?;
-        let process = locate_process(&self.options.refer_to_root(self.root, ""));
-        Ok(Server {
-            url: format!("http://{}", format_address(host, port)),
-            host: host.map(str::to_owned),
-            pid: None,
-            data_directory: process.get_data_directory(),
-            config_file: process.get_config_file(),
-            log_file: process.get_log_file(),
-        })
     }
 
     /// Spares the nodes that share a machine with many others from verifying the genesis keys

@@ -18,9 +18,12 @@ pub(super) const LOAD_DIRECTORY: &str = "load";
 pub struct Layout {
     /// The host of the ledger, and of the external members.
     pub ledger_host: String,
+    /// The host of the ledger's mirror, unless that is `ledger_host`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror_host: Option<String>,
     /// The hosts of each site, as names or IPv4 addresses.
     pub sites: Vec<Vec<String>>,
-    /// The start of a range with one port for the ledger and two for each node. No lease is taken:
+    /// The start of a range with two ports for the ledger and for each node. No lease is taken:
     /// the machine that creates the network cannot see the ports of the hosts.
     pub first_port: u16,
 }
@@ -36,9 +39,15 @@ impl Layout {
         root.join(LOAD_DIRECTORY)
     }
 
-    /// Returns the ledger's host and those of the sites, once each.
+    /// Returns the ledger's hosts and those of the sites, once each.
     pub(super) fn list_hosts(&self) -> BTreeSet<&str> {
-        self.sites.iter().flatten().chain([&self.ledger_host]).map(String::as_str).collect()
+        self.sites
+            .iter()
+            .flatten()
+            .chain([&self.ledger_host])
+            .chain(&self.mirror_host)
+            .map(String::as_str)
+            .collect()
     }
 
     /// Checks that each site can keep the `replica_count` nodes of a member apart.
@@ -86,7 +95,12 @@ mod tests {
             (0..host_count).map(|index| format!("{site}-{index}.example")).collect()
         };
         let sites = host_counts.iter().enumerate().map(create_site).collect();
-        Layout { ledger_host: "ledger.example".into(), sites, first_port: 10_000 }
+        Layout {
+            ledger_host: "ledger.example".into(),
+            mirror_host: None,
+            sites,
+            first_port: 10_000,
+        }
     }
 
     #[test]

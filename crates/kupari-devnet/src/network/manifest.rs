@@ -15,6 +15,9 @@ pub(super) const MANIFEST_FILE: &str = "devnet.json";
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub ledger: Server,
+    /// `None` in a devnet of an earlier version, until its ledger starts again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ledger_mirror: Option<Server>,
     pub members: Vec<Member>,
     pub genesis_file: PathBuf,
     /// The sides of the current partition.
@@ -22,6 +25,9 @@ pub(super) struct Manifest {
     /// The nodes that exited without a devnet command since the last `up`.
     pub unexpected_exits: Vec<NodeId>,
     pub ports: Range<u16>,
+    /// The port of a mirror that was added after `ports` were leased.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added_ports: Option<Range<u16>>,
     pub options: DevnetOptions,
     /// With a layout, the host whose processes run from this directory. The load directory has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -65,6 +71,7 @@ impl Manifest {
         );
         let mut paths = vec![&mut manifest.genesis_file];
         paths.extend(manifest.ledger.list_paths());
+        paths.extend(manifest.ledger_mirror.iter_mut().flat_map(Server::list_paths));
         for member in &mut manifest.members {
             paths.push(&mut member.key_file);
             paths.extend(member.nodes.iter_mut().flat_map(Server::list_paths));
@@ -88,6 +95,12 @@ impl Manifest {
 }
 
 impl Server {
+    /// Resolves relative paths against `directory`.
+    pub fn resolve_paths(mut self, directory: &Path) -> Self {
+        self.list_paths().into_iter().for_each(|path| *path = directory.join(&path));
+        self
+    }
+
     fn list_paths(&mut self) -> [&mut PathBuf; 3] {
         [&mut self.data_directory, &mut self.config_file, &mut self.log_file]
     }

@@ -65,6 +65,10 @@ impl DevnetOptions {
         self.replica_count.unwrap_or(if member.is_multiple_of(2) { 3 } else { 2 })
     }
 
+    pub(super) fn get_mirror_host(&self) -> Option<&str> {
+        self.layout.as_ref()?.mirror_host.as_deref().or(self.get_ledger_host())
+    }
+
     pub(super) fn get_ledger_host(&self) -> Option<&str> {
         Some(&self.layout.as_ref()?.ledger_host)
     }

@@ -31,22 +31,26 @@ pub struct Launcher {
     pub is_detached: bool,
 }
 
-/// The directory of a node or of the ledger, and the process that may run in it.
+/// The directory of a node, the ledger or its mirror, and the process that may run in it.
 #[derive(Clone, Debug)]
 pub struct Process {
-    /// The `kupari` command that runs this server.
-    pub(super) command: &'static str,
+    /// The `kupari` command and subcommand that run this server.
+    pub(super) command: [&'static str; 2],
     pub(super) directory: PathBuf,
 }
 
 impl Process {
     pub(super) fn for_ledger(network_directory: &Path) -> Self {
-        Self { command: "ledger", directory: network_directory.join("ledger") }
+        Self { command: ["ledger", "run"], directory: network_directory.join("ledger") }
+    }
+
+    pub(super) fn for_mirror(network_directory: &Path) -> Self {
+        Self { command: ["ledger", "mirror"], directory: network_directory.join("ledger-mirror") }
     }
 
     pub(super) fn for_node(network_directory: &Path, node: NodeId) -> Self {
         let name = format!("member-{}/node-{}", node.member, node.replica);
-        Self { command: "node", directory: network_directory.join(name) }
+        Self { command: ["node", "run"], directory: network_directory.join(name) }
     }
 
     /// Returns the configuration file.
@@ -80,7 +84,7 @@ impl Process {
         fs::write(&lock_path, "")?;
         let log = File::options().create(true).append(true).open(self.get_log_file())?;
         let mut command = Command::new(executable);
-        command.args([self.command, "run", "--config"]).arg(self.get_config_file());
+        command.args(self.command).arg("--config").arg(self.get_config_file());
         command.stdin(lock_file(&lock_path)?).stdout(log.try_clone()?).stderr(log);
         if launcher.is_detached {
             command.process_group(0);
@@ -123,7 +127,7 @@ mod tests {
         // The shell runs `command` as a script, and passes it the other arguments.
         let script = directory.path().join("server.sh");
         fs::write(&script, "exec sleep 60").unwrap();
-        let command = script.to_str().unwrap().to_owned().leak();
+        let command = [script.to_str().unwrap().to_owned().leak(), "run"];
         let process = Process { command, directory: directory.path().to_owned() };
         let launcher = Launcher { executable: "sh".into(), is_detached: false };
         let mut child = process.spawn(&launcher).unwrap();

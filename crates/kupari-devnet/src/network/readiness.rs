@@ -143,9 +143,27 @@ impl Devnet {
     }
 
     pub(super) async fn wait_for_ledger(&self) -> anyhow::Result<()> {
+        self.repeat_ledger_call(|| self.ledger().get_view()).await
+    }
+
+    /// Waits until the ledger and its mirror, which are both local, each have all data.
+    pub async fn wait_for_ledger_redundancy(&self) -> anyhow::Result<()> {
+        let url = &format!("{}/readyz", self.ledger_url());
+        let get_readiness = || async move {
+            let request = self.0.http.get(url).timeout(self.get_startup_timeout());
+            request.send().await?.error_for_status()
+        };
+        self.repeat_ledger_call(get_readiness).await
+    }
+
+    async fn repeat_ledger_call<T, E: Into<anyhow::Error>, F: Future<Output = Result<T, E>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> anyhow::Result<()> {
         let start = Instant::now();
-        while let Err(error) = self.ledger().get_view().await {
+        while let Err(error) = call().await {
             check_running(&self.get_ledger_process(), "the ledger")?;
+            check_running(&self.get_mirror_process(), "the ledger's mirror")?;
             if start.elapsed() > self.get_startup_timeout() {
                 return Err(error.into());
             }

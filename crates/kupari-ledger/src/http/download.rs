@@ -73,7 +73,7 @@ pub(super) async fn stream_block(server: Arc<Server>, height: u64) -> Result<Bod
 }
 
 async fn read_chunk(server: &Server, height: u64, offset: usize) -> Result<Vec<u8>, ApiError> {
-    let path = server.shared.blocks.get_path(height);
+    let path = server.shared.directory.get_path(kupari_mirror::FileName::Block(height));
     let read_file = move || {
         let mut chunk = vec![0; BLOCK_CHUNK_BYTES];
         let byte_count = File::open(path)?.read_at(&mut chunk, offset as u64)?;

@@ -42,6 +42,8 @@ pub(super) enum ApiError {
     CutRequired,
     #[error("the ledger has lost block {0}, and stops until its data directory is restored")]
     RolledBack(u64),
+    #[error("the ledger cannot confirm its latest block: {0}")]
+    Unconfirmed(anyhow::Error),
     #[error("the ledger is shutting down")]
     ShuttingDown,
 }
@@ -87,7 +89,7 @@ impl IntoResponse for ApiError {
             }
             Self::UnknownTransaction => (StatusCode::NOT_FOUND, "unknown_transaction", true),
             Self::UnreadableSettlement => {
-                (StatusCode::INTERNAL_SERVER_ERROR, "unreadable_settlement", false)
+                (StatusCode::INTERNAL_SERVER_ERROR, "unreadable_settlement", true)
             }
             Self::Unauthorized { .. } => (StatusCode::UNAUTHORIZED, "unauthorized", false),
             Self::TlsRequired => (StatusCode::FORBIDDEN, "tls_required", false),
@@ -95,6 +97,7 @@ impl IntoResponse for ApiError {
             Self::CutRequired => (StatusCode::SERVICE_UNAVAILABLE, Problem::CUT_REQUIRED, true),
             Self::Restoring => (StatusCode::SERVICE_UNAVAILABLE, Problem::RESTORING, true),
             Self::RolledBack(_) => (StatusCode::SERVICE_UNAVAILABLE, "rolled_back", true),
+            Self::Unconfirmed(_) => (StatusCode::SERVICE_UNAVAILABLE, "mirror_unavailable", true),
             Self::ShuttingDown => (StatusCode::SERVICE_UNAVAILABLE, "shutting_down", true),
         };
         let problem = Problem {

@@ -36,14 +36,7 @@ pub(crate) async fn accept_connections(
     let routers = [Channel::Confidential, Channel::RemotePlaintext]
         .map(|channel| router.clone().layer(Extension(channel)));
     loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                continue;
-            }
-        };
+        let stream = accept_socket(&listener).await;
         while tasks.try_join_next().is_some() {}
         // An evicted connection keeps its descriptor until its task has ended.
         while tasks.len() > max_connections && tasks.join_next().await.is_some() {}
@@ -60,6 +53,17 @@ pub(crate) async fn accept_connections(
                 tracing::debug!(%error, "connection failed");
             }
         });
+    }
+}
+
+/// Waits for the next connection, despite errors such as a lack of descriptors.
+pub(crate) async fn accept_socket(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
 }
 

@@ -2,16 +2,14 @@
 
 use std::net::SocketAddr;
 
-use kupari_contract::Contract;
 use kupari_types::MemberId;
 use kupari_types::ledger::{Credential, SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
-use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::*;
-use crate::producer::Producer;
+use crate::producer::tests::TestMachines;
 
 const HONEST: MemberId = MemberId(0);
 /// An outsider, and a member.
@@ -19,23 +17,22 @@ const FLOODERS: [Option<MemberId>; 2] = [None, Some(MemberId(1))];
 const TIMEOUT: Duration = Duration::from_secs(20);
 
 struct Ledger {
-    network: TestNetwork,
+    machines: TestMachines,
     address: SocketAddr,
-    _directory: TempDir,
 }
 
 impl Ledger {
     async fn start(max_connections: usize) -> Self {
-        let network = TestNetwork::new(4, 100);
-        let (committee, keys) = (&network.committee, &network.ledger_keys);
-        let contract = Contract::new(committee.clone(), keys.clone());
-        let (producer, directory) = Producer::from_contract(&network, contract);
+        let machines = TestMachines::new();
+        let (committee, keys) = (&machines.network.committee, &machines.network.ledger_keys);
+        let producer =
+            machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
         let access = AccessControl::new(committee.clone(), false).into();
         let router = create_router(access, producer.get_shared());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, tls) = (listener.local_addr().unwrap(), create_tls_acceptor(keys).unwrap());
         tokio::spawn(accept_connections(listener, tls, router, max_connections));
-        Self { network, address, _directory: directory }
+        Self { machines, address }
     }
 
     /// Returns the header line that identifies `sender`, which is empty for an outsider.
@@ -45,7 +42,7 @@ impl Ledger {
         stream.write_all(b"GET /v1/view HTTP/1.0\r\n\r\n").await.unwrap();
         let response = read_response(&mut stream).await;
         let challenge = response.lines().find_map(|line| line.strip_prefix("www-authenticate: "));
-        let TestNetwork { committee, keys, .. } = &self.network;
+        let TestNetwork { committee, keys, .. } = &self.machines.network;
         let credential =
             Credential::sign_challenge(committee, &keys[member.index()], challenge.unwrap());
         format!("authorization: {}\r\n", credential.unwrap())
@@ -72,7 +69,8 @@ impl Ledger {
         upload_count: usize,
         byte_count: usize,
     ) {
-        let (committee, keys) = (&self.network.committee, &*self.network.keys[HONEST.index()]);
+        let (committee, keys) =
+            (&self.machines.network.committee, &*self.machines.network.keys[HONEST.index()]);
         let body =
             encode(&SignedTransaction::sign(committee, HONEST, keys, 0, Transaction::CloseAccount));
         let authorization = self.fetch_authorization(Some(HONEST)).await;
@@ -120,7 +118,7 @@ async fn flood_of_bodies_does_not_evict_the_upload_of_a_member() {
     for flooder in FLOODERS {
         let ledger = Ledger::start(1_000).await;
         let byte_count =
-            Limits::from_committee(&ledger.network.committee).max_transaction_bytes - 1;
+            Limits::from_committee(&ledger.machines.network.committee).max_transaction_bytes - 1;
         let upload_count = MAX_BUFFERED_BYTES / byte_count + 2;
         ledger.assert_upload_arrives(flooder, upload_count, byte_count).await;
     }

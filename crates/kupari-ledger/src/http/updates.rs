@@ -35,7 +35,12 @@ pub(super) async fn get_update(
     let member = server.access.require_member(reader)?;
     let reading = Reading { instant: Instant::now(), unix_ms: query.time_ms };
     shared.lock_clock().record_reading(member, reading);
-    let latest = shared.get_publication().view.clone();
+    let mut latest = shared.get_publication().view.clone();
+    // A node that does not wait relies on the latest view, as a restarted node of a pair does. And a
+    // process that was resumed from a memory snapshot lacks blocks that its mirror has.
+    if query.wait_ms == 0 || !latest.contains_block(query.after) {
+        latest = server.confirm_publication().await?.view.clone();
+    }
     if !latest.contains_block(query.after) {
         // Only a view shows whether a restore has discarded its block.
         if !query.has_view && !latest.lineage.has_restore() {
@@ -63,7 +68,7 @@ pub(super) async fn confirm_view(
     let view =
         read_view(&shared.committee, Upload::new(&server.upload_memory, reader), body).await?;
     let block = view.get_block_id();
-    let latest = shared.get_publication().view.clone();
+    let latest = server.confirm_publication().await?.view.clone();
     if !latest.contains_block(block) && !latest.has_discarded_view(&view) {
         shared.rollback.report_lost_view(view);
         return Err(ApiError::RolledBack(block.height));

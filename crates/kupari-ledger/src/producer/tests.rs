@@ -1,31 +1,74 @@
 //! A ledger process that is resumed from a snapshot of its memory and disk.
 
+use std::net::SocketAddr;
+
+use kupari_contract::AuthenticatedTransaction;
+use kupari_types::ledger::{SignedTransaction, Transaction};
 use kupari_types::testing::TestNetwork;
 use tempfile::TempDir;
 
 use super::*;
-use crate::Config;
+use crate::mirror::serve_mirror;
+use crate::storage::{Paths, TRANSFERS_PER_FILE};
 
-impl Producer {
-    /// Starts a run of `contract` in a new directory.
-    pub(crate) fn from_contract(network: &TestNetwork, contract: Contract) -> (Self, TempDir) {
-        let directory = tempfile::tempdir().unwrap();
-        let config = serde_json::json!({
-            "genesis_file": "", "key_file": "", "listen_address": "127.0.0.1:0",
-            "data_directory": directory.path(),
-        });
-        let config: Config = serde_json::from_value(config).unwrap();
-        let (committee, keys) = (network.committee.clone(), network.ledger_keys.clone());
-        let storage = Storage::from_config(&config, &committee).unwrap();
-        let rollback = RollbackDetector::new(&config);
-        (Self::new(committee, keys, contract, storage, rollback).unwrap(), directory)
+/// The machines of one ledger, each of which is a subdirectory.
+pub(crate) struct TestMachines {
+    pub(crate) network: TestNetwork,
+    directory: TempDir,
+}
+
+impl TestMachines {
+    pub(crate) fn new() -> Self {
+        Self { network: TestNetwork::new(4, 100), directory: tempfile::tempdir().unwrap() }
     }
 
-    /// Produces `block_count` blocks, after each of which `follower_count` members ask for the next.
-    fn produce_blocks(mut self, block_count: u64, follower_count: u16) -> Self {
-        for _ in 0..block_count {
-            let time_ms = self.get_view().time_ms + 1;
-            self = self.produce_block(time_ms).unwrap();
+    pub(crate) async fn start_mirror(&self, name: &str) -> SocketAddr {
+        let (committee, keys) = (self.network.committee.clone(), self.network.ledger_keys.clone());
+        let paths =
+            Paths { data_directory: &self.directory.path().join(name), settlement_directory: None };
+        let storage = open_storage(paths, &committee, &keys).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve_mirror(listener, storage, committee, keys));
+        address
+    }
+
+    pub(crate) async fn start_producer(&self, name: &str, mirror_address: SocketAddr) -> Producer {
+        let config = serde_json::json!({
+            "genesis_file": "", "key_file": "", "listen_address": "127.0.0.1:0",
+            "data_directory": self.directory.path().join(name), "mirror_address": mirror_address,
+        });
+        let (committee, keys) = (self.network.committee.clone(), self.network.ledger_keys.clone());
+        Producer::new(committee, keys, &serde_json::from_value(config).unwrap()).await.unwrap()
+    }
+
+    fn copy_disk(&self, source: &str, destination: &str) {
+        let mut command = std::process::Command::new("cp");
+        assert!(
+            command
+                .args(["-R", source, destination])
+                .current_dir(&self.directory)
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+
+    /// Returns a copy of the memory and disk of `original`, which runs on the machine `ledger`.
+    async fn take_snapshot(&self, original: &Producer, mirror_address: SocketAddr) -> Producer {
+        self.copy_disk("ledger", "snapshot");
+        let mut snapshot = self.start_producer("snapshot", mirror_address).await;
+        snapshot.was_followed = original.was_followed;
+        snapshot.shared.lock_followers().clone_from(&original.shared.lock_followers());
+        snapshot
+    }
+}
+
+impl Producer {
+    /// Produces a block at each of `times_ms`, after which `follower_count` members ask for the next.
+    async fn produce_blocks(mut self, times_ms: std::ops::Range<u64>, follower_count: u16) -> Self {
+        for time_ms in times_ms {
+            self = self.produce_block(time_ms).await.unwrap().0;
             (0..follower_count).for_each(|member| self.shared.add_follower(MemberId(member)));
         }
         self
@@ -36,53 +79,94 @@ impl Producer {
     }
 }
 
-/// Takes a snapshot while `follower_count` of four members follow the ledger. All then follow it for
-/// `lost_block_count` blocks. The resumed snapshot passes their height while only one reaches it.
-fn assert_fork_is_noticed(follower_count: u16, lost_block_count: u64) {
-    let network = TestNetwork::new(4, 100);
-    let (committee, keys) = (&network.committee, &network.ledger_keys);
-    let create_contract = || Contract::new(committee.clone(), keys.clone());
-    let (original, _directory) = Producer::from_contract(&network, create_contract());
-    let original = original.produce_blocks(3, follower_count);
-    let (mut resumed, _directory) = Producer::from_contract(&network, create_contract());
-    let state = original.contract.state().clone();
-    resumed.contract = Contract::from_state(committee.clone(), keys.clone(), state, Vec::new());
-    resumed.was_followed = original.was_followed;
-    resumed.shared.lock_followers().clone_from(&original.shared.lock_followers());
-
-    let latest = original.produce_blocks(lost_block_count, 4).get_view();
-    let fork = resumed.produce_blocks(lost_block_count + 2, 1).get_view();
-    assert!(
-        !fork.contains_block(latest.get_block_id()) && !fork.may_follow(&latest),
-        "members follow a resumed ledger that lacks their block"
-    );
+#[tokio::test]
+async fn resumed_ledger_that_lacks_only_one_block_adopts_it() {
+    let machines = TestMachines::new();
+    let mirror = machines.start_mirror("mirror").await;
+    let original = machines.start_producer("ledger", mirror).await.produce_blocks(1..4, 4).await;
+    let resumed = machines.take_snapshot(&original, mirror).await;
+    let latest = original.produce_blocks(4..5, 4).await.get_view();
+    assert_eq!(resumed.produce_blocks(9..10, 1).await.get_view(), latest);
 }
 
-#[test]
-fn resumed_ledger_that_passes_the_height_of_absent_members_is_noticed() {
-    for follower_count in [0, 4] {
-        assert_fork_is_noticed(follower_count, 2);
+#[tokio::test]
+async fn resumed_ledger_confirms_no_stale_height() {
+    let machines = TestMachines::new();
+    let mirror = machines.start_mirror("mirror").await;
+    let original = machines.start_producer("ledger", mirror).await.produce_blocks(1..4, 4).await;
+    let resumed = machines.take_snapshot(&original, mirror).await;
+    let (latest, shared) =
+        (original.produce_blocks(4..6, 4).await.get_view(), resumed.get_shared());
+    tokio::select! {
+        biased;
+        confirmed = shared.confirm_publication() => assert!(confirmed.unwrap().view.contains_block(latest.get_block_id())),
+        result = resumed.run(machines.directory.path()) => panic!("the ledger stopped: {result:?}"),
     }
 }
 
-/// A known issue: the first block after the snapshot has the same id in both processes.
-#[test]
-#[should_panic(expected = "members follow a resumed ledger that lacks their block")]
-fn resumed_ledger_that_lacks_only_one_block_is_noticed() {
-    assert_fork_is_noticed(4, 1);
+/// Takes a snapshot of both machines while `follower_count` of four members follow the ledger. All then
+/// follow it for `lost_block_count` blocks. The snapshots pass their height while only one reaches them.
+async fn is_double_rollback_noticed(follower_count: u16, lost_block_count: u64) -> bool {
+    let machines = TestMachines::new();
+    let original = machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
+    let original = original.produce_blocks(1..4, follower_count).await;
+    machines.copy_disk("mirror", "mirror-snapshot");
+    let resumed =
+        machines.take_snapshot(&original, machines.start_mirror("mirror-snapshot").await).await;
+    let latest = original.produce_blocks(4..4 + lost_block_count, 4).await.get_view();
+    let fork = resumed.produce_blocks(10..12 + lost_block_count, 1).await.get_view();
+    !fork.contains_block(latest.get_block_id()) && !fork.may_follow(&latest)
 }
 
-#[test]
-fn run_continues_while_no_more_than_f_members_come_and_go() {
-    let network = TestNetwork::new(4, 100);
+#[tokio::test]
+async fn resumed_pair_that_passes_the_height_of_absent_members_is_noticed() {
+    for follower_count in [0, 4] {
+        assert!(is_double_rollback_noticed(follower_count, 2).await);
+    }
+}
+
+/// Outside the fault model: the first block after the snapshots has the same id in both chains.
+#[tokio::test]
+async fn resumed_pair_that_lacks_only_one_block_is_not_noticed() {
+    assert!(!is_double_rollback_noticed(4, 1).await);
+}
+
+#[tokio::test]
+async fn run_continues_while_no_more_than_f_members_come_and_go() {
     for follower_counts in [[0, 1], [2, 4]] {
-        let contract = Contract::new(network.committee.clone(), network.ledger_keys.clone());
-        let (producer, _directory) = Producer::from_contract(&network, contract);
-        let mut producer = producer.produce_blocks(2, follower_counts[0]);
+        let machines = TestMachines::new();
+        let producer =
+            machines.start_producer("ledger", machines.start_mirror("mirror").await).await;
+        let mut producer = producer.produce_blocks(1..3, follower_counts[0]).await;
         let lineage = producer.get_view().lineage.clone();
         for follower_count in follower_counts.repeat(3) {
-            producer = producer.produce_blocks(1, follower_count);
+            producer = producer.produce_blocks(3..4, follower_count).await;
         }
         assert_eq!(producer.get_view().lineage, lineage);
     }
+}
+
+#[tokio::test]
+async fn empty_ledger_gets_every_deposit_id_from_the_mirror() {
+    let machines = TestMachines::new();
+    let TestNetwork { committee, keys, ledger_keys } = &machines.network;
+    let mirror = machines.start_mirror("mirror").await;
+    let mut original = machines.start_producer("ledger", mirror).await;
+    let mut view = LedgerView::from_genesis(committee);
+    view.accounts.iter_mut().for_each(|account| account.wallet = 1_000_000);
+    original.chain.contract =
+        Contract::from_view(committee.clone(), ledger_keys.clone(), &view, Vec::new());
+    for height in 0..40 {
+        for member in (0..8).flat_map(|_| committee.members()) {
+            let deposit = Transaction::Deposit { id: Digest(rand::random()), amount: 1 };
+            let signed =
+                SignedTransaction::sign(committee, member, &*keys[member.index()], height, deposit);
+            let transaction = AuthenticatedTransaction::new(committee, signed).unwrap();
+            original.shared.lock_mempool().admit_transaction(transaction).unwrap();
+        }
+        original = original.produce_blocks(1..2, 4).await;
+    }
+    let replacement = machines.start_producer("replacement", mirror).await;
+    assert!(original.chain.contract.transfers().len() > TRANSFERS_PER_FILE);
+    assert_eq!(replacement.chain.contract.transfers(), original.chain.contract.transfers());
 }

@@ -68,7 +68,8 @@ impl<D: Disk, L: Link> Primary<D, L> {
         let start = self.repairs.unchecked.len().saturating_sub(PRESENCE_BATCH_FILE_COUNT);
         let names = self.repairs.unchecked.split_off(start);
         let files = Vec::from_iter(names.into_iter().filter_map(|name| self.find_file(name)));
-        let missing = files.iter().filter(|&&file| self.store.is_damaged(file, CheckDepth::Presence));
+        let missing =
+            files.iter().filter(|&&file| self.store.is_damaged(file, CheckDepth::Presence));
         self.repairs.damaged.extend(missing.map(|(name, _)| name));
         self.check_remote_files(files, CheckDepth::Presence)
     }
@@ -98,7 +99,11 @@ impl<D: Disk, L: Link> Primary<D, L> {
         self.repairs.unchecked = self.list_files();
     }
 
-    pub(super) fn read_or_download_file(&mut self, name: FileName, digest: Digest) -> Result<Vec<u8>, Error> {
+    pub(super) fn read_or_download_file(
+        &mut self,
+        name: FileName,
+        digest: Digest,
+    ) -> Result<Vec<u8>, Error> {
         if let Some(contents) = self.store.disk.read_intact_file(name, digest) {
             return Ok(contents);
         }
@@ -108,9 +113,15 @@ impl<D: Disk, L: Link> Primary<D, L> {
         Ok(contents)
     }
 
-    pub(super) fn download_file(&mut self, name: FileName, digest: Digest) -> Result<Vec<u8>, Error> {
+    pub(super) fn download_file(
+        &mut self,
+        name: FileName,
+        digest: Digest,
+    ) -> Result<Vec<u8>, Error> {
         match self.send_request(&Request::ReadFile(name))? {
-            Response::File(Some(contents)) if compute_file_digest(&contents) == digest => Ok(contents),
+            Response::File(Some(contents)) if compute_file_digest(&contents) == digest => {
+                Ok(contents)
+            }
             Response::File(_) => {
                 // No rule reads a block, and it expires anyway.
                 if !matches!(name, FileName::Block(_)) && self.repairs.lost.insert(name) {
@@ -132,8 +143,13 @@ impl<D: Disk, L: Link> Primary<D, L> {
         Ok(())
     }
 
-    fn check_remote_files(&mut self, files: Vec<(FileName, Digest)>, depth: CheckDepth) -> Result<(), Error> {
-        let Response::Damaged(names) = self.send_request(&Request::CheckFiles(files, depth))? else {
+    fn check_remote_files(
+        &mut self,
+        files: Vec<(FileName, Digest)>,
+        depth: CheckDepth,
+    ) -> Result<(), Error> {
+        let Response::Damaged(names) = self.send_request(&Request::CheckFiles(files, depth))?
+        else {
             return Err(self.reject_response());
         };
         self.repairs.damaged.extend(names);

@@ -104,7 +104,9 @@ impl Simulation {
         };
         match result {
             Ok(()) | Err(Error::Unavailable(_)) => {}
-            Err(Error::Write(_)) => self.restart_primary(self.process.primary.store().disk().clone()),
+            Err(Error::Write(_)) => {
+                self.restart_primary(self.process.primary.store().disk().clone())
+            }
             Err(error) => panic!("the ledger halted: {error}"),
         }
     }
@@ -133,7 +135,8 @@ impl Simulation {
             2 => host.borrow_mut().disk_mut().remaining_write_count = Some(count),
             3 => host.borrow_mut().deliver_delayed_request(),
             _ => {
-                let faults = [None, Some(DelayRequest), Some(DropResponse), Some(FollowDelayedRequest)];
+                let faults =
+                    [None, Some(DelayRequest), Some(DropResponse), Some(FollowDelayedRequest)];
                 let faults = (0..=count).map(|_| *faults.choose(&mut self.rng).unwrap());
                 host.borrow_mut().link_faults = faults.collect();
             }
@@ -147,6 +150,11 @@ impl Simulation {
         let corrupted = disk.files.values_mut().filter(|_| self.rng.random_ratio(1, 8));
         corrupted.for_each(|contents| *contents = [0, 0].into());
         disk
+    }
+
+    fn has_abandoned_block(&self, disk: &MemoryDisk) -> bool {
+        let (store, local_tags) = (disk.clone().open_store(), self.process.primary.store().state());
+        store.state().iter().zip(local_tags).any(|(stored, local)| stored != local)
     }
 
     fn inject_disk_fault(&mut self) {
@@ -166,6 +174,13 @@ impl Simulation {
                 self.restart_primary(MemoryDisk::default());
             }
             5 => host.borrow_mut().restart_process(MemoryDisk::default()),
+            6 | 7 if self.has_abandoned_block(&mirror_disk) => {
+                // The mirror had lost a block before its publication, and another took its height.
+                self.wait_for_redundancy();
+                host.borrow_mut().restart_process(mirror_disk);
+                assert!(matches!(self.confirm_head(), Err(Error::Diverged { .. })));
+                host.borrow_mut().restart_process(MemoryDisk::default());
+            }
             6 => host.borrow_mut().restart_process(mirror_disk),
             7 => host.borrow_mut().resume_snapshot(mirror_disk),
             _ => {
@@ -190,7 +205,8 @@ impl Simulation {
                 self.mirror_snapshots.push(self.host.borrow_mut().disk_mut().clone());
             }
             6..12 if self.replaced_process.is_some() => {
-                let current = std::mem::replace(&mut self.process, self.replaced_process.take().unwrap());
+                let current =
+                    std::mem::replace(&mut self.process, self.replaced_process.take().unwrap());
                 self.run_primary_step();
                 self.replaced_process = Some(std::mem::replace(&mut self.process, current));
             }
@@ -210,7 +226,8 @@ fn seeded_faults_cause_no_fork_stale_height_lost_file_or_halt() {
         // The mirror alone has everything.
         simulation.restart_primary(MemoryDisk::default());
         simulation.confirm_head().unwrap();
-        (0..simulation.published.len()).for_each(|index| simulation.check_settlement(index).unwrap());
+        (0..simulation.published.len())
+            .for_each(|index| simulation.check_settlement(index).unwrap());
         block_count += simulation.published.len();
     }
     assert!(block_count > 50_000, "only {block_count} blocks were published");

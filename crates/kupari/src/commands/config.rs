@@ -26,26 +26,29 @@ pub enum Args {
 
 pub fn run(Args::Check { config, json }: Args) -> Result<()> {
     let fields: HashMap<String, IgnoredAny> = kupari_files::read_config(&config)?;
-    if fields.contains_key("listen_address") && !fields.contains_key("member") {
-        check_ledger_config(&config, json)
+    if fields.contains_key("mirror_listen_address") {
+        let config = kupari_ledger::MirrorConfig::load(&config)?;
+        check_directory_path(&config.data_directory)?;
+        print_ledger_result("the ledger's mirror", &config.validate()?, json)
+    } else if fields.contains_key("listen_address") && !fields.contains_key("member") {
+        let config = kupari_ledger::Config::load(&config)?;
+        check_directory_path(&config.data_directory)?;
+        print_ledger_result("the ledger", &config.validate()?, json)
     } else {
         check_node_config(&config, json)
     }
 }
 
-fn check_ledger_config(path: &Path, json: bool) -> Result<()> {
-    let config = kupari_ledger::Config::load(path)?;
-    let (committee, _) = config.load_identity()?;
-    check_directory_path(&config.data_directory)?;
-    config.check_data_directory(&committee)?;
-    if let Some(directory) = &config.settlement_directory {
-        ensure!(directory.is_dir(), "settlement_directory {} does not exist", directory.display());
-    }
+fn print_ledger_result(
+    subject: &str,
+    committee: &kupari_types::Committee,
+    json: bool,
+) -> Result<()> {
     let network_id = committee.network_id();
     if json {
         println!("{}", serde_json::json!({ "network_id": network_id }));
     } else {
-        println!("valid: the ledger of network {network_id}");
+        println!("valid: {subject} of network {network_id}");
     }
     Ok(())
 }

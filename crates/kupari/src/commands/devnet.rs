@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use humantime::parse_duration;
 use kupari_devnet::{
-    Coalition, Devnet, DevnetOptions, Launcher, Layout, NodeState, Target, read_deposits,
-    read_sites,
+    Coalition, Devnet, DevnetOptions, Launcher, Layout, LedgerRole, NodeId, NodeState, Target,
+    read_deposits, read_sites,
 };
 use kupari_files::parse_currency;
 use kupari_types::Currency;
@@ -41,7 +41,7 @@ enum Action {
         #[arg(long, default_value = "2m", value_parser = parse_duration)]
         timeout: Duration,
     },
-    /// Kill nodes with SIGKILL.
+    /// Kill nodes, the ledger or its mirror with SIGKILL.
     Kill(NodeArgs),
     /// Start nodes again, after killing those that run.
     Restart {
@@ -86,10 +86,34 @@ enum Action {
 struct Side(Vec<Target>);
 
 #[derive(clap::Args)]
+#[group(required = true)]
 struct NodeArgs {
     /// A node, or a member for all its nodes. May be repeated.
-    #[arg(long = "node", required = true, value_name = "MEMBER.REPLICA", num_args = 1.., value_delimiter = ',')]
+    #[arg(long = "node", value_name = "MEMBER.REPLICA", num_args = 1.., value_delimiter = ',')]
     targets: Vec<Target>,
+    /// The ledger.
+    #[arg(long)]
+    ledger: bool,
+    /// The ledger's mirror.
+    #[arg(long)]
+    mirror: bool,
+}
+
+impl NodeArgs {
+    fn iter_roles(&self) -> impl Iterator<Item = LedgerRole> {
+        let roles = [(self.mirror, LedgerRole::Mirror), (self.ledger, LedgerRole::Primary)];
+        roles.into_iter().filter_map(|(is_selected, role)| is_selected.then_some(role))
+    }
+
+    fn apply_action(
+        &self,
+        devnet: &Devnet,
+        node_action: fn(&Devnet, &[NodeId]) -> anyhow::Result<()>,
+        role_action: fn(&Devnet, LedgerRole) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        node_action(devnet, &devnet.resolve_targets(&self.targets)?)?;
+        self.iter_roles().try_for_each(|role| role_action(devnet, role))
+    }
 }
 
 /// On an existing devnet, every option that is given must equal the original one.
@@ -130,7 +154,10 @@ struct NetworkArgs {
     /// The host of the ledger, which need not be in --hosts.
     #[arg(long, value_name = "HOST", requires = "hosts")]
     ledger_host: Option<String>,
-    /// With --hosts, the start of the range of ports: one for the ledger and two for each node.
+    /// The host of the ledger's mirror [default: --ledger-host].
+    #[arg(long, value_name = "HOST", requires = "hosts")]
+    mirror_host: Option<String>,
+    /// With --hosts, the start of the range of ports: two for the ledger and two for each node.
     #[arg(long, value_name = "PORT", default_value_t = 10_000, requires = "hosts")]
     first_port: u16,
     /// Leave the last N members unstarted, for double-spend [default: 0].
@@ -154,17 +181,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             .up()
             .await
             .context("the devnet did not start; stop it with kupari devnet down")?,
-        Action::Kill(nodes) => devnet.kill(&devnet.resolve_targets(&nodes.targets)?)?,
+        Action::Kill(nodes) => nodes.apply_action(&devnet, Devnet::kill, Devnet::kill_role)?,
         Action::Restart { nodes, wait } => {
-            let nodes = devnet.resolve_targets(&nodes.targets)?;
+            let (roles, nodes) = (nodes.iter_roles(), devnet.resolve_targets(&nodes.targets)?);
+            for role in roles {
+                devnet.restart_role(role).await?;
+            }
             devnet.restart(&nodes).await?;
             if let Err(error) = devnet.wait_until_ready(&nodes, *wait).await {
                 eprintln!("warning: {error:#}");
             }
         }
-        Action::Pause(nodes) => devnet.pause(&devnet.resolve_targets(&nodes.targets)?)?,
-        Action::Resume(nodes) => devnet.resume(&devnet.resolve_targets(&nodes.targets)?)?,
-        Action::Wipe(nodes) => devnet.wipe(&devnet.resolve_targets(&nodes.targets)?)?,
+        Action::Pause(nodes) => nodes.apply_action(&devnet, Devnet::pause, Devnet::pause_role)?,
+        Action::Resume(nodes) => {
+            nodes.apply_action(&devnet, Devnet::resume, Devnet::resume_role)?
+        }
+        Action::Wipe(nodes) => nodes.apply_action(&devnet, Devnet::wipe, Devnet::wipe_role)?,
         Action::Partition { sides } => {
             devnet.partition(&sides.iter().map(|side| side.0.clone()).collect::<Vec<_>>())?;
         }
@@ -242,6 +274,7 @@ impl NetworkArgs {
         let layout = layout.map(|(sites, host)| Layout {
             sites,
             ledger_host: host.to_lowercase(),
+            mirror_host: self.mirror_host.as_deref().map(str::to_lowercase),
             first_port: self.first_port,
         });
         let members = 0..member_count as u16;
@@ -284,6 +317,7 @@ async fn print_status(devnet: &Devnet, is_json: bool) -> anyhow::Result<()> {
             "{}",
             json!({
                 "ledger": {"url": devnet.ledger_url(), "pid": pid, "height": height},
+                "ledger_mirror": {"pid": devnet.get_mirror_process().get_pid()},
                 "ready_count": ready_count, "aggregators": aggregators, "partition": partition,
                 "nodes": rows.collect::<Vec<_>>(),
             })
@@ -300,6 +334,7 @@ async fn print_status(devnet: &Devnet, is_json: bool) -> anyhow::Result<()> {
         "ledger  {pid:<9}{url:<24}{}",
         height.map_or("down".to_owned(), |height| format!("block {height}"))
     );
+    println!("mirror  {}", format_pid(devnet.get_mirror_process().get_pid()));
     println!("\n{ready_count} of {} nodes are ready; aggregators: {aggregators:?}", nodes.len());
     for side in partition {
         println!(

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use kupari_client::amount::format_decimal;
 use kupari_files::read_key_file;
-use kupari_ledger::{Config, RestoreOptions, RestoreSummary, restore_directory, run_ledger};
+use kupari_ledger::{
+    Config, MirrorConfig, RestoreOptions, RestoreSummary, restore_directory, run_ledger, run_mirror,
+};
 use kupari_types::ledger::api::AccountList;
 
 use super::deposit::TransferArgs;
@@ -17,6 +19,12 @@ pub enum Args {
     /// Produce blocks and serve the ledger API. It is safe to kill the process at any moment.
     Run {
         /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Store the ledger's second copy, on another machine. It is safe to kill the process at any moment.
+    Mirror {
+        /// The mirror's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
@@ -83,6 +91,7 @@ pub struct AccountsArgs {
 pub async fn run(args: Args) -> Result<()> {
     match args {
         Args::Run { config } => run_ledger(&Config::load(&config)?).await,
+        Args::Mirror { config } => run_mirror(&MirrorConfig::load(&config)?).await,
         Args::Restore(RestoreArgs { config, members, forget_ids, discard_forks, json }) => {
             let options = RestoreOptions {
                 member_count: members,

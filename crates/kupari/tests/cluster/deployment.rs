@@ -43,12 +43,13 @@ impl Deployment {
     async fn create() -> Self {
         let _slot = acquire_cluster_slot().await;
         let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let mut free_ports = allocate_ports(directory.path(), 13).unwrap();
+        let mut free_ports = allocate_ports(directory.path(), 14).unwrap();
         let firms = [("acme", 3), ("borealis", 2)].map(|(name, node_count)| {
             let mut take_ports = || free_ports.by_ref().take(node_count).collect();
             Firm { name, peer_ports: take_ports(), api_ports: take_ports() }
         });
         let (firms, ledger_port) = (firms.into(), free_ports.next().unwrap());
+        let mirror_port = free_ports.next().unwrap();
         let ledger_key = String::new();
         let mut deployment = Self { firms, ledger_key, ledger_port, free_ports, directory, _slot };
 
@@ -56,9 +57,15 @@ impl Deployment {
         deployment.ledger_key = expect_success(output);
         let ledger_config = format!(
             "genesis_file = 'acme/genesis.json'\nkey_file = 'ledger.key'\n\
-             data_directory = 'ledger'\nlisten_address = '127.0.0.1:{ledger_port}'\n"
+             data_directory = 'ledger'\nlisten_address = '127.0.0.1:{ledger_port}'\n\
+             mirror_address = 'localhost:{mirror_port}'\n"
         );
         fs::write(deployment.get_path("ledger.toml"), ledger_config).unwrap();
+        let mirror_config = format!(
+            "genesis_file = 'acme/genesis.json'\nkey_file = 'ledger.key'\n\
+             data_directory = 'mirror'\nmirror_listen_address = '127.0.0.1:{mirror_port}'\n"
+        );
+        fs::write(deployment.get_path("mirror.toml"), mirror_config).unwrap();
         for firm in &deployment.firms {
             let name = firm.name;
             fs::create_dir(deployment.get_path(name)).unwrap();
@@ -135,19 +142,23 @@ impl Deployment {
         fs::write(self.get_path(relative_path), text.replacen(from, to, 1)).unwrap();
     }
 
-    fn start_server(&self, kind: &str, stem: &str) -> Child {
+    fn start_server(&self, command: &str, stem: &str) -> Child {
         let log = File::create(self.get_path(&format!("{stem}.log"))).unwrap();
-        let mut command = self.create_command(&format!("{kind} run --config {stem}.toml"));
+        let mut command = self.create_command(&format!("{command} --config {stem}.toml"));
         command.stdout(Stdio::null()).stderr(log).spawn().unwrap()
     }
 
+    fn start_ledger(&self) -> [Child; 2] {
+        [self.start_server("ledger run", "ledger"), self.start_server("ledger mirror", "mirror")]
+    }
+
     fn start_node(&self, firm: usize, replica: usize) -> Child {
-        self.start_server("node", &format!("{}/node-{replica}", self.firms[firm].name))
+        self.start_server("node run", &format!("{}/node-{replica}", self.firms[firm].name))
     }
 
     /// Returns the ledger and each firm's nodes, once all are ready.
-    async fn start_network(&self) -> (Child, [Vec<Child>; 2]) {
-        let ledger = self.start_server("ledger", "ledger");
+    async fn start_network(&self) -> ([Child; 2], [Vec<Child>; 2]) {
+        let ledger = self.start_ledger();
         let list_replicas = |firm: usize| 0..self.firms[firm].api_ports.len();
         let nodes = [ACME, BOREALIS].map(|firm| {
             list_replicas(firm).map(|replica| self.start_node(firm, replica)).collect()
@@ -283,7 +294,7 @@ async fn edited_record_or_genesis_file_is_refused() {
 
     // A valid file with another deposit is another network, which no other firm joins.
     deployment.edit_file("borealis/genesis.json", "100000", "900000");
-    let _ledger = deployment.start_server("ledger", "ledger");
+    let _ledger = deployment.start_ledger();
     let _acme = [0, 1, 2].map(|replica| deployment.start_node(ACME, replica));
     let _borealis = [0, 1].map(|replica| deployment.start_node(BOREALIS, replica));
     wait_until("a node of Acme logs the mismatch", async || {

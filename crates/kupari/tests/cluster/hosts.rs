@@ -17,6 +17,7 @@ use crate::harness::{
 };
 
 const LEDGER_HOST: &str = "127.0.0.2";
+const MIRROR_HOST: &str = "127.0.0.6";
 const HOSTS: [&str; 5] = [LEDGER_HOST, "127.0.0.3", "127.0.0.4", "127.0.0.5", "127.0.0.6"];
 const HOST_FILE: &str = "Host;Site\n127.0.0.3;east\n127.0.0.5;west\n127.0.0.4;East\n127.0.0.6;west";
 /// Where the devnet is created. Every machine runs from a copy of a directory in it.
@@ -33,10 +34,10 @@ impl Hosts {
         let hosts = Self(TempDir::with_prefix_in("hosts-", env!("CARGO_TARGET_TMPDIR")).unwrap());
         let host_file = hosts.get_path("hosts.csv");
         fs::write(&host_file, HOST_FILE).unwrap();
-        let first_port = allocate_ports(hosts.0.path(), 17).unwrap().start;
+        let first_port = allocate_ports(hosts.0.path(), 18).unwrap().start;
         let command = format!(
             "devnet create {options} --replicas 2 --block-interval 250ms \
-             --first-port {first_port} --ledger-host {LEDGER_HOST} --hosts"
+             --first-port {first_port} --ledger-host {LEDGER_HOST} --mirror-host {MIRROR_HOST} --hosts"
         );
         expect_success(hosts.run_with_file(ORIGINAL, &command, Some(&host_file)).await);
         hosts.copy_directory(&Layout::get_load_directory(&hosts.get_path(ORIGINAL)), CLIENT);
@@ -119,7 +120,7 @@ async fn each_secret_is_only_in_the_directories_of_its_users() {
         let seed = fs::read_to_string(root.join(&expected[0])).unwrap();
         assert_eq!(find_secret(&root, seed.trim()), expected);
     };
-    check_key(&[LEDGER_HOST], "ledger/ledger.key");
+    check_key(&[LEDGER_HOST, MIRROR_HOST], "ledger/ledger.key");
     // The Byzantine member, member 3, is played on the ledger's host.
     for (member, owners) in (0..).zip([&HOSTS[1..3], &HOSTS[3..], &HOSTS[1..3], &HOSTS[..1]]) {
         check_key(owners, &format!("member-{member}/member.key"));

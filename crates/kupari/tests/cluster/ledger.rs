@@ -4,6 +4,7 @@ mod accounts;
 mod closing;
 mod evidence;
 mod link;
+mod mirror;
 mod process;
 mod rollback;
 mod seals;

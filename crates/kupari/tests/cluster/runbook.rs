@@ -238,8 +238,9 @@ fn assert_alert_metrics_exist(metrics: &str) {
 
 #[test]
 fn every_alert_has_an_entry() {
-    let names: Vec<_> =
-        ALERT_RULES.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
+    let ledger_rules = include_str!("../../../../packaging/prometheus/ledger-alerts.yml");
+    let lines = ALERT_RULES.lines().chain(ledger_rules.lines());
+    let names: Vec<_> = lines.filter_map(|line| line.trim().strip_prefix("- alert: ")).collect();
     let headings = RUNBOOK.lines().filter_map(|line| line.strip_prefix("### "));
     assert_eq!(headings.filter(|heading| heading.starts_with("Kupari")).collect::<Vec<_>>(), names);
 }

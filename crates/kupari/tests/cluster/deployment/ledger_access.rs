@@ -30,7 +30,7 @@ async fn only_the_issuer_creates_funds() {
         fs::remove_file(deployment.get_path(&format!("{name}/genesis.json"))).unwrap();
     }
     deployment.assemble_files().await;
-    let _ledger = deployment.start_server("ledger", "ledger");
+    let _ledger = deployment.start_ledger();
     let deposit = "deposit --config acme/node-0.toml --amount 30 --id first";
     let error = expect_failure(deployment.run_command(deposit).await);
     assert!(error.contains("the wallet has only 0") && !error.contains("repeat"), "{error}");

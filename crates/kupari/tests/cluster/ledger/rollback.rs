@@ -1,7 +1,8 @@
-//! The ledger is started from an older or empty data directory.
+//! The ledger is started from an older or empty data directory, and its mirror from an empty one.
 
 use std::fs;
 
+use kupari_devnet::LedgerRole;
 use kupari_types::Digest;
 
 use super::*;
@@ -23,7 +24,13 @@ async fn spend_deposit_and_remove_ledger_data() -> Cluster {
     cluster.pay("spent", 0, 1, DEPOSIT + TOP_UP).await;
     cluster.kill_ledger().unwrap();
     fs::rename(&data_directory, cluster.directory().join("latest")).unwrap();
+    empty_mirror(&cluster).await;
     cluster
+}
+
+async fn empty_mirror(cluster: &Cluster) {
+    cluster.wipe_role(LedgerRole::Mirror).unwrap();
+    cluster.restart_role(LedgerRole::Mirror).await.unwrap();
 }
 
 fn restore_ledger_data(cluster: &Cluster) {
@@ -53,6 +60,7 @@ async fn ledger_with_an_empty_or_old_directory_stops_until_it_is_restored() {
     assert_ledger_fails(&cluster).await;
     fs::remove_dir_all(process.get_data_directory()).unwrap();
     copy_directory(&cluster.directory().join("old"), &process.get_data_directory());
+    empty_mirror(&cluster).await;
     assert_ledger_fails(&cluster).await;
 
     // No node has to prove the rollback again.
@@ -60,6 +68,7 @@ async fn ledger_with_an_empty_or_old_directory_stops_until_it_is_restored() {
     assert_ledger_fails(&cluster).await;
     cluster.resume(&cluster.list_nodes()).unwrap();
     restore_ledger_data(&cluster);
+    empty_mirror(&cluster).await;
     restart_ledger_and_settle(&cluster).await;
 }
 
@@ -83,6 +92,7 @@ async fn restarted_nodes_stop_a_longer_fork_that_lacks_only_empty_blocks() {
     cluster.kill_ledger().unwrap();
     fs::remove_dir_all(&data_directory).unwrap();
     copy_directory(&cluster.directory().join("old"), &data_directory);
+    empty_mirror(&cluster).await;
     cluster.restart_ledger().await.unwrap();
     let deposit = Transaction::Deposit { id: Digest::default(), amount: TOP_UP };
     execute_transaction(&cluster, 0, &deposit).await.unwrap();
@@ -96,6 +106,7 @@ async fn restarted_nodes_stop_a_longer_fork_that_lacks_only_empty_blocks() {
     let balance = cluster.create_client(0).call(|node| node.get_balance()).await.unwrap();
     assert!(balance.ledger_height <= height, "{balance:?}");
     fs::remove_dir_all(&data_directory).unwrap();
+    empty_mirror(&cluster).await;
     run_restore(&cluster).await;
     // The fork's deposit is gone together with its id.
     execute_transaction(&cluster, 0, &deposit).await.unwrap();
@@ -130,6 +141,7 @@ async fn ledger_without_any_backup_is_restored_from_restarted_nodes() {
     cluster.pay("unsettled", 0, 1, DEPOSIT + TOP_UP).await;
     cluster.kill_ledger().unwrap();
     fs::remove_dir_all(cluster.get_ledger_process().get_data_directory()).unwrap();
+    empty_mirror(&cluster).await;
     cluster.restart(&kill_members(&cluster, 0..4)).await.unwrap();
 
     assert_eq!(run_restore(&cluster).await["discarded_block_count"], 0);

@@ -8,7 +8,6 @@ use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use kupari_client::{TrustRoots, create_http_client};
-use kupari_types::ledger::api::SettlementQuery;
 use tokio::net::TcpListener;
 
 use super::*;
@@ -150,21 +149,4 @@ async fn deposit_survives_a_transient_error_and_a_failed_one_says_how_to_repeat_
     expect_success(cluster.run_as_member(0, &format!("deposit --amount 2 --id {id}")).await);
     let view = cluster.ledger().get_view().await.unwrap();
     assert_eq!(view.accounts[0].deposited, u128::from(DEPOSIT + 300));
-}
-
-#[tokio::test]
-async fn damaged_settlement_file_hides_no_other_settlement() {
-    let cluster = Cluster::create(&create_options(4)).await;
-    cluster.restart_ledger().await.unwrap();
-    for count in 1..=3 {
-        run_json_as_member(&cluster, 0, &["deposit", "--amount", "1"]).await;
-        wait_for_view(&cluster, "a settlement", |view| view.settlement_count == count).await;
-    }
-    let path = cluster.get_ledger_process().get_data_directory().join("settlements/2.settlement");
-    fs::write(path, "truncated").unwrap();
-    for with_pairs in [false, true] {
-        let query = SettlementQuery { last: 3, limit: 2, with_pairs, ..SettlementQuery::default() };
-        let settlements = cluster.ledger().list_settlements(&query).await.unwrap();
-        assert!(settlements.iter().map(|settlement| settlement.block.number).eq([3, 1]));
-    }
 }

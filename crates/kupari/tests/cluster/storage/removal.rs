@@ -55,15 +55,17 @@ async fn ledger_stops_when_its_directory_is_replaced_with_a_copy() {
 }
 
 #[tokio::test]
-async fn ledger_rewrites_removed_files_before_its_next_block() {
+async fn ledger_rewrites_removed_files() {
     let cluster = Cluster::start(1).await;
     let run_deposit = async |id| {
         expect_success(cluster.run_as_member(0, &format!("deposit --amount 1 --id {id}")).await)
     };
     run_deposit("a").await;
-    let path = cluster.get_ledger_process().get_data_directory().join("transfers/0");
-    fs::remove_file(&path).unwrap();
-    wait_until("the file is back", async || path.exists().then_some(())).await;
+    for name in ["state", "settlements/1.settlement"] {
+        let path = cluster.get_ledger_process().get_data_directory().join(name);
+        wait_until("the file exists", async || fs::remove_file(&path).ok()).await;
+        wait_until("the file is back", async || path.exists().then_some(())).await;
+    }
     cluster.restart_ledger().await.unwrap();
     run_deposit("a").await;
     let view = cluster.ledger().get_view().await.unwrap();
