@@ -109,17 +109,17 @@ check_guard inherited-ids $protocol/node.rs \
 check_guard certified-ids $protocol/payments/id_registry.rs \
     'if self.unindexed.get(id) != Some(&state) {' \
     'if entry.iter_headers().count() > 0 { self.unindexed.remove(id); } else {'
-check_guard cancelled-ids $protocol/payments/clients/queue_changes.rs 'context.record(Record::CancelId(id.to_owned()));' ''
-check_guard reads-wait-for-commit $protocol/payments/clients.rs \
+check_guard cancelled-ids $protocol/clients/queue_changes.rs 'context.record(PaymentsRecord::CancelId(id.to_owned()));' ''
+check_guard reads-wait-for-commit $protocol/clients.rs \
     '_ => context.after_commit(action),' \
-    'Work::Other(Request::GetPayment { .. }) => context.gate.push_read(action), _ => context.after_commit(action),'
-check_guard confirmed-feed-end $protocol/payments/clients.rs '!call.is_confirmed' 'false'
+    'Work::Other(Request::Queue(QueueRequest::GetPayment { .. })) => context.gate.push_read(action), _ => context.after_commit(action),'
+check_guard confirmed-feed-end $protocol/clients.rs '!call.is_confirmed' 'false'
 check_guard launch-deadline $protocol/aggregation/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
 check_guard forgotten-ids $protocol/payments/state/holds.rs \
     'self.has_forgotten_ids && ' 'false && '
 check_guard unchanged-retry $protocol/payments/state/holds.rs \
     'if self.state.is_held_for_recovery(request) {' 'if false {'
-check_guard unreported-outgoing $protocol/payments/clients/views.rs \
+check_guard unreported-outgoing $protocol/clients/views.rs \
     '- state.sum_uncovered(Direction::Outgoing)' ''
 check_guard receipt-gap $protocol/feed/backfill/pages.rs \
     'gap: state.get_gap(direction, peer)' 'gap: None'
@@ -129,7 +129,7 @@ check_guard repeated-sum $protocol/feed/incoming.rs \
     'context.state().may_repeat_all_events(payer)' 'false'
 check_guard median-clock $protocol/step/wall_clock.rs \
     'TimeBounds { earliest_ms, latest_ms }' 'TimeBounds { earliest_ms: now.unix_ms, latest_ms: now.unix_ms }'
-check_guard missing-range $protocol/feed/state/coverage.rs \
+check_guard missing-range $protocol/chain/state/coverage.rs \
     'self.complete_sequence.max(1)' 'self.next_sequence.max(1)'
 check_guard cursor-checksum $protocol/history/query.rs \
     '== cursor.entry_checksum' '!= 0'

@@ -18,6 +18,7 @@ use kupari_node::clock::Clock;
 use kupari_node::ledger_link::LedgerLink;
 use kupari_node::transport::{Endpoint, Event};
 use kupari_protocol::history::MemoryHistory;
+use kupari_protocol::message::AggregationMessage;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
 use kupari_sim::{Behavior, is_censored};
 use kupari_types::encoding::decode;
@@ -113,9 +114,12 @@ impl Member {
             _ => return Ok(()),
         };
         self.attacker.observe_message(&mut self.links, from, &message);
-        if message == PeerMessage::Probe {
+        if message == PeerMessage::Aggregation(AggregationMessage::Probe) {
             // Payers keep choosing an aggregator that claims to serve.
-            self.links.send_unchanged([from], &PeerMessage::ProbeReply { is_serving: true });
+            self.links.send_unchanged(
+                [from],
+                &PeerMessage::Aggregation(AggregationMessage::ProbeReply { is_serving: true }),
+            );
         } else if self.cores.is_empty() {
             self.links.log.record_attack(Behavior::Silence);
         } else if self.links.has_behavior(Behavior::Censor) && is_censored(from, &message) {

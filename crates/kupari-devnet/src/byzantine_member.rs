@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use kupari_node::Setup;
 use kupari_node::transport::{self, Endpoint, Event, Transport, bind_listener};
-use kupari_protocol::message::{Bundle, Objection, PeerMessage};
+use kupari_protocol::message::{
+    AggregationMessage, Bundle, CatchUpMessage, Objection, PaymentsMessage, PeerMessage,
+};
 use kupari_types::crypto::{Endorsement, SecretKeys, Signer};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::ledger::api::{AccountList, Status};
@@ -154,8 +156,11 @@ impl Coalition {
             self.cut.create_payment_header(self.get_payer(), &payments, remittances.root());
         let header = header.with_context(|| format!("there is no member {payee}"))?;
         for (payee, proof) in remittances.into_proofs() {
-            self.send_message(payee.0, PeerMessage::Remittances { index: header.index, proof })
-                .await?;
+            self.send_message(
+                payee.0,
+                PeerMessage::Payments(PaymentsMessage::Remittances { index: header.index, proof }),
+            )
+            .await?;
         }
         Ok(self.sign_batch(header, payments))
     }
@@ -189,17 +194,27 @@ impl Coalition {
                 "members {silent_members:?} do not answer a bundle"
             );
             for &member in &silent_members {
-                self.send_message(member, PeerMessage::Bundle(bundle.clone())).await?;
+                self.send_message(
+                    member,
+                    PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
+                )
+                .await?;
             }
             let deadline = Instant::now() + RESEND_INTERVAL;
             while !silent_members.is_empty()
                 && let Ok(Some((sender, answer))) = timeout_at(deadline, self.inbox.recv()).await
             {
                 match answer {
-                    PeerMessage::Endorse { root: answered, endorsement } if answered == root => {
+                    PeerMessage::Aggregation(AggregationMessage::Endorse {
+                        root: answered,
+                        endorsement,
+                    }) if answered == root => {
                         endorsements.insert(sender, endorsement);
                     }
-                    PeerMessage::Refuse { root: answered, objections } if answered == root => {
+                    PeerMessage::Aggregation(AggregationMessage::Refuse {
+                        root: answered,
+                        objections,
+                    }) if answered == root => {
                         refusals.insert(sender.0, objections);
                     }
                     _ => continue,
@@ -224,10 +239,17 @@ impl Coalition {
         audience: &[u16],
     ) -> anyhow::Result<()> {
         for &member in audience {
-            self.send_message(member, PeerMessage::Bundle(answers.bundle.clone())).await?;
             self.send_message(
                 member,
-                PeerMessage::Certificate { certificate: answers.certificate.clone(), time_ms: 0 },
+                PeerMessage::Aggregation(AggregationMessage::Bundle(answers.bundle.clone())),
+            )
+            .await?;
+            self.send_message(
+                member,
+                PeerMessage::Aggregation(AggregationMessage::Certificate {
+                    certificate: answers.certificate.clone(),
+                    time_ms: 0,
+                }),
             )
             .await?;
         }
@@ -314,29 +336,29 @@ async fn run_member(
             event = transport.receive_event() => {
                 let Event::Message { from: Endpoint::Peer(sender), bytes } = event else { continue };
                 match decode(&bytes) {
-                    Ok(PeerMessage::Submit(batch)) => {
+                    Ok(PeerMessage::Aggregation(AggregationMessage::Submit(batch))) => {
                         keep_batches(&seen_batches, &[batch]);
                         continue;
                     }
-                    Ok(PeerMessage::Bundle(bundle)) => {
+                    Ok(PeerMessage::Aggregation(AggregationMessage::Bundle(bundle))) => {
                         keep_batches(&seen_batches, &bundle.batches);
                         let root = bundle.build_tree().root();
                         let endorsement = endorse_root(&setup.committee, &setup.keys, &root);
-                        (sender, PeerMessage::Endorse { root, endorsement })
+                        (sender, PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }))
                     }
-                    Ok(PeerMessage::BundleNotice(notice, _)) => {
+                    Ok(PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, _))) => {
                         let root = notice.root;
                         let endorsement = endorse_root(&setup.committee, &setup.keys, &root);
-                        (sender, PeerMessage::Endorse { root, endorsement })
+                        (sender, PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }))
                     }
                     // The lie that would end an abstention soonest.
-                    Ok(PeerMessage::HeightQuery { nonce }) => {
-                        (sender, PeerMessage::HeightReport { nonce, height: 0 })
+                    Ok(PeerMessage::CatchUp(CatchUpMessage::HeightQuery { nonce })) => {
+                        (sender, PeerMessage::CatchUp(CatchUpMessage::HeightReport { nonce, height: 0 }))
                     }
                     Ok(
-                        answer @ (PeerMessage::Endorse { .. }
-                        | PeerMessage::Refuse { .. }
-                        | PeerMessage::ProbeReply { .. }),
+                        answer @ (PeerMessage::Aggregation(AggregationMessage::Endorse { .. })
+                        | PeerMessage::Aggregation(AggregationMessage::Refuse { .. })
+                        | PeerMessage::Aggregation(AggregationMessage::ProbeReply { .. })),
                     ) => {
                         // A dropped answer is requested again.
                         let _ = incoming.try_send((sender, answer));

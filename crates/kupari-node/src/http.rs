@@ -48,7 +48,7 @@ use axum::Router;
 use axum::routing::{get, post, put};
 use kupari_client::api::Status;
 use kupari_pool::Pool;
-use kupari_protocol::api::{Request, RequestError, Response};
+use kupari_protocol::api::{AccountRequest, FeedRequest, Request, RequestError, Response};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -116,11 +116,11 @@ impl Api {
     /// Executes `request`, and fails with a retryable error if the core does not answer in time.
     async fn call(&self, request: Request) -> Result<Response, RequestError> {
         let timeout = match request {
-            Request::GetMemberStatus => health::STATUS_TIMEOUT,
+            Request::Account(AccountRequest::GetMemberStatus) => health::STATUS_TIMEOUT,
             _ => CALL_TIMEOUT + Duration::from_millis(request.get_wait_ms()),
         };
         // A reader of events resumes on another node, and loses nothing by leaving at once.
-        let is_long_poll = matches!(request, Request::GetEvents { .. });
+        let is_long_poll = matches!(request, Request::Feed(FeedRequest::GetEvents { .. }));
         let drain = async {
             self.shutdown.cancelled().await;
             if !is_long_poll {

@@ -1,6 +1,7 @@
 //! Turns submitted batches into certified bundles.
 
 pub(crate) mod aggregator;
+pub(crate) mod endorser;
 pub(crate) mod lock_completer;
 pub(crate) mod message;
 pub(crate) mod pacemaker;

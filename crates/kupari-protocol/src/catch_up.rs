@@ -3,6 +3,6 @@
 pub(crate) mod abstention;
 pub(crate) mod audit;
 pub(crate) mod cut_sync;
-pub(crate) mod fetch_queue;
 pub(crate) mod message;
 pub(crate) mod recovery;
+pub(crate) mod update;

@@ -2,11 +2,12 @@
 
 pub(crate) mod apply;
 pub(crate) mod conflicts;
-pub(crate) mod endorser;
 pub(crate) mod evidence;
+pub(crate) mod fetch_queue;
 pub(crate) mod ledger_cut;
 pub(crate) mod message;
 pub(crate) mod recent;
+pub(crate) mod record;
 pub(crate) mod rules;
 pub(crate) mod seals;
 pub(crate) mod state;

@@ -17,9 +17,9 @@ pub(crate) use uplink::UplinkMonitor;
 pub(crate) use witness::Witness;
 pub use witness::WitnessTable;
 
-use crate::message::FailoverMessage;
+use crate::message::{FailoverMessage, NodeMessage};
 use crate::{Effect, PeerMessage};
 
 fn create_send(to: MemberId, message: FailoverMessage) -> Effect {
-    Effect::SendPeer { to, message: PeerMessage::Failover(Box::new(message)) }
+    Effect::SendPeer { to, message: PeerMessage::Node(NodeMessage::Failover(Box::new(message))) }
 }

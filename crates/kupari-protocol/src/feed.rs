@@ -5,5 +5,7 @@ pub(crate) mod imports;
 pub(crate) mod incoming;
 pub(crate) mod message;
 pub(crate) mod page_check;
+pub(crate) mod record;
+pub(crate) mod request;
 pub(crate) mod state;
 pub(crate) mod statements;

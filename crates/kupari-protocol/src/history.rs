@@ -8,7 +8,8 @@ pub(crate) mod evicted;
 pub(crate) mod forgotten;
 mod memory;
 pub(crate) mod query;
-pub(crate) mod sink;
+mod record;
+mod sink;
 
 use std::io;
 use std::sync::Arc;
@@ -23,6 +24,8 @@ pub use entry::{
     derive_spelling_key,
 };
 pub use memory::MemoryHistory;
+pub(crate) use record::HistoryRecord;
+pub(crate) use sink::HistorySink;
 
 /// A boundary between entries. The default value is the beginning.
 #[derive(

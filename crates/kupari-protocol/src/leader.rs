@@ -31,6 +31,7 @@ use kupari_types::{Committee, CutEntry, Digest, MemberId, Time};
 use rand::rngs::StdRng;
 
 use crate::aggregation::aggregator::Aggregator;
+use crate::aggregation::endorser::Endorser;
 use crate::aggregation::lock_completer::Finisher;
 use crate::aggregation::ranking::Ranking;
 pub use crate::aggregation::ranking::rank_aggregators;
@@ -41,9 +42,9 @@ use crate::catch_up::abstention::Abstainer;
 use crate::catch_up::audit::{Auditor, HeadGossip};
 use crate::catch_up::cut_sync::CatchUp;
 use crate::catch_up::recovery::LockRecovery;
-use crate::chain::endorser::Endorser;
 use crate::chain::seals::Seals;
 pub(crate) use crate::chain::view_age::HeightBound;
+use crate::clients::Clients;
 use crate::feed::backfill::Backfill;
 use crate::feed::imports::Importer;
 use crate::feed::incoming::Feed;
@@ -52,7 +53,6 @@ pub use crate::feed::page_check::{CheckedPage, PageCheck};
 use crate::feed::statements::StatementKeeper;
 use crate::migration::feed_correction::FeedCorrector;
 use crate::payer::Payer;
-use crate::payments::clients::Clients;
 pub(crate) use crate::payments::id_registry::IdRegistry;
 use crate::step::context::Context;
 use crate::step::gate::{Gate, Released};
@@ -62,8 +62,9 @@ use jobs::JobQueue;
 use crate::api::Request;
 use crate::failover::SessionTag;
 use crate::history::{HistoryEntry, HistoryStore};
-use crate::message::{Bundle, PeerMessage};
+use crate::message::{AggregationMessage, Bundle};
 use crate::node_io::Origin;
+use crate::payments::record::PaymentsRecord;
 use crate::state::{MemberState, Record, Recovery};
 use crate::watcher::SettlementStall;
 use crate::{Effect, Tuning};
@@ -126,7 +127,7 @@ impl Leader {
         let mut context = Context::new(options, Gate::new(signer, first_index));
         crate::catch_up::recovery::report_due_rollback(&mut context);
         if !context.state().omitted_payments().is_enabled {
-            context.record_lazily(Record::EnableOmittedPayments);
+            context.record_lazily(PaymentsRecord::EnableOmittedPayments);
         }
         let member_count = context.committee.member_count();
         let needs_locks = context.state().recovery() == Some(Recovery::Locks);
@@ -320,7 +321,7 @@ impl Leader {
         for released in actions {
             match released {
                 Released::Endorsement { aggregator, root, endorsement } => {
-                    context.send(aggregator, PeerMessage::Endorse { root, endorsement });
+                    context.send(aggregator, AggregationMessage::Endorse { root, endorsement });
                 }
                 Released::Header(signed) => {
                     self.payer.handle_signed(context, &self.ranking, signed)

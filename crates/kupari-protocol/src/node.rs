@@ -28,7 +28,7 @@ use crate::api::{Request, RequestError};
 use crate::failover::{SessionTag, UplinkMonitor, Witness, WitnessCaller};
 use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::{Committed, IdRegistry, Leader, LeaderOptions, LedgerClock};
-use crate::message::{Bundle, PeerMessage};
+use crate::message::{Bundle, NodeMessage, PeerMessage};
 use crate::node_io::{Effect, Input, Origin, SiblingMessage};
 use crate::state::{HistorySink, MemberState};
 use crate::watcher::{SettlementStall, SettlementStatus, Watcher};
@@ -223,9 +223,10 @@ impl<H: HistoryStore> Node<H> {
         let (own_id, member_count) = (self.options.member, self.committee.member_count());
         let is_peer = |member: MemberId| member != own_id && member.index() < member_count;
         match input {
-            Input::PeerMessage { from, message: PeerMessage::Failover(message) }
-                if is_peer(from) =>
-            {
+            Input::PeerMessage {
+                from,
+                message: PeerMessage::Node(NodeMessage::Failover(message)),
+            } if is_peer(from) => {
                 self.handle_failover_message(from, *message)?;
             }
             Input::PeerMessage { from, message } => {

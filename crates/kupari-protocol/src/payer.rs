@@ -20,11 +20,13 @@ use kupari_types::{Batch, Header, MAX_BATCH_PAYMENTS, MemberId, SignedHeader};
 use rand::RngExt;
 
 use crate::aggregation::ranking::Ranking;
+use crate::chain::record::ChainRecord;
 use crate::chain::seals::is_chain_sealed;
-use crate::message::PeerMessage;
+use crate::message::{AggregationMessage, PaymentsMessage};
 use crate::payments::batch_builder::{BatchBuilder, record_batch};
+use crate::payments::record::PaymentsRecord;
 use crate::safety::Session;
-use crate::state::{Record, Recovery};
+use crate::state::Recovery;
 use crate::step::context::Context;
 use crate::step::gate::Action;
 
@@ -149,14 +151,14 @@ impl Payer {
         self.submit(context, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {
             if context.committee.contains(payee) {
-                context.send(payee, PeerMessage::Remittances { index, proof });
+                context.send(payee, PaymentsMessage::Remittances { index, proof });
             }
         }
     }
 
     fn submit(&mut self, context: &mut Context, ranking: &Ranking, batch: Arc<Batch>) {
         let aggregator = ranking.select_aggregator(context);
-        context.send(aggregator, PeerMessage::Submit(batch.clone()));
+        context.send(aggregator, AggregationMessage::Submit(batch.clone()));
         let retry_ms = context.schedule(context.cadence.get_timeout_ms());
         self.phase = Phase::Outstanding(Outstanding {
             batch,
@@ -207,7 +209,7 @@ impl Payer {
             if context.state().ledger().get_account(context.member).seal.is_some() {
                 return;
             }
-            context.record(Record::FinishRecovery);
+            context.record(ChainRecord::FinishRecovery);
         }
         self.batch_builder.build_batch(context);
     }
@@ -220,7 +222,7 @@ impl Payer {
             && pending_header.as_ref() != Some(lock.header())
         {
             if pending_header.is_some() {
-                context.record(Record::RequeueBatch);
+                context.record(PaymentsRecord::RequeueBatch);
             }
             self.session = Session::default();
             return self.submit(context, ranking, lock);
@@ -249,7 +251,7 @@ impl Payer {
             if head.is_some_and(|header| header.is_skip() && header.sequence_count > 0) {
                 return build_empty_header(context);
             }
-            context.record(Record::FinishRecovery);
+            context.record(ChainRecord::FinishRecovery);
         }
         let is_idle = context.state().outbox().queue().is_empty() && !is_header_required(context);
         if is_idle
@@ -272,7 +274,7 @@ impl Payer {
         if is_chain_sealed(context) {
             // The watcher submits locks, so the seal then executes the batch.
             if context.state().get_lock(context.member).is_none() {
-                context.record(Record::create_lock([outstanding.batch.clone()]));
+                context.record(ChainRecord::create_lock([outstanding.batch.clone()]));
             }
             return;
         }
@@ -309,7 +311,7 @@ impl Payer {
         outstanding.extension_count = 0;
         let backoff_ms = timeout_ms << (outstanding.attempt_count / 3).min(4);
         outstanding.retry_ms = context.schedule(backoff_ms.min(MAX_HEDGE_MS));
-        context.send(outstanding.aggregator, PeerMessage::Submit(outstanding.batch.clone()));
+        context.send(outstanding.aggregator, AggregationMessage::Submit(outstanding.batch.clone()));
     }
 }
 

@@ -4,5 +4,6 @@ pub(crate) mod context;
 pub(crate) mod gate;
 pub(crate) mod invalid;
 pub(crate) mod ledger_clock;
+pub(crate) mod message;
 pub(crate) mod peers;
 pub(crate) mod wall_clock;

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::MissingRange;
+use kupari_protocol::message::AggregationMessage;
 use kupari_types::ledger::LedgerView;
 use kupari_types::{Certificate, Committee, Cut, Digest, Generation, Header, MemberId, MemberSet};
 
@@ -106,7 +107,9 @@ impl Checker {
     }
 
     pub fn observe_message(&mut self, message: &PeerMessage) {
-        let (PeerMessage::Bundle(bundle) | PeerMessage::RelayedBundle(bundle)) = message else {
+        let (PeerMessage::Aggregation(AggregationMessage::Bundle(bundle))
+        | PeerMessage::Aggregation(AggregationMessage::RelayedBundle(bundle))) = message
+        else {
             return;
         };
         self.chains.observe_batches(&bundle.batches);

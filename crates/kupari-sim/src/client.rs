@@ -6,8 +6,8 @@ mod payments;
 
 use kupari_protocol::Input;
 use kupari_protocol::api::{
-    Balance, BalanceAlert, FundsPolicy, PaymentOptions, PaymentRequest, PaymentStatus, Priority,
-    Request, RequestError, Response,
+    AccountRequest, Balance, BalanceAlert, FeedRequest, FundsPolicy, PaymentOptions,
+    PaymentRequest, PaymentStatus, Priority, QueueRequest, Request, RequestError, Response,
 };
 use kupari_types::{CertificateVerifier, MemberId, Remittance};
 use rand::RngExt;
@@ -116,7 +116,12 @@ impl Simulation {
             self.submit_random_payments(group);
             self.send_random_query(group);
         } else {
-            self.send_request(group, 1, Request::GetBalance, CallKind::Other);
+            self.send_request(
+                group,
+                1,
+                Request::Account(AccountRequest::GetBalance),
+                CallKind::Other,
+            );
         }
         let payments = self.groups[group].client.payments.iter().enumerate();
         let unfinished = payments.filter(|(_, payment)| !payment.is_finished());
@@ -193,10 +198,10 @@ impl Simulation {
     fn cancel_payment(&mut self, group: GroupId, index: usize) {
         let payment = &mut self.groups[group].client.payments[index];
         payment.is_cancel_requested = true;
-        let request = Request::Cancel {
+        let request = Request::Queue(QueueRequest::Cancel {
             id: payment.request.remittance.id.clone(),
             may_cancel_withdrawal: true,
-        };
+        });
         let kind = CallKind::Cancel(index, self.get_binding_status(group, index));
         self.send_request(group, 1, request, kind);
     }
@@ -204,7 +209,12 @@ impl Simulation {
     /// Confirms a held payment, even one that is paid: no confirmation may pay an unchanged retry.
     fn confirm_payment(&mut self, group: GroupId, index: usize) {
         let id = self.groups[group].client.payments[index].request.remittance.id.clone();
-        self.send_request(group, 1, Request::Confirm { id }, CallKind::Confirm);
+        self.send_request(
+            group,
+            1,
+            Request::Queue(QueueRequest::Confirm { id }),
+            CallKind::Confirm,
+        );
     }
 
     /// Submits the id of a saved payment with another payee. The chain checker fails if that is paid.
@@ -221,7 +231,7 @@ impl Simulation {
             self.send_request(
                 group,
                 1,
-                Request::Submit { payments, wait_ms: 0 },
+                Request::Queue(QueueRequest::Submit { payments, wait_ms: 0 }),
                 CallKind::ConflictingSubmit,
             );
         }
@@ -233,7 +243,7 @@ impl Simulation {
         self.send_request(
             group,
             1,
-            Request::GetPayment { id },
+            Request::Queue(QueueRequest::GetPayment { id }),
             self.describe_payments(group, &[index]),
         );
     }
@@ -249,7 +259,12 @@ impl Simulation {
         let wait_ms = *[0, 0, 1_000].choose(&mut self.rng).unwrap();
         let kind = self.describe_payments(group, indexes);
         let node_count = if self.rng.random_bool(0.2) { 3 } else { 1 };
-        self.send_request(group, node_count, Request::Submit { payments, wait_ms }, kind);
+        self.send_request(
+            group,
+            node_count,
+            Request::Queue(QueueRequest::Submit { payments, wait_ms }),
+            kind,
+        );
     }
 
     fn send_random_query(&mut self, group: GroupId) {
@@ -264,25 +279,29 @@ impl Simulation {
                 let mut changed = payment.request.clone();
                 payments::toggle_reference(&mut changed);
                 (
-                    Request::Submit { payments: vec![changed], wait_ms: 0 },
+                    Request::Queue(QueueRequest::Submit { payments: vec![changed], wait_ms: 0 }),
                     CallKind::ConflictingSubmit,
                 )
             }
             (6, Some(sequence)) => {
                 let kind = CallKind::Receipt { sequence, amount: payment.request.amount };
-                (Request::GetReceipt { payer: client.member, sequence }, kind)
+                (Request::Feed(FeedRequest::GetReceipt { payer: client.member, sequence }), kind)
             }
-            (7, _) => (Request::GetBalance, CallKind::Other),
-            (8, _) => (Request::GetMemberStatus, CallKind::Other),
-            (9, _) if self.rng.random_bool(0.1) => (Request::Settle, CallKind::Other),
+            (7, _) => (Request::Account(AccountRequest::GetBalance), CallKind::Other),
+            (8, _) => (Request::Account(AccountRequest::GetMemberStatus), CallKind::Other),
+            (9, _) if self.rng.random_bool(0.1) => {
+                (Request::Account(AccountRequest::Settle), CallKind::Other)
+            }
             (10, _) => return self.reread_feed(group),
             (11, _) => {
                 // Near the latest balance, so that it is crossed.
                 let available = client.latest_balance.map_or(0, |balance| balance.available as u64);
                 let low_below = available.saturating_sub(AMOUNT_UNIT);
                 let alert = BalanceAlert { low_below, restored_at: available + AMOUNT_UNIT };
-                let request =
-                    Request::SetBalanceAlert { alert: Some(alert), expected_version: None };
+                let request = Request::Account(AccountRequest::SetBalanceAlert {
+                    alert: Some(alert),
+                    expected_version: None,
+                });
                 (request, CallKind::Other)
             }
             _ => return,
@@ -292,7 +311,12 @@ impl Simulation {
 
     #[cfg(test)]
     pub fn request_member_status(&mut self, group: GroupId) {
-        self.send_request(group, 1, Request::GetMemberStatus, CallKind::Other);
+        self.send_request(
+            group,
+            1,
+            Request::Account(AccountRequest::GetMemberStatus),
+            CallKind::Other,
+        );
     }
 
     /// Sends `request` to `node_count` random nodes of `group`. Those that are down miss it.
@@ -380,7 +404,7 @@ impl Simulation {
                     self.send_request(
                         payee_group,
                         1,
-                        Request::ImportReceipt(receipt.clone()),
+                        Request::Feed(FeedRequest::ImportReceipt(receipt.clone())),
                         CallKind::Other,
                     );
                 }

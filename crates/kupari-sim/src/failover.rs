@@ -1,6 +1,6 @@
 //! The links and the file of a node as a witness, and the records that pairs propose.
 
-use kupari_protocol::message::{FailoverMessage, SignedRequest};
+use kupari_protocol::message::{FailoverMessage, NodeMessage, SignedRequest};
 use kupari_protocol::{Effect, Input, PeerMessage, WitnessTable};
 use kupari_replication::WitnessRequest;
 use kupari_types::MemberId;
@@ -22,7 +22,7 @@ impl Simulation {
         delay_ms: u64,
     ) {
         let from = self.hosts[sender].member;
-        if let PeerMessage::Failover(message) = &mut message
+        if let PeerMessage::Node(NodeMessage::Failover(message)) = &mut message
             && let FailoverMessage::Reply { is_complete, register, latest_header, .. } =
                 &mut **message
             && !self.checker.is_honest(from)
@@ -75,7 +75,10 @@ impl Simulation {
             {
                 self.report.increment("record submitted to the ledger");
                 self.observe_record(host, *record);
-            } else if let Effect::SendPeer { message: PeerMessage::Failover(message), .. } = effect
+            } else if let Effect::SendPeer {
+                message: PeerMessage::Node(NodeMessage::Failover(message)),
+                ..
+            } = effect
                 && let FailoverMessage::Request(SignedRequest { request, .. }) = **message
                 && !key_uses.is_empty()
             {

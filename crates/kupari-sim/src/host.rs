@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kupari_protocol::api::RequestId;
 use kupari_protocol::history::MemoryHistory;
+use kupari_protocol::message::AggregationMessage;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage, WitnessTable};
 use kupari_replication::Write;
 use kupari_types::ledger::{ReplicaId, WriterRecord};
@@ -271,11 +272,14 @@ impl Simulation {
             if let Effect::SendPeer { message, .. } | Effect::Broadcast(message) = effect {
                 self.checker.observe_message(message);
                 // Only shards of this bundle may ever be sent.
-                if let PeerMessage::BundleNotice(notice, _) = message
+                if let PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, _)) =
+                    message
                     && let Some(process) = &self.hosts[id.host].process
                     && let Some(bundle) = process.node.find_relayed_bundle(&notice.digest)
                 {
-                    self.checker.observe_message(&PeerMessage::Bundle(bundle.clone()));
+                    self.checker.observe_message(&PeerMessage::Aggregation(
+                        AggregationMessage::Bundle(bundle.clone()),
+                    ));
                 }
             }
         }

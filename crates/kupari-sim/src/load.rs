@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_contract::MemoryLedger;
-use kupari_protocol::api::{Cursor, EventBody, EventStart, Request, Response};
+use kupari_protocol::api::{
+    Cursor, EventBody, EventStart, FeedRequest, QueueRequest, Request, Response,
+};
 use kupari_protocol::history::MemoryHistory;
 use kupari_protocol::{Effect, Input, Node, NodeOptions, PeerMessage};
 use kupari_types::encoding::get_encoded_size;
@@ -181,12 +183,13 @@ impl LoadSimulation {
             self.workload.create_payments(self.now_ms, CLIENT_INTERVAL_MS, self.rate)
         {
             self.links.occupy_uplink(payer, payments.len() * PAYER_API_BYTES);
-            self.send_request(payer, Request::Submit { payments, wait_ms: 0 });
+            self.send_request(payer, Request::Queue(QueueRequest::Submit { payments, wait_ms: 0 }));
         }
         for index in 0..self.members.len() {
             if self.members[index].feed_request_id.is_none() {
                 let after = EventStart::Cursor(self.members[index].cursor);
-                let request = Request::GetEvents { after, limit: 1_000, wait_ms: 10_000 };
+                let request =
+                    Request::Feed(FeedRequest::GetEvents { after, limit: 1_000, wait_ms: 10_000 });
                 self.members[index].feed_request_id = Some(self.send_request(index, request));
             }
         }

@@ -17,7 +17,7 @@ mod status;
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::Bundle;
+use kupari_protocol::message::{Bundle, ChainMessage};
 use kupari_types::{Batch, CertifiedHeader, Head, MemberId};
 
 use crate::Config;
@@ -121,7 +121,9 @@ impl Simulation {
     }
 
     fn reveal_certificate(&mut self, bundle: &Bundle, recipients: &[MemberId]) -> Outcome {
-        let message = PeerMessage::Certified(Box::new(self.get_certified_header(bundle)));
+        let message = PeerMessage::Chain(ChainMessage::Certified(Box::new(
+            self.get_certified_header(bundle),
+        )));
         self.send_as_member(BYZANTINE, recipients, message);
         self.run_for(300)
     }

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use kupari_node::Setup;
-use kupari_protocol::api::{FundsPolicy, PaymentOptions, PaymentRequest, Request};
-use kupari_protocol::message::{Bundle, CutRequest, CutScope, Direction, ReceiptQuery};
+use kupari_protocol::api::{FundsPolicy, PaymentOptions, PaymentRequest, QueueRequest, Request};
+use kupari_protocol::message::{
+    AggregationMessage, Bundle, CatchUpMessage, CutRequest, CutScope, Direction, FeedMessage,
+    ReceiptQuery,
+};
 use kupari_protocol::{PeerMessage, Tuning, rank_aggregators};
 use kupari_sim::Behavior;
 use kupari_types::{Batch, Cut, Digest, MemberId, MemberSet, PaymentList, Remittance, Time};
@@ -94,12 +97,12 @@ impl Attacker {
             amount: 1,
             options: PaymentOptions { on_insufficient_funds, ..PaymentOptions::default() }.into(),
         };
-        Request::Submit { payments: vec![payment], wait_ms: 0 }
+        Request::Queue(QueueRequest::Submit { payments: vec![payment], wait_ms: 0 })
     }
 
     /// Records each time that the twins sign different headers at one index.
     pub fn observe_own_message(&mut self, links: &mut Links, message: &PeerMessage) {
-        if let PeerMessage::Submit(batch) = message
+        if let PeerMessage::Aggregation(AggregationMessage::Submit(batch)) = message
             && batch.header().payer == self.setup.member
             && let Some(previous) = self.own_batch.replace(batch.clone())
             && previous.header().conflicts_with(batch.header())
@@ -111,7 +114,7 @@ impl Attacker {
 
     /// Records an honest member's endorsement of an overdraft, or of both conflicting payments.
     pub fn observe_message(&mut self, links: &mut Links, from: MemberId, message: &PeerMessage) {
-        if let PeerMessage::Endorse { root, .. } = message
+        if let PeerMessage::Aggregation(AggregationMessage::Endorse { root, .. }) = message
             && links.is_honest(from)
             && let Some(proposal) =
                 self.proposals.iter_mut().find(|proposal| proposal.root == *root)
@@ -167,7 +170,10 @@ impl Attacker {
         }
         for (index, proposal) in self.proposals.iter().enumerate() {
             let audience = self.honest_members.iter().skip(index).step_by(amounts.len());
-            links.send_unchanged(audience.copied(), &PeerMessage::Bundle(proposal.bundle.clone()));
+            links.send_unchanged(
+                audience.copied(),
+                &PeerMessage::Aggregation(AggregationMessage::Bundle(proposal.bundle.clone())),
+            );
             links.log.record_attack(name);
         }
         self.proposals.reverse();
@@ -182,7 +188,8 @@ impl Attacker {
         batches.sort_by_key(|batch| batch.header().payer);
         batches.dedup_by_key(|batch| batch.header().payer);
         if !batches.is_empty() {
-            let message = PeerMessage::Bundle(Arc::new(Bundle { batches }));
+            let message =
+                PeerMessage::Aggregation(AggregationMessage::Bundle(Arc::new(Bundle { batches })));
             links.send_unchanged(self.honest_members.iter().copied(), &message);
             links.log.record_attack(Behavior::Flood);
         }
@@ -194,19 +201,21 @@ impl Attacker {
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let batch = links.observations.batches.choose(&mut links.rng).cloned();
         let request = match links.rng.random_range(0..5) {
-            0 => PeerMessage::CutRequest(CutRequest {
+            0 => PeerMessage::CatchUp(CatchUpMessage::CutRequest(CutRequest {
                 view_height: Some(0),
                 indexes: vec![0; member_count],
                 scope: CutScope::Full,
-            }),
-            1 => PeerMessage::LockQuery {
+            })),
+            1 => PeerMessage::CatchUp(CatchUpMessage::LockQuery {
                 nonce: links.rng.random(),
                 indexes: vec![0; member_count],
                 failure_end: Default::default(),
-            },
-            2 => PeerMessage::ReceiptQuery(query),
-            3 => PeerMessage::Probe,
-            _ => batch.map_or(PeerMessage::Probe, PeerMessage::Submit),
+            }),
+            2 => PeerMessage::Feed(FeedMessage::ReceiptQuery(query)),
+            3 => PeerMessage::Aggregation(AggregationMessage::Probe),
+            _ => batch.map_or(PeerMessage::Aggregation(AggregationMessage::Probe), |batch| {
+                AggregationMessage::Submit(batch).into()
+            }),
         };
         let turn = (now.unix_ms / Tuning::default().rotation_ms) as usize % member_count;
         let aggregators = self.ranking.iter().copied().cycle().skip(turn);

@@ -9,7 +9,9 @@ use axum::response::IntoResponse;
 use kupari_client::api::{
     self as json, Acknowledgement, Balance, ErrorCode, Member, MemberList, NewBalanceAlert,
 };
-use kupari_protocol::api::{self as core, BalanceAlert, Request, RequestError, Response};
+use kupari_protocol::api::{
+    self as core, AccountRequest, BalanceAlert, Request, RequestError, Response,
+};
 
 use super::authorization::Caller;
 use super::error::ApiError;
@@ -88,7 +90,10 @@ async fn replace_alert(api: &Api, alert: Option<BalanceAlert>) -> Result<Json<Ba
         let expected_version = Some(fetch_balance(api).await?.alert_version);
         // A timer fires only after the runtime has polled its sockets. The read's answer may not wait for that.
         tokio::time::sleep(Duration::from_millis(1)).await;
-        match api.call(Request::SetBalanceAlert { alert, expected_version }).await {
+        match api
+            .call(Request::Account(AccountRequest::SetBalanceAlert { alert, expected_version }))
+            .await
+        {
             Err(RequestError::AlertChanged) => {}
             result => return Ok(convert_balance(api, expect_balance(result?)?)),
         }
@@ -96,7 +101,7 @@ async fn replace_alert(api: &Api, alert: Option<BalanceAlert>) -> Result<Json<Ba
 }
 
 async fn fetch_balance(api: &Api) -> Result<core::Balance, ApiError> {
-    expect_balance(api.call(Request::GetBalance).await?)
+    expect_balance(api.call(Request::Account(AccountRequest::GetBalance)).await?)
 }
 
 fn expect_balance(response: Response) -> Result<core::Balance, ApiError> {
@@ -155,7 +160,7 @@ pub(super) async fn request_settlement(
     _: Query<NoParameters>,
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_scope(Scope::Admin)?;
-    call_for_acknowledgement(&api, Request::Settle).await
+    call_for_acknowledgement(&api, Request::Account(AccountRequest::Settle)).await
 }
 
 /// End the member's abstention
@@ -174,7 +179,7 @@ pub(super) async fn end_abstention(
     _: Query<NoParameters>,
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_scope(Scope::Admin)?;
-    call_for_acknowledgement(&api, Request::EndAbstention).await
+    call_for_acknowledgement(&api, Request::Account(AccountRequest::EndAbstention)).await
 }
 
 /// Executes a `request` that starts background work.

@@ -11,7 +11,7 @@ use kupari_client::api::{
 };
 use kupari_protocol::api::{
     CheckVersion, Failure, ListQuery, Listing, PaymentError, PaymentRequest, PaymentStatus,
-    PaymentView, Request, RequestError, Response, WaitingOn, is_path_safe,
+    PaymentView, QueueRequest, Request, RequestError, Response, WaitingOn, is_path_safe,
 };
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::normalize_text;
@@ -151,7 +151,7 @@ async fn fetch_id_failures(
     requests: &ParsedRows,
 ) -> Result<Vec<Option<Failure>>, ApiError> {
     let ids = requests.iter().flatten().map(|request| request.remittance.id.clone());
-    match api.call(Request::FindIdFailures(ids.collect())).await? {
+    match api.call(Request::Queue(QueueRequest::FindIdFailures(ids.collect()))).await? {
         Response::IdFailures(failures) => Ok(failures),
         _ => Err(ApiError::unexpected_response()),
     }

@@ -11,7 +11,8 @@ use axum::response::{IntoResponse, Response as HttpResponse};
 use futures_util::{Stream, StreamExt, stream};
 use kupari_client::api::{ErrorCode, EventPage, LATEST_CURSOR};
 use kupari_protocol::api::{
-    Cursor, EVENT_BYTES, Event, EventStart, MAX_EVENT_LIMIT, Request, RequestError, Response,
+    Cursor, EVENT_BYTES, Event, EventStart, FeedRequest, MAX_EVENT_LIMIT, Request, RequestError,
+    Response,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -89,7 +90,7 @@ async fn fetch_page(
 ) -> Result<Page, ApiError> {
     // A client that disconnects drops its handler, and the core then ends the call too.
     let _lease = try_acquire_lease(&api.event_calls, 1).ok_or(RequestError::Overloaded)?;
-    match api.call(Request::GetEvents { after, limit, wait_ms }).await? {
+    match api.call(Request::Feed(FeedRequest::GetEvents { after, limit, wait_ms })).await? {
         Response::Events { events, next_cursor } => Ok(Page { events, next_cursor }),
         _ => Err(ApiError::unexpected_response()),
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use kupari_client::api::{Health, LinkQuality, MemberStatus, NodeStatus, SiblingStatus, Status};
-use kupari_protocol::api::{self as core, Request, RequestError, Response};
+use kupari_protocol::api::{self as core, AccountRequest, Request, RequestError, Response};
 use kupari_protocol::message;
 use kupari_types::Parameters;
 
@@ -63,16 +63,17 @@ pub(super) async fn get_shared_status(api: &Api) -> Status {
 /// Combines this node's own status with the leader's view of the member.
 async fn collect_status(api: &Api) -> Status {
     let (mut leader_stall, mut offline_payer_count) = (None, 0);
-    let (member_status, member_waiting_on) = match api.call(Request::GetMemberStatus).await {
-        Ok(Response::MemberStatus(status)) => {
-            leader_stall.clone_from(&status.settlement_stall);
-            offline_payer_count = status.offline_abstained_payer_count;
-            (Some(convert_member_status(&api.node, &status)), status.waiting_on)
-        }
-        Ok(_) => (None, Some(ApiError::unexpected_response().0.detail)),
-        Err(RequestError::NotReady(reason)) => (None, Some(reason)),
-        Err(error) => (None, Some(error.to_string())),
-    };
+    let (member_status, member_waiting_on) =
+        match api.call(Request::Account(AccountRequest::GetMemberStatus)).await {
+            Ok(Response::MemberStatus(status)) => {
+                leader_stall.clone_from(&status.settlement_stall);
+                offline_payer_count = status.offline_abstained_payer_count;
+                (Some(convert_member_status(&api.node, &status)), status.waiting_on)
+            }
+            Ok(_) => (None, Some(ApiError::unexpected_response().0.detail)),
+            Err(RequestError::NotReady(reason)) => (None, Some(reason)),
+            Err(error) => (None, Some(error.to_string())),
+        };
     let local = api.node.get_local_status();
     let node = convert_node_status(&api.node, &local);
     let committee = api.node.committee();

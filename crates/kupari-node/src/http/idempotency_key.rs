@@ -2,7 +2,7 @@
 
 use axum::http::HeaderMap;
 use kupari_client::api::{ErrorCode, IDEMPOTENCY_KEY_HEADER, NewPayment};
-use kupari_protocol::api::{Request, RequestError, parse_quoted_key};
+use kupari_protocol::api::{QueueRequest, Request, RequestError, parse_quoted_key};
 use kupari_types::MAX_ID_BYTES;
 use kupari_types::text::is_equivalent;
 
@@ -50,7 +50,7 @@ pub(super) async fn apply_idempotency_key(
 
 /// Returns whether the member has a payment with `id`. Fails if it may have forgotten one.
 pub(super) async fn has_payment(api: &Api, id: &str) -> Result<bool, RequestError> {
-    match api.call(Request::GetPayment { id: id.to_owned() }).await {
+    match api.call(Request::Queue(QueueRequest::GetPayment { id: id.to_owned() })).await {
         Err(RequestError::NotFound) => Ok(false),
         result => result.map(|_| true),
     }

@@ -12,7 +12,8 @@ use kupari_client::api::{
     Payment, PaymentStatus, Problem, REPLAYED_HEADER, Submission,
 };
 use kupari_protocol::api::{
-    FundsPolicy, PaymentOptions, PaymentRequest, Priority, Request, RequestError, Response,
+    FundsPolicy, PaymentOptions, PaymentRequest, Priority, QueueRequest, Request, RequestError,
+    Response,
 };
 use kupari_types::text::is_equivalent;
 use kupari_types::{Committee, Genesis, MemberId, Remittance};
@@ -98,12 +99,18 @@ pub(super) async fn submit_payment(
         }
         (None, Some(text)) => {
             let check_version = parse_check_version(&text)?;
-            Request::SubmitChecked { payment: payment.into(), check_version, wait_ms }
+            Request::Queue(QueueRequest::SubmitChecked {
+                payment: payment.into(),
+                check_version,
+                wait_ms,
+            })
         }
-        (Some(quoted_key), None) => {
-            Request::SubmitWithQuotedKey { payment: payment.into(), quoted_key, wait_ms }
-        }
-        (None, None) => Request::Submit { payments: vec![payment], wait_ms },
+        (Some(quoted_key), None) => Request::Queue(QueueRequest::SubmitWithQuotedKey {
+            payment: payment.into(),
+            quoted_key,
+            wait_ms,
+        }),
+        (None, None) => Request::Queue(QueueRequest::Submit { payments: vec![payment], wait_ms }),
     };
     let result = call_for_submissions(&api, request).await?.next();
     let Submission { payment, replayed } = result.ok_or_else(ApiError::unexpected_response)??;
@@ -145,7 +152,8 @@ pub(super) async fn submit_bulk(
     let parse_results: Vec<_> = rows.into_iter().map(parse_row).collect();
     drop((body, body_reservation));
 
-    let request = Request::Submit { payments: requests, wait_ms: parameters.wait.0 };
+    let request =
+        Request::Queue(QueueRequest::Submit { payments: requests, wait_ms: parameters.wait.0 });
     let mut submissions = call_for_submissions(&api, request).await?;
     let results = parse_results.into_iter().map(|parse_result| {
         match parse_result
@@ -230,7 +238,7 @@ pub(super) async fn get_payment(
     _: Query<NoParameters>,
     Path(id): Path<String>,
 ) -> Result<Json<Payment>, ApiError> {
-    call_for_payment(&api, Request::GetPayment { id }).await.map(Json)
+    call_for_payment(&api, Request::Queue(QueueRequest::GetPayment { id })).await.map(Json)
 }
 
 /// Get the payment whose id is `bulk`
@@ -271,7 +279,7 @@ pub(super) async fn cancel_payment(
     caller.require_scope(Scope::Pay)?;
     // The leader applies the permission, because the id may become a withdrawal's at any moment.
     let may_cancel_withdrawal = authorize_payee(&caller, Genesis::LEDGER_NAME).is_ok();
-    let request = Request::Cancel { id: id.clone(), may_cancel_withdrawal };
+    let request = Request::Queue(QueueRequest::Cancel { id: id.clone(), may_cancel_withdrawal });
     let mut result = call_for_payment(&api, request).await;
     if is_not_found(&result)
         && let Some(form_id) = decode_form_id(&uri)
@@ -325,9 +333,14 @@ async fn cancel_unused_alias(
     id: String,
     may_cancel_withdrawal: bool,
 ) -> Result<Payment, ApiError> {
-    let mut result = call_for_payment(api, Request::GetPayment { id: id.clone() }).await;
+    let mut result =
+        call_for_payment(api, Request::Queue(QueueRequest::GetPayment { id: id.clone() })).await;
     if is_not_found(&result) {
-        result = call_for_payment(api, Request::Cancel { id, may_cancel_withdrawal }).await;
+        result = call_for_payment(
+            api,
+            Request::Queue(QueueRequest::Cancel { id, may_cancel_withdrawal }),
+        )
+        .await;
     }
     let payment = result?;
     let may_be_paid = !payment.status.is_failed()
@@ -360,9 +373,9 @@ pub(super) async fn confirm_payment(
     Path(id): Path<String>,
 ) -> Result<Json<Payment>, ApiError> {
     caller.require_scope(Scope::Pay)?;
-    let payment = call_for_payment(&api, Request::GetPayment { id }).await?;
+    let payment = call_for_payment(&api, Request::Queue(QueueRequest::GetPayment { id })).await?;
     authorize_payee(&caller, &payment.payee)?;
-    call_for_payment(&api, Request::Confirm { id: payment.id }).await.map(Json)
+    call_for_payment(&api, Request::Queue(QueueRequest::Confirm { id: payment.id })).await.map(Json)
 }
 
 async fn call_for_payment(api: &Api, request: Request) -> Result<Payment, ApiError> {
@@ -391,7 +404,7 @@ pub(super) async fn reconcile_payee(
 ) -> Result<impl IntoResponse, ApiError> {
     caller.require_scope(Scope::Admin)?;
     let payee = find_payee(api.node.committee(), &caller, &name)?;
-    call_for_acknowledgement(&api, Request::Reconcile { payee }).await
+    call_for_acknowledgement(&api, Request::Queue(QueueRequest::Reconcile { payee })).await
 }
 
 /// Only the `admin` scope may create or change a withdrawal.

@@ -3,7 +3,7 @@
 use axum::body::Body;
 use axum::response::{IntoResponse, Response as HttpResponse};
 use kupari_client::api::{Acknowledgement, ErrorCode, ReceiptDocument};
-use kupari_protocol::api::{Request, RequestError, Response};
+use kupari_protocol::api::{FeedRequest, Request, RequestError, Response};
 use kupari_types::MAX_RECEIPT_BYTES;
 
 use super::account::call_for_acknowledgement;
@@ -44,7 +44,8 @@ pub(super) async fn get_receipt(
     })?;
     let permit = api.receipt_threads.acquire_permit().await?;
     // The task keeps the permit while the core works, even if the client disconnects.
-    let (task_api, request) = (api.0.clone(), Request::GetReceipt { payer, sequence });
+    let (task_api, request) =
+        (api.0.clone(), Request::Feed(FeedRequest::GetReceipt { payer, sequence }));
     let call = tokio::spawn(async move { (task_api.call(request).await, permit) });
     let (result, permit) = call.await.map_err(|_| create_stopping_error())?;
     let document = match result {
@@ -85,5 +86,6 @@ pub(super) async fn import_receipt(
     let receipt = (document.check_json(&body))
         .and_then(move |()| document.decode_proof(committee))
         .map_err(|error| ApiError::new(ErrorCode::InvalidReceipt, error.get_field(), error))?;
-    call_for_acknowledgement(&api, Request::ImportReceipt(Box::new(receipt))).await
+    call_for_acknowledgement(&api, Request::Feed(FeedRequest::ImportReceipt(Box::new(receipt))))
+        .await
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_client::api::{ErrorCode, Problem};
-use kupari_protocol::api::{ListQuery, Listing, Request, RequestError, Response};
+use kupari_protocol::api::{ListQuery, Listing, QueueRequest, Request, RequestError, Response};
 
 use super::Api;
 use super::error::ApiError;
@@ -19,7 +19,8 @@ pub(super) async fn fetch_listing(
     api: &Api,
     query: ListQuery,
 ) -> Result<(Arc<Reports>, Listing), ApiError> {
-    let Response::Listing(listing) = api.call(Request::List(query)).await? else {
+    let Response::Listing(listing) = api.call(Request::Queue(QueueRequest::List(query))).await?
+    else {
         return Err(ApiError::unexpected_response());
     };
     let reports = get_reports(api)?;

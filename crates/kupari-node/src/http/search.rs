@@ -4,7 +4,7 @@ use axum::response::Response as HttpResponse;
 use kupari_client::api::{
     Direction, ErrorCode, ListedPayment, Order, PaymentPage, PaymentQuery, TextMatch, Timestamp,
 };
-use kupari_protocol::api::{ListQuery, Request};
+use kupari_protocol::api::{ListQuery, QueueRequest, Request};
 use kupari_types::Genesis;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::text::fold_text;
@@ -102,7 +102,7 @@ async fn wait_for_failure_backup(api: &Api, rows: &[Row<'_>]) -> Result<(), ApiE
         .filter_map(|row| Some(row.remittance.as_ref()?.id.clone()))
         .collect();
     if !ids.is_empty() {
-        api.call(Request::FindIdFailures(ids)).await?;
+        api.call(Request::Queue(QueueRequest::FindIdFailures(ids))).await?;
     }
     Ok(())
 }

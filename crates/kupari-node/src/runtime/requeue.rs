@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kupari_protocol::MemberState;
-use kupari_protocol::api::{PaymentError, PaymentRequest, Request, Response};
+use kupari_protocol::api::{PaymentError, PaymentRequest, QueueRequest, Request, Response};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{debug, error, info};
@@ -33,7 +33,7 @@ async fn requeue_payments(setup: Arc<Setup>, node: NodeHandle) -> Result<()> {
     let mut rejected_count = 0;
     for chunk in payments.chunks(CHUNK_PAYMENT_COUNT) {
         let results = loop {
-            match node.call(Request::Requeue(chunk.to_vec())).await {
+            match node.call(Request::Queue(QueueRequest::Requeue(chunk.to_vec()))).await {
                 Ok(Response::Submitted(results)) => break results,
                 result => debug!(error = ?result.err(), "cannot requeue payments yet"),
             }

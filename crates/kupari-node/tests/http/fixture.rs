@@ -6,7 +6,9 @@ use kupari_client::api::{NewPayment, Problem};
 use kupari_client::{NodeClient, TrustRoots, create_http_client};
 use kupari_node::handle::{Call, HandleBackend, NodeHandle};
 use kupari_node::http::{ApiConfig, Environment, Scope, create_token, serve_listener};
-use kupari_protocol::api::{PaymentStatus, PaymentView, Request, Response, Submission};
+use kupari_protocol::api::{
+    PaymentStatus, PaymentView, QueueRequest, Request, Response, Submission,
+};
 use kupari_types::MemberId;
 use kupari_types::testing::TestNetwork;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -70,7 +72,9 @@ impl Server {
     /// Answers the next call, which must submit one payment, with the status `saved`.
     pub async fn save_next_payment(&mut self) {
         let Call { request, responder } = self.receive_call().await;
-        let Request::Submit { mut payments, .. } = request else { panic!("{request:?}") };
+        let Request::Queue(QueueRequest::Submit { mut payments, .. }) = request else {
+            panic!("{request:?}")
+        };
         let request = payments.remove(0);
         let payment = PaymentView {
             remittance: request.remittance,

@@ -20,9 +20,9 @@ use super::ranking::Ranking;
 use super::relay::Relay;
 use super::shares::Step;
 use crate::catch_up::cut_sync::note_deferred_batch;
-use crate::catch_up::fetch_queue::FetchReason;
+use crate::chain::fetch_queue::FetchReason;
 use crate::chain::rules::{Validation, validate_batch};
-use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
+use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
 use crate::step::context::Context;
 use crate::step::invalid::{InvalidData, check_payees};
 
@@ -111,7 +111,7 @@ impl Aggregator {
             _ => {}
         }
         if context.is_applied(&batch) {
-            context.send(from, PeerMessage::Announce(vec![(payer, index)]));
+            context.send(from, ChainMessage::Announce(vec![(payer, index)]));
             return Ok(());
         }
         let queued = self.queue.get(&payer);
@@ -224,7 +224,7 @@ impl Aggregator {
                 )
             {
                 queued.may_forward = false;
-                context.send(target, PeerMessage::Submit(queued.batch.clone()));
+                context.send(target, AggregationMessage::Submit(queued.batch.clone()));
             }
         }
         let oldest_ms = self.queue.values().map(|queued| queued.received_ms).min();
@@ -256,7 +256,7 @@ impl Aggregator {
                     );
                     let (certificate, time_ms) =
                         (Arc::new(certificate), ranking.get_time_ms(context));
-                    context.broadcast(PeerMessage::Certificate { certificate, time_ms });
+                    context.broadcast(AggregationMessage::Certificate { certificate, time_ms });
                 }
             }
             context.wake_at(0);

@@ -6,7 +6,7 @@
 use kupari_types::MemberId;
 
 use super::ranking::Ranking;
-use crate::message::PeerMessage;
+use crate::message::AggregationMessage;
 use crate::step::context::Context;
 
 /// The extra delay for each member between the payer and this one, so that few act at once.
@@ -50,8 +50,10 @@ impl Finisher {
                 let rank = watch.attempt_count % SELF_ATTEMPT_PERIOD;
                 let ranked = ranking.iter_usable(context).nth(rank as usize);
                 let aggregator = ranked.filter(|_| rank + 1 < SELF_ATTEMPT_PERIOD);
-                context
-                    .send(aggregator.unwrap_or(context.member), PeerMessage::Submit(lock.clone()));
+                context.send(
+                    aggregator.unwrap_or(context.member),
+                    AggregationMessage::Submit(lock.clone()),
+                );
                 let exponent = (watch.attempt_count / 2).min(MAX_BACKOFF_EXPONENT);
                 watch.due_ms = context.now_ms() + (delay_ms << exponent);
                 watch.attempt_count += 1;

@@ -2,3 +2,150 @@
 
 pub(crate) mod links;
 pub(crate) mod relay;
+
+use std::sync::Arc;
+
+use kupari_types::crypto::Endorsement;
+use kupari_types::encoding::decode_member_list;
+use kupari_types::{Batch, Certificate, Digest, MemberSet};
+
+use crate::formats::define_tagged_enum;
+use crate::formats::limits::Work::{Linear, Paced, Verification};
+use crate::formats::limits::{
+    BATCH_BYTES, Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, ROUND_LIFETIME_MS,
+};
+use crate::message::{
+    Bundle, BundleNotice, LinkReport, MAX_BUNDLE_BYTES, MAX_PEER_MESSAGE_BYTES, MAX_SHARD_BYTES,
+    Objection, RelayTask, Shard,
+};
+use crate::scheduler::Class::{Bundles, Control, Repair};
+use crate::scheduler::Traffic;
+use crate::step::peers::BATCH_COST_US;
+
+define_tagged_enum! {
+    /// A message about bundles and their endorsements.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum AggregationMessage {
+        /// Asks the receiver to aggregate a batch. Any member may submit any payer's batch.
+        Submit(Arc<Batch>) = 0,
+        /// Asks for an endorsement.
+        Bundle(Arc<Bundle>) = 2,
+        /// Answers a bundle.
+        Endorse {
+            /// The root of the bundle.
+            root: Digest,
+            /// The sender's signature.
+            endorsement: Endorsement,
+        } = 3,
+        /// Answers a bundle.
+        Refuse {
+            /// The root of the bundle.
+            root: Digest,
+            /// The batches that the sender cannot endorse.
+            #[borsh(deserialize_with = "decode_member_list")]
+            objections: Vec<Objection>,
+        } = 4,
+        /// Certifies a bundle that the sender sent earlier.
+        Certificate {
+            /// The certificate.
+            certificate: Arc<Certificate>,
+            /// The sender's estimate of the ledger's time, by which the receivers agree on whose turn is next.
+            time_ms: u64,
+        } = 5,
+        /// Asks whether the receiver could aggregate.
+        Probe = 15,
+        /// Answers a `Probe`.
+        ProbeReply {
+            /// Whether the sender endorses, and is connected to a quorum.
+            is_serving: bool,
+        } = 16,
+        /// Asks for an endorsement of a bundle that comes through relays. A relay also gets its task.
+        BundleNotice(Arc<BundleNotice>, Option<Box<RelayTask>>) = 17,
+        /// A copy of a bundle. It means nothing without a notice, and its sender is not trusted.
+        RelayedBundle(Arc<Bundle>) = 18,
+        /// A part of an announced bundle. Its sender is not trusted either.
+        Shard(Shard) = 19,
+        /// Asks for a `RelayedBundle` with this [`Bundle::compute_digest`].
+        FetchBundle(Digest) = 20,
+        /// Tells an aggregator that too few shards of its bundle have arrived.
+        MissingShards {
+            /// The bundle's [`Bundle::compute_digest`].
+            digest: Digest,
+            /// A bit for each missing shard index.
+            mask: u64,
+        } = 22,
+        /// Publishes what the sender has measured about its links.
+        LinkReport {
+            /// The measurements.
+            report: Arc<LinkReport>,
+            /// If set, asks for a `LinkReportAck` with this value.
+            nonce: Option<u64>,
+        } = 23,
+        /// Answers a `LinkReport`.
+        LinkReportAck(u64) = 24,
+        /// Says why the answer to a bundle is overdue. An endorsement or a refusal may still follow.
+        Defer {
+            /// The root of the bundle.
+            root: Digest,
+            /// The payers whose batches need a certificate, a block or funds that the sender lacks.
+            payers: MemberSet,
+        } = 29,
+    }
+}
+
+impl MessageLimits for AggregationMessage {
+    fn get_traffic(&self) -> Traffic {
+        let (name, class, lifetime_ms) = match self {
+            Self::Submit(_) => ("submit", Bundles, ROUND_LIFETIME_MS),
+            Self::Bundle(_) => ("bundle", Bundles, ROUND_LIFETIME_MS),
+            Self::BundleNotice(..) => ("bundle_notice", Bundles, ROUND_LIFETIME_MS),
+            Self::Shard(_) => ("shard", Bundles, ROUND_LIFETIME_MS),
+            Self::Certificate { .. } => ("certificate", Bundles, LIFETIME_MS),
+            Self::Endorse { .. } => ("endorse", Control, LIFETIME_MS),
+            Self::Refuse { .. } => ("refuse", Control, LIFETIME_MS),
+            Self::Defer { .. } => ("defer", Control, ROUND_LIFETIME_MS),
+            Self::Probe => ("probe", Control, ROUND_LIFETIME_MS),
+            Self::ProbeReply { .. } => ("probe_reply", Control, ROUND_LIFETIME_MS),
+            Self::FetchBundle(_) => ("fetch_bundle", Control, ROUND_LIFETIME_MS),
+            Self::MissingShards { .. } => ("missing_shards", Control, ROUND_LIFETIME_MS),
+            Self::LinkReport { .. } => ("link_report", Control, LIFETIME_MS),
+            Self::LinkReportAck(_) => ("link_report_ack", Control, ROUND_LIFETIME_MS),
+            Self::RelayedBundle(_) => ("relayed_bundle", Repair, ROUND_LIFETIME_MS),
+        };
+        Traffic { name, class, lifetime_ms }
+    }
+
+    fn get_bound(&self, member_count: usize) -> Bound {
+        let list_bytes = LIST_ITEM_BYTES * member_count;
+        let (variable_bytes, work) = match self {
+            // One batch per payer is queued, and bundled on that payer's share of bytes.
+            Self::Submit(_) => (BATCH_BYTES, Verification { base_cost_us: BATCH_COST_US }),
+            // One pairing each. Certified bundles that are ahead of the cut are kept up to 8 MiB.
+            Self::Certificate { .. } => (0, Verification { base_cost_us: 0 }),
+            // Three per sender and 32 MiB in all are held for 20 s, and examined in turns.
+            Self::Bundle(_) => (MAX_BUNDLE_BYTES + list_bytes, Paced),
+            // Hashed, and then dropped unless it counts as the `Bundle` of a notice.
+            Self::RelayedBundle(_) => (MAX_BUNDLE_BYTES + list_bytes, Linear),
+            // 12 MiB per sender is awaited for 10 s. Decoding and forwarding have a rate per expected
+            // aggregator, and one for all others, beyond which the bundle is fetched.
+            Self::BundleNotice(..) => (MAX_PEER_MESSAGE_BYTES, Paced),
+            // Hashed once. Without a notice, it is kept for 2 s in the sender's equal share of memory.
+            Self::Shard(_) => (MAX_SHARD_BYTES, Linear),
+            // One per sender and round. An invalid share costs a bisection, and bans its sender.
+            Self::Endorse { .. } => (0, Paced),
+            // One per sender and round. A checked signature isolates its payer, or bans the sender.
+            Self::Refuse { .. } => (list_bytes, Linear),
+            // One is kept per sender and round.
+            Self::Defer { .. } => (0, Linear),
+            Self::FetchBundle(_) => (0, Paced),
+            // Each replaces the sender's previous one.
+            Self::LinkReport { .. } => (list_bytes, Linear),
+            Self::ProbeReply { .. } | Self::LinkReportAck(_) => (0, Linear),
+            // Affects only the sender's own relays.
+            Self::MissingShards { .. } => (0, Linear),
+            // Gets one answer of two bytes.
+            Self::Probe => (0, Linear),
+        };
+        Bound::new(variable_bytes, work)
+    }
+}

@@ -21,7 +21,7 @@
 use kupari_types::{Committee, Digest, Domain, MemberId};
 
 use super::pacemaker::BUSY_BATCH_COUNT;
-use crate::message::{Bundle, PeerMessage};
+use crate::message::{AggregationMessage, Bundle};
 use crate::step::context::Context;
 use crate::step::ledger_clock::LedgerClock;
 
@@ -240,7 +240,7 @@ impl Ranking {
         let probed = self.iter_reachable(context, 0).take_while(|&member| Some(member) != last);
         self.unanswered_probes = probed.filter(|&member| member != context.member).collect();
         for &member in &self.unanswered_probes {
-            context.send(member, PeerMessage::Probe);
+            context.send(member, AggregationMessage::Probe);
         }
         self.next_probe_ms =
             context.schedule(context.tuning.gossip_ms.max(context.cadence.get_timeout_ms()));

@@ -40,7 +40,7 @@ use self::shards::{ReceivedShard, ShardCollector};
 use self::tasks::{ForwardingLimits, verify_task};
 use super::ranking::Ranking;
 use crate::message::{
-    Bundle, BundleNotice, MAX_BUNDLE_BYTES, PeerMessage, RelayTask, Shard, ShardLayout,
+    AggregationMessage, Bundle, BundleNotice, MAX_BUNDLE_BYTES, RelayTask, Shard, ShardLayout,
 };
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
@@ -190,7 +190,7 @@ impl Relay {
             for shard in &task.shards {
                 for member in task.recipients.iter() {
                     if member != context.member && member != aggregator {
-                        context.send(member, PeerMessage::Shard(shard.clone()));
+                        context.send(member, AggregationMessage::Shard(shard.clone()));
                     }
                 }
             }
@@ -261,8 +261,10 @@ impl Relay {
                 self.decoded_ms = context.now_ms();
                 if announced.has_complained {
                     let digest = announced.notice.digest;
-                    context
-                        .send(announced.aggregator, PeerMessage::MissingShards { digest, mask: 0 });
+                    context.send(
+                        announced.aggregator,
+                        AggregationMessage::MissingShards { digest, mask: 0 },
+                    );
                 }
             }
         }
@@ -323,6 +325,7 @@ mod tests {
 
     use super::*;
     use crate::Effect;
+    use crate::message::PeerMessage;
 
     #[test]
     fn full_bundle_of_narrow_rows_is_accepted_from_an_honest_aggregator() {
@@ -343,7 +346,10 @@ mod tests {
         let ranking = Ranking::new(&network.committee);
         Relay::default().send_shards(&mut context, &ranking, &bundle).expect("enough relays");
         let notice = context.effects.iter().find_map(|effect| match effect {
-            Effect::SendPeer { message: PeerMessage::BundleNotice(notice, _), .. } => Some(notice),
+            Effect::SendPeer {
+                message: PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, _)),
+                ..
+            } => Some(notice),
             _ => None,
         });
         let notice = notice.unwrap().clone();

@@ -41,7 +41,7 @@ pub struct Listing {
     /// The payees of the saved payments that the history may lack since a rollback, each with whether
     /// an operator has reconciled them.
     pub unrecovered_payees: Vec<(MemberId, bool)>,
-    /// For a [`Request::SubmitChecked`](super::Request::SubmitChecked) that relies on a later search.
+    /// For a [`QueueRequest::SubmitChecked`](super::QueueRequest::SubmitChecked) that relies on a later search.
     pub check_version: CheckVersion,
 }
 

@@ -58,7 +58,7 @@ pub enum HoldReason {
     /// The member has forgotten payments to this payee, which has not returned their ids yet.
     Recovery,
     /// The member may have forgotten that it cancelled this id, or paid it with other fields. A
-    /// [`Request::Confirm`](super::Request::Confirm) ends this hold.
+    /// [`QueueRequest::Confirm`](super::QueueRequest::Confirm) ends this hold.
     Confirmation,
 }
 

@@ -16,10 +16,11 @@ use kupari_types::ledger::HeightAnswer;
 use rand::RngExt;
 
 use crate::Effect;
+use crate::chain::record::ChainRecord;
 use crate::leader::status::join_names;
-use crate::message::PeerMessage;
+use crate::message::{CatchUpMessage, ChainMessage};
 use crate::safety::Abstention;
-use crate::state::{Record, Recovery};
+use crate::state::Recovery;
 use crate::step::context::Context;
 
 /// The gossip intervals within which a running honest payer names a block that a quorum names.
@@ -64,7 +65,7 @@ impl HeightQuery {
         context.effects.push(Effect::QueryLedgerHeight { nonce });
         for peer in context.committee.members() {
             if peer != context.member && !self.observed_heights.contains_key(&peer) {
-                context.send(peer, PeerMessage::HeightQuery { nonce });
+                context.send(peer, CatchUpMessage::HeightQuery { nonce });
             }
         }
     }
@@ -115,7 +116,7 @@ impl Abstainer {
         if context.committee.quorum_size() == context.committee.member_count() {
             // No header could be certified. Such a committee tolerates no Byzantine member, so the
             // other members' locks are enough.
-            return context.record(Record::SetAbstention(None));
+            return context.record(ChainRecord::SetAbstention(None));
         }
         self.query.take_if(|_| abstention != Abstention::AwaitingHeight);
         if let Some(height) =
@@ -123,7 +124,7 @@ impl Abstainer {
         {
             self.query = None;
             context.wake_at(self.next_request_ms);
-            return context.record(Record::SetAbstention(Some(Abstention::Through(height))));
+            return context.record(ChainRecord::SetAbstention(Some(Abstention::Through(height))));
         }
         if !context.poll_deadline(self.next_request_ms) {
             return;
@@ -137,7 +138,7 @@ impl Abstainer {
             }
             Abstention::Through(height) if height < get_nameable_height(context) => {
                 for payer in context.state().iter_abstained_payers().collect::<Vec<_>>() {
-                    context.send(payer, PeerMessage::NameBlock { height: height + 1 });
+                    context.send(payer, ChainMessage::NameBlock { height: height + 1 });
                 }
             }
             Abstention::Through(_) => {}
@@ -152,7 +153,7 @@ pub(crate) fn answer_height_query(context: &mut Context, peer: MemberId, nonce: 
         && state.abstention() != Some(Abstention::AwaitingHeight)
     {
         let height = state.ledger().height.max(state.get_abstention_height().unwrap_or(0));
-        context.send(peer, PeerMessage::HeightReport { nonce, height });
+        context.send(peer, CatchUpMessage::HeightReport { nonce, height });
     }
 }
 
@@ -256,7 +257,7 @@ mod tests {
     #[test]
     fn status_waits_for_neither_offline_nor_overdue_payers() {
         let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-        context.record(Record::SetAbstention(Some(Abstention::Through(0))));
+        context.record(ChainRecord::SetAbstention(Some(Abstention::Through(0))));
         context.peers.set_connected(MemberId(2), true);
         assert_eq!(Vec::from_iter(iter_awaited_payers(&context)), [MemberId(0), MemberId(2)]);
         for (height, status, expected) in
@@ -264,7 +265,7 @@ mod tests {
         {
             let mut view = context.state().ledger().as_ref().clone();
             (view.height, view.accounts[0].status) = (height, status);
-            context.record(Record::ObserveView(view.into()));
+            context.record(ChainRecord::ObserveView(view.into()));
             assert_eq!(is_abstention_ending(&context), expected, "height {height}");
         }
     }
@@ -273,7 +274,7 @@ mod tests {
     fn ledger_height_counts_only_if_a_quorum_of_others_observed_no_later_block() {
         let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
         let mut abstainer = Abstainer::default();
-        context.record(Record::ReportRollback);
+        context.record(ChainRecord::ReportRollback);
         abstainer.advance(&mut context);
         let nonce = abstainer.query.as_ref().unwrap().nonce;
         abstainer.handle_height_report(MemberId(3), nonce ^ 1, 0);
@@ -291,7 +292,7 @@ mod tests {
     fn height_blocker_names_the_members_that_have_not_confirmed() {
         let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
         let mut abstainer = Abstainer::default();
-        context.record(Record::ReportRollback);
+        context.record(ChainRecord::ReportRollback);
         abstainer.advance(&mut context);
         assert_eq!(abstainer.find_height_blocker(&context).unwrap(), "the ledger's current height");
         let nonce = abstainer.query.as_ref().unwrap().nonce;

@@ -24,14 +24,14 @@ use kupari_types::{
 
 pub(crate) use self::certificates::{HeadGossip, compare_head};
 pub(crate) use self::comparison::compare_headers;
+use crate::chain::record::ChainRecord;
 use crate::feed::backfill::keep_stored_remittances;
 use crate::history::evicted::list_evicted_headers;
 use crate::history::query::find_certified_header;
-use crate::history::{HistoryBody, catch_damage};
+use crate::history::{HistoryBody, HistoryRecord, catch_damage};
 use crate::leader::Committed;
+use crate::message::CatchUpMessage;
 use crate::message::Direction::Incoming;
-use crate::message::PeerMessage;
-use crate::state::Record;
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
 
@@ -115,7 +115,7 @@ impl Auditor {
                 let delay_ms =
                     PEER_SPACING_MS.max(get_encoded_size(&headers) as u64 / bytes_per_ms);
                 (self.next_send_ms, self.idle_serial) = (context.schedule(delay_ms), None);
-                context.send(peer, PeerMessage::Audit(Arc::new(headers)));
+                context.send(peer, CatchUpMessage::Audit(Arc::new(headers)));
                 return Ok(());
             }
         }
@@ -154,7 +154,7 @@ impl PeerAudit {
         let (headers, next_serial) = released.list_page(&evicted, serials, limit);
         if is_repeat {
             self.repeated_serials.start = next_serial;
-            context.record_lazily(Record::FinishPeerAudit { peer, next_serial });
+            context.record_lazily(ChainRecord::FinishPeerAudit { peer, next_serial });
         } else {
             self.sent_serial = next_serial;
         }
@@ -192,7 +192,9 @@ pub(crate) fn keep_released_locks(
     });
     for lock in &earlier_locks {
         if lock.payments().iter_payee(context.member).next().is_some() {
-            context.record(Record::AppendHistory(HistoryBody::ReleasedLock(lock.signed().clone())));
+            context.record(HistoryRecord::AppendHistory(HistoryBody::ReleasedLock(
+                lock.signed().clone(),
+            )));
         }
     }
     keep_headers(context, earlier_locks.iter().map(|lock| lock.signed().clone()).collect());
@@ -236,10 +238,10 @@ pub(crate) fn audit_receipt(
 
 fn keep_headers(context: &mut Context, headers: Vec<SignedHeader>) {
     for (serial, signed) in context.state().list_evictions(&headers) {
-        context.record(Record::AppendHistory(HistoryBody::EvictedHeader(serial, signed)));
+        context.record(HistoryRecord::AppendHistory(HistoryBody::EvictedHeader(serial, signed)));
     }
     if !headers.is_empty() {
-        context.record(Record::KeepReleasedHeaders(headers));
+        context.record(ChainRecord::KeepReleasedHeaders(headers));
     }
 }
 

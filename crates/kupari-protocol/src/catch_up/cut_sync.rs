@@ -14,10 +14,10 @@ pub(crate) use self::early_bundles::EarlyBundle;
 use self::early_bundles::EarlyBundles;
 use self::requests::RequestScheduler;
 pub(crate) use self::requests::URGENT_SPACING_MS;
-use super::fetch_queue::FetchReason;
 use crate::chain::apply::{apply_bundle, apply_locks};
+use crate::chain::fetch_queue::FetchReason;
 use crate::chain::rules::is_ahead_of_cut;
-use crate::message::{CutRequest, CutScope, CutUpdate, LinkQuality, PeerMessage};
+use crate::message::{CatchUpMessage, ChainMessage, CutRequest, CutScope, CutUpdate, LinkQuality};
 use crate::step::context::Context;
 use crate::step::invalid::{InvalidData, check_payer_order};
 
@@ -94,7 +94,7 @@ impl CatchUp {
                 context.fetch_queue.push(peer, FetchReason::Unknown);
             }
             if let Some(peer) = peer.filter(|_| !aged_heads.is_empty()) {
-                context.send(peer, PeerMessage::Announce(aged_heads));
+                context.send(peer, ChainMessage::Announce(aged_heads));
             }
         }
     }
@@ -112,7 +112,8 @@ impl CatchUp {
             let needs_view = context.fetch_queue.is_view_requested(now_ms)
                 || context.get_voter().is_view_stale();
             let view_height = needs_view.then_some(context.state().ledger().height);
-            context.send(peer, PeerMessage::CutRequest(CutRequest { indexes, scope, view_height }));
+            context
+                .send(peer, CatchUpMessage::CutRequest(CutRequest { indexes, scope, view_height }));
         }
     }
 }
@@ -199,7 +200,7 @@ pub(crate) fn handle_certified(
         apply_locks(context, &locks, certified)?;
     }
     if index <= context.state().cut().get_index(payer) {
-        context.send(peer, PeerMessage::Announce(vec![(payer, index)]));
+        context.send(peer, ChainMessage::Announce(vec![(payer, index)]));
     }
     Ok(())
 }

@@ -2,3 +2,83 @@
 
 pub(crate) mod cut;
 pub(crate) mod recovery;
+
+use std::sync::Arc;
+
+use kupari_types::SignedHeader;
+
+use crate::formats::define_tagged_enum;
+use crate::formats::limits::Work::{Linear, Paced, Verification};
+use crate::formats::limits::{
+    BATCH_BYTES, Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, ROUND_LIFETIME_MS,
+};
+use crate::message::{CutRequest, CutUpdate, FailurePosition, LockReport, MAX_PEER_MESSAGE_BYTES};
+use crate::payments::message::FAILURE_LOG_BYTES;
+use crate::scheduler::Class::{Control, Repair};
+use crate::scheduler::Traffic;
+
+define_tagged_enum! {
+    /// A message about what a member has missed or forgotten.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum CatchUpMessage {
+        /// Asks for the part of the receiver's cut that the sender lacks.
+        CutRequest(CutRequest) = 8,
+        /// Answers a `CutRequest`.
+        CutReply(CutUpdate) = 9,
+        /// Asks what the recovering sender has signed, and which heads it lacks.
+        LockQuery {
+            /// Tells this recovery from earlier ones.
+            nonce: u64,
+            /// The index of each payer's head in the sender's cut, in member order.
+            indexes: Vec<u64>,
+            /// The end of the sender's log of failed ids.
+            failure_end: FailurePosition,
+        } = 10,
+        /// Answers a `LockQuery`.
+        LockReport(LockReport) = 11,
+        /// Shows signed headers that the sender has released, for comparison with the receiver's.
+        Audit(Arc<Vec<SignedHeader>>) = 14,
+        /// Asks for the latest block that the receiver has observed, to check the ledger's answer.
+        HeightQuery {
+            /// Drawn after the sender's rollback.
+            nonce: u64,
+        } = 30,
+        /// Answers a `HeightQuery`.
+        HeightReport {
+            /// The value in the query.
+            nonce: u64,
+            /// The sender has endorsed no header that names a later block.
+            height: u64,
+        } = 31,
+    }
+}
+
+impl MessageLimits for CatchUpMessage {
+    fn get_traffic(&self) -> Traffic {
+        let (name, class, lifetime_ms) = match self {
+            Self::CutRequest(_) => ("cut_request", Control, LIFETIME_MS),
+            Self::CutReply(_) => ("cut_reply", Repair, LIFETIME_MS),
+            Self::LockQuery { .. } => ("lock_query", Control, LIFETIME_MS),
+            Self::LockReport(_) => ("lock_report", Repair, LIFETIME_MS),
+            Self::HeightQuery { .. } => ("height_query", Control, ROUND_LIFETIME_MS),
+            Self::HeightReport { .. } => ("height_report", Control, LIFETIME_MS),
+            Self::Audit(_) => ("audit", Repair, LIFETIME_MS),
+        };
+        Traffic { name, class, lifetime_ms }
+    }
+
+    fn get_bound(&self, member_count: usize) -> Bound {
+        let list_bytes = LIST_ITEM_BYTES * member_count;
+        let (variable_bytes, work) = match self {
+            // One job of each type per sender, which waits for the sender's share of answer bytes.
+            Self::CutRequest(_) | Self::LockQuery { .. } | Self::Audit(_) => (list_bytes, Paced),
+            // Dropped unless asked for. Each header is checked once, and the sender pays for unusable ones.
+            Self::CutReply(_) => (MAX_PEER_MESSAGE_BYTES, Verification { base_cost_us: 0 }),
+            // Dropped unless asked for. One signature is checked per sender and recovery.
+            Self::LockReport(_) => (BATCH_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
+            // A query gets one report, and one report is kept per sender.
+            Self::HeightQuery { .. } | Self::HeightReport { .. } => (0, Linear),
+        };
+        Bound::new(variable_bytes, work)
+    }
+}

@@ -26,10 +26,11 @@ use kupari_types::{Batch, Digest, MemberId, MemberSet};
 use rand::RngExt;
 
 use super::cut_sync::{handle_announcement, list_head_indexes};
-use super::fetch_queue::FetchReason;
-use crate::message::{FailurePosition, LockReport, PeerMessage};
+use crate::chain::fetch_queue::FetchReason;
+use crate::chain::record::ChainRecord;
+use crate::message::{CatchUpMessage, FailurePosition, LockReport};
 use crate::payments::failure_backup::{find_copy_for_recovery, recover_failed_ids};
-use crate::state::Record;
+use crate::payments::record::PaymentsRecord;
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
 
@@ -164,9 +165,9 @@ impl LockRecovery {
             let (state, member) = (context.state(), context.member);
             let lock_count = u64::from(state.get_lock(member).is_some());
             let skip_index = state.cut().get_index(member) + lock_count + 1;
-            context.record(Record::SetForgottenIndex(skip_index));
+            context.record(ChainRecord::SetForgottenIndex(skip_index));
         }
-        context.record(Record::FinishLockRecovery);
+        context.record(ChainRecord::FinishLockRecovery);
         true
     }
 
@@ -202,13 +203,13 @@ impl LockRecovery {
             !known_headers.contains(&Some(batch.header()))
                 && context.state().reveals_rollback(batch.header().index)
         }) {
-            context.record(Record::ReportRollback);
+            context.record(ChainRecord::ReportRollback);
         }
         let most_reported = self.own_batches.values().max_by_key(|(reporters, _)| reporters.len());
         if let Some((_, batch)) = most_reported.filter(|_| lock.is_none()) {
-            context.record(Record::create_lock([batch.clone()]));
+            context.record(ChainRecord::create_lock([batch.clone()]));
         } else if lock.is_none() && context.state().outbox().is_pending_unconfirmed() {
-            context.record(Record::RequeueBatch);
+            context.record(PaymentsRecord::RequeueBatch);
         }
     }
 
@@ -224,7 +225,7 @@ impl LockRecovery {
                 *query_ms = now_ms + QUERY_TIMEOUT_MS;
                 context.send(
                     peer,
-                    PeerMessage::LockQuery {
+                    CatchUpMessage::LockQuery {
                         nonce: self.nonce,
                         indexes: indexes.clone(),
                         failure_end,
@@ -240,9 +241,9 @@ impl LockRecovery {
 /// Reports a rollback that replication or a certificate has revealed, or resumes a reported one.
 pub(crate) fn report_due_rollback(context: &mut Context) {
     if context.state().is_rollback_due() {
-        context.record(Record::ReportRollback);
+        context.record(ChainRecord::ReportRollback);
     } else if context.state().is_rollback_interrupted() {
-        context.record(Record::ResumeRollback);
+        context.record(ChainRecord::ResumeRollback);
     }
 }
 
@@ -273,6 +274,7 @@ mod tests {
 
     use super::*;
     use crate::chain::apply::apply_certified;
+    use crate::feed::record::FeedRecord;
 
     const REPORTER: MemberId = MemberId(1);
 
@@ -321,7 +323,7 @@ mod tests {
         recover_locks(&mut context, network.pay(&mut cut, member, &[]));
         assert!(context.state().is_rollback_reported());
         merge_head(&mut context, &cut, member);
-        context.record(Record::SetAbstention(None));
+        context.record(ChainRecord::SetAbstention(None));
 
         recover_locks(&mut context, network.pay(&mut cut, member, &[]));
         merge_head(&mut context, &cut, member);
@@ -344,7 +346,7 @@ mod tests {
             merge_head(&mut context, &cut, REPORTER);
             context.begin_test_recovery();
             assert_eq!(context.state().may_repeat_all_events(REPORTER), is_repeatable);
-            context.record(Record::LimitRepeatableEvents);
+            context.record(FeedRecord::LimitRepeatableEvents);
         }
     }
 

@@ -16,10 +16,10 @@ use kupari_types::{
 use super::ledger_cut::{is_later_view, observe_update};
 use super::recent::AppliedBatch;
 use crate::catch_up::audit::{keep_released_locks, keep_replaced_heads};
+use crate::chain::record::ChainRecord;
 use crate::feed::incoming::IncomingBatch;
 use crate::message::Bundle;
 use crate::safety::Voter;
-use crate::state::Record;
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
 
@@ -46,8 +46,11 @@ pub(crate) fn apply_bundle(
     if let Some(locks) = bundle.batches.iter().map(get_funded_lock).collect::<Option<Vec<_>>>() {
         let payers = locks.iter().map(|lock| lock.header().payer).collect();
         let heads = Head::create_all(&locks, certificate, tree);
-        let record =
-            Record::CertifyLocks { certificate: certificate.clone(), payers, heads: heads.clone() };
+        let record = ChainRecord::CertifyLocks {
+            certificate: certificate.clone(),
+            payers,
+            heads: heads.clone(),
+        };
         // Only a payer's or payee's client waits for this record. The feed hurries it for a payee.
         match bundle.find_batch(context.member) {
             Some(_) => context.record(record),
@@ -238,7 +241,7 @@ pub(crate) fn record_advance(
     let locks = payers.iter().flat_map(|payer| &context.state().get_locked_chain(payer).batches);
     let locks = locks.cloned().collect();
     keep_replaced_heads(context, &entries);
-    context.record(Record::Advance { entries, batches: batches.clone() });
+    context.record(ChainRecord::Advance { entries, batches: batches.clone() });
     keep_released_locks(
         context,
         locks,
@@ -300,7 +303,7 @@ mod tests {
             let account = &mut view.accounts[payer.index()];
             account.status = AccountStatus::Closed;
             account.reservation = Some(Reservation { index: 2, outflow: reserved_outflow });
-            context.record(Record::ObserveView(view.into()));
+            context.record(ChainRecord::ObserveView(view.into()));
             network.pay(&mut cut, payer, &[(MemberId(2), 5)]);
             network.pay(&mut cut, payer, &[]);
             let entries = Vec::from_iter(cut.get_entry(payer));
@@ -316,7 +319,8 @@ mod tests {
         let (mut cut, payee) = (context.state().cut().clone(), context.member);
         network.pay(&mut cut, payer, &[]);
         apply_certified(&mut context, Vec::from_iter(cut.get_entry(payer)), Vec::new()).unwrap();
-        context.record(Record::create_lock([network.pay(&mut cut, payer, &[(payee, 5)]).into()]));
+        context
+            .record(ChainRecord::create_lock([network.pay(&mut cut, payer, &[(payee, 5)]).into()]));
         let header = cut.get_tip(payer).create_seal_header(1, 0);
         let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
         let seal = CutEntry { head, totals: cut.get_totals(payer).clone().into() };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use kupari_types::ledger::FraudProof;
 use kupari_types::{CutEntry, Head, SignedHeader};
 
-use crate::state::Record;
+use crate::chain::record::ChainRecord;
 use crate::step::context::Context;
 
 impl Context {
@@ -19,7 +19,7 @@ impl Context {
             let proof = FraudProof::DoubleSpend(Box::new([verified.clone(), unverified.clone()]));
             // In this order, so that repeating a known conflict costs no signature check.
             if self.state().is_new_evidence(&proof) && unverified.verify(&self.committee) {
-                self.record(Record::KeepEvidence(proof));
+                self.record(ChainRecord::KeepEvidence(proof));
             }
         }
     }
@@ -75,7 +75,7 @@ impl Context {
     /// Records `proof`, whose halves are verified, if it has a conflict and is new.
     pub fn record_evidence(&mut self, proof: FraudProof) {
         if proof.has_conflict() && self.state().is_new_evidence(&proof) {
-            self.record(Record::KeepEvidence(proof));
+            self.record(ChainRecord::KeepEvidence(proof));
         }
     }
 }

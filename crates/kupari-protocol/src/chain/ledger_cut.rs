@@ -13,7 +13,7 @@ use kupari_types::{CutEntry, MemberId};
 use super::apply::record_advance;
 use crate::Effect;
 use crate::catch_up::cut_sync::list_head_indexes;
-use crate::state::Record;
+use crate::chain::record::ChainRecord;
 use crate::step::context::Context;
 
 /// Returns whether `view` may replace the observed one.
@@ -39,17 +39,17 @@ pub(crate) fn observe_update(context: &mut Context, update: &LedgerUpdate) {
         merge_entries(context, entries);
     }
     context.record_lazily(match view.has_same_state(&observed) {
-        true => Record::ObserveUnchangedView(view.get_stamp()),
-        false => Record::ObserveView(view.clone()),
+        true => ChainRecord::ObserveUnchangedView(view.get_stamp()),
+        false => ChainRecord::ObserveView(view.clone()),
     });
-    context.record_lazily(Record::SetViewSignature(*signature));
+    context.record_lazily(ChainRecord::SetViewSignature(*signature));
 }
 
 /// Records the accepted `entry` of an unsettleable payer, unless the state has it or a later one.
 pub(crate) fn keep_accepted_head(context: &mut Context, entry: &CutEntry) {
     let stored = context.state().accepted_heads().get(&entry.payer());
     if stored.is_none_or(|stored| stored.head.header().index < entry.head.header().index) {
-        context.record(Record::KeepAcceptedHead(entry.clone()));
+        context.record(ChainRecord::KeepAcceptedHead(entry.clone()));
     }
 }
 

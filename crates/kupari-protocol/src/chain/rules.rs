@@ -5,8 +5,8 @@ use std::sync::Arc;
 use kupari_types::{Batch, Head, Header, MemberId, RemittanceLayout};
 
 use crate::catch_up::audit::awaits_audit;
+use crate::chain::record::ChainRecord;
 pub(crate) use crate::safety::{Refusal, Validation};
-use crate::state::Record;
 use crate::step::context::Context;
 use crate::step::gate::Action;
 
@@ -73,11 +73,11 @@ pub(crate) fn endorse_bundle(
             // Such a batch may have been certified before the upgrade, and its successor signed.
             let is_sorted = header.get_remittance_layout() == Some(RemittanceLayout::Sorted);
             let limit = header.index.saturating_add(is_sorted.into());
-            context.record(Record::LimitSortedLayout(header.payer, limit));
+            context.record(ChainRecord::LimitSortedLayout(header.payer, limit));
         }
     }
     if !permit.new_locks().is_empty() {
-        context.record(Record::create_lock(permit.new_locks().iter().cloned()));
+        context.record(ChainRecord::create_lock(permit.new_locks().iter().cloned()));
     }
     context.after_commit(Action::Endorse { aggregator, permit });
     Ok(())

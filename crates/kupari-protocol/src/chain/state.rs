@@ -1,7 +1,144 @@
 //! The replicated state of the payers' chains.
 
 pub(crate) mod batches;
+pub(crate) mod coverage;
 pub(crate) mod evidence;
 pub(crate) mod logged_batch;
+pub(crate) mod recovery;
 pub(crate) mod released;
 pub(crate) mod voting;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::crypto::Signature;
+use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
+use kupari_types::{Committee, Cut, CutEntry, Head, MemberId, RemittanceProof};
+
+use crate::chain::state::released::ReleasedHeaders;
+use crate::formats::Section;
+use crate::safety::{Abstention, LockedChain};
+use crate::state::{Coverage, MemberState, Recovery};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChainState {
+    /// Always solvent, so the member can settle it alone.
+    pub cut: Cut,
+    /// By payer.
+    pub locks: Vec<LockedChain>,
+    /// By payer, the unverified remittances of the batch after its head, if its certificate is overdue.
+    pub stored_remittances: BTreeMap<MemberId, RemittanceProof>,
+    /// Set by the latest rollback, unless an operator has ended it.
+    pub abstention: Option<Abstention>,
+    /// By payer.
+    pub incoming: Vec<Coverage>,
+    /// By payee, the ledger last. Behind the cut only after the member has lost its disks.
+    pub outgoing: Vec<Coverage>,
+    pub ledger: Arc<LedgerView>,
+    /// The ledger's signature of `ledger`, with which any node or backup can prove that block.
+    pub view_signature: Option<Signature>,
+    /// Verified.
+    pub evidence: Vec<FraudProof>,
+    pub recovery: Option<Recovery>,
+    /// Whether replication or a certificate has revealed a rollback, and no leader has reported that yet.
+    pub is_rollback_due: bool,
+    /// Whether a rollback has been reported since the latest recovery began.
+    pub is_rollback_reported: bool,
+    /// Whether the latest recovery interrupted one that had reported a rollback and signed nothing.
+    pub is_rollback_interrupted: bool,
+    /// The highest index at which the member may have signed a header before its latest reported rollback.
+    pub forgotten_index: Option<u64>,
+    pub released_headers: ReleasedHeaders,
+    /// By payer, the highest index that can have been in flight at the upgrade to
+    /// `RemittanceLayout::Indexed`, by the first header that the member locked after it.
+    pub sorted_layout_limits: BTreeMap<MemberId, u64>,
+    /// The latest head that the ledger had accepted of each payer while it was unsettleable. A restored
+    /// ledger needs it again, and cannot take the one in `cut` instead.
+    pub accepted_heads: BTreeMap<MemberId, CutEntry>,
+}
+
+impl Section for ChainState {
+    const NAME: &str = "chain";
+    const VERSION: u32 = 1;
+}
+
+impl ChainState {
+    pub fn new(committee: &Committee) -> Self {
+        let member_count = committee.member_count();
+        Self {
+            cut: Cut::new(committee),
+            locks: vec![LockedChain::default(); member_count],
+            stored_remittances: BTreeMap::new(),
+            abstention: None,
+            incoming: vec![Coverage::default(); member_count],
+            outgoing: vec![Coverage::default(); member_count + 1],
+            ledger: Arc::new(LedgerView::from_genesis(committee)),
+            view_signature: None,
+            evidence: Vec::new(),
+            recovery: None,
+            is_rollback_due: false,
+            is_rollback_reported: false,
+            is_rollback_interrupted: false,
+            forgotten_index: None,
+            released_headers: ReleasedHeaders::default(),
+            sorted_layout_limits: BTreeMap::new(),
+            accepted_heads: BTreeMap::new(),
+        }
+    }
+}
+
+/// A change to the chains on which the state of other domains depends.
+pub(crate) enum ChainEvent<'a> {
+    /// The member's own chain has a new head.
+    OwnHead {
+        head: &'a Head,
+        /// Whether `head` is a seal that has executed nothing beyond the previous head.
+        is_known_seal: bool,
+    },
+    /// The member's disks may lack committed writes.
+    Rollback,
+}
+
+/// Gets each event before the rest of its record is applied, because one record can move a head twice.
+pub(crate) type ChainObserver<'a> = dyn FnMut(&mut MemberState, ChainEvent<'_>) + 'a;
+
+impl MemberState {
+    /// Returns everything that the member knows to be saved.
+    pub fn cut(&self) -> &Cut {
+        &self.chain.cut
+    }
+
+    /// Iterates over the fraud proofs on which the ledger has not acted yet.
+    pub fn iter_evidence(&self) -> impl Iterator<Item = &FraudProof> {
+        self.chain.evidence.iter()
+    }
+
+    /// Returns the latest ledger block that the member has seen.
+    pub fn ledger(&self) -> &Arc<LedgerView> {
+        &self.chain.ledger
+    }
+
+    /// Returns that block with its signature.
+    pub fn get_observed_view(&self) -> ObservedView {
+        ObservedView { view: self.chain.ledger.clone(), signature: self.chain.view_signature }
+    }
+
+    pub(super) fn observe_view(&mut self, view: Arc<LedgerView>) {
+        (self.chain.ledger, self.chain.view_signature) = (view, None);
+        self.remove_resolved_evidence();
+    }
+
+    pub(crate) fn get_sorted_layout_limit(&self, payer: MemberId) -> Option<u64> {
+        self.chain.sorted_layout_limits.get(&payer).copied()
+    }
+
+    /// Returns the largest outflow of `payer` that the cut and the ledger's deposits fund.
+    pub(crate) fn get_outflow_limit(&self, payer: MemberId) -> u128 {
+        self.chain.ledger.get_account(payer).compute_outflow_limit(self.chain.cut.get_inflow(payer))
+    }
+
+    pub(crate) fn stored_remittances(&self) -> &BTreeMap<MemberId, RemittanceProof> {
+        &self.chain.stored_remittances
+    }
+}

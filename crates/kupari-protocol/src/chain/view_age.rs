@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use kupari_types::{Committee, MemberId};
 use rand::RngExt;
 
-use crate::message::PeerMessage;
+use crate::message::ChainMessage;
 use crate::safety::{UNKNOWN_VIEW_AGE_MS, compute_max_view_age_ms};
 use crate::step::context::Context;
 
@@ -102,13 +102,13 @@ pub(crate) fn send_bound_query(context: &mut Context, peer: MemberId) {
     if let Some(Round { nonce, start_ms, .. }) = context.view_age.round
         && context.now_ms() < start_ms + ROUND_DURATION_MS
     {
-        context.send(peer, PeerMessage::HeightBoundQuery { nonce });
+        context.send(peer, ChainMessage::HeightBoundQuery { nonce });
     }
 }
 
 pub(crate) fn answer_bound_query(context: &mut Context, peer: MemberId, nonce: u64) {
     if let Some(height_ms) = context.view_age.get_bound_ms(context.now_ms()) {
-        context.send(peer, PeerMessage::HeightBound { nonce, height_ms });
+        context.send(peer, ChainMessage::HeightBound { nonce, height_ms });
     }
 }
 

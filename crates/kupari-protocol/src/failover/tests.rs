@@ -8,7 +8,7 @@ use kupari_types::{Cut, SignedHeader};
 
 use super::*;
 use crate::SiblingMessage;
-use crate::message::{Register, SignedRequest};
+use crate::message::{NodeMessage, Register, SignedRequest};
 
 const PAIR: MemberId = MemberId(0);
 
@@ -70,7 +70,10 @@ impl WitnessMember {
                             );
                         }
                     }
-                    Effect::SendPeer { message: PeerMessage::Failover(message), .. } => {
+                    Effect::SendPeer {
+                        message: PeerMessage::Node(NodeMessage::Failover(message)),
+                        ..
+                    } => {
                         let FailoverMessage::Reply { is_complete, register, .. } = *message else {
                             panic!("a witness sent {message:?}")
                         };

@@ -28,11 +28,11 @@ pub(crate) use self::pages::create_receipt_page;
 use self::pages::trim_page;
 use self::progress::Progress;
 use super::page_check::VerifiedPage;
+use crate::feed::record::FeedRecord;
 use crate::history::catch_damage;
 use crate::leader::Committed;
 use crate::message::Direction::{self, Incoming, Outgoing};
-use crate::message::{PeerMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
-use crate::state::Record;
+use crate::message::{FeedMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
 
@@ -198,7 +198,7 @@ impl Backfill {
             let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
             fetch.query_ms = context.schedule(QUERY_TIMEOUT_MS);
             fetch.active_until_ms = context.schedule(active_ms);
-            context.send(peer, PeerMessage::ReceiptQuery(query));
+            context.send(peer, FeedMessage::ReceiptQuery(query));
         }
     }
 
@@ -231,7 +231,7 @@ impl Backfill {
             let from_sequence = start.max(self.hole_queries.get(&payer).copied().unwrap_or(0));
             self.hole_queries.insert(payer, from_sequence);
             let query = ReceiptQuery { direction: Incoming, from_sequence };
-            context.send(payer, PeerMessage::ReceiptQuery(query));
+            context.send(payer, FeedMessage::ReceiptQuery(query));
         }
     }
 
@@ -313,7 +313,7 @@ impl Fetch {
             {
                 self.progress.credit_receipt(context.now_ms(), get_encoded_size(&receipt));
                 match direction {
-                    Incoming => context.record(Record::Deliver(receipt)),
+                    Incoming => context.record(FeedRecord::Deliver(receipt)),
                     Outgoing => recover_payments(context, receipt),
                 }
             }

@@ -17,12 +17,13 @@ use super::backfill::import_late_details;
 use super::incoming::Feed;
 use crate::api::RequestError;
 use crate::catch_up::audit::audit_receipt;
+use crate::feed::record::FeedRecord;
 use crate::history::catch_damage;
 use crate::history::query::contradicts_remittances;
 use crate::leader::Committed;
+use crate::message::ChainMessage;
 use crate::message::Direction::Incoming;
-use crate::message::PeerMessage;
-use crate::state::{MemberState, Record};
+use crate::state::MemberState;
 use crate::step::context::Context;
 
 /// The number and the encoded size of the kept receipts, beyond which an import is turned away.
@@ -78,7 +79,7 @@ pub(crate) fn import_receipt(
         {
             return Ok(Err(RequestError::Overloaded));
         }
-        context.record(Record::KeepReceipt(Arc::new(receipt.clone())));
+        context.record(FeedRecord::KeepReceipt(Arc::new(receipt.clone())));
     }
     Ok(Ok(()))
 }
@@ -148,7 +149,7 @@ impl Importer {
             if context.has_quorum_connected() {
                 progress.backoff_exponent = MAX_BACKOFF_EXPONENT.min(progress.backoff_exponent + 1);
             }
-            context.broadcast(PeerMessage::Certified(Box::new(receipt.certified.clone())));
+            context.broadcast(ChainMessage::Certified(Box::new(receipt.certified.clone())));
         }
     }
 
@@ -174,7 +175,7 @@ impl Importer {
         }
         if amount == u128::from(state.get_uncovered_amount(Incoming, payer)) {
             for receipt in deliverable {
-                context.record(Record::Deliver(Receipt::clone(&receipt)));
+                context.record(FeedRecord::Deliver(Receipt::clone(&receipt)));
             }
         }
     }
@@ -208,7 +209,7 @@ impl Importer {
                 }
             }
             self.progress.remove(&(payer, index));
-            context.record_lazily(Record::DropReceipt(payer, index));
+            context.record_lazily(FeedRecord::DropReceipt(payer, index));
         }
         Ok(())
     }

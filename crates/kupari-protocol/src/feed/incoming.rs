@@ -14,8 +14,8 @@ use self::early::{EarlyRemittances, estimate_memory_bytes, limit_fetch_delay_ms}
 use super::backfill::Backfill;
 use crate::api::MissingRange;
 use crate::chain::recent::AppliedBatch;
+use crate::feed::record::FeedRecord;
 use crate::message::Direction::Incoming;
-use crate::state::Record;
 use crate::step::context::Context;
 
 /// The memory for payments that wait for earlier ones, or for their remittances.
@@ -81,7 +81,7 @@ impl Feed {
     pub fn advance(&mut self, context: &mut Context, backfill: &mut Backfill) {
         self.early.store_proofs(context);
         if context.state().needs_repeatable_totals() {
-            context.record(Record::LimitRepeatableEvents);
+            context.record(FeedRecord::LimitRepeatableEvents);
         }
         if let Some((version, deadline_ms)) = self.idle
             && version == context.cut_version()
@@ -184,7 +184,7 @@ impl Inbox {
             let Some(next) = self.undelivered.pop_front_if(|_| is_ready) else { return };
             self.undelivered_bytes -= next.byte_count;
             if !is_covered {
-                context.record(Record::Deliver(next.receipt));
+                context.record(FeedRecord::Deliver(next.receipt));
             }
         }
     }
@@ -219,7 +219,7 @@ impl Inbox {
                 last_sequence: end_sequence - 1,
                 amount: total - coverage.total,
             };
-            context.record(Record::ReportRange(Incoming, range));
+            context.record(FeedRecord::ReportRange(Incoming, range));
             backfill.handle_reported_gap(context, payer);
             context.wake_at(0);
         }

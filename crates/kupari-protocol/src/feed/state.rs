@@ -1,7 +1,80 @@
 //! The replicated state of the feed.
 
-pub(crate) mod coverage;
 pub(crate) mod delivery;
 pub(crate) mod deposits;
 pub(crate) mod imports;
 pub(crate) mod statements;
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::{Committee, MemberId};
+
+use crate::feed::state::deposits::Deposits;
+use crate::feed::state::imports::ImportedReceipts;
+use crate::feed::state::statements::Revisions;
+use crate::formats::Section;
+use crate::message::{Direction, ReceiptGap};
+use crate::state::{MemberState, Statements};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FeedState {
+    /// By counterparty, the span of all ranges that were reported as a sum.
+    pub gaps: BTreeMap<(Direction, MemberId), ReceiptGap>,
+    /// The number of [`FeedRecord::ImportDetails`], which shows whether one is not committed yet.
+    pub import_count: u64,
+    pub imported_receipts: ImportedReceipts,
+    pub statements: Statements,
+    pub revisions: Revisions,
+    /// By payer, the totals that the member had received when its latest recovery that reported a
+    /// rollback had ended. Empty until a leader records them.
+    pub repeatable_totals: Vec<u64>,
+    /// Whether the history has a correction for each amount that 0.1.0 left without an event.
+    pub is_feed_corrected: bool,
+    pub deposits: Deposits,
+    /// The sums of the history's releases and rewards, if later ones wait for a statement.
+    pub payout_backlog: Option<[u128; 2]>,
+    /// The first and last number of each statement that covers lost settlements, oldest first.
+    pub statement_gaps: Vec<(u64, u64)>,
+}
+
+impl Section for FeedState {
+    const NAME: &str = "feed";
+    const VERSION: u32 = 1;
+}
+
+impl FeedState {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            gaps: BTreeMap::new(),
+            import_count: 0,
+            imported_receipts: ImportedReceipts::new(),
+            statements: Statements::new(committee),
+            revisions: Revisions::default(),
+            repeatable_totals: Vec::new(),
+            is_feed_corrected: false,
+            deposits: Deposits::default(),
+            payout_backlog: None,
+            statement_gaps: Vec::new(),
+        }
+    }
+}
+
+impl MemberState {
+    pub(crate) fn import_count(&self) -> u64 {
+        self.feed.import_count
+    }
+
+    pub(crate) fn is_feed_corrected(&self) -> bool {
+        self.feed.is_feed_corrected
+    }
+
+    /// Returns the payments with `counterparty` that the history has only as a sum, if any.
+    pub(crate) fn get_gap(
+        &self,
+        direction: Direction,
+        counterparty: MemberId,
+    ) -> Option<ReceiptGap> {
+        self.feed.gaps.get(&(direction, counterparty)).copied()
+    }
+}

@@ -17,8 +17,9 @@ use self::payouts::{
 };
 use crate::Effect;
 use crate::api::{AccountChange, AccountChangeKind};
-use crate::history::HistoryBody;
-use crate::state::{MemberState, Record};
+use crate::feed::record::FeedRecord;
+use crate::history::{HistoryBody, HistoryRecord};
+use crate::state::MemberState;
 use crate::step::context::Context;
 
 const FETCH_TIMEOUT_MS: u64 = 1_000;
@@ -57,11 +58,11 @@ impl StatementKeeper {
             // An earlier release may have kept the statement of a discarded block.
             let record = match state.statements().latest.as_ref().zip(settlements.first()) {
                 Some((latest, next)) if !next.may_follow(latest) => {
-                    Record::StartRevision(state.find_settlement_before(latest.block.height))
+                    FeedRecord::StartRevision(state.find_settlement_before(latest.block.height))
                 }
                 _ => {
                     settlements.iter().for_each(|it| record_settled_payouts(context, it));
-                    Record::CopySettlements { settlements, last_number: query.last }
+                    FeedRecord::CopySettlements { settlements, last_number: query.last }
                 }
             };
             context.record(record);
@@ -148,7 +149,7 @@ fn record_changes(context: &mut Context, mut changes: Vec<AccountChange>, may_su
     changes.retain(|change| !PAYOUT_KINDS.contains(&change.kind));
     changes.into_iter().for_each(|change| record_change(context, change));
     if backlog != context.state().get_deposit_backlog() {
-        context.record_lazily(Record::SetDepositBacklog(backlog));
+        context.record_lazily(FeedRecord::SetDepositBacklog(backlog));
     }
 }
 
@@ -160,7 +161,7 @@ fn record_change(context: &mut Context, change: AccountChange) {
             None => context.state().get_revision(),
         },
     };
-    context.record_lazily(Record::AppendHistory(match revision {
+    context.record_lazily(HistoryRecord::AppendHistory(match revision {
         0 => HistoryBody::Account(change),
         revision => HistoryBody::RevisedAccount(change, revision),
     }));

@@ -3,7 +3,6 @@
 //! A cheap or urgent message is handled at once, and the others become `jobs`. Here and in the
 //! roles, [`InvalidData`] means that no honest member sends the message, and bans its sender.
 
-mod bounds;
 #[cfg(test)]
 mod tests;
 
@@ -12,14 +11,17 @@ use std::sync::Arc;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{Certificate, MemberId};
 
-use self::bounds::{Work, get_bound};
 use super::Leader;
 use super::jobs::Job;
 use crate::catch_up::abstention::{answer_height_query, handle_block_request};
 use crate::catch_up::audit::check_page;
 use crate::catch_up::cut_sync::{EarlyBundle, handle_announcement, handle_certified};
 use crate::chain::view_age::{answer_bound_query, handle_bound, send_bound_query};
-use crate::message::{Bundle, PeerMessage};
+use crate::formats::limits::Work;
+use crate::message::{
+    AggregationMessage, Bundle, CatchUpMessage, ChainMessage, ClockMessage, FeedMessage,
+    NodeMessage, PaymentsMessage, PeerMessage,
+};
 use crate::payments::batch_builder::answer_funds_query;
 use crate::payments::failure_backup;
 use crate::step::invalid::{InvalidData, check_member_list};
@@ -40,7 +42,7 @@ impl Leader {
             self.context.failure_backup.handle_connected(peer);
             self.backfill.handle_connected(&mut self.context, peer);
             send_bound_query(&mut self.context, peer);
-            self.context.send(peer, PeerMessage::Time { unix_ms: self.context.now.unix_ms });
+            self.context.send(peer, ClockMessage::Time { unix_ms: self.context.now.unix_ms });
             if let Some(recovery) = &mut self.lock_recovery {
                 recovery.schedule_query(peer, 0);
             }
@@ -61,7 +63,7 @@ impl Leader {
         message: PeerMessage,
     ) -> Result<(), InvalidData> {
         let (now_ms, context) = (self.context.now_ms(), &mut self.context);
-        let bound = get_bound(&message, context.committee.member_count());
+        let bound = message.as_limits().get_bound(context.committee.member_count());
         if get_encoded_size(&message) > bound.max_bytes {
             return Err(InvalidData("message is too large for its type"));
         }
@@ -69,8 +71,7 @@ impl Leader {
             Work::Verification { base_cost_us } if from != context.member => base_cost_us,
             _ => return self.dispatch_message(from, message),
         };
-        let is_forwarded =
-            matches!(&message, PeerMessage::Submit(batch) if batch.header().payer != from);
+        let is_forwarded = matches!(&message, PeerMessage::Aggregation(AggregationMessage::Submit(batch)) if batch.header().payer != from);
         if context.peers.get_verification_share(is_forwarded).get_ready_ms(from, 0) > now_ms {
             return Ok(());
         }
@@ -95,122 +96,141 @@ impl Leader {
     ) -> Result<(), InvalidData> {
         let context = &mut self.context;
         match message {
-            PeerMessage::Submit(batch) => self.aggregator.handle_submit(context, from, batch)?,
-            PeerMessage::Remittances { index, proof } => {
+            PeerMessage::Aggregation(AggregationMessage::Submit(batch)) => {
+                self.aggregator.handle_submit(context, from, batch)?
+            }
+            PeerMessage::Payments(PaymentsMessage::Remittances { index, proof }) => {
                 let timeout_ms = 3 * context.cadence.get_timeout_ms();
                 self.feed.handle_remittances(context, from, index, proof, timeout_ms);
             }
-            PeerMessage::Bundle(bundle) => {
+            PeerMessage::Aggregation(AggregationMessage::Bundle(bundle)) => {
                 self.payer.handle_aggregator_progress(context, &self.ranking, from);
                 self.endorser.handle_bundle(context, from, bundle, context.now_ms())?;
             }
-            PeerMessage::BundleNotice(notice, task) => {
+            PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, task)) => {
                 self.payer.handle_aggregator_progress(context, &self.ranking, from);
                 self.relay.handle_notice(context, &self.ranking, from, notice, task)?;
             }
-            PeerMessage::RelayedBundle(bundle) => self.handle_relayed_bundle(&bundle),
-            PeerMessage::Shard(shard) => self.relay.handle_shard(context, from, shard),
-            PeerMessage::FetchBundle(digest) => {
+            PeerMessage::Aggregation(AggregationMessage::RelayedBundle(bundle)) => {
+                self.handle_relayed_bundle(&bundle)
+            }
+            PeerMessage::Aggregation(AggregationMessage::Shard(shard)) => {
+                self.relay.handle_shard(context, from, shard)
+            }
+            PeerMessage::Aggregation(AggregationMessage::FetchBundle(digest)) => {
                 if let Some(bundle) = self.relay.handle_fetch(from, &digest) {
                     self.jobs.push(from, Job::SendBundle(bundle));
                 }
             }
-            PeerMessage::MissingShards { digest, mask } => {
+            PeerMessage::Aggregation(AggregationMessage::MissingShards { digest, mask }) => {
                 self.relay.handle_missing_shards(context.now_ms(), from, &digest, mask);
             }
-            PeerMessage::LinkReport { report, nonce } => {
+            PeerMessage::Aggregation(AggregationMessage::LinkReport { report, nonce }) => {
                 context.topology.store_report(from, report)?;
                 if let Some(nonce) = nonce.filter(|_| from != context.member) {
-                    context.send(from, PeerMessage::LinkReportAck(nonce));
+                    context.send(from, AggregationMessage::LinkReportAck(nonce));
                 }
             }
-            PeerMessage::LinkReportAck(nonce) => {
+            PeerMessage::Aggregation(AggregationMessage::LinkReportAck(nonce)) => {
                 self.link_reporter.handle_ack(context.now_ms(), &context.topology, from, nonce);
             }
-            PeerMessage::Endorse { root, endorsement } => {
+            PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }) => {
                 self.aggregator.handle_endorsement(from, &root, endorsement);
             }
-            PeerMessage::Refuse { root, objections } => {
+            PeerMessage::Aggregation(AggregationMessage::Refuse { root, objections }) => {
                 self.aggregator.handle_refusal(context, from, &root, objections)?;
             }
-            PeerMessage::Defer { root, payers } => {
+            PeerMessage::Aggregation(AggregationMessage::Defer { root, payers }) => {
                 self.aggregator.handle_deferral(from, &root, &payers)
             }
-            PeerMessage::Certificate { certificate, time_ms } => {
+            PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms }) => {
                 self.handle_certificate(from, &certificate, time_ms)?;
             }
-            PeerMessage::Certified(certified) => handle_certified(context, from, *certified)?,
-            PeerMessage::Announce(heads) => {
+            PeerMessage::Chain(ChainMessage::Certified(certified)) => {
+                handle_certified(context, from, *certified)?
+            }
+            PeerMessage::Chain(ChainMessage::Announce(heads)) => {
                 handle_announcement(context, from, heads)?;
             }
-            PeerMessage::CutRequest(request) => {
+            PeerMessage::CatchUp(CatchUpMessage::CutRequest(request)) => {
                 check_member_list(context, &request.indexes)?;
                 self.jobs.push(from, Job::AnswerCutRequest(request));
             }
-            PeerMessage::CutReply(update) => {
+            PeerMessage::CatchUp(CatchUpMessage::CutReply(update)) => {
                 let (now_ms, byte_count) = (context.now_ms(), get_encoded_size(&update));
                 let equivalent_ms = self.relay.shard_rate.estimate_duration_ms(now_ms, byte_count);
                 if self.catch_up.requests.handle_answer(now_ms, from, equivalent_ms) {
                     self.jobs.push(from, Job::ApplyUpdate(update));
                 }
             }
-            PeerMessage::NameBlock { height } => handle_block_request(context, from, height),
-            PeerMessage::HeightQuery { nonce } => answer_height_query(context, from, nonce),
-            PeerMessage::HeightReport { nonce, height } => {
+            PeerMessage::Chain(ChainMessage::NameBlock { height }) => {
+                handle_block_request(context, from, height)
+            }
+            PeerMessage::CatchUp(CatchUpMessage::HeightQuery { nonce }) => {
+                answer_height_query(context, from, nonce)
+            }
+            PeerMessage::CatchUp(CatchUpMessage::HeightReport { nonce, height }) => {
                 self.abstainer.handle_height_report(from, nonce, height)
             }
-            PeerMessage::LockQuery { nonce, indexes, failure_end } => {
+            PeerMessage::CatchUp(CatchUpMessage::LockQuery { nonce, indexes, failure_end }) => {
                 check_member_list(context, &indexes)?;
                 self.jobs.push(from, Job::AnswerLockQuery { nonce, indexes, failure_end });
             }
-            PeerMessage::LockReport(report) if self.lock_recovery.is_some() => {
+            PeerMessage::CatchUp(CatchUpMessage::LockReport(report))
+                if self.lock_recovery.is_some() =>
+            {
                 self.jobs.push(from, Job::ApplyLockReport(report));
             }
-            PeerMessage::ReceiptQuery(query) => {
+            PeerMessage::Feed(FeedMessage::ReceiptQuery(query)) => {
                 self.jobs.push(from, Job::AnswerReceiptQuery(query))
             }
-            PeerMessage::ReceiptPage(page)
+            PeerMessage::Feed(FeedMessage::ReceiptPage(page))
                 if self.backfill.admit_page(context, from, page.query) =>
             {
                 self.jobs.push(from, Job::CheckReceiptPage(page));
             }
-            PeerMessage::Audit(headers) => {
+            PeerMessage::CatchUp(CatchUpMessage::Audit(headers)) => {
                 check_page(&context.committee, &headers)?;
                 self.jobs.push(from, Job::Audit(headers));
             }
-            PeerMessage::AuditHead(head) => {
+            PeerMessage::Chain(ChainMessage::AuditHead(head)) => {
                 check_page(&context.committee, &[head.to_signed()])?;
                 self.jobs.push(from, Job::AuditHead(head));
             }
-            PeerMessage::Probe => {
+            PeerMessage::Aggregation(AggregationMessage::Probe) => {
                 let is_serving =
                     context.get_endorsement_blocker().is_none() && context.has_quorum_connected();
-                context.send(from, PeerMessage::ProbeReply { is_serving });
+                context.send(from, AggregationMessage::ProbeReply { is_serving });
             }
-            PeerMessage::ProbeReply { is_serving } => {
+            PeerMessage::Aggregation(AggregationMessage::ProbeReply { is_serving }) => {
                 self.ranking.handle_probe_reply(from, is_serving);
             }
-            PeerMessage::FailedIds { suffix, is_urgent } => {
+            PeerMessage::Payments(PaymentsMessage::FailedIds { suffix, is_urgent }) => {
                 self.jobs.push(from, Job::StoreFailedIds { suffix, is_urgent });
             }
-            PeerMessage::FailedIdsAck { end, copy } => {
+            PeerMessage::Payments(PaymentsMessage::FailedIdsAck { end, copy }) => {
                 failure_backup::handle_ack(context, from, end, copy)?;
             }
-            PeerMessage::HeightBoundQuery { nonce } => answer_bound_query(context, from, nonce),
-            PeerMessage::HeightBound { nonce, height_ms } => {
+            PeerMessage::Chain(ChainMessage::HeightBoundQuery { nonce }) => {
+                answer_bound_query(context, from, nonce)
+            }
+            PeerMessage::Chain(ChainMessage::HeightBound { nonce, height_ms }) => {
                 handle_bound(context, from, nonce, height_ms)
             }
-            PeerMessage::FundsQuery { nonce } => answer_funds_query(context, from, nonce),
-            PeerMessage::FundsReport { nonce, report } => {
+            PeerMessage::Payments(PaymentsMessage::FundsQuery { nonce }) => {
+                answer_funds_query(context, from, nonce)
+            }
+            PeerMessage::Payments(PaymentsMessage::FundsReport { nonce, report }) => {
                 self.payer.batch_builder.funds_check.handle_report(from, nonce, report)
             }
-            PeerMessage::Time { unix_ms } => {
+            PeerMessage::Clock(ClockMessage::Time { unix_ms }) => {
                 context.clock.handle_peer_time(context.now, from, unix_ms)
             }
             // The node handles these itself.
-            PeerMessage::Failover(_) => {}
+            PeerMessage::Node(NodeMessage::Failover(_)) => {}
             // Answers that nobody waits for.
-            PeerMessage::LockReport(_) | PeerMessage::ReceiptPage(_) => {}
+            PeerMessage::CatchUp(CatchUpMessage::LockReport(_))
+            | PeerMessage::Feed(FeedMessage::ReceiptPage(_)) => {}
         }
         Ok(())
     }
@@ -226,7 +246,10 @@ impl Leader {
             } else if let Some((certificate, time_ms)) = announced.certificate {
                 self.handle_peer_message(
                     aggregator,
-                    PeerMessage::Certificate { certificate, time_ms },
+                    PeerMessage::Aggregation(AggregationMessage::Certificate {
+                        certificate,
+                        time_ms,
+                    }),
                 );
             }
         }

@@ -2,7 +2,6 @@
 
 mod meter;
 mod runner;
-mod update;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +9,7 @@ use std::sync::Arc;
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{FairShare, Head, MemberId, ShareLimits, SignedHeader, Usage};
 
-use self::update::PendingUpdate;
+use crate::catch_up::update::PendingUpdate;
 use crate::feed::page_check::VerifiedPage;
 use crate::message::{
     Bundle, CutRequest, CutUpdate, Direction, FailureLog, FailurePosition, LockReport,

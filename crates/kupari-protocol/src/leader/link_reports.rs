@@ -5,7 +5,7 @@ use rand::RngExt;
 
 use super::Leader;
 use crate::aggregation::topology::LocalConditions;
-use crate::message::PeerMessage;
+use crate::message::AggregationMessage;
 
 impl Leader {
     /// Takes the transport's measurements, and publishes this member's report if it is due.
@@ -38,14 +38,14 @@ impl Leader {
             self.link_reporter.poll_report(now_ms, &mut context.topology, conditions, nonce)
         {
             tracing::debug!(quality = ?report.quality, report.broadcast_delay_ms, "reporting the links");
-            context.broadcast(PeerMessage::LinkReport { report, nonce: Some(nonce) });
+            context.broadcast(AggregationMessage::LinkReport { report, nonce: Some(nonce) });
         }
     }
 
     /// Gives a newly connected `peer` the report that it has missed.
     pub(super) fn resend_link_report(&mut self, peer: MemberId) {
         if let Some(report) = self.context.topology.get_report(self.context.member).cloned() {
-            self.context.send(peer, PeerMessage::LinkReport { report, nonce: None });
+            self.context.send(peer, AggregationMessage::LinkReport { report, nonce: None });
         }
     }
 }

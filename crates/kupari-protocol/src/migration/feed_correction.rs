@@ -13,12 +13,13 @@ use std::io;
 use kupari_types::ledger::Lineage;
 
 use crate::api::{EventBody, FeedCorrection, FeedSum, PaymentStatus};
+use crate::feed::record::FeedRecord;
 use crate::feed::statements::{CHANGE_KINDS, list_history_totals};
 use crate::history::query::iter_events;
 use crate::history::{HistoryPosition, HistoryStore, catch_damage};
 use crate::leader::Committed;
 use crate::message::Direction::Outgoing;
-use crate::state::{MemberState, Record};
+use crate::state::MemberState;
 use crate::step::context::Context;
 
 const PAGE_EVENT_LIMIT: usize = 2_000;
@@ -53,7 +54,8 @@ impl FeedCorrector {
         self.next_page_ms =
             context.schedule(if result.is_ok() { PAGE_INTERVAL_MS } else { RETRY_MS });
         if self.position == committed.history.get_end() {
-            context.record(Record::CorrectFeed(self.list_corrections(context, committed.state)));
+            context
+                .record(FeedRecord::CorrectFeed(self.list_corrections(context, committed.state)));
         }
         Ok(())
     }
@@ -118,6 +120,7 @@ mod tests {
     use super::*;
     use crate::api::AccountChangeKind::{Deposit, DepositReversal};
     use crate::api::{AccountChange, MissingRange};
+    use crate::chain::record::ChainRecord;
     use crate::history::{HistoryBody, HistoryEntry, HistoryStore, MemoryHistory};
 
     /// The member deposited 700 under 0.1.0, and later deposits were reported with one reversal.
@@ -131,12 +134,12 @@ mod tests {
             last_sequence: 1,
             amount,
         };
-        context.record(Record::ReportMissing(Outgoing, create_range(500)));
-        context.record(Record::ReportRange(Outgoing, create_range(7)));
+        context.record(FeedRecord::ReportMissing(Outgoing, create_range(500)));
+        context.record(FeedRecord::ReportRange(Outgoing, create_range(7)));
         let mut view = LedgerView { height: 9, ..LedgerView::from_genesis(&context.committee) };
         view.lineage.start_run(BlockId { run_id: 1, height: 5 });
         view.accounts[0].deposited += 700 + deposit_count as u128 - 1;
-        context.record(Record::ObserveView(view.into()));
+        context.record(ChainRecord::ObserveView(view.into()));
         let changes = [vec![Deposit; deposit_count], vec![DepositReversal]].concat().into_iter();
         let changes =
             changes.map(|kind| AccountChange { kind, amount: 1, total: 0, ledger_height: 5 });

@@ -50,20 +50,20 @@ impl State {
     pub fn migrate(self, committee: &Committee) -> MemberState {
         let mut state = MemberState::new(committee, self.member);
         state.time_ms = self.time_ms;
-        state.cut = self.cut;
-        state.locks = self.locks.into_iter().map(LockSlot::migrate).collect();
-        state.abstention = self.is_rollback_reported.then_some(Abstention::AwaitingHeight);
-        state.outbox = self.outbox;
-        state.incoming = self.incoming;
-        state.outgoing = self.outgoing;
-        state.unrecovered = self.unrecovered;
-        state.ledger = self.ledger.migrate().into();
+        state.chain.cut = self.cut;
+        state.chain.locks = self.locks.into_iter().map(LockSlot::migrate).collect();
+        state.chain.abstention = self.is_rollback_reported.then_some(Abstention::AwaitingHeight);
+        state.payments.outbox = self.outbox;
+        state.chain.incoming = self.incoming;
+        state.chain.outgoing = self.outgoing;
+        state.payments.unrecovered = self.unrecovered;
+        state.chain.ledger = self.ledger.migrate().into();
         state.update_settled_view();
-        state.evidence = self.evidence;
-        state.recovery = self.recovery;
-        state.is_rollback_due = self.is_rollback_due;
-        state.is_rollback_reported = self.is_rollback_reported;
-        state.balance_alert = self.balance_alert;
+        state.chain.evidence = self.evidence;
+        state.chain.recovery = self.recovery;
+        state.chain.is_rollback_due = self.is_rollback_due;
+        state.chain.is_rollback_reported = self.is_rollback_reported;
+        state.payments.balance_alert = self.balance_alert;
         state
     }
 }

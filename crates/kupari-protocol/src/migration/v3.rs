@@ -41,25 +41,25 @@ impl State {
     pub fn migrate(self, committee: &Committee) -> MemberState {
         let mut state = MemberState::new(committee, self.member);
         state.time_ms = self.time_ms;
-        state.cut = self.cut;
-        state.locks = self.locks;
-        state.stored_remittances = self.stored_remittances;
-        state.abstention = self.abstention;
-        state.outbox = self.outbox;
-        state.incoming = self.incoming;
-        state.outgoing = self.outgoing;
-        state.unrecovered = self.unrecovered;
-        state.gaps = self.gaps;
-        state.import_count = self.import_count;
-        state.confirmed = self.confirmed;
-        state.reconciled_payees = self.reconciled_payees;
-        state.ledger = self.ledger;
-        state.statements = self.statements;
-        state.evidence = self.evidence;
-        state.recovery = self.recovery;
-        state.is_rollback_due = self.is_rollback_due;
-        state.is_rollback_reported = self.is_rollback_reported;
-        state.balance_alert = self.balance_alert;
+        state.chain.cut = self.cut;
+        state.chain.locks = self.locks;
+        state.chain.stored_remittances = self.stored_remittances;
+        state.chain.abstention = self.abstention;
+        state.payments.outbox = self.outbox;
+        state.chain.incoming = self.incoming;
+        state.chain.outgoing = self.outgoing;
+        state.payments.unrecovered = self.unrecovered;
+        state.feed.gaps = self.gaps;
+        state.feed.import_count = self.import_count;
+        state.payments.confirmed = self.confirmed;
+        state.payments.reconciled_payees = self.reconciled_payees;
+        state.chain.ledger = self.ledger;
+        state.feed.statements = self.statements;
+        state.chain.evidence = self.evidence;
+        state.chain.recovery = self.recovery;
+        state.chain.is_rollback_due = self.is_rollback_due;
+        state.chain.is_rollback_reported = self.is_rollback_reported;
+        state.payments.balance_alert = self.balance_alert;
         state
     }
 }

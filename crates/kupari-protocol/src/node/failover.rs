@@ -7,7 +7,7 @@ use kupari_types::{MemberId, SignedHeader};
 use super::{Node, Result};
 use crate::failover::SessionTag;
 use crate::history::HistoryStore;
-use crate::message::{FailoverMessage, WitnessMessage};
+use crate::message::{FailoverMessage, NodeMessage, WitnessMessage};
 use crate::state::HistorySink;
 use crate::watcher::SettlementStall;
 use crate::{Effect, PeerMessage, WitnessTable};
@@ -60,7 +60,9 @@ impl<H: HistoryStore> Node<H> {
                 latest_header.map_or(Ok(()), |signed| self.check_own_header(from, &signed))?;
             }
             FailoverMessage::Ping(replica) => {
-                let message = PeerMessage::Failover(Box::new(FailoverMessage::Pong(replica)));
+                let message = PeerMessage::Node(NodeMessage::Failover(Box::new(
+                    FailoverMessage::Pong(replica),
+                )));
                 self.effects.push_back(Effect::SendPeer { to: from, message });
             }
             FailoverMessage::Pong(replica) if replica == self.options.replica => {

@@ -16,7 +16,8 @@ pub(crate) use self::funds_check::answer_funds_query;
 use super::failures::{decide_failure, get_decision_capacity};
 use crate::api::{Failure, FundsPolicy, Priority};
 use crate::history::{AcceptedPayment, split_payments};
-use crate::state::{Claim, MemberState, Outbox, PendingBatch, QueueIndex, Record};
+use crate::payments::record::PaymentsRecord;
+use crate::state::{Claim, MemberState, Outbox, PendingBatch, QueueIndex};
 use crate::step::context::Context;
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
@@ -98,7 +99,7 @@ pub(crate) fn record_batch(
     queue_indexes: Vec<QueueIndex>,
 ) -> Header {
     header.block_height = header.block_height.max(context.named_blocks.get_target_height());
-    context.record(Record::BuildBatch { header: header.clone(), salt_seed, queue_indexes });
+    context.record(PaymentsRecord::BuildBatch { header: header.clone(), salt_seed, queue_indexes });
     header
 }
 
@@ -136,7 +137,7 @@ impl BatchBuilder {
         let mut changes = Vec::from_iter(removals.map(|&index| (index, None)));
         changes.extend(updates.map(|(&index, &claim)| (index, Some(claim))));
         if !changes.is_empty() {
-            context.record(Record::UpdateClaims(changes));
+            context.record(PaymentsRecord::UpdateClaims(changes));
         }
     }
 
@@ -197,7 +198,7 @@ impl BatchBuilder {
         {
             return Some(queue_indexes);
         }
-        context.record(Record::RequeueOmittedPayments);
+        context.record(PaymentsRecord::RequeueOmittedPayments);
         self.reset();
         None
     }

@@ -27,8 +27,9 @@ use kupari_types::{Committee, Digest, MemberId};
 
 pub(crate) use self::custodian::{find_copy_for_recovery, store_suffix};
 pub(crate) use self::key::FailureKey;
-use crate::message::{FailureLog, FailurePosition, PeerMessage};
-use crate::state::{MemberState, Record, Recovery};
+use crate::message::{FailureLog, FailurePosition, PaymentsMessage};
+use crate::payments::record::PaymentsRecord;
+use crate::state::{MemberState, Recovery};
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
 
@@ -142,7 +143,7 @@ pub(crate) fn advance(context: &mut Context, committed: &MemberState) {
         }
         if progress.next_send_ms <= now_ms {
             let suffix = create_suffix(context, log, progress.end);
-            context.send(peer, PeerMessage::FailedIds { suffix, is_urgent });
+            context.send(peer, PaymentsMessage::FailedIds { suffix, is_urgent });
             progress.sent_count = Some(log.end.count);
             progress.next_send_ms = now_ms + (ACK_TIMEOUT_MS << progress.attempt_count);
             progress.attempt_count = MAX_BACKOFF_EXPONENT.min(progress.attempt_count + 1);
@@ -195,7 +196,7 @@ pub(crate) fn handle_ack(
     if context.failure_backup.is_replicated(count)
         && count > context.state().backed_up_failure_count()
     {
-        context.record_lazily(Record::SetBackedUpFailureCount(count));
+        context.record_lazily(PaymentsRecord::SetBackedUpFailureCount(count));
     }
     Ok(())
 }
@@ -213,7 +214,7 @@ pub(crate) fn recover_failed_ids(
         return Err(InvalidData("returned failed ids have an invalid tag"));
     }
     if log.compute_union(&copy, capacity).is_some() {
-        context.record(Record::RecoverFailedIds(copy));
+        context.record(PaymentsRecord::RecoverFailedIds(copy));
         let count = context.state().get_failure_log(context.member).end.count;
         context.failure_backup.union_count = count;
         context.failure_backup.request_replication(count);

@@ -7,7 +7,8 @@
 //! Each failure is a history entry on every node, so both commits take a bounded number at a time.
 
 use crate::api::Failure;
-use crate::state::{MemberState, QueueIndex, Record, Stage};
+use crate::payments::record::PaymentsRecord;
+use crate::state::{MemberState, QueueIndex, Stage};
 use crate::step::context::Context;
 
 /// The most failures that wait for their second commit, and so the most in one log entry.
@@ -34,7 +35,7 @@ pub(crate) fn decide_failure(context: &mut Context, queue_index: QueueIndex, fai
     if (!is_omitted || failure == Failure::AccountClosed)
         && !context.state().decided_failures().contains_key(&queue_index)
     {
-        context.record(Record::DecideFailure(queue_index, failure));
+        context.record(PaymentsRecord::DecideFailure(queue_index, failure));
     }
 }
 
@@ -49,8 +50,9 @@ pub(crate) fn finish_failures(context: &mut Context, committed: &MemberState) {
     let records: Vec<_> = (iter_due_failures(committed).take(MAX_UNCOMMITTED_FAILURES))
         .filter_map(|queue_index| {
             let failure = *state.decided_failures().get(&queue_index)?;
-            (!state.is_failure_deferred(&state.outbox().queue()[&queue_index].request))
-                .then(|| Record::Fail(queue_index, holds.qualify_failure(queue_index, failure)))
+            (!state.is_failure_deferred(&state.outbox().queue()[&queue_index].request)).then(|| {
+                PaymentsRecord::Fail(queue_index, holds.qualify_failure(queue_index, failure))
+            })
         })
         .collect();
     records.into_iter().for_each(|record| context.record(record));

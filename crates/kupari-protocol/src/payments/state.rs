@@ -6,5 +6,76 @@ pub(crate) mod failures;
 pub(crate) mod holds;
 pub(crate) mod omitted;
 pub(crate) mod outbox;
+mod pending_batch;
 pub(crate) mod queued_ids;
 pub(crate) mod rollback;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kupari_types::MemberId;
+
+use crate::api::{BalanceAlert, Failure, MissingRange};
+use crate::formats::Section;
+use crate::payments::state::claims::TimedClaim;
+use crate::payments::state::failures::Failures;
+use crate::payments::state::omitted::OmittedPayments;
+use crate::state::{MemberState, Outbox, QueueIndex};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentsState {
+    pub outbox: Outbox,
+    /// Outgoing payments whose ids nobody could provide, at most one range per payee.
+    pub unrecovered: Vec<MissingRange>,
+    /// The queued payments that a client has confirmed since the latest rollback, and some finished ones.
+    pub confirmed: BTreeSet<QueueIndex>,
+    /// The payees that an operator has reconciled since then.
+    pub reconciled_payees: BTreeSet<MemberId>,
+    /// By payee, the next queue index at its reconciliation. It counts only for `reconciled_payees`.
+    pub reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
+    /// The alert, and whether its latest event said that the balance is low.
+    pub balance_alert: Option<(BalanceAlert, bool)>,
+    pub failures: Failures,
+    /// The queued payments that are never batched, and fail once that decision is committed.
+    pub decided_failures: BTreeMap<QueueIndex, Failure>,
+    /// The length of the prefix of the member's log of failed ids that a quorum is known to have.
+    pub backed_up_failure_count: u64,
+    pub omitted_payments: OmittedPayments,
+    /// The result of the leader's latest scan of the queue.
+    pub claims: BTreeMap<QueueIndex, TimedClaim>,
+}
+
+impl Section for PaymentsState {
+    const NAME: &str = "payments";
+    const VERSION: u32 = 1;
+}
+
+impl MemberState {
+    /// Returns whether a certified header follows the last change to the queue, so that the chain
+    /// would reveal a rollback of that change.
+    pub fn is_chain_current(&self) -> bool {
+        self.payments.outbox.pending().is_none() && !self.payments.outbox.has_unanchored_change()
+    }
+
+    pub(crate) fn outbox(&self) -> &Outbox {
+        &self.payments.outbox
+    }
+
+    pub(crate) fn decided_failures(&self) -> &BTreeMap<QueueIndex, Failure> {
+        &self.payments.decided_failures
+    }
+
+    /// Returns the outgoing payments whose ids the member lost with its disks and did not get back.
+    pub fn unrecovered(&self) -> &[MissingRange] {
+        &self.payments.unrecovered
+    }
+
+    /// Returns whether a header of the member at `index` shows that this state lacks committed entries.
+    /// A header is committed before it is signed.
+    pub(crate) fn lacks_own_header(&self, index: u64) -> bool {
+        let locks = self.chain.locks[self.member.index()].batches.iter().map(|lock| lock.header());
+        let mut headers =
+            locks.chain(self.payments.outbox.pending().map(|pending| &pending.header));
+        self.chain.cut.get_index(self.member) < index && headers.all(|header| header.index < index)
+    }
+}

@@ -13,16 +13,19 @@ use crate::aggregation::pacemaker::Cadence;
 use crate::aggregation::topology::Topology;
 use crate::api::{RequestError, Response};
 use crate::catch_up::abstention::NamedBlocks;
-use crate::catch_up::fetch_queue::FetchQueue;
 use crate::chain::conflicts::Conflicts;
+use crate::chain::fetch_queue::FetchQueue;
 use crate::chain::recent::RecentBatches;
+use crate::chain::record::ChainRecord;
 use crate::chain::view_age::ViewAge;
 use crate::failover::SessionTag;
 use crate::feed::incoming::IncomingBatch;
+use crate::history::HistoryRecord;
 use crate::message::{Bundle, PeerMessage};
 use crate::node_io::Origin;
 use crate::payments::failure_backup::{FailureBackup, FailureKey};
 use crate::payments::id_registry::IdRegistry;
+use crate::payments::record::PaymentsRecord;
 use crate::safety::Voter;
 use crate::state::{HistorySink, MemberState, Record};
 use crate::{Effect, Tuning};
@@ -153,13 +156,13 @@ impl Context {
     }
 
     /// Applies `record` to the working state, and replicates it at once.
-    pub fn record(&mut self, record: Record) {
-        self.record_by(record, 0);
+    pub fn record(&mut self, record: impl Into<Record>) {
+        self.record_by(record.into(), 0);
     }
 
     /// Like [`Context::record`], but lets the record wait to share a sync with later ones.
-    pub fn record_lazily(&mut self, record: Record) {
-        self.record_by(record, self.get_lazy_deadline_ms());
+    pub fn record_lazily(&mut self, record: impl Into<Record>) {
+        self.record_by(record.into(), self.get_lazy_deadline_ms());
     }
 
     pub fn get_lazy_deadline_ms(&self) -> u64 {
@@ -169,21 +172,24 @@ impl Context {
     fn record_by(&mut self, record: Record, deadline_ms: u64) {
         if matches!(
             record,
-            Record::CertifyLocks { .. }
-                | Record::Advance { .. }
-                | Record::ObserveView(_)
-                | Record::ObserveUnchangedView(_)
+            Record::Chain(
+                ChainRecord::CertifyLocks { .. }
+                    | ChainRecord::Advance { .. }
+                    | ChainRecord::ObserveView(_)
+                    | ChainRecord::ObserveUnchangedView(_)
+            )
         ) {
             self.cut_version += 1;
         }
         let time_ms = self.get_timestamp_ms();
-        let time = Some(Record::SetTime(time_ms));
+        let time = Some(HistoryRecord::SetTime(time_ms).into());
         let mut failed_ids = Vec::new();
         let mut records =
             time.filter(|_| self.state.time_ms() != time_ms).into_iter().chain([record]);
         // A failure and its fingerprint are in one log entry.
-        while let Some(record) =
-            records.next().or_else(|| failed_ids.pop().map(Record::LogFailedId))
+        while let Some(record) = records
+            .next()
+            .or_else(|| failed_ids.pop().map(|id| PaymentsRecord::LogFailedId(id).into()))
         {
             let mut note_entry = |entry: &_| {
                 self.ids.note_recorded(entry);
@@ -204,7 +210,8 @@ impl Context {
         self.gate.get_backlog() >= MAX_BACKLOG
     }
 
-    pub fn send(&mut self, to: MemberId, message: PeerMessage) {
+    pub fn send(&mut self, to: MemberId, message: impl Into<PeerMessage>) {
+        let message = message.into();
         if to == self.member {
             self.loopback.push_back(message);
             self.wake_at(0);
@@ -218,7 +225,8 @@ impl Context {
     }
 
     /// Sends `message` to every member, this one included.
-    pub fn broadcast(&mut self, message: PeerMessage) {
+    pub fn broadcast(&mut self, message: impl Into<PeerMessage>) {
+        let message = message.into();
         self.effects.push(Effect::Broadcast(message.clone()));
         self.send(self.member, message);
     }

@@ -15,7 +15,7 @@ use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
 use kupari_types::{Certificate, Committee, Digest, MemberId, SignedHeader};
 
-use crate::payments::clients::CallId;
+use crate::clients::CallId;
 use crate::safety::{EndorsementPermit, HeaderPermit, ReportPermit};
 use crate::state::Record;
 

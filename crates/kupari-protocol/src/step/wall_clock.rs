@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use kupari_types::{Committee, MemberId, Time};
 
 use crate::leader::LedgerClock;
-use crate::message::PeerMessage;
+use crate::message::{ClockMessage, PeerMessage};
 
 /// The time between a member's broadcasts of its clock.
 const BROADCAST_INTERVAL_MS: u64 = 60_000;
@@ -82,7 +82,7 @@ impl WallClock {
     pub fn poll_broadcast(&mut self, now: Time) -> Option<PeerMessage> {
         (self.next_broadcast_ms <= now.monotonic_ms).then(|| {
             self.next_broadcast_ms = now.monotonic_ms + BROADCAST_INTERVAL_MS;
-            PeerMessage::Time { unix_ms: now.unix_ms }
+            PeerMessage::Clock(ClockMessage::Time { unix_ms: now.unix_ms })
         })
     }
 

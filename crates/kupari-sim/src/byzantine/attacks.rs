@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::Bundle;
+use kupari_protocol::message::{AggregationMessage, Bundle, ChainMessage};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::Transaction;
 use kupari_types::{
@@ -38,7 +38,8 @@ impl Adversary {
         to: MemberId,
     ) {
         // A bundle reaches all of them, and is kept once.
-        let is_first = matches!(message, PeerMessage::Submit(_)) || owned.iter().next() == Some(to);
+        let is_first = matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)))
+            || owned.iter().next() == Some(to);
         if owned.contains(to) && is_first {
             self.observations.add_message(message);
         }
@@ -237,7 +238,11 @@ impl Simulation {
         recipients: &[MemberId],
     ) -> Arc<Bundle> {
         let bundle = Arc::new(Bundle { batches });
-        self.send_as_member(aggregator, recipients, PeerMessage::Bundle(bundle.clone()));
+        self.send_as_member(
+            aggregator,
+            recipients,
+            PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
+        );
         bundle
     }
 
@@ -264,11 +269,14 @@ impl Simulation {
         let head = Head::new(&bundle.batches[0], &certificate, &bundle.build_tree(), 0);
         match self.rng.random_range(0..4) {
             0 => {
-                let message = PeerMessage::Certificate { certificate, time_ms: self.rng.random() };
+                let message = PeerMessage::Aggregation(AggregationMessage::Certificate {
+                    certificate,
+                    time_ms: self.rng.random(),
+                });
                 self.send_as_member(aggregator, &recipients, message);
             }
             1 => {
-                let message = PeerMessage::Certified(Box::new(head.certified));
+                let message = PeerMessage::Chain(ChainMessage::Certified(Box::new(head.certified)));
                 self.send_as_member(aggregator, &recipients, message);
             }
             2 => drop(self.show_certificate_to_ledger(&bundle)),

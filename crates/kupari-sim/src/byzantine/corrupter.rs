@@ -4,7 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::{Distance, LinkQuality, Objection};
+use kupari_protocol::message::{
+    AggregationMessage, CatchUpMessage, ChainMessage, Distance, FeedMessage, LinkQuality,
+    Objection, PaymentsMessage,
+};
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::mutate_bytes;
@@ -27,8 +30,11 @@ impl Observations {
     /// Keeps the batches in `message`.
     pub fn add_message(&mut self, message: &PeerMessage) {
         match message {
-            PeerMessage::Submit(batch) => self.batches.push(batch.clone()),
-            PeerMessage::Bundle(bundle) | PeerMessage::RelayedBundle(bundle) => {
+            PeerMessage::Aggregation(AggregationMessage::Submit(batch)) => {
+                self.batches.push(batch.clone())
+            }
+            PeerMessage::Aggregation(AggregationMessage::Bundle(bundle))
+            | PeerMessage::Aggregation(AggregationMessage::RelayedBundle(bundle)) => {
                 self.batches.extend(bundle.batches.iter().cloned());
                 let root = bundle.build_tree().root();
                 self.bundles.extend(bundle.batches.first().map(|batch| (root, batch.clone())));
@@ -77,15 +83,20 @@ impl<R: Rng> Corrupter<'_, R> {
         for &behavior in self.behaviors {
             let is_aggregating = matches!(
                 message,
-                PeerMessage::Bundle(_)
-                    | PeerMessage::BundleNotice(..)
-                    | PeerMessage::RelayedBundle(_)
-                    | PeerMessage::Shard(_)
-                    | PeerMessage::Certificate { .. }
+                PeerMessage::Aggregation(AggregationMessage::Bundle(_))
+                    | PeerMessage::Aggregation(AggregationMessage::BundleNotice(..))
+                    | PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_))
+                    | PeerMessage::Aggregation(AggregationMessage::Shard(_))
+                    | PeerMessage::Aggregation(AggregationMessage::Certificate { .. })
             );
             let mut is_dropped = false;
             match behavior {
-                Behavior::Silence if !matches!(message, PeerMessage::ProbeReply { .. }) => {
+                Behavior::Silence
+                    if !matches!(
+                        message,
+                        PeerMessage::Aggregation(AggregationMessage::ProbeReply { .. })
+                    ) =>
+                {
                     is_dropped = true;
                 }
                 Behavior::Withhold if is_aggregating && self.rng.random_bool(0.3) => {
@@ -93,17 +104,22 @@ impl<R: Rng> Corrupter<'_, R> {
                 }
                 Behavior::Stall if is_aggregating => delay_ms = self.rng.random_range(100..700),
                 Behavior::SabotageRelaying => match &mut message {
-                    PeerMessage::Shard(shard) if self.rng.random() => {
+                    PeerMessage::Aggregation(AggregationMessage::Shard(shard))
+                        if self.rng.random() =>
+                    {
                         let mut bytes = shard.bytes.to_vec();
                         mutate_bytes(&mut bytes, self.rng);
                         shard.bytes = bytes.into();
                     }
-                    PeerMessage::Shard(_) | PeerMessage::RelayedBundle(_) => is_dropped = true,
+                    PeerMessage::Aggregation(AggregationMessage::Shard(_))
+                    | PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)) => {
+                        is_dropped = true
+                    }
                     _ => continue,
                 },
                 Behavior::WithholdRemittances => match &mut message {
-                    PeerMessage::Remittances { .. } => is_dropped = true,
-                    PeerMessage::ReceiptPage(page) => {
+                    PeerMessage::Payments(PaymentsMessage::Remittances { .. }) => is_dropped = true,
+                    PeerMessage::Feed(FeedMessage::ReceiptPage(page)) => {
                         page.receipts.iter_mut().for_each(|receipt| receipt.remittances = None);
                     }
                     _ => continue,
@@ -133,9 +149,10 @@ impl<R: Rng> Corrupter<'_, R> {
     fn falsify_contents(&mut self, behavior: Behavior, message: &mut PeerMessage) -> Option<()> {
         let is_due = self.rng.random_bool(self.detectable_probability);
         match (behavior, &mut *message) {
-            (Behavior::ForgeCertificates, PeerMessage::Certificate { certificate, .. })
-                if is_due =>
-            {
+            (
+                Behavior::ForgeCertificates,
+                PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, .. }),
+            ) if is_due => {
                 let certificate = Arc::make_mut(certificate);
                 match self.rng.random() {
                     true => certificate.signers = self.coalition.clone(),
@@ -144,24 +161,37 @@ impl<R: Rng> Corrupter<'_, R> {
                     }
                 }
             }
-            (Behavior::InvalidShares, PeerMessage::Endorse { endorsement, .. }) if is_due => {
+            (
+                Behavior::InvalidShares,
+                PeerMessage::Aggregation(AggregationMessage::Endorse { endorsement, .. }),
+            ) if is_due => {
                 endorsement.0[self.rng.random_range(0..16)] ^= 1;
             }
-            (Behavior::CancellingShares, PeerMessage::Endorse { root, endorsement })
-                if root.0[0] <= self.max_cancelling_root_byte =>
-            {
+            (
+                Behavior::CancellingShares,
+                PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }),
+            ) if root.0[0] <= self.max_cancelling_root_byte => {
                 let rank =
                     self.coalition.iter().take_while(|&member| member != self.sender).count();
                 *endorsement = (self.shift_endorsement)(endorsement, [1, -1][rank % 2]);
             }
-            (Behavior::FalseRefusals, PeerMessage::Endorse { root, .. }) => {
+            (
+                Behavior::FalseRefusals,
+                PeerMessage::Aggregation(AggregationMessage::Endorse { root, .. }),
+            ) => {
                 let batch = self.observations.find_bundled_batch(root)?;
                 let conflicting = self.observations.batches.choose(self.rng).filter(|_| is_due);
                 let conflict = conflicting.map(|conflicting| conflicting.signed().clone());
                 let objections = vec![Objection { payer: batch.header().payer, conflict }];
-                *message = PeerMessage::Refuse { root: *root, objections };
+                *message = PeerMessage::Aggregation(AggregationMessage::Refuse {
+                    root: *root,
+                    objections,
+                });
             }
-            (Behavior::LieAboutLinks, PeerMessage::LinkReport { report, .. }) => {
+            (
+                Behavior::LieAboutLinks,
+                PeerMessage::Aggregation(AggregationMessage::LinkReport { report, .. }),
+            ) => {
                 use LinkQuality::{Distant, Good, LowBandwidth, Overloaded};
                 let (report, max_ms) = (Arc::make_mut(report), *[1, 1_000].choose(self.rng)?);
                 report.distances.fill_with(|| Distance::from_ms(self.rng.random_range(0..max_ms)));
@@ -169,11 +199,17 @@ impl<R: Rng> Corrupter<'_, R> {
                 report.quality =
                     *[Good, Good, Distant, LowBandwidth, Overloaded].choose(self.rng)?;
             }
-            (Behavior::MutateMessages, PeerMessage::Submit(batch)) if self.rng.random_bool(0.3) => {
+            (
+                Behavior::MutateMessages,
+                PeerMessage::Aggregation(AggregationMessage::Submit(batch)),
+            ) if self.rng.random_bool(0.3) => {
                 let other = self.observations.batches.choose(self.rng)?;
                 *batch = Arc::new(Batch::new(batch.signed().clone(), other.payments().clone()));
             }
-            (Behavior::MutateMessages, PeerMessage::RelayedBundle(bundle)) if self.rng.random() => {
+            (
+                Behavior::MutateMessages,
+                PeerMessage::Aggregation(AggregationMessage::RelayedBundle(bundle)),
+            ) if self.rng.random() => {
                 let batch = Arc::make_mut(bundle).batches.first_mut()?;
                 let payments = PaymentList::new([(self.sender, 1)]);
                 *batch = Arc::new(Batch::new(batch.signed().clone(), payments));
@@ -188,20 +224,23 @@ impl<R: Rng> Corrupter<'_, R> {
         let rng = &mut *self.rng;
         match message {
             // A part of a solvent cut need not be solvent.
-            PeerMessage::CutReply(update) => {
+            PeerMessage::CatchUp(CatchUpMessage::CutReply(update)) => {
                 update.entries.retain(|_| rng.random());
                 update.batches.retain(|_| rng.random());
             }
-            PeerMessage::LockReport(report) => match rng.random_range(0..4) {
-                0 => report.later_heads = vec![(MemberId(0), u64::MAX)],
-                1 => report.later_heads.clear(),
-                2 => report.lock = None,
-                _ => {
-                    let batches: Vec<_> = self.observations.batches.iter().rev().take(8).collect();
-                    report.lock = batches.choose(rng).map(|&batch| batch.clone());
+            PeerMessage::CatchUp(CatchUpMessage::LockReport(report)) => {
+                match rng.random_range(0..4) {
+                    0 => report.later_heads = vec![(MemberId(0), u64::MAX)],
+                    1 => report.later_heads.clear(),
+                    2 => report.lock = None,
+                    _ => {
+                        let batches: Vec<_> =
+                            self.observations.batches.iter().rev().take(8).collect();
+                        report.lock = batches.choose(rng).map(|&batch| batch.clone());
+                    }
                 }
-            },
-            PeerMessage::ReceiptPage(page) => match rng.random_range(0..4) {
+            }
+            PeerMessage::Feed(FeedMessage::ReceiptPage(page)) => match rng.random_range(0..4) {
                 0 => page.receipts.retain(|_| rng.random()),
                 1 => page.receipts.reverse(),
                 2 => page.next_sequence = *[0, u64::MAX].choose(rng).expect("two options"),
@@ -212,7 +251,7 @@ impl<R: Rng> Corrupter<'_, R> {
                     }
                 }
             },
-            PeerMessage::Announce(heads) => {
+            PeerMessage::Chain(ChainMessage::Announce(heads)) => {
                 heads.iter_mut().for_each(|(_, index)| *index = index.saturating_add(1_000));
             }
             _ => return None,
@@ -223,5 +262,5 @@ impl<R: Rng> Corrupter<'_, R> {
 
 /// Returns whether an aggregator with [`Behavior::Censor`] ignores `message`.
 pub fn is_censored(from: MemberId, message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::Submit(_)) && from.0 % 2 == 1
+    matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_))) && from.0 % 2 == 1
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
+use kupari_protocol::message::ChainMessage;
 use kupari_types::ledger::Transaction;
 use kupari_types::{Batch, Digest, Header, MemberId, PaymentList};
 use rand::RngExt;
@@ -59,7 +60,8 @@ impl Simulation {
             self.submit_as_member(member, Transaction::RequestSeal { generation });
         }
         let recipients = [self.choose_member()];
-        let request = PeerMessage::NameBlock { height: view.height.saturating_sub(1) };
+        let request =
+            PeerMessage::Chain(ChainMessage::NameBlock { height: view.height.saturating_sub(1) });
         self.send_as_member(member, &recipients, request);
         let sealed: Vec<_> = self
             .committee

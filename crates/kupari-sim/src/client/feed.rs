@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kupari_protocol::api::{
-    BalanceCrossing, Event, EventBody, EventStart, Failure, PaymentStatus, Request, RequestError,
-    Response,
+    BalanceCrossing, Event, EventBody, EventStart, Failure, FeedRequest, PaymentStatus, Request,
+    RequestError, Response,
 };
 use kupari_types::MemberId;
 use rand::RngExt;
@@ -90,11 +90,11 @@ impl Simulation {
     fn request_feed_page(&mut self, group: GroupId, start_index: usize) {
         let feed = &self.groups[group].client.feed;
         let cursor = feed.events[..start_index].last().map(|event| event.cursor);
-        let request = Request::GetEvents {
+        let request = Request::Feed(FeedRequest::GetEvents {
             after: EventStart::Cursor(cursor.unwrap_or_default()),
             limit: *[1, 7, 1_000].choose(&mut self.rng).unwrap(),
             wait_ms: *[0, 500].choose(&mut self.rng).unwrap(),
-        };
+        });
         let is_binding =
             self.checker.is_intact_since(self.groups[group].member, feed.rollback_count);
         let kind = CallKind::Events {

@@ -2,7 +2,9 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use kupari_protocol::message::{CutUpdate, Distance, LinkQuality};
+use kupari_protocol::message::{
+    AggregationMessage, CatchUpMessage, ChainMessage, CutUpdate, Distance, LinkQuality,
+};
 
 use super::runs::{LOAD_KBIT_S_PER_MEMBER, RATE_PER_MEMBER};
 use super::*;
@@ -71,10 +73,12 @@ fn relays_and_turns_follow_links_that_change_under_load() {
     simulation.links.shape = shape.clone();
     simulation.run_for(10_000);
     let observed = simulation.collect_messages(50_000, move |from, to, message| match message {
-        PeerMessage::Shard(_) => {
+        PeerMessage::Aggregation(AggregationMessage::Shard(_)) => {
             Some(("shard stays in its site", shape.get_site(from) == shape.get_site(to)))
         }
-        PeerMessage::BundleNotice(..) => Some(("aggregator is near", shape.get_site(from) < 2)),
+        PeerMessage::Aggregation(AggregationMessage::BundleNotice(..)) => {
+            Some(("aggregator is near", shape.get_site(from) < 2))
+        }
         _ => None,
     });
     assert_eq!(observed, [("aggregator is near", true), ("shard stays in its site", true)].into());
@@ -88,14 +92,15 @@ fn member_whose_near_peers_all_lie_and_withhold_keeps_paying_and_receiving() {
         let mut simulation = start_load(create_shape(&[11, 10, 10]));
         simulation.rewriter = Some(Box::new(move |from, _, message| match message {
             _ if !(1..=10).contains(&from) => Some(message),
-            PeerMessage::Shard(_) => Some(PeerMessage::Announce(vec![(MemberId(0), u64::MAX)])),
-            PeerMessage::RelayedBundle(_) => None,
-            PeerMessage::CutReply(_) => {
-                (!is_silent).then(|| PeerMessage::CutReply(CutUpdate::default()))
+            PeerMessage::Aggregation(AggregationMessage::Shard(_)) => {
+                Some(PeerMessage::Chain(ChainMessage::Announce(vec![(MemberId(0), u64::MAX)])))
             }
-            PeerMessage::LinkReport { mut report, nonce } => {
+            PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)) => None,
+            PeerMessage::CatchUp(CatchUpMessage::CutReply(_)) => (!is_silent)
+                .then(|| PeerMessage::CatchUp(CatchUpMessage::CutReply(CutUpdate::default()))),
+            PeerMessage::Aggregation(AggregationMessage::LinkReport { mut report, nonce }) => {
                 std::sync::Arc::make_mut(&mut report).distances.fill(Distance::from_ms(1));
-                Some(PeerMessage::LinkReport { report, nonce })
+                Some(PeerMessage::Aggregation(AggregationMessage::LinkReport { report, nonce }))
             }
             _ => Some(message),
         }));
@@ -114,7 +119,11 @@ fn member_on_too_thin_a_link_pays_slowly_delays_nobody_and_recovers() {
     let involves_member =
         |payment: &Payment| payment.payer == thin_member || payment.payee == thin_member;
     let select_quality = move |from, _, message: &PeerMessage| match message {
-        PeerMessage::LinkReport { report, .. } if from == thin_member => Some(report.quality),
+        PeerMessage::Aggregation(AggregationMessage::LinkReport { report, .. })
+            if from == thin_member =>
+        {
+            Some(report.quality)
+        }
         _ => None,
     };
     let (start_ms, normal_kbit_s) = (simulation.now_ms, simulation.links.shape.machines[0].kbit_s);

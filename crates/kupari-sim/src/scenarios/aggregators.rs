@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use kupari_protocol::message::{AggregationMessage, CatchUpMessage};
 use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{Batch, MemberId, PaymentList};
 
@@ -53,17 +54,21 @@ fn unchecked_batch_is_not_passed_to_the_busy_aggregator() -> Outcome {
     let largest_bundle = Rc::new(Cell::new(0));
     let largest = largest_bundle.clone();
     simulation.set_filter(move |_, to, message| {
-        if let PeerMessage::Bundle(bundle) = message {
+        if let PeerMessage::Aggregation(AggregationMessage::Bundle(bundle)) = message {
             largest.set(largest.get().max(bundle.batches.len()));
         }
-        to != laggard || !matches!(message, PeerMessage::CutReply(_))
+        to != laggard || !matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(_)))
     });
     let opening = simulation.propose_next_batch(&[], others)?;
     simulation.reveal_certificate(&opening, others)?;
     let cut = simulation.checker.chains.cut().clone();
     let signed = simulation.create_batch(&cut, BYZANTINE, &[(laggard, 5)]).signed().clone();
     let forged = Batch::new(signed, PaymentList::new([(laggard, 6)]));
-    simulation.send_as_member(BYZANTINE, &[laggard], PeerMessage::Submit(forged.into()));
+    simulation.send_as_member(
+        BYZANTINE,
+        &[laggard],
+        PeerMessage::Aggregation(AggregationMessage::Submit(forged.into())),
+    );
     largest_bundle.set(0);
     for _ in 0..30 {
         for &payer in others {
@@ -84,7 +89,11 @@ fn locked_header_with_other_payments_does_not_get_an_honest_aggregator_banned() 
     let locked = simulation.propose_next_batch(&[(aggregator, 5)], &[aggregator])?;
     let forged =
         Batch::new(locked.batches[0].signed().clone(), PaymentList::new([(aggregator, 6)]));
-    simulation.send_as_member(BYZANTINE, &[aggregator], PeerMessage::Submit(forged.into()));
+    simulation.send_as_member(
+        BYZANTINE,
+        &[aggregator],
+        PeerMessage::Aggregation(AggregationMessage::Submit(forged.into())),
+    );
     simulation.finish()
 }
 
@@ -131,10 +140,11 @@ fn list_aggregators_under_load(
     let aggregators = Rc::new(RefCell::new(Vec::new()));
     let senders = aggregators.clone();
     simulation.set_filter(move |from, _, message| {
-        if matches!(message, PeerMessage::Certificate { .. }) {
+        if matches!(message, PeerMessage::Aggregation(AggregationMessage::Certificate { .. })) {
             senders.borrow_mut().push(from);
         }
-        !(matches!(message, PeerMessage::Submit(_)) && is_lost(from))
+        !(matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)))
+            && is_lost(from))
     });
     for _ in 0..duration_ms / 50 {
         for group in 0..simulation.config.members.len() {
@@ -206,7 +216,7 @@ fn assert_batch_with_conflicting_header_is_bundled_apart(
     let largest_count = Rc::new(Cell::new(0));
     let count = largest_count.clone();
     simulation.set_filter(move |from, _, message| {
-        if let PeerMessage::Bundle(bundle) = message
+        if let PeerMessage::Aggregation(AggregationMessage::Bundle(bundle)) = message
             && from == aggregator
             && bundle.find_batch(BYZANTINE).is_some()
         {
@@ -217,7 +227,8 @@ fn assert_batch_with_conflicting_header_is_bundled_apart(
     for step in 0..40 {
         simulation.submit_payment_from_each(&honest_members);
         if step == 20 {
-            let message = PeerMessage::Submit(first.batches[0].clone());
+            let message =
+                PeerMessage::Aggregation(AggregationMessage::Submit(first.batches[0].clone()));
             simulation.send_as_member(BYZANTINE, &[aggregator], message);
         }
         simulation.run_for(10)?;
@@ -245,8 +256,9 @@ fn batch_that_one_needed_member_cannot_endorse_is_bundled_apart() -> Outcome {
         simulation.reveal_certificate(&opening, &payers)?;
         let laggard = payers.pop().expect("there are honest members");
         simulation.set_filter(move |_, to, message| match message {
-            PeerMessage::CutReply(_) | PeerMessage::Submit(_) => to != laggard,
-            PeerMessage::Defer { .. } => has_deferrals,
+            PeerMessage::CatchUp(CatchUpMessage::CutReply(_))
+            | PeerMessage::Aggregation(AggregationMessage::Submit(_)) => to != laggard,
+            PeerMessage::Aggregation(AggregationMessage::Defer { .. }) => has_deferrals,
             _ => true,
         });
         let parent = simulation.propose_next_batch(&[], &payers)?;
@@ -254,7 +266,11 @@ fn batch_that_one_needed_member_cannot_endorse_is_bundled_apart() -> Outcome {
         let batch =
             simulation.create_batch(&simulation.checker.chains.cut().clone(), BYZANTINE, &[]);
         for step in 0..timeout_ms / 10 {
-            simulation.send_as_member(BYZANTINE, &payers, PeerMessage::Submit(batch.clone()));
+            simulation.send_as_member(
+                BYZANTINE,
+                &payers,
+                PeerMessage::Aggregation(AggregationMessage::Submit(batch.clone())),
+            );
             simulation.run_for(10)?;
             if step == 10 {
                 simulation.submit_payment_from_each(&payers);
@@ -280,7 +296,8 @@ fn censored_payer_returns_to_the_aggregator_at_most_twice() -> Outcome {
     let (censor, payer, ignored_count) = (ranking[0], ranking[5], Rc::new(Cell::new(0)));
     let count = ignored_count.clone();
     simulation.set_filter(move |from, to, message| {
-        let is_ignored = (from, to) == (payer, censor) && matches!(message, PeerMessage::Submit(_));
+        let is_ignored = (from, to) == (payer, censor)
+            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)));
         count.update(|count| count + usize::from(is_ignored));
         !is_ignored
     });
@@ -305,7 +322,8 @@ fn silent_aggregator_is_not_retried_in_every_turn() -> Outcome {
     let ignored_count = Rc::new(Cell::new(0));
     let count = ignored_count.clone();
     simulation.set_filter(move |from, to, message| {
-        let is_ignored = to == silent && matches!(message, PeerMessage::Submit(_));
+        let is_ignored = to == silent
+            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)));
         count.update(|count| count + usize::from(is_ignored && from == payer));
         !is_ignored
     });
@@ -325,10 +343,11 @@ fn late_payers_join_the_busy_aggregator_instead_of_collecting_their_own_quorums(
     let (silent_members, aggregators) = (ranking[..3].to_vec(), Rc::new(RefCell::new(Vec::new())));
     let senders = aggregators.clone();
     simulation.set_filter(move |from, to, message| {
-        if matches!(message, PeerMessage::Certificate { .. }) {
+        if matches!(message, PeerMessage::Aggregation(AggregationMessage::Certificate { .. })) {
             senders.borrow_mut().push(from);
         }
-        !(silent_members.contains(&to) && matches!(message, PeerMessage::Submit(_)))
+        !(silent_members.contains(&to)
+            && matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_))))
     });
     // The fourth aggregator does not pay, so no timeout tells it that the first three are silent.
     for payers in [&ranking[4..30], &ranking[4..]] {

@@ -1,6 +1,7 @@
 //! Payers that double-spend, hide certificates or try to close with their payees' money.
 
 use kupari_protocol::PeerMessage;
+use kupari_protocol::message::AggregationMessage;
 use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{CutEntry, Head, Header, MemberId, PaymentList, SignedHeader, Totals};
 
@@ -67,7 +68,9 @@ fn double_spender_that_keeps_paying_until_its_batch_is_no_longer_retained_is_sla
         simulation.reveal_certificate(&bundle, &ENDORSERS)?;
     }
     // Without resubmissions, only the audit can bring the two headers together.
-    simulation.set_filter(|_, _, message| !matches!(message, PeerMessage::Submit(_)));
+    simulation.set_filter(|_, _, message| {
+        !matches!(message, PeerMessage::Aggregation(AggregationMessage::Submit(_)))
+    });
     simulation.wait_for("the slashing", |simulation| {
         simulation.ledger.view().get_account(BYZANTINE).is_slashed
     })

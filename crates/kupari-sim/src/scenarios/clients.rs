@@ -2,7 +2,9 @@
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{FundsPolicy, PaymentOptions};
-use kupari_protocol::message::{Direction, ReceiptPage, ReceiptQuery};
+use kupari_protocol::message::{
+    Direction, FeedMessage, PaymentsMessage, ReceiptPage, ReceiptQuery,
+};
 use kupari_types::{Head, MemberId, Receipt};
 
 use super::{BYZANTINE, create_config, start_network};
@@ -58,7 +60,11 @@ fn receipt_that_the_payer_leaves_out_is_within_the_missing_range() -> Outcome {
     simulation.run_for(5_000)?;
     let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
     let page = ReceiptPage { gap: None, query, receipts: receipts.split_off(1), next_sequence: 3 };
-    simulation.send_as_member(BYZANTINE, &[MEMBER], PeerMessage::ReceiptPage(page));
+    simulation.send_as_member(
+        BYZANTINE,
+        &[MEMBER],
+        PeerMessage::Feed(FeedMessage::ReceiptPage(page)),
+    );
     simulation.run_for(5_000)?;
     assert_eq!(simulation.groups[MEMBER.index()].client.feed.get_received_total(BYZANTINE), 7);
     simulation.finish()?;
@@ -103,14 +109,18 @@ fn slow_catch_up_keeps_the_reference_of_a_batch_that_waits_behind_it() -> Outcom
         simulation.pay_and_wait(PAYER, MEMBER)?;
     }
     simulation.set_filter(|_, _, message| {
-        !matches!(message, PeerMessage::Remittances { .. } | PeerMessage::ReceiptPage(_))
+        !matches!(
+            message,
+            PeerMessage::Payments(PaymentsMessage::Remittances { .. })
+                | PeerMessage::Feed(FeedMessage::ReceiptPage(_))
+        )
     });
     simulation.start_member(MEMBER)?;
     simulation.run_for(5_000)?;
     simulation.pay_and_wait(PAYER, MEMBER)?;
     simulation.run_for(page_delay_ms)?;
     simulation.set_filter(|_, _, message| {
-        !matches!(message, PeerMessage::ReceiptPage(page) if page.query.from_sequence > 0)
+        !matches!(message, PeerMessage::Feed(FeedMessage::ReceiptPage(page)) if page.query.from_sequence > 0)
     });
     simulation.run_for(page_delay_ms)?;
     simulation.set_filter(|_, _, _| true);

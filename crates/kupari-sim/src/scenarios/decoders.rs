@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_protocol::message::Objection;
+use kupari_protocol::message::{AggregationMessage, Objection};
 use kupari_protocol::{PeerMessage, SiblingMessage};
 use kupari_types::encoding::{decode, encode};
 use kupari_types::testing::fuzz_decoder;
@@ -83,7 +83,10 @@ fn fuzz_peer_and_sibling_messages() -> Outcome {
 fn list_of_empty_items_is_limited_to_the_largest_committee() {
     for (count, is_expected) in [(MAX_MEMBER_COUNT, true), (MAX_MEMBER_COUNT + 1, false)] {
         let objections = vec![Objection { payer: MemberId(0), conflict: None }; count];
-        let message = PeerMessage::Refuse { root: Digest::default(), objections };
+        let message = PeerMessage::Aggregation(AggregationMessage::Refuse {
+            root: Digest::default(),
+            objections,
+        });
         assert_eq!(decode::<PeerMessage>(&encode(&message)).is_ok(), is_expected);
     }
 }

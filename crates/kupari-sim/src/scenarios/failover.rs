@@ -1,6 +1,7 @@
 //! Nodes that fail, wholly or partly, while their members keep paying.
 
 use kupari_protocol::PeerMessage;
+use kupari_protocol::message::CatchUpMessage;
 use kupari_types::MemberId;
 
 use super::{TIMEOUT_MS, create_config, start_network};
@@ -182,7 +183,9 @@ fn recovering_stale_node_waits_although_no_witness_has_a_record() -> Outcome {
 /// Restarts `pair`, and returns when both nodes are voters whose logs end in its recovery.
 fn begin_recovery(simulation: &mut Simulation, pair: MemberId) -> Outcome {
     simulation.crash_member(pair);
-    simulation.set_filter(|_, _, message| !matches!(message, PeerMessage::LockReport(_)));
+    simulation.set_filter(|_, _, message| {
+        !matches!(message, PeerMessage::CatchUp(CatchUpMessage::LockReport(_)))
+    });
     simulation.start_member(pair)?;
     simulation.wait_for("two voters", |simulation| {
         simulation.get_hosts(pair).into_iter().all(|host| {

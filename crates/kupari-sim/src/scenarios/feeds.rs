@@ -2,6 +2,7 @@
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{Failure, PaymentStatus};
+use kupari_protocol::message::{FeedMessage, PaymentsMessage};
 use kupari_types::MemberId;
 use kupari_types::ledger::Transaction;
 
@@ -169,8 +170,8 @@ fn late_details_have_one_event_each_and_details_in_between_have_none() -> Outcom
     let mut simulation = start_without_retention()?;
     for is_late in [true, false, true] {
         simulation.set_filter(move |_, _, message| match message {
-            PeerMessage::Remittances { .. } => !is_late,
-            message => !matches!(message, PeerMessage::ReceiptPage(_)),
+            PeerMessage::Payments(PaymentsMessage::Remittances { .. }) => !is_late,
+            message => !matches!(message, PeerMessage::Feed(FeedMessage::ReceiptPage(_))),
         });
         simulation.pay_and_wait(PAYER, PAYEE)?;
         simulation.run_for(2 * simulation.config.tuning.details_timeout_ms)?;
@@ -188,8 +189,10 @@ fn late_receipt_that_a_payer_repeats_in_every_page_is_stored_once() -> Outcome {
     let mut simulation = start_without_retention()?;
     let (page_sender, honest_pages) = std::sync::mpsc::channel();
     simulation.set_filter(move |_, _, message| match message {
-        PeerMessage::Remittances { .. } => false,
-        PeerMessage::ReceiptPage(page) => page_sender.send(page.clone()).is_err(),
+        PeerMessage::Payments(PaymentsMessage::Remittances { .. }) => false,
+        PeerMessage::Feed(FeedMessage::ReceiptPage(page)) => {
+            page_sender.send(page.clone()).is_err()
+        }
         _ => true,
     });
     for _ in 0..WITHHELD_COUNT {
@@ -201,13 +204,17 @@ fn late_receipt_that_a_payer_repeats_in_every_page_is_stored_once() -> Outcome {
 
     let (query_sender, queries) = std::sync::mpsc::channel();
     simulation.set_filter(move |_, _, message| match message {
-        PeerMessage::ReceiptQuery(query) => query_sender.send(*query).is_err(),
+        PeerMessage::Feed(FeedMessage::ReceiptQuery(query)) => query_sender.send(*query).is_err(),
         _ => true,
     });
     for _ in 0..4 * WITHHELD_COUNT {
         page.query = queries.try_iter().last().unwrap_or(page.query);
         page.next_sequence = page.query.from_sequence + 1;
-        simulation.send_as_member(PAYER, &[PAYEE], PeerMessage::ReceiptPage(page.clone()));
+        simulation.send_as_member(
+            PAYER,
+            &[PAYEE],
+            PeerMessage::Feed(FeedMessage::ReceiptPage(page.clone())),
+        );
         simulation.run_for(100)?;
     }
     simulation.run_for(5_000)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kupari_contract::{Contract, HeadPool, MemoryLedger};
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::Bundle;
+use kupari_protocol::message::{AggregationMessage, Bundle};
 use kupari_protocol::watcher::SettlementStall;
 use kupari_types::ledger::{AccountStatus, DAY_MS, Transaction};
 use kupari_types::{Batch, Cut, MemberId};
@@ -126,7 +126,8 @@ fn member_with_an_old_ledger_view_keeps_a_cut_that_settles() -> Outcome {
     let bundle = simulation.propose_bundle(BYZANTINE, vec![batch], &[survivor]);
     simulation.run_for(300)?;
     let certificate = simulation.create_certificate(&bundle).expect("a quorum has endorsed");
-    let message = PeerMessage::Certificate { certificate, time_ms: 0 };
+    let message =
+        PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 });
     simulation.send_as_member(BYZANTINE, &[survivor], message);
     simulation.run_for(500)?;
     simulation.check_lone_settlement(host)
@@ -158,7 +159,8 @@ fn certificate_for_released_funds_does_not_invalidate_a_checkpoint() -> Outcome 
     let bundle = simulation.propose_bundle(BYZANTINE, vec![batch], &[survivor]);
     simulation.run_for(300)?;
     let certificate = simulation.create_certificate(&bundle).expect("a quorum has endorsed");
-    let message = PeerMessage::Certificate { certificate, time_ms: 0 };
+    let message =
+        PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 });
     simulation.send_as_member(BYZANTINE, &[survivor], message);
     simulation.run_for(2_000)?;
     simulation.check_lone_settlement(simulation.get_hosts(survivor)[0])

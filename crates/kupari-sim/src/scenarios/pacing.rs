@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_protocol::message::Bundle;
+use kupari_protocol::message::{AggregationMessage, Bundle};
 use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::crypto::{Endorsement, Signature};
 use kupari_types::{Batch, Certificate, Header, MemberId, MemberSet, PaymentList, SignedHeader};
@@ -67,14 +67,19 @@ impl Attack {
                     create_certificate(&self.simulation, Arc::as_ref(&bundles[0]))
             {
                 let time_ms = START_UNIX_MS + self.simulation.queue.now_ms();
-                self.send_message(PeerMessage::Certificate { certificate, time_ms });
+                self.send_message(PeerMessage::Aggregation(AggregationMessage::Certificate {
+                    certificate,
+                    time_ms,
+                }));
                 bundles.pop_front();
                 certificate_count += 1;
             }
             if bundles.len() < 2 {
                 let bundle =
                     Arc::new(create_bundle(&mut self.simulation, payer_groups.next().unwrap()));
-                self.send_message(PeerMessage::Bundle(bundle.clone()));
+                self.send_message(PeerMessage::Aggregation(AggregationMessage::Bundle(
+                    bundle.clone(),
+                )));
                 bundles.push_back(bundle);
             }
             if step == STEP_COUNT / 4 {

@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use kupari_protocol::message::{Bundle, BundleNotice, ShardLayout};
+use kupari_protocol::message::{
+    AggregationMessage, Bundle, BundleNotice, CatchUpMessage, ShardLayout,
+};
 use kupari_protocol::{PeerMessage, rank_aggregators};
 use kupari_types::{Batch, MemberId, PaymentList};
 
@@ -39,19 +41,23 @@ fn members_fetch_only_if_fewer_shards_arrive_than_decoding_needs() -> Outcome {
         let (copy_count, mut aggregator) = (Rc::new(Cell::new(0)), None);
         let count = copy_count.clone();
         simulation.set_filter(move |from, _, message| match message {
-            PeerMessage::BundleNotice(..) => {
+            PeerMessage::Aggregation(AggregationMessage::BundleNotice(..)) => {
                 aggregator = Some(from);
                 true
             }
-            PeerMessage::RelayedBundle(_) if aggregator == Some(from) => {
+            PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_))
+                if aggregator == Some(from) =>
+            {
                 count.update(|count| count + 1);
                 true
             }
-            PeerMessage::RelayedBundle(_) => false,
-            PeerMessage::Shard(shard) => {
+            PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)) => false,
+            PeerMessage::Aggregation(AggregationMessage::Shard(shard)) => {
                 usize::from(shard.proof.leaf_index) >= TOTAL_COUNT - forwarded_count
             }
-            PeerMessage::Bundle(_) => panic!("member {from} sent a bundle directly"),
+            PeerMessage::Aggregation(AggregationMessage::Bundle(_)) => {
+                panic!("member {from} sent a bundle directly")
+            }
             _ => true,
         });
         simulation.pay_and_wait(MemberId(1), MemberId(2))?;
@@ -68,11 +74,11 @@ fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> O
     let (payee, sources, mut aggregator) = (MemberId(2), Rc::new(RefCell::new(Vec::new())), None);
     let observed_sources = sources.clone();
     simulation.set_filter(move |from, to, message| {
-        if matches!(message, PeerMessage::BundleNotice(..)) {
+        if matches!(message, PeerMessage::Aggregation(AggregationMessage::BundleNotice(..))) {
             aggregator = Some(from);
         }
-        if matches!(message, PeerMessage::RelayedBundle(_))
-            || matches!(message, PeerMessage::CutReply(update) if !update.batches.is_empty())
+        if matches!(message, PeerMessage::Aggregation(AggregationMessage::RelayedBundle(_)))
+            || matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(update)) if !update.batches.is_empty())
         {
             observed_sources.borrow_mut().push(if aggregator == Some(from) {
                 "aggregator"
@@ -80,7 +86,7 @@ fn member_without_shards_gets_the_bundle_once_and_not_from_the_aggregator() -> O
                 "peer"
             });
         }
-        to != payee || !matches!(message, PeerMessage::Shard(_))
+        to != payee || !matches!(message, PeerMessage::Aggregation(AggregationMessage::Shard(_)))
     });
     simulation.pay_and_wait(MemberId(1), payee)?;
     assert_eq!(sources.take(), ["peer"]);
@@ -103,10 +109,10 @@ fn altered_copy_and_invalid_relayed_bundle_get_no_honest_member_banned() -> Outc
     let create_notice = |bundle: &Bundle| {
         let layout = ShardLayout { root, payload_bytes: 1, data_count: 1, total_count: 2 };
         let notice = BundleNotice { root, digest: bundle.compute_digest(), layout };
-        PeerMessage::BundleNotice(Arc::new(notice), None)
+        PeerMessage::Aggregation(AggregationMessage::BundleNotice(Arc::new(notice), None))
     };
     let send_copy = |simulation: &mut Simulation, bundle: &Arc<Bundle>| {
-        let copy = PeerMessage::RelayedBundle(bundle.clone());
+        let copy = PeerMessage::Aggregation(AggregationMessage::RelayedBundle(bundle.clone()));
         simulation.send_as_member(BYZANTINE, &honest_members, copy);
         simulation.run_for(1_000)
     };
@@ -134,7 +140,13 @@ fn certificate_shown_only_to_the_aggregator_makes_no_member_wait_for_a_copy() ->
     let fetch_count = Rc::new(Cell::new(0));
     let count = fetch_count.clone();
     simulation.set_filter(move |_, _, message| {
-        count.update(|count| count + usize::from(matches!(message, PeerMessage::FetchBundle(_))));
+        count.update(|count| {
+            count
+                + usize::from(matches!(
+                    message,
+                    PeerMessage::Aggregation(AggregationMessage::FetchBundle(_))
+                ))
+        });
         true
     });
     let hidden = simulation.create_batch(&cut, BYZANTINE, &[]);
@@ -144,7 +156,7 @@ fn certificate_shown_only_to_the_aggregator_makes_no_member_wait_for_a_copy() ->
             simulation.send_as_member(
                 BYZANTINE,
                 &[aggregator],
-                PeerMessage::Submit(hidden.clone()),
+                PeerMessage::Aggregation(AggregationMessage::Submit(hidden.clone())),
             );
         }
         simulation.run_for(10)?;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{Failure, PaymentStatus};
+use kupari_protocol::message::AggregationMessage;
 use kupari_types::ledger::{FraudProof, Transaction};
 use kupari_types::{Batch, MemberId};
 
@@ -20,7 +21,11 @@ impl Simulation {
     /// Lets the batches of [`PAYER`] reach only the Byzantine member.
     pub(super) fn divert_batches(&mut self) {
         self.set_filter(|from, to, message| {
-            let has_batch = matches!(message, PeerMessage::Submit(_) | PeerMessage::Bundle(_));
+            let has_batch = matches!(
+                message,
+                PeerMessage::Aggregation(AggregationMessage::Submit(_))
+                    | PeerMessage::Aggregation(AggregationMessage::Bundle(_))
+            );
             from != PAYER || to == BYZANTINE || !has_batch
         });
     }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::{Bundle, CutUpdate};
+use kupari_protocol::message::{
+    AggregationMessage, Bundle, CatchUpMessage, ChainMessage, CutUpdate,
+};
 use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{Batch, Digest, MemberId, PaymentList};
 
@@ -115,7 +117,8 @@ impl Simulation {
     fn certify_for_payer(&mut self, batch: &Arc<Batch>) -> Outcome {
         let bundle = self.collect_shares(batch, &Vec::from_iter(self.iter_honest_members()))?;
         let certificate = self.create_certificate(&bundle).expect("a quorum has endorsed");
-        let message = PeerMessage::Certificate { certificate, time_ms: 0 };
+        let message =
+            PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 });
         self.send_as_member(BYZANTINE, &[PAYER], message);
         self.run_for(10_000)?;
         let process = self.hosts[self.get_hosts(PAYER)[0]].process.as_ref().unwrap();
@@ -255,9 +258,9 @@ fn execute_payment_instead_of_skips(skip_count: usize) -> Outcome {
             || to == BYZANTINE
             || matches!(
                 message,
-                PeerMessage::LockQuery { .. }
-                    | PeerMessage::HeightBoundQuery { .. }
-                    | PeerMessage::Probe
+                PeerMessage::CatchUp(CatchUpMessage::LockQuery { .. })
+                    | PeerMessage::Chain(ChainMessage::HeightBoundQuery { .. })
+                    | PeerMessage::Aggregation(AggregationMessage::Probe)
             )
     });
     for _ in 1..skip_count {
@@ -422,7 +425,7 @@ impl Simulation {
                 self.send_as_member(
                     BYZANTINE,
                     &list_members(1..=6),
-                    PeerMessage::Submit(batch.clone()),
+                    PeerMessage::Aggregation(AggregationMessage::Submit(batch.clone())),
                 );
                 if step == 50 {
                     self.submit_payment_from_each(&payers);
@@ -458,9 +461,17 @@ fn seal_from_a_peer_lets_nobody_spend_released_funds() -> Outcome {
     let update = CutUpdate { entries: Vec::from_iter(seal), ..CutUpdate::default() };
     let heads = vec![(BYZANTINE, simulation.get_certified_index(BYZANTINE))];
     for _ in 0..10 {
-        simulation.send_as_member(BYZANTINE, &endorsers, PeerMessage::Announce(heads.clone()));
+        simulation.send_as_member(
+            BYZANTINE,
+            &endorsers,
+            PeerMessage::Chain(ChainMessage::Announce(heads.clone())),
+        );
         simulation.run_for(200)?;
-        simulation.send_as_member(BYZANTINE, &endorsers, PeerMessage::CutReply(update.clone()));
+        simulation.send_as_member(
+            BYZANTINE,
+            &endorsers,
+            PeerMessage::CatchUp(CatchUpMessage::CutReply(update.clone())),
+        );
     }
     let skip = simulation.propose_next_batch(&[], &endorsers)?;
     assert!(simulation.create_certificate(&skip).is_none());

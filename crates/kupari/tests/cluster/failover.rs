@@ -12,7 +12,7 @@ use kupari_client::MemberClient;
 use kupari_client::api::{Event, FundsPolicy, NewPayment, PaymentStatus, Status};
 use kupari_devnet::{Coalition, DevnetOptions, NodeId, Target};
 use kupari_protocol::PeerMessage;
-use kupari_protocol::message::Bundle;
+use kupari_protocol::message::{AggregationMessage, Bundle};
 
 use crate::harness::{Cluster, DEPOSIT, TIMEOUT, wait_until};
 use crate::scenario::{
@@ -232,8 +232,17 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
 
         let bundle = Bundle { batches: vec![byzantine.sign_skip(0)] };
         let root = bundle.build_tree().root();
-        byzantine.send_message(MEMBER, PeerMessage::Bundle(bundle.into())).await.unwrap();
-        byzantine.send_message(MEMBER, PeerMessage::Probe).await.unwrap();
+        byzantine
+            .send_message(
+                MEMBER,
+                PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.into())),
+            )
+            .await
+            .unwrap();
+        byzantine
+            .send_message(MEMBER, PeerMessage::Aggregation(AggregationMessage::Probe))
+            .await
+            .unwrap();
         cluster.kill_ledger().unwrap();
         let (client, payment) =
             (cluster.create_node_client(node), cluster.create_payment("x", 1, 7));
@@ -246,9 +255,11 @@ async fn paused_leader_neither_signs_nor_acknowledges(replica_count: u8) {
         cluster.wait_for_status(node, "steps down", |status| !is_leading(status)).await;
 
         let answers = byzantine.take_answers();
-        let is_probe_reply = |answer: &(_, _)| matches!(answer.1, PeerMessage::ProbeReply { .. });
+        let is_probe_reply = |answer: &(_, _)| {
+            matches!(answer.1, PeerMessage::Aggregation(AggregationMessage::ProbeReply { .. }))
+        };
         assert!(answers.iter().any(is_probe_reply), "the node did not act as a leader");
-        let is_endorsement = |answer: &(_, _)| matches!(answer.1, PeerMessage::Endorse { root: other, .. } if other == root);
+        let is_endorsement = |answer: &(_, _)| matches!(answer.1, PeerMessage::Aggregation(AggregationMessage::Endorse { root: other, .. }) if other == root);
         assert!(!answers.iter().any(is_endorsement));
         cluster.restart_ledger().await.unwrap();
         cluster.heal().unwrap();

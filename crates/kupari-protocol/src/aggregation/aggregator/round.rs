@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kupari_types::{Digest, MemberId, MemberSet};
 
 use crate::aggregation::shares::ShareCollector;
-use crate::catch_up::fetch_queue::FetchReason;
+use crate::chain::fetch_queue::FetchReason;
 use crate::message::{Bundle, Objection};
 use crate::step::context::Context;
 use crate::step::invalid::{InvalidData, check_payer_order};

@@ -44,7 +44,7 @@ fn batch_with_a_self_payment_is_invalid() {
     ));
     assert!(Aggregator::new(&context).handle_submit(&mut context, payer, batch.clone()).is_err());
     let (mut endorser, bundle) =
-        (crate::chain::endorser::Endorser::new(4), Bundle { batches: vec![batch] });
+        (crate::aggregation::endorser::Endorser::new(4), Bundle { batches: vec![batch] });
     assert!(endorser.handle_bundle(&context, payer, bundle.into(), 0).is_err());
 }
 

@@ -9,10 +9,10 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::shards::{ReceivedShard, ShardCollector};
+use crate::aggregation::endorser::FETCH_GRACE_MS;
 use crate::catch_up::cut_sync::URGENT_SPACING_MS;
-use crate::catch_up::fetch_queue::FetchReason;
-use crate::chain::endorser::FETCH_GRACE_MS;
-use crate::message::{Bundle, BundleNotice, PeerMessage};
+use crate::chain::fetch_queue::FetchReason;
+use crate::message::{AggregationMessage, Bundle, BundleNotice};
 use crate::step::context::Context;
 
 const MIN_ROUND_MS: u64 = 25;
@@ -174,7 +174,7 @@ impl Announced {
             && !context.cadence.is_overloaded()
         {
             let (digest, mask) = (self.notice.digest, collector.get_missing_mask());
-            context.send(self.aggregator, PeerMessage::MissingShards { digest, mask });
+            context.send(self.aggregator, AggregationMessage::MissingShards { digest, mask });
             self.has_complained = true;
         }
         if let Progress::Compact { batches, .. } = &self.progress
@@ -183,7 +183,10 @@ impl Announced {
             && let Some(heads) = list_missing_heads(context, batches)
         {
             let payers = heads.into_iter().map(|(payer, _)| payer).collect();
-            context.send(self.aggregator, PeerMessage::Defer { root: self.notice.root, payers });
+            context.send(
+                self.aggregator,
+                AggregationMessage::Defer { root: self.notice.root, payers },
+            );
         }
         if self.certificate.is_some() || matches!(self.progress, Progress::Compact { .. }) {
             // Late shards may yet show that the complaint was wrong.
@@ -246,7 +249,7 @@ impl Announced {
         peers.retain(|&peer| peer != self.aggregator && self.fetch_count < FETCH_ATTEMPT_COUNT);
         let source = peers.choose(&mut context.rng).copied().unwrap_or(self.aggregator);
         tracing::debug!(attempt = self.fetch_count, "fetching a late bundle");
-        context.send(source, PeerMessage::FetchBundle(self.notice.digest));
+        context.send(source, AggregationMessage::FetchBundle(self.notice.digest));
         self.next_fetch_ms = context.schedule(match self.fetch_count + 1 {
             FETCH_ATTEMPT_COUNT => get_slow_path_ms(&self.notice),
             _ => get_repair_delay_ms(context, &self.notice),

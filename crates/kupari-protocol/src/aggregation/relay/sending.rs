@@ -9,7 +9,7 @@ use super::plan::Plan;
 use super::routes::{count_remote_recipients, list_omitted_peers};
 use super::shards::{create_empty_layout, create_shards};
 use crate::aggregation::ranking::Ranking;
-use crate::message::{Bundle, BundleNotice, PeerMessage, RelayTask};
+use crate::message::{AggregationMessage, Bundle, BundleNotice, PeerMessage, RelayTask};
 use crate::step::context::Context;
 
 /// Toward `max_direct_bytes`, a copy that a relay would keep off a long link counts as this many.
@@ -25,15 +25,17 @@ impl Relay {
             &context.list_reachable_peers(),
         );
         if omitted.is_empty() {
-            return context.broadcast(PeerMessage::Bundle(bundle));
+            return context.broadcast(AggregationMessage::Bundle(bundle));
         }
         let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
         let layout = create_empty_layout(bundle.estimate_size());
         let notice = Arc::new(BundleNotice { root, digest, layout });
         for member in context.committee.clone().members() {
             let message = match omitted.contains(member) {
-                true => PeerMessage::BundleNotice(notice.clone(), None),
-                false => PeerMessage::Bundle(bundle.clone()),
+                true => {
+                    PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice.clone(), None))
+                }
+                false => PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
             };
             context.send(member, message);
         }
@@ -85,8 +87,10 @@ impl Relay {
         });
         for (member, task) in tasks {
             let message = match member == context.member {
-                true => PeerMessage::Bundle(bundle.clone()),
-                false => PeerMessage::BundleNotice(notice.clone(), task),
+                true => PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
+                false => {
+                    PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice.clone(), task))
+                }
             };
             context.send(member, message);
         }

@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 
 use super::comparison::compare_header;
 use crate::leader::Committed;
-use crate::message::PeerMessage;
+use crate::message::ChainMessage;
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
 
@@ -39,7 +39,7 @@ impl HeadGossip {
             context.state().cut().get_head(MemberId(self.payer_index as u16)).cloned()
             && let Some(&peer) = context.list_reachable_peers().choose(&mut context.rng)
         {
-            context.send(peer, PeerMessage::AuditHead(head));
+            context.send(peer, ChainMessage::AuditHead(head));
         }
         if self.next_broadcast_ms <= context.now_ms()
             && let Some(payer) =
@@ -48,7 +48,7 @@ impl HeadGossip {
         {
             self.next_broadcast_ms =
                 context.now_ms() + BROADCAST_INTERVAL_COUNT * context.tuning.gossip_ms;
-            context.broadcast(PeerMessage::AuditHead(head));
+            context.broadcast(ChainMessage::AuditHead(head));
         }
     }
 }
@@ -85,7 +85,7 @@ pub(crate) fn compare_head(
     if header.previous != own_header.previous
         && let Some(applied) = context.recent.get(header.payer, lower_index)
     {
-        context.send(peer, PeerMessage::AuditHead(applied.head.clone()));
+        context.send(peer, ChainMessage::AuditHead(applied.head.clone()));
     }
     context.record_evidence(FraudProof::ConflictingCertificates([own_head, head]));
     Ok(Ok(()))

@@ -8,7 +8,7 @@ use kupari_types::{Head, Header, MemberId, SignedHeader};
 use crate::history::evicted::find_evicted_conflict;
 use crate::history::query::{find_certified_header, find_released_lock};
 use crate::leader::Committed;
-use crate::message::PeerMessage;
+use crate::message::ChainMessage;
 use crate::step::context::Context;
 
 /// Returns the headers with a quorum's certificate that the member holds and that conflict with
@@ -43,7 +43,7 @@ pub(crate) fn compare_headers(
 ) -> io::Result<()> {
     for signed in headers {
         if let Some(head) = compare_header(context, committed, signed)? {
-            context.send(peer, PeerMessage::AuditHead(head));
+            context.send(peer, ChainMessage::AuditHead(head));
         }
     }
     Ok(())

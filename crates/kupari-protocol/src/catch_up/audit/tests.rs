@@ -6,8 +6,10 @@ use super::*;
 use crate::Effect;
 use crate::chain::apply::apply_certified;
 use crate::chain::rules::endorse_bundle;
-use crate::history::{HistoryEntry, HistoryStore, MemoryHistory};
+use crate::history::{HistoryEntry, HistoryRecord, HistoryStore, MemoryHistory};
 use crate::leader::Committed;
+use crate::message::{CatchUpMessage, ChainMessage, PeerMessage};
+use crate::state::Record;
 
 const PAYER: MemberId = MemberId(3);
 const PEER: MemberId = MemberId(1);
@@ -69,7 +71,10 @@ impl Fixture {
             self.auditor.advance(&mut self.context, &mut committed).unwrap();
         }
         let pages = self.context.effects.drain(..).filter_map(|effect| match effect {
-            Effect::SendPeer { to: PEER, message: PeerMessage::Audit(page) } => Some(page.to_vec()),
+            Effect::SendPeer {
+                to: PEER,
+                message: PeerMessage::CatchUp(CatchUpMessage::Audit(page)),
+            } => Some(page.to_vec()),
             _ => None,
         });
         pages.flatten().collect()
@@ -150,7 +155,7 @@ fn evicted_lock_is_shown_and_compared() {
         fixture.merge_skip();
     }
     for record in fixture.context.gate.iter_queued_records() {
-        if let Record::AppendHistory(body) = record {
+        if let Record::History(HistoryRecord::AppendHistory(body)) = record {
             fixture.history.append(HistoryEntry { time_ms: 0, body: body.clone() }.into()).unwrap();
         }
     }
@@ -193,7 +198,10 @@ fn members_on_different_branches_find_the_first_conflicting_certificates() {
             context.now.monotonic_ms += context.tuning.gossip_ms;
             gossips[branch].advance(context);
             heads.extend(context.effects.drain(..).filter_map(|effect| match effect {
-                Effect::SendPeer { message: PeerMessage::AuditHead(head), .. } => Some(head),
+                Effect::SendPeer {
+                    message: PeerMessage::Chain(ChainMessage::AuditHead(head)),
+                    ..
+                } => Some(head),
                 _ => None,
             }));
         }

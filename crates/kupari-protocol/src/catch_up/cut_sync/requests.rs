@@ -26,7 +26,7 @@ use rand::{Rng, RngExt};
 use self::backoff::{Backoff, IDLE_RESET_MS, QUICK_ANSWER_MS};
 use self::overload::{OVERLOAD_DELAY_MS, OverloadDetector, Transfer};
 use crate::aggregation::topology::RepairSources;
-use crate::catch_up::fetch_queue::FetchQueue;
+use crate::chain::fetch_queue::FetchQueue;
 use crate::message::CutScope;
 
 /// A transfer on an idle TCP connection takes this many round trips.

@@ -19,18 +19,18 @@ impl MemberState {
                 && discriminant(other) == discriminant(proof)
                 && rank_proof(other) >= rank_proof(proof)
         };
-        (proof.halts_payouts() || !self.ledger.get_account(payer).is_slashed)
-            && !self.evidence.iter().any(is_equivalent)
+        (proof.halts_payouts() || !self.chain.ledger.get_account(payer).is_slashed)
+            && !self.chain.evidence.iter().any(is_equivalent)
     }
 
     /// Returns whether the member holds a proof against `payer`.
     pub(crate) fn has_evidence_against(&self, payer: MemberId) -> bool {
-        self.evidence.iter().any(|proof| get_offending_payer(proof) == payer)
+        self.chain.evidence.iter().any(|proof| get_offending_payer(proof) == payer)
     }
 
     pub(crate) fn keep_evidence(&mut self, proof: FraudProof) {
         if self.is_new_evidence(&proof) {
-            self.evidence.push(proof);
+            self.chain.evidence.push(proof);
         }
     }
 
@@ -45,7 +45,7 @@ impl MemberState {
     /// Drops the proofs against payers that the latest ledger block shows as slashed. A proof that
     /// halts payouts stays, because slashing its payer is not its only effect.
     pub(crate) fn remove_resolved_evidence(&mut self) {
-        let evidence = std::mem::take(&mut self.evidence);
+        let evidence = std::mem::take(&mut self.chain.evidence);
         evidence.into_iter().for_each(|proof| self.keep_evidence(proof));
     }
 }

@@ -64,15 +64,15 @@ impl ReleasedHeaders {
 
 impl MemberState {
     pub(crate) fn released_headers(&self) -> &ReleasedHeaders {
-        &self.released_headers
+        &self.chain.released_headers
     }
 
     /// Returns whether the locks on `payer` and its headers that no quorum has been shown fill half of
     /// its capacity.
     pub(crate) fn has_audit_backlog(&self, committee: &Committee, payer: MemberId) -> bool {
-        let released = &self.released_headers;
-        let count = get_payer_capacity(self.locks.len()) / 2;
-        let count = count.saturating_sub(self.locks[payer.index()].batches.len());
+        let released = &self.chain.released_headers;
+        let count = get_payer_capacity(self.chain.locks.len()) / 2;
+        let count = count.saturating_sub(self.chain.locks[payer.index()].batches.len());
         let entry = released.headers.get(&payer).and_then(|entries| entries.iter().nth_back(count));
         entry.is_some_and(|(serial, _)| {
             let auditors = released.audited_serials.values().filter(|&audited| audited > serial);
@@ -82,7 +82,8 @@ impl MemberState {
 
     /// Returns the released headers that keeping the new `headers` evicts, with their serial numbers.
     pub(crate) fn list_evictions(&self, headers: &[SignedHeader]) -> Vec<(u64, SignedHeader)> {
-        let (released, capacity) = (&self.released_headers, get_payer_capacity(self.locks.len()));
+        let (released, capacity) =
+            (&self.chain.released_headers, get_payer_capacity(self.chain.locks.len()));
         let mut new_counts = BTreeMap::<MemberId, usize>::new();
         headers.iter().for_each(|signed| *new_counts.entry(signed.header.payer).or_default() += 1);
         // A step releases at most one window of a payer, so no new header is evicted.
@@ -96,9 +97,11 @@ impl MemberState {
 
     pub(crate) fn keep_released_headers(&mut self, headers: &[SignedHeader]) {
         let (released, capacity) =
-            (&mut self.released_headers, get_payer_capacity(self.locks.len()));
+            (&mut self.chain.released_headers, get_payer_capacity(self.chain.locks.len()));
         for signed in headers {
-            self.locks[signed.header.payer.index()].overtaken.take_if(|lock| **lock == *signed);
+            self.chain.locks[signed.header.payer.index()]
+                .overtaken
+                .take_if(|lock| **lock == *signed);
             let entries = released.headers.entry(signed.header.payer).or_default();
             if entries.len() == capacity {
                 entries.pop_front();
@@ -109,9 +112,9 @@ impl MemberState {
     }
 
     pub(crate) fn finish_peer_audit(&mut self, peer: MemberId, next_serial: u64) {
-        let released = &mut self.released_headers;
+        let released = &mut self.chain.released_headers;
         released.audited_serials.insert(peer, next_serial);
-        let members = (0..).map(MemberId).take(self.locks.len());
+        let members = (0..).map(MemberId).take(self.chain.locks.len());
         let first_serial = members.map(|member| released.get_audited_serial(member)).min();
         released.headers.retain(|_, entries| {
             entries.retain(|&(serial, _)| Some(serial) >= first_serial);

@@ -13,29 +13,30 @@ impl MemberState {
     pub(crate) fn get_voter<'a>(&'a self, committee: &'a Committee, view_age_ms: u64) -> Voter<'a> {
         Voter {
             committee,
-            cut: &self.cut,
-            locks: &self.locks,
-            view: &self.ledger,
+            cut: &self.chain.cut,
+            locks: &self.chain.locks,
+            view: &self.chain.ledger,
             view_age_ms,
-            abstention: self.abstention,
-            is_rollback_unchecked: self.recovery == Some(Recovery::Locks),
+            abstention: self.chain.abstention,
+            is_rollback_unchecked: self.chain.recovery == Some(Recovery::Locks),
         }
     }
 
     /// Returns the batch after the head of `payer`, if the member may have endorsed one.
     pub fn get_lock(&self, payer: MemberId) -> Option<&Arc<Batch>> {
-        self.locks[payer.index()].batches.first()
+        self.chain.locks[payer.index()].batches.first()
     }
 
     pub(crate) fn get_locked_chain(&self, payer: MemberId) -> &LockedChain {
-        &self.locks[payer.index()]
+        &self.chain.locks[payer.index()]
     }
 
     /// Returns the highest header of `payer` among the locks and the head, unless that is a seal.
     pub(crate) fn find_latest_header(&self, payer: MemberId) -> Option<SignedHeader> {
-        match self.locks[payer.index()].batches.last() {
+        match self.chain.locks[payer.index()].batches.last() {
             Some(lock) => Some(lock.signed().clone()),
             None => self
+                .chain
                 .cut
                 .get_head(payer)
                 .filter(|head| !head.header().is_seal())
@@ -43,30 +44,22 @@ impl MemberState {
         }
     }
 
-    /// Returns whether a header of the member at `index` shows that this state lacks committed entries.
-    /// A header is committed before it is signed.
-    pub(crate) fn lacks_own_header(&self, index: u64) -> bool {
-        let locks = self.locks[self.member.index()].batches.iter().map(|lock| lock.header());
-        let mut headers = locks.chain(self.outbox.pending().map(|pending| &pending.header));
-        self.cut.get_index(self.member) < index && headers.all(|header| header.index < index)
-    }
-
     pub(crate) fn get_locked_tip(&self, payer: MemberId) -> ChainTip<'_> {
-        let locks = self.locks[payer.index()].batches.iter();
-        self.cut.get_tip(payer).append_checked(locks.map(Arc::as_ref))
+        let locks = self.chain.locks[payer.index()].batches.iter();
+        self.chain.cut.get_tip(payer).append_checked(locks.map(Arc::as_ref))
     }
 
     pub(crate) fn accepted_heads(&self) -> &BTreeMap<MemberId, CutEntry> {
-        &self.accepted_heads
+        &self.chain.accepted_heads
     }
 
     pub(crate) fn abstention(&self) -> Option<Abstention> {
-        self.abstention
+        self.chain.abstention
     }
 
     /// Returns the height that the ledger had after the latest rollback that the member found.
     pub fn get_abstention_height(&self) -> Option<u64> {
-        match self.abstention? {
+        match self.chain.abstention? {
             Abstention::Through(height) => Some(height),
             Abstention::AwaitingHeight => None,
         }
@@ -74,16 +67,18 @@ impl MemberState {
 
     /// Iterates over the payers with an active account on which the member abstains.
     pub fn iter_abstained_payers(&self) -> impl Iterator<Item = MemberId> {
-        (0..).map(MemberId).take(self.locks.len()).filter(|&payer| {
-            self.abstention.is_some_and(|abstention| abstention.covers(&self.cut, payer))
-                && self.ledger.get_account(payer).status == AccountStatus::Active
+        (0..).map(MemberId).take(self.chain.locks.len()).filter(|&payer| {
+            self.chain
+                .abstention
+                .is_some_and(|abstention| abstention.covers(&self.chain.cut, payer))
+                && self.chain.ledger.get_account(payer).status == AccountStatus::Active
         })
     }
 
     /// Notes that the member may have forgotten what it endorsed at the indexes that are certified.
     pub(crate) fn raise_floors(&mut self) {
-        for (payer, chain) in (0..).map(MemberId).zip(&mut self.locks) {
-            chain.floor = chain.floor.max(self.cut.get_index(payer));
+        for (payer, chain) in (0..).map(MemberId).zip(&mut self.chain.locks) {
+            chain.floor = chain.floor.max(self.chain.cut.get_index(payer));
         }
     }
 }

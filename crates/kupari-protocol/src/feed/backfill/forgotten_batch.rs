@@ -10,14 +10,13 @@ use std::sync::Arc;
 use kupari_types::{CutEntry, Head, HeaderBody, MemberId, Receipt};
 
 use crate::feed::imports::import_receipt;
-use crate::history::HistoryBody;
 use crate::history::forgotten::{
     UncertifiedReceipt, find_forgotten_head, find_uncertified_receipt,
 };
+use crate::history::{HistoryBody, HistoryRecord};
 use crate::leader::Committed;
 use crate::message::Direction::{Incoming, Outgoing};
-use crate::message::{PeerMessage, ReceiptQuery};
-use crate::state::Record;
+use crate::message::{ChainMessage, ReceiptQuery};
 use crate::step::context::Context;
 
 /// Keeps the stored remittances that merging `entries` is about to drop, with their locked payments.
@@ -31,7 +30,7 @@ pub(crate) fn keep_stored_remittances(context: &mut Context, entries: &[CutEntry
         {
             let (header, remittances) = (lock.header().clone(), proof.clone());
             let receipt = Box::new(UncertifiedReceipt { header, chunks, remittances });
-            context.record(Record::AppendHistory(HistoryBody::UncertifiedReceipt(receipt)));
+            context.record(HistoryRecord::AppendHistory(HistoryBody::UncertifiedReceipt(receipt)));
         }
     }
 }
@@ -43,7 +42,7 @@ pub(super) fn keep_forgotten_head(context: &mut Context) {
         && (head.header().has_payments() || head.header().is_seal())
         && state.sum_uncovered(Outgoing) > 0
     {
-        context.record(Record::AppendHistory(HistoryBody::ForgottenHead(head.clone())));
+        context.record(HistoryRecord::AppendHistory(HistoryBody::ForgottenHead(head.clone())));
     }
 }
 
@@ -60,7 +59,7 @@ pub(crate) fn send_forgotten_head(
         && has_lost_receipts
         && let Some(head) = find_forgotten_head(committed.history, query.from_sequence)?
     {
-        context.send(payee, PeerMessage::AuditHead(Arc::new(head)));
+        context.send(payee, ChainMessage::AuditHead(Arc::new(head)));
     }
     Ok(())
 }

@@ -4,12 +4,12 @@ use std::io;
 
 use kupari_types::{MemberId, Receipt};
 
-use crate::history::HistoryBody;
+use crate::feed::record::FeedRecord;
 use crate::history::query::has_remittances;
+use crate::history::{HistoryBody, HistoryRecord};
 use crate::leader::Committed;
 use crate::message::Direction::Incoming;
 use crate::message::ReceiptPage;
-use crate::state::Record;
 use crate::step::context::Context;
 
 /// Fills the oldest part of the hole in the feed of `payer` from `page`. Returns the sequence number
@@ -48,10 +48,14 @@ pub(super) fn deliver_late_details(
     // A payer must not be able to cause a write with each empty page.
     let needs_record = next_sequence >= end || !late_receipts.is_empty();
     for receipt in late_receipts {
-        context.record_lazily(Record::AppendHistory(HistoryBody::DetailsReceived(receipt)));
+        context.record_lazily(HistoryRecord::AppendHistory(HistoryBody::DetailsReceived(receipt)));
     }
     if needs_record {
-        context.record_lazily(Record::DeliverLate { payer, receipts: Vec::new(), next_sequence });
+        context.record_lazily(FeedRecord::DeliverLate {
+            payer,
+            receipts: Vec::new(),
+            next_sequence,
+        });
     }
     Ok(Some(next_sequence))
 }
@@ -76,7 +80,7 @@ pub(crate) fn import_late_details(
         && (coverage.hole, state.import_count())
             == (committed_coverage.hole, committed.state.import_count());
     if is_committed {
-        context.record(Record::ImportDetails(receipt.clone()));
+        context.record(FeedRecord::ImportDetails(receipt.clone()));
     }
     Ok(is_committed)
 }

@@ -5,9 +5,11 @@ use std::ops::Range;
 use kupari_types::{MemberId, Receipt};
 
 use crate::api::{Failure, MissingRange};
-use crate::history::HistoryBody;
+use crate::feed::record::FeedRecord;
+use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::Direction::Outgoing;
-use crate::state::{QueueIndex, Record, Stage};
+use crate::payments::record::PaymentsRecord;
+use crate::state::{QueueIndex, Stage};
 use crate::step::context::Context;
 
 /// Records the verified `receipt`. Its payments replace their queued retries, and a queued payment
@@ -20,13 +22,13 @@ pub(super) fn recover_payments(context: &mut Context, receipt: Receipt) {
             && (payment.request.payee, payment.request.amount, &payment.request.remittance)
                 != (receipt.payee, transfer.amount, remittance)
         {
-            context.record(Record::Fail(queue_index, Failure::PossibleDuplicate));
+            context.record(PaymentsRecord::Fail(queue_index, Failure::PossibleDuplicate));
         }
     }
     let unrecovered = receipt.remittances.is_none().then(|| MissingRange::from_sent(&receipt));
-    context.record(Record::Deliver(receipt));
+    context.record(FeedRecord::Deliver(receipt));
     if let Some(range) = unrecovered {
-        context.record(Record::AppendHistory(HistoryBody::Unrecovered(range)));
+        context.record(HistoryRecord::AppendHistory(HistoryBody::Unrecovered(range)));
     }
 }
 
@@ -39,12 +41,12 @@ pub(super) fn finish_outgoing(context: &mut Context, payee: MemberId, sequences:
         let first_sequence =
             coverage.get_first_unaccounted_sequence().max(sequences.start.min(last_sequence));
         let range = MissingRange { counterparty: payee, first_sequence, last_sequence, amount };
-        context.record(Record::ReportRange(Outgoing, range));
+        context.record(FeedRecord::ReportRange(Outgoing, range));
     }
     refuse_possible_duplicates(context, payee);
     // A reconciliation that preceded the answer covers the range that the answer leaves.
     if context.state().get_reconciliation_index(payee).is_some() {
-        context.record(Record::ReconcilePayee(payee));
+        context.record(PaymentsRecord::ReconcilePayee(payee));
     }
 }
 
@@ -58,7 +60,7 @@ pub(crate) fn refuse_possible_duplicates(context: &mut Context, payee: MemberId)
     });
     for queue_index in Vec::from_iter(duplicates.map(|(&queue_index, _)| queue_index)) {
         // This replaces an earlier decision, which would call the id unpaid.
-        context.record(Record::DecideFailure(queue_index, Failure::PossibleDuplicate));
+        context.record(PaymentsRecord::DecideFailure(queue_index, Failure::PossibleDuplicate));
     }
     context.is_queue_unblocked = true;
     context.wake_at(0);

@@ -4,7 +4,7 @@ use std::io;
 
 use kupari_types::{MemberId, Receipt};
 
-use crate::catch_up::fetch_queue::FetchReason;
+use crate::chain::fetch_queue::FetchReason;
 use crate::history::query::read_receipts;
 use crate::leader::Committed;
 use crate::message::Direction::{Incoming, Outgoing};

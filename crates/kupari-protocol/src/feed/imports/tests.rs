@@ -5,7 +5,9 @@ use super::*;
 use crate::Effect;
 use crate::api::MissingRange;
 use crate::chain::apply::apply_certified;
+use crate::feed::record::FeedRecord;
 use crate::history::MemoryHistory;
+use crate::message::{ChainMessage, PeerMessage};
 
 const PAYER: MemberId = MemberId(1);
 
@@ -58,7 +60,9 @@ impl Fixture {
             (Committed { state, applied_index: 0, history }, Feed::new(context));
         self.importer.advance(context, &mut committed, &mut feed).unwrap();
         let mut effects = context.effects.drain(..);
-        effects.any(|effect| matches!(effect, Effect::Broadcast(PeerMessage::Certified(_))))
+        effects.any(|effect| {
+            matches!(effect, Effect::Broadcast(PeerMessage::Chain(ChainMessage::Certified(_))))
+        })
     }
 
     /// Returns the sum that the feed has reported, and the number of kept receipts.
@@ -92,7 +96,7 @@ fn receipt_behind_a_missing_payment_adds_its_details_after_the_range() {
     assert_eq!(fixture.get_progress(), (0, 1));
     let range =
         MissingRange { counterparty: PAYER, first_sequence: 1, last_sequence: 2, amount: 8 };
-    fixture.context.record(Record::ReportRange(Incoming, range));
+    fixture.context.record(FeedRecord::ReportRange(Incoming, range));
     fixture.run_scan();
     assert_eq!((fixture.get_progress(), fixture.context.state().import_count()), ((8, 0), 1));
 }

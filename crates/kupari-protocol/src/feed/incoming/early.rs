@@ -16,8 +16,8 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId, Remittance, RemittanceProof, Usage};
 use rand::seq::IndexedRandom;
 
-use crate::catch_up::fetch_queue::FetchReason;
-use crate::state::Record;
+use crate::chain::fetch_queue::FetchReason;
+use crate::chain::record::ChainRecord;
 use crate::step::context::Context;
 
 /// How many batches beyond its head a payer's remittances are kept for.
@@ -134,7 +134,7 @@ impl EarlyRemittances {
                 && entry.can_store_proof(context, payer, sum_stored_bytes)
             {
                 self.stored_bytes[payer.index()] = entry.encoded_bytes;
-                context.record_lazily(Record::StoreRemittances(payer, entry.proof.clone()));
+                context.record_lazily(ChainRecord::StoreRemittances(payer, entry.proof.clone()));
             }
             let is_stored = context.state().stored_remittances().contains_key(&payer);
             let unstored_keys = (payer, index + u64::from(is_stored))..=(payer, u64::MAX);
@@ -250,10 +250,10 @@ mod tests {
             [(large_payer, MAX_BATCH_PAYMENTS), (oversized_payer, 1)].map(|(payer, count)| {
                 network.pay(&mut cut, payer, &vec![(MemberId(0), 1); count]).into()
             });
-        context.record(Record::create_lock(locks));
+        context.record(ChainRecord::create_lock(locks));
         assert_eq!(list_stored_payers(&mut context), [small_payer, large_payer]);
         let entries = Vec::from_iter(cut.get_entry(large_payer));
-        context.record(Record::Advance { entries, batches: Vec::new() });
+        context.record(ChainRecord::Advance { entries, batches: Vec::new() });
         assert_eq!(list_stored_payers(&mut context), [small_payer]);
     }
 

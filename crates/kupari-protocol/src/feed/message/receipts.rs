@@ -5,15 +5,7 @@ use kupari_types::Receipt;
 use kupari_types::encoding::decode_bounded_list;
 
 use crate::history::query::PAGE_RECEIPT_LIMIT;
-
-/// Which payments of a pair of members a [`ReceiptQuery`] is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Direction {
-    /// Payments to the member that asks.
-    Incoming,
-    /// Payments by the member that asks.
-    Outgoing,
-}
+use crate::message::{Direction, ReceiptGap};
 
 /// Selects payments between two members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,17 +28,6 @@ pub struct ReceiptPage {
     pub next_sequence: u64,
     /// Where the sender lacks receipts of this pair, whether or not the page gets there.
     pub gap: Option<ReceiptGap>,
-}
-
-/// Sequence numbers among which a member lacks the receipts of some payments with a counterparty.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ReceiptGap {
-    /// The first of them.
-    pub first_sequence: u64,
-    /// The one after the last.
-    pub next_sequence: u64,
-    /// The sum of all of the pair's payments below `next_sequence`.
-    pub total: u64,
 }
 
 #[cfg(test)]

@@ -1,8 +1,6 @@
 //! Adds the details of saved payments to the history.
 
-use std::collections::BTreeMap;
-
-use kupari_types::{MemberId, Receipt, RemittanceProof};
+use kupari_types::{MemberId, Receipt};
 
 use crate::api::MissingRange;
 use crate::history::HistoryBody;
@@ -10,14 +8,10 @@ use crate::message::{Direction, ReceiptGap};
 use crate::state::{HistorySink, MemberState, Stage};
 
 impl MemberState {
-    pub(crate) fn stored_remittances(&self) -> &BTreeMap<MemberId, RemittanceProof> {
-        &self.stored_remittances
-    }
-
     pub(crate) fn deliver_incoming(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
         let header = &receipt.certified.header;
-        let coverage = &mut self.incoming[header.payer.index()];
-        let certified_total = self.cut.get_totals(header.payer).get(self.member);
+        let coverage = &mut self.chain.incoming[header.payer.index()];
+        let certified_total = self.chain.cut.get_totals(header.payer).get(self.member);
         coverage.extend(header.next_sequence(), get_amount(receipt), certified_total);
         if receipt.remittances.is_none() {
             coverage.widen_hole(header.first_sequence);
@@ -27,14 +21,15 @@ impl MemberState {
 
     pub(crate) fn recover_outgoing(&mut self, receipt: &Receipt, history: &mut HistorySink<'_>) {
         let (header, amount) = (&receipt.certified.header, get_amount(receipt));
-        let certified_total = self.cut.get_totals(self.member).get(receipt.payee);
-        self.outgoing[receipt.payee.index()].extend(
+        let certified_total = self.chain.cut.get_totals(self.member).get(receipt.payee);
+        self.chain.outgoing[receipt.payee.index()].extend(
             header.next_sequence(),
             amount,
             certified_total,
         );
         for remittance in receipt.iter_transfers().filter_map(|transfer| transfer.remittance) {
-            if let Some((payment, Stage::Queued(queue_index))) = self.outbox.find(&remittance.id)
+            if let Some((payment, Stage::Queued(queue_index))) =
+                self.payments.outbox.find(&remittance.id)
                 && payment.request.payee == receipt.payee
             {
                 self.remove_queued_payment(queue_index);
@@ -54,13 +49,13 @@ impl MemberState {
     ) {
         match direction {
             Direction::Incoming => {
-                let coverage = &mut self.incoming[range.counterparty.index()];
+                let coverage = &mut self.chain.incoming[range.counterparty.index()];
                 coverage.skip_range(&range);
                 coverage.widen_hole(range.first_sequence);
                 history.push(self.time_ms, || HistoryBody::Missing(range));
             }
             Direction::Outgoing => {
-                self.outgoing[range.counterparty.index()].skip_range(&range);
+                self.chain.outgoing[range.counterparty.index()].skip_range(&range);
                 self.add_unrecovered(range);
             }
         }
@@ -82,19 +77,34 @@ impl MemberState {
             next_sequence: range.last_sequence + 1,
             total: self.get_coverage(direction, range.counterparty).total,
         };
-        self.gaps.insert((direction, range.counterparty), gap);
+        self.feed.gaps.insert((direction, range.counterparty), gap);
     }
 
-    fn add_unrecovered(&mut self, range: MissingRange) {
-        match self.unrecovered.iter_mut().find(|earlier| earlier.counterparty == range.counterparty)
-        {
-            Some(earlier) => {
-                earlier.first_sequence = earlier.first_sequence.min(range.first_sequence);
-                earlier.last_sequence = range.last_sequence;
-                earlier.amount += range.amount;
-            }
-            None => self.unrecovered.push(range),
-        }
+    /// Returns whether that holds for the next such payment of `payer`.
+    pub(crate) fn may_repeat_next_event(&self, payer: MemberId) -> bool {
+        let total = self.chain.incoming[payer.index()].total;
+        self.may_repeat_events()
+            && self.feed.repeatable_totals.get(payer.index()).is_none_or(|&limit| total < limit)
+    }
+
+    /// Returns whether that holds for all such payments of `payer`.
+    pub(crate) fn may_repeat_all_events(&self, payer: MemberId) -> bool {
+        let total = self.chain.cut.get_totals(payer).get(self.member);
+        self.may_repeat_events()
+            && self.feed.repeatable_totals.get(payer.index()).is_none_or(|&limit| total <= limit)
+    }
+
+    /// Returns whether `FeedRecord::LimitRepeatableEvents` is due.
+    pub(crate) fn needs_repeatable_totals(&self) -> bool {
+        self.may_repeat_events()
+            && self.chain.recovery.is_none()
+            && self.feed.repeatable_totals.is_empty()
+    }
+
+    pub(crate) fn limit_repeatable_events(&mut self) {
+        let payers = (0..).map(MemberId).take(self.chain.incoming.len());
+        self.feed.repeatable_totals =
+            payers.map(|payer| self.chain.cut.get_totals(payer).get(self.member)).collect();
     }
 }
 

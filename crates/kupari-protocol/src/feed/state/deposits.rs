@@ -30,11 +30,11 @@ pub(crate) struct UsedTotals {
 impl MemberState {
     /// Returns the sum of the history's deposits, if the next ones must be fetched from the ledger.
     pub(crate) fn get_deposit_backlog(&self) -> Option<u128> {
-        self.deposits.reported_total
+        self.feed.deposits.reported_total
     }
 
     pub(crate) fn get_used_totals(&self) -> Option<&UsedTotals> {
-        Some(&self.deposits.used_totals).filter(|used| used.revision == self.get_revision())
+        Some(&self.feed.deposits.used_totals).filter(|used| used.revision == self.get_revision())
     }
 
     /// Returns the suffix of the id of a deposit's event with this `total`. Without one, the id does

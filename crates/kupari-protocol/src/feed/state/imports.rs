@@ -13,7 +13,7 @@ pub(crate) type ImportedReceipts = BTreeMap<(MemberId, u64), Arc<Receipt>>;
 
 impl MemberState {
     pub(crate) fn imported_receipts(&self) -> &ImportedReceipts {
-        &self.imported_receipts
+        &self.feed.imported_receipts
     }
 
     /// Iterates over the imported receipts of `payer`, in index order.
@@ -21,20 +21,23 @@ impl MemberState {
         &self,
         payer: MemberId,
     ) -> impl DoubleEndedIterator<Item = &Arc<Receipt>> {
-        self.imported_receipts.range((payer, 0)..=(payer, u64::MAX)).map(|(_, receipt)| receipt)
+        self.feed
+            .imported_receipts
+            .range((payer, 0)..=(payer, u64::MAX))
+            .map(|(_, receipt)| receipt)
     }
 
     /// Returns the latest imported receipt of `payer`, if the cut has not reached its batch.
     pub fn find_unapplied_receipt(&self, payer: MemberId) -> Option<&Arc<Receipt>> {
         let latest = self.iter_imported_receipts(payer).next_back();
-        latest.filter(|receipt| receipt.certified.header.index > self.cut.get_index(payer))
+        latest.filter(|receipt| receipt.certified.header.index > self.chain.cut.get_index(payer))
     }
 
     /// Returns whether the feed has reported the amounts that the certified `header` pays the member.
     /// A payer that overstates the sum of a gap has them reported before their sequence numbers.
     pub(crate) fn has_reported_batch(&self, header: &Header) -> bool {
         header.first_sequence < self.get_coverage(Incoming, header.payer).next_sequence
-            || header.index <= self.cut.get_index(header.payer)
+            || header.index <= self.chain.cut.get_index(header.payer)
                 && self.get_uncovered_amount(Incoming, header.payer) == 0
     }
 }

@@ -82,20 +82,21 @@ impl Statements {
 
 impl MemberState {
     pub(crate) fn statements(&self) -> &Statements {
-        &self.statements
+        &self.feed.statements
     }
 
     pub(crate) fn get_payout_backlog(&self) -> Option<[u128; 2]> {
-        self.payout_backlog
+        self.feed.payout_backlog
     }
 
     pub(crate) fn get_revision(&self) -> Revision {
-        self.revisions.current
+        self.feed.revisions.current
     }
 
     /// Returns the latest settlement below `height` that the state holds.
     pub(crate) fn find_settlement_before(&self, height: u64) -> Option<Arc<Settlement>> {
-        let mut settlements = self.statements.latest.iter().chain(&self.revisions.openings);
+        let mut settlements =
+            self.feed.statements.latest.iter().chain(&self.feed.revisions.openings);
         settlements.find(|settlement| settlement.block.height < height).cloned()
     }
 
@@ -104,16 +105,18 @@ impl MemberState {
         latest: Option<Arc<Settlement>>,
         history: &mut HistorySink<'_>,
     ) {
-        let earlier_number = self.statements.get_latest_number();
-        self.statements.latest = latest;
-        let number = self.statements.get_latest_number();
-        self.statements.count = number;
-        self.revisions.current += 1;
-        self.revisions.openings.retain(|opening| opening.block.number < number);
-        self.statement_gaps.retain(|&(_, last_number)| last_number <= number);
+        let earlier_number = self.feed.statements.get_latest_number();
+        self.feed.statements.latest = latest;
+        let number = self.feed.statements.get_latest_number();
+        self.feed.statements.count = number;
+        self.feed.revisions.current += 1;
+        self.feed.revisions.openings.retain(|opening| opening.block.number < number);
+        self.feed.statement_gaps.retain(|&(_, last_number)| last_number <= number);
         if number < earlier_number {
-            let discarded =
-                DiscardedStatements { first_number: number + 1, revision: self.revisions.current };
+            let discarded = DiscardedStatements {
+                first_number: number + 1,
+                revision: self.feed.revisions.current,
+            };
             history.push(self.time_ms, || HistoryBody::StatementsDiscarded(discarded));
         }
     }
@@ -128,13 +131,14 @@ impl MemberState {
         for closing in settlements.iter().cloned() {
             let mut revision = self.get_statement_revision(closing.block.height);
             let (first_number, number) =
-                (self.statements.get_latest_number() + 1, closing.block.number);
+                (self.feed.statements.get_latest_number() + 1, closing.block.number);
             // Before a rollback, clients may have read separate statements for these numbers. The discard
             // removes all later ones too, so every id from here on depends on the numbers.
             let has_gap = reports_gaps && first_number < number;
-            self.statement_gaps.extend(has_gap.then_some((first_number, number)));
-            if !self.statement_gaps.is_empty() {
-                let digest = Digest::compute(Domain::History, &(revision, &self.statement_gaps));
+            self.feed.statement_gaps.extend(has_gap.then_some((first_number, number)));
+            if !self.feed.statement_gaps.is_empty() {
+                let digest =
+                    Digest::compute(Domain::History, &(revision, &self.feed.statement_gaps));
                 revision = Revision::from_le_bytes(std::array::from_fn(|index| digest.0[index]))
                     | DERIVED_REVISION_BIT;
             }
@@ -142,10 +146,10 @@ impl MemberState {
                 let discarded = DiscardedStatements { first_number, revision };
                 history.push(self.time_ms, || HistoryBody::StatementsDiscarded(discarded));
             }
-            let opening = self.statements.latest.replace(Arc::new(closing.clone()));
+            let opening = self.feed.statements.latest.replace(Arc::new(closing.clone()));
             if let Some(opening) = &opening {
-                self.revisions.openings.push_front(opening.clone());
-                self.revisions.openings.truncate(MAX_OPENING_COUNT);
+                self.feed.revisions.openings.push_front(opening.clone());
+                self.feed.revisions.openings.truncate(MAX_OPENING_COUNT);
             }
             let opening = opening.map(Arc::unwrap_or_clone);
             let statement = Box::new(Statement { member: self.member, opening, closing });
@@ -154,25 +158,25 @@ impl MemberState {
                 revision => HistoryBody::RevisedStatement(statement, revision),
             });
         }
-        self.statements.count = last_number;
+        self.feed.statements.count = last_number;
     }
 
     /// Returns what distinguishes the statement of the block at `height` from discarded ones with its
     /// number. After a restore that depends only on the block, so the member's rollback cannot change it.
     pub(crate) fn get_statement_revision(&self, height: u64) -> Revision {
-        let lineage = &self.ledger.lineage;
+        let lineage = &self.chain.ledger.lineage;
         match lineage.follows_restore(height) {
             true => lineage.get_block_id(height).run_id as Revision | DERIVED_REVISION_BIT,
-            false => self.revisions.current,
+            false => self.feed.revisions.current,
         }
     }
 
     pub(crate) fn update_settled_view(&mut self) {
-        let statements = &mut self.statements;
+        let statements = &mut self.feed.statements;
         // Until a statement has them, only a migrated view shows which payments 0.1.0 has settled.
         let needs_view = statements.is_latest_lost() && statements.settled_view.is_migrated();
-        if self.ledger.settlement_count <= statements.count && !needs_view {
-            statements.settled_view = self.ledger.clone();
+        if self.chain.ledger.settlement_count <= statements.count && !needs_view {
+            statements.settled_view = self.chain.ledger.clone();
         }
     }
 }

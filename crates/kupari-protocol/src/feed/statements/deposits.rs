@@ -5,7 +5,7 @@ use kupari_types::ledger::{LedgerView, TransferKind, WalletTransfer};
 
 use super::{list_totals, record_change};
 use crate::api::{AccountChange, AccountChangeKind};
-use crate::state::Record;
+use crate::feed::record::FeedRecord;
 use crate::step::context::Context;
 
 /// Iterates over the member's deposits that `view` lists, newest first.
@@ -67,6 +67,6 @@ pub(super) fn record_fetched_deposits(
         record_change(context, AccountChange { kind, amount, total, ledger_height });
         (reported_total, recorded_count) = (total, recorded_count + 1);
     }
-    context.record(Record::SetDepositBacklog(Some(reported_total)));
+    context.record(FeedRecord::SetDepositBacklog(Some(reported_total)));
     recorded_count < MAX_DEPOSIT_LIMIT
 }

@@ -6,7 +6,7 @@ use kupari_types::ledger::Settlement;
 
 use super::record_change;
 use crate::api::{AccountChange, AccountChangeKind};
-use crate::state::Record;
+use crate::feed::record::FeedRecord;
 use crate::step::context::Context;
 
 pub(super) const PAYOUT_KINDS: [AccountChangeKind; 2] =
@@ -46,7 +46,7 @@ pub(super) fn update_payout_backlog(context: &mut Context, reported_totals: [u12
     let totals = std::array::from_fn(|index| reported_totals[index].min(view_totals[index]));
     let backlog = (totals != view_totals).then_some(totals);
     if backlog != context.state().get_payout_backlog() {
-        context.record_lazily(Record::SetPayoutBacklog(backlog));
+        context.record_lazily(FeedRecord::SetPayoutBacklog(backlog));
     }
 }
 

@@ -8,9 +8,11 @@ use kupari_types::testing::TestNetwork;
 
 use super::*;
 use crate::api::DiscardedStatements;
+use crate::chain::record::ChainRecord;
+use crate::feed::record::FeedRecord;
 use crate::history::query::find_statement;
 use crate::history::{HistoryStore, MemoryHistory};
-use crate::state::HistorySink;
+use crate::state::{HistorySink, Record};
 
 /// Returns the settlement in block `10 * number`, after member 0 has sent `sent` payments of 1.
 fn create_settlement(number: u64, sent: u64) -> Settlement {
@@ -25,7 +27,7 @@ fn create_settlement(number: u64, sent: u64) -> Settlement {
 fn create_statements_record(settlements: &[(u64, u64)]) -> Record {
     let last_number = settlements[settlements.len() - 1].0;
     let settlements = settlements.iter().map(|&(number, sent)| create_settlement(number, sent));
-    Record::AddStatements { settlements: settlements.collect(), last_number }
+    FeedRecord::AddStatements { settlements: settlements.collect(), last_number }.into()
 }
 
 /// Returns a member at block 35 of run 1, with a deposit of 70 and three statements.
@@ -35,7 +37,7 @@ fn create_context() -> Context {
     let mut view = LedgerView { height: 35, settlement_count: 3, ..genesis_view };
     view.lineage.start_run(BlockId { run_id: 1, height: 1 });
     view.accounts[0].deposited += 70;
-    context.record(Record::ObserveView(view.into()));
+    context.record(ChainRecord::ObserveView(view.into()));
     context.record(create_statements_record(&[(1, 2), (2, 4), (3, 6)]));
     context
 }
@@ -87,7 +89,7 @@ fn payment_is_not_found_in_a_discarded_statement() {
     let (mut entries, mut history) = (Vec::new(), MemoryHistory::default());
     for record in [
         create_statements_record(&[(1, 2), (2, 4), (3, 6)]),
-        Record::StartRevision(Some(create_settlement(1, 2).into())),
+        FeedRecord::StartRevision(Some(create_settlement(1, 2).into())).into(),
         create_statements_record(&[(2, 3), (3, 5)]),
     ] {
         state.apply(&record, &mut HistorySink::Collect(&mut entries));
@@ -108,7 +110,7 @@ fn unlisted_deposits_are_fetched_in_pages_before_any_statement() {
         ..LedgerView::clone(context.state().ledger())
     };
     view.accounts[0].deposited += page_size + 5;
-    context.record(Record::ObserveView(view.into()));
+    context.record(ChainRecord::ObserveView(view.into()));
     // The last page lacks 3, which become one sum.
     for (after_total, deposit_count, expected_unreported) in
         [(70, page_size, 5), (70 + page_size, 2, 0)]
@@ -145,7 +147,7 @@ fn statement_after_a_gap_has_a_revision_that_depends_on_its_numbers() {
         let mut state = Context::from_test_network(&TestNetwork::new(4, 100)).state().clone();
         let settlements = numbers.iter().map(|&number| create_settlement(number, 1)).collect();
         let (record, mut entries) =
-            (Record::CopySettlements { settlements, last_number: 4 }, Vec::new());
+            (FeedRecord::CopySettlements { settlements, last_number: 4 }.into(), Vec::new());
         state.apply(&record, &mut HistorySink::Collect(&mut entries));
         Vec::from_iter(entries.iter().filter_map(|entry| match entry.body {
             HistoryBody::StatementsDiscarded(DiscardedStatements { revision, .. })
@@ -168,7 +170,7 @@ fn release_is_reported_by_its_settlement_or_by_a_halt() {
     view.settlement_count = 4;
     for (height, released, is_halted) in [(40, 100, false), (41, 105, true)] {
         (view.height, view.accounts[0].released, view.is_halted) = (height, released, is_halted);
-        context.record(Record::ObserveView(view.clone().into()));
+        context.record(ChainRecord::ObserveView(view.clone().into()));
         keeper.advance(&mut context);
         assert_eq!(sum_unreported_changes(&context, context.state()), -released.cast_signed());
     }

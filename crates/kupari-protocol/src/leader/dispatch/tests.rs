@@ -15,6 +15,7 @@ use crate::chain::rules::VALIDATED_COUNT;
 use crate::history::MemoryHistory;
 use crate::leader::{Committed, LeaderOptions};
 use crate::message::*;
+use crate::message::{AggregationMessage, CatchUpMessage, ChainMessage, PaymentsMessage};
 use crate::payments::id_registry::IdRegistry;
 use crate::state::MemberState;
 use crate::step::context::Context;
@@ -74,7 +75,9 @@ impl Fixture {
         let base = sum_shares(base_signers);
         let shares =
             Vec::from_iter(others.iter().map(|&signer| (signer, sum_shares(&[signer]).aggregate)));
-        let bundle = PeerMessage::Bundle(Arc::new(Bundle { batches: vec![batch.clone().into()] }));
+        let bundle = PeerMessage::Aggregation(AggregationMessage::Bundle(Arc::new(Bundle {
+            batches: vec![batch.clone().into()],
+        })));
         let mut messages = Vec::new();
         for (first, second) in shares[..40]
             .iter()
@@ -84,7 +87,13 @@ impl Fixture {
             let aggregate =
                 committee.verifier().aggregate_endorsements(&[base.aggregate, first.1, second.1]);
             let certificate = Arc::new(Certificate::new(base.root, signers, aggregate.unwrap()));
-            messages.extend([bundle.clone(), PeerMessage::Certificate { certificate, time_ms: 0 }]);
+            messages.extend([
+                bundle.clone(),
+                PeerMessage::Aggregation(AggregationMessage::Certificate {
+                    certificate,
+                    time_ms: 0,
+                }),
+            ]);
         }
         messages
     }
@@ -114,29 +123,39 @@ impl Fixture {
             quality: LinkQuality::Good,
         };
         let mut messages = vec![
-            PeerMessage::Submit(bundle.batches[0].clone()),
-            PeerMessage::Remittances { index: 2, proof: proofs.last().unwrap().1 },
-            PeerMessage::Bundle(bundle.clone()),
-            PeerMessage::RelayedBundle(bundle),
-            PeerMessage::BundleNotice(
+            PeerMessage::Aggregation(AggregationMessage::Submit(bundle.batches[0].clone())),
+            PeerMessage::Payments(PaymentsMessage::Remittances {
+                index: 2,
+                proof: proofs.last().unwrap().1,
+            }),
+            PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
+            PeerMessage::Aggregation(AggregationMessage::RelayedBundle(bundle)),
+            PeerMessage::Aggregation(AggregationMessage::BundleNotice(
                 BundleNotice { root, digest: root, layout }.into(),
                 Some(task.into()),
-            ),
-            PeerMessage::Shard(shard),
-            PeerMessage::Certified(heads[0].certified.clone().into()),
-            PeerMessage::Announce(
+            )),
+            PeerMessage::Aggregation(AggregationMessage::Shard(shard)),
+            PeerMessage::Chain(ChainMessage::Certified(heads[0].certified.clone().into())),
+            PeerMessage::Chain(ChainMessage::Announce(
                 self.network.committee.members().map(|payer| (payer, 9)).collect(),
-            ),
-            PeerMessage::CutRequest(CutRequest {
+            )),
+            PeerMessage::CatchUp(CatchUpMessage::CutRequest(CutRequest {
                 indexes: indexes.clone(),
                 scope: CutScope::Full,
                 view_height: None,
+            })),
+            PeerMessage::CatchUp(CatchUpMessage::LockQuery {
+                nonce: 0,
+                indexes,
+                failure_end: Default::default(),
             }),
-            PeerMessage::LockQuery { nonce: 0, indexes, failure_end: Default::default() },
-            PeerMessage::Audit(Arc::new(
+            PeerMessage::CatchUp(CatchUpMessage::Audit(Arc::new(
                 batches.iter().map(|batch| batch.signed().clone()).collect(),
-            )),
-            PeerMessage::LinkReport { report: report.into(), nonce: Some(0) },
+            ))),
+            PeerMessage::Aggregation(AggregationMessage::LinkReport {
+                report: report.into(),
+                nonce: Some(0),
+            }),
         ];
         let tags = BTreeSet::from_iter(messages.iter().map(|message| encode(message)[0]));
         let create_zeroed =
@@ -167,21 +186,30 @@ impl Fixture {
                     .for_each(|message| leader.handle_peer_message(flooder, message.clone()));
             }
             if round == REPEAT_COUNT / 2 {
-                leader.handle_peer_message(honest_peer, PeerMessage::Bundle(bundle.clone().into()));
-                leader.handle_peer_message(honest_peer, PeerMessage::CutRequest(request.clone()));
+                leader.handle_peer_message(
+                    honest_peer,
+                    PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone().into())),
+                );
+                leader.handle_peer_message(
+                    honest_peer,
+                    PeerMessage::CatchUp(CatchUpMessage::CutRequest(request.clone())),
+                );
             }
             run_steps(&mut leader, 1_000 / REPEAT_COUNT);
         }
         assert!(leader.context.state().get_lock(honest_peer).is_some(), "{name}");
-        leader
-            .handle_peer_message(honest_peer, PeerMessage::Certificate { certificate, time_ms: 0 });
+        leader.handle_peer_message(
+            honest_peer,
+            PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 }),
+        );
         assert_eq!(leader.context.state().cut().get_index(honest_peer), 1, "{name}");
 
         let (mut sent_bytes, mut is_answered) = (0, false);
         for effect in leader.drain_effects() {
             if let Effect::SendPeer { to, message } = effect {
                 sent_bytes += get_encoded_size(&message);
-                is_answered |= to == honest_peer && matches!(message, PeerMessage::CutReply(_));
+                is_answered |= to == honest_peer
+                    && matches!(message, PeerMessage::CatchUp(CatchUpMessage::CutReply(_)));
             }
         }
         let (pairing_count, validated_count) =
@@ -231,7 +259,10 @@ fn message_above_the_size_of_its_type_bans_its_sender() {
     let (mut leader, flooders, _) = fixture.start_leader();
     let mut certified = fixture.applied[0].1.certified.clone();
     certified.proof.siblings = vec![Digest::default(); 1_000];
-    leader.handle_peer_message(flooders[0], PeerMessage::Certified(certified.into()));
+    leader.handle_peer_message(
+        flooders[0],
+        PeerMessage::Chain(ChainMessage::Certified(certified.into())),
+    );
     assert_eq!(Vec::from_iter(leader.iter_banned_members()), [flooders[0]]);
 }
 
@@ -242,11 +273,20 @@ fn forwarded_batches_do_not_use_up_the_allowance_of_their_sender() {
     let mut cut = Cut::new(&fixture.network.committee);
     let forwarded = Arc::new(fixture.network.create_batch(&cut, MemberId(150), &[]));
     for _ in 0..10_000 {
-        leader.handle_peer_message(honest_peer, PeerMessage::Submit(forwarded.clone()));
+        leader.handle_peer_message(
+            honest_peer,
+            PeerMessage::Aggregation(AggregationMessage::Submit(forwarded.clone())),
+        );
     }
     let bundle = Bundle { batches: vec![fixture.network.pay(&mut cut, honest_peer, &[]).into()] };
     let certificate = cut.get_head(honest_peer).unwrap().certified.certificate.clone();
-    leader.handle_peer_message(honest_peer, PeerMessage::Bundle(bundle.into()));
-    leader.handle_peer_message(honest_peer, PeerMessage::Certificate { certificate, time_ms: 0 });
+    leader.handle_peer_message(
+        honest_peer,
+        PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.into())),
+    );
+    leader.handle_peer_message(
+        honest_peer,
+        PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 }),
+    );
     assert_eq!(leader.context.state().cut().get_index(honest_peer), 1);
 }

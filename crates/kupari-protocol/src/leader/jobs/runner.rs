@@ -12,7 +12,7 @@ use crate::catch_up::recovery::create_lock_report;
 use crate::feed::backfill::{complete_receipt, create_receipt_page, send_forgotten_head};
 use crate::history::catch_damage;
 use crate::leader::{CheckedPage, Committed, Leader};
-use crate::message::PeerMessage;
+use crate::message::{AggregationMessage, CatchUpMessage, FeedMessage};
 use crate::payments::failure_backup::store_suffix;
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
@@ -41,7 +41,7 @@ impl Leader {
                 Job::AnswerCutRequest(request) => {
                     let update = create_update(context, &request);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
-                    context.send(peer, PeerMessage::CutReply(update));
+                    context.send(peer, CatchUpMessage::CutReply(update));
                     Ok(())
                 }
                 Job::ApplyUpdate(update) => PendingUpdate::new(context, update)
@@ -60,13 +60,13 @@ impl Leader {
                 }
                 Job::SendBundle(bundle) => {
                     self.jobs.charge_answer(now_ms, peer, bundle.estimate_size());
-                    context.send(peer, PeerMessage::RelayedBundle(bundle));
+                    context.send(peer, AggregationMessage::RelayedBundle(bundle));
                     Ok(())
                 }
                 Job::AnswerLockQuery { nonce, indexes, failure_end } => {
                     let report = create_lock_report(context, peer, nonce, &indexes, failure_end);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&report));
-                    context.send(peer, PeerMessage::LockReport(report));
+                    context.send(peer, CatchUpMessage::LockReport(report));
                     Ok(())
                 }
                 Job::ApplyLockReport(report) => match &mut self.lock_recovery {
@@ -81,7 +81,7 @@ impl Leader {
                     let page = catch_damage(result)?.ok();
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(get_encoded_size(&page)));
                     if let Some(page) = page {
-                        context.send(peer, PeerMessage::ReceiptPage(page));
+                        context.send(peer, FeedMessage::ReceiptPage(page));
                     }
                     Ok(())
                 }

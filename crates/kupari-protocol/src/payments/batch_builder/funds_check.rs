@@ -17,7 +17,7 @@ use kupari_types::{MemberId, MemberSet};
 use rand::RngExt;
 
 use crate::Effect;
-use crate::message::{FundsReport, PeerMessage};
+use crate::message::{FundsReport, PaymentsMessage};
 use crate::state::QueueIndex;
 use crate::step::context::Context;
 
@@ -135,7 +135,7 @@ impl Round {
         }
         for member in context.committee.members() {
             if !self.covered_members.contains(member) {
-                context.send(member, PeerMessage::FundsQuery { nonce });
+                context.send(member, PaymentsMessage::FundsQuery { nonce });
             }
         }
     }
@@ -193,7 +193,7 @@ pub(crate) fn answer_funds_query(context: &mut Context, peer: MemberId, nonce: u
             .locked_totals
             .extend((locked_total > certified_total).then_some((payer, locked_total)));
     }
-    context.send(peer, PeerMessage::FundsReport { nonce, report });
+    context.send(peer, PaymentsMessage::FundsReport { nonce, report });
 }
 
 #[cfg(test)]

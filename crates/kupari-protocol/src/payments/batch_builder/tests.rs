@@ -8,7 +8,10 @@ use kupari_types::{CutEntry, Head, Remittance};
 use super::*;
 use crate::Effect;
 use crate::api::{PaymentOptions, PaymentRequest};
+use crate::chain::record::ChainRecord;
 use crate::message::FundsReport;
+use crate::payments::record::PaymentsRecord;
+use crate::state::Record;
 
 const BALANCE: u64 = 100;
 
@@ -26,7 +29,10 @@ fn accept_with_options(context: &mut Context, id: &str, amount: u64, options: Pa
     let (remittance, options) = (Remittance::new(id.to_owned(), String::new()), options.into());
     let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
     let accepted_at_ms = context.get_timestamp_ms();
-    context.record(Record::Accept(vec![Arc::new(AcceptedPayment { request, accepted_at_ms })]));
+    context.record(PaymentsRecord::Accept(vec![Arc::new(AcceptedPayment {
+        request,
+        accepted_at_ms,
+    })]));
 }
 
 /// Accepts and scans each of `payments` in a millisecond of its own, and asserts that none is batched.
@@ -115,14 +121,14 @@ fn lagging_member_refuses_only_what_the_missing_funds_cannot_cover() {
 /// Returns a member whose batch, with one payment of all its funds at queue index 0, a seal has omitted.
 fn create_builder_after_seal() -> (BatchBuilder, Context) {
     let ((mut builder, mut context), network) = (create_builder(), TestNetwork::new(4, BALANCE));
-    context.record(Record::EnableOmittedPayments);
+    context.record(PaymentsRecord::EnableOmittedPayments);
     accept_payment(&mut context, "omitted", BALANCE, Priority::Low);
     assert!(builder.build_batch(&mut context));
     let tip = context.state().cut().get_tip(context.member);
     let head =
         Head::sign_seal(&network.committee, &*network.ledger_keys, tip.create_seal_header(1, 0));
     let entries = vec![CutEntry { head: head.into(), totals: tip.totals().clone().into() }];
-    context.record(Record::Advance { entries, batches: Vec::new() });
+    context.record(ChainRecord::Advance { entries, batches: Vec::new() });
     builder.reset();
     assert!(context.state().outbox().pending().is_none());
     assert_eq!(context.state().get_pending_amount(), BALANCE.into());
@@ -147,10 +153,10 @@ fn omitted_payment_is_not_batched_after_a_rollback_a_closing_or_the_loss_of_its_
     let mut view = context.state().ledger().as_ref().clone();
     view.accounts[0].deposited -= 1;
     for record in [
-        Record::ReportRollback,
-        Record::DecideFailure(0, Failure::AccountClosed),
-        Record::Fail(0, Failure::AccountClosed),
-        Record::ObserveView(view.into()),
+        Record::from(ChainRecord::ReportRollback),
+        PaymentsRecord::DecideFailure(0, Failure::AccountClosed).into(),
+        PaymentsRecord::Fail(0, Failure::AccountClosed).into(),
+        ChainRecord::ObserveView(view.into()).into(),
     ] {
         let (mut builder, mut context) = create_builder_after_seal();
         context.record(record);
@@ -169,7 +175,7 @@ fn deposit_goes_to_a_refusable_payment_before_the_later_reservations() {
     }
     let mut view = context.state().ledger().as_ref().clone();
     view.accounts[0].deposited += 40;
-    context.record(Record::ObserveView(view.into()));
+    context.record(ChainRecord::ObserveView(view.into()));
     run_round(&mut builder, &mut context, 0);
     assert_eq!(builder.scan_queue(&context).0, [1, 2]);
 }
@@ -202,7 +208,7 @@ fn inherited_reservation_is_not_batched_before_two_clocks_show_it_due() {
     context.now.unix_ms += 60_000;
     let options = PaymentOptions { process_after_ms: Some(context.now.unix_ms), ..<_>::default() };
     accept_with_options(&mut context, "rent", BALANCE, options);
-    context.record(Record::UpdateClaims(vec![
+    context.record(PaymentsRecord::UpdateClaims(vec![
         (0, Some((Claim::Unfunded, 0))),
         (1, Some((Claim::Reserved, 1))),
     ]));

@@ -4,8 +4,9 @@ use kupari_types::MemberId;
 use kupari_types::encoding::get_encoded_size;
 
 use super::is_successor;
-use crate::message::{FailureLog, FailurePosition, PeerMessage};
-use crate::state::{MemberState, Record};
+use crate::message::{FailureLog, FailurePosition, PaymentsMessage};
+use crate::payments::record::PaymentsRecord;
+use crate::state::MemberState;
 use crate::step::context::Context;
 use crate::step::invalid::InvalidData;
 
@@ -27,7 +28,7 @@ pub(crate) fn store_suffix(
     let copy = is_ahead(stored, suffix.end).then(|| stored.clone());
     let byte_count = WRITE_COST_FACTOR * get_encoded_size(&suffix) + get_encoded_size(&copy);
     if stored.can_apply_suffix(&suffix, capacity) {
-        let record = Record::StoreFailedIds(owner, suffix);
+        let record = PaymentsRecord::StoreFailedIds(owner, suffix);
         if is_urgent { context.record(record) } else { context.record_lazily(record) }
     }
     context.failure_backup.pending_acks.insert(owner, copy);
@@ -39,7 +40,7 @@ pub(super) fn send_acks(context: &mut Context, committed: &MemberState) {
     for (owner, copy) in std::mem::take(&mut context.failure_backup.pending_acks) {
         let end = committed.get_failure_log(owner).end;
         if end == context.state().get_failure_log(owner).end {
-            context.send(owner, PeerMessage::FailedIdsAck { end, copy });
+            context.send(owner, PaymentsMessage::FailedIdsAck { end, copy });
         } else {
             context.failure_backup.pending_acks.insert(owner, copy);
         }

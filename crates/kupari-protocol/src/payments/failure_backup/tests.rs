@@ -4,6 +4,8 @@ use kupari_types::testing::{TestNetwork, iter_mutations};
 use super::*;
 use crate::Effect;
 use crate::api::{Failure, HoldReason, PaymentRequest};
+use crate::message::{PaymentsMessage, PeerMessage};
+use crate::payments::record::PaymentsRecord;
 
 const OWNER: MemberId = MemberId(0);
 
@@ -28,7 +30,7 @@ fn collect_messages(
 
 /// Cancels the ids from 0 to `count` - 1, and returns the resulting copy.
 fn cancel_ids(context: &mut Context, count: usize) -> FailureLog {
-    (0..count).for_each(|index| context.record(Record::CancelId(index.to_string())));
+    (0..count).for_each(|index| context.record(PaymentsRecord::CancelId(index.to_string())));
     let log = context.state().get_failure_log(OWNER).clone();
     create_suffix(context, &log, Some(FailurePosition::default()))
 }
@@ -60,7 +62,8 @@ fn custodian_acknowledges_only_a_committed_copy() {
     store_suffix(&mut custodian, owner, copy.clone(), true).unwrap();
     assert_eq!(collect_messages(&mut custodian, &earlier_state), []);
     let state = custodian.state().clone();
-    let expected = (owner, PeerMessage::FailedIdsAck { end: copy.end, copy: None });
+    let expected =
+        (owner, PeerMessage::Payments(PaymentsMessage::FailedIdsAck { end: copy.end, copy: None }));
     assert_eq!(collect_messages(&mut custodian, &state), [expected]);
     assert_eq!(find_copy_for_recovery(&custodian, owner, copy.end), None);
     assert_eq!(find_copy_for_recovery(&custodian, owner, FailurePosition::default()), Some(copy));
@@ -97,7 +100,7 @@ fn forgotten_failure_is_either_recovered_or_holds_payments_until_reconciled() {
             ["0", "1", "other"].map(|id| restored.failure_key.find_failure(restored.state(), id));
         assert_eq!(failures, [expected_failure, Some(Failure::Cancelled), None]);
         assert_eq!(restored.state().get_holds().find_reason(0, &request), expected_hold);
-        restored.record(Record::ReconcilePayee(OWNER));
+        restored.record(PaymentsRecord::ReconcilePayee(OWNER));
         recover_failed_ids(&mut restored, copy).unwrap();
         assert_eq!(restored.state().get_holds().find_reason(0, &request), None);
     }

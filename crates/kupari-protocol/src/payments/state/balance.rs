@@ -7,14 +7,14 @@ use crate::state::{HistorySink, MemberState};
 impl MemberState {
     /// Returns the member's own funds after its saved payments.
     pub(crate) fn get_saved_balance(&self) -> u128 {
-        self.get_outflow_limit(self.member).saturating_sub(self.cut.get_outflow(self.member))
+        self.get_outflow_limit(self.member).saturating_sub(self.chain.cut.get_outflow(self.member))
     }
 
     /// Returns the sum of the pending payments.
     pub(crate) fn get_pending_amount(&self) -> u128 {
-        let pending = self.outbox.pending();
-        pending.map_or(0, |batch| batch.header.outflow - self.cut.get_outflow(self.member))
-            + self.omitted_payments.amount
+        let pending = self.payments.outbox.pending();
+        pending.map_or(0, |batch| batch.header.outflow - self.chain.cut.get_outflow(self.member))
+            + self.payments.omitted_payments.amount
     }
 
     /// Returns the member's own funds after its saved and pending payments.
@@ -23,24 +23,24 @@ impl MemberState {
     }
 
     pub(crate) fn balance_alert(&self) -> Option<(BalanceAlert, bool)> {
-        self.balance_alert
+        self.payments.balance_alert
     }
 
     /// Keeps the state of an earlier alert, so that a repeated request causes no event.
     pub(crate) fn set_balance_alert(&mut self, alert: Option<BalanceAlert>) {
-        let is_low = self.balance_alert.is_some_and(|(_, is_low)| is_low);
-        self.balance_alert = alert.map(|alert| (alert, is_low));
+        let is_low = self.payments.balance_alert.is_some_and(|(_, is_low)| is_low);
+        self.payments.balance_alert = alert.map(|alert| (alert, is_low));
     }
 
     /// Adds an event if the available balance has crossed a level. It runs after every record, so
     /// all nodes have the same events, and a new leader neither repeats nor omits one.
     pub(crate) fn update_balance_alert(&mut self, history: &mut HistorySink<'_>) {
-        let Some((alert, was_low)) = self.balance_alert else { return };
+        let Some((alert, was_low)) = self.payments.balance_alert else { return };
         let available = self.get_available_balance();
         let is_low =
             available < alert.low_below.into() || was_low && available < alert.restored_at.into();
         if is_low != was_low {
-            self.balance_alert = Some((alert, is_low));
+            self.payments.balance_alert = Some((alert, is_low));
             let crossing = BalanceCrossing { is_low, available, alert };
             history.push(self.time_ms, || HistoryBody::Balance(crossing));
         }

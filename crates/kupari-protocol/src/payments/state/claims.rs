@@ -20,14 +20,14 @@ pub(crate) type TimedClaim = (Claim, u64);
 
 impl MemberState {
     pub(crate) fn claims(&self) -> &BTreeMap<QueueIndex, TimedClaim> {
-        &self.claims
+        &self.payments.claims
     }
 
     pub(crate) fn update_claims(&mut self, changes: &[(QueueIndex, Option<TimedClaim>)]) {
         for &(queue_index, claim) in changes {
             match claim {
-                Some(claim) => self.claims.insert(queue_index, claim),
-                None => self.claims.remove(&queue_index),
+                Some(claim) => self.payments.claims.insert(queue_index, claim),
+                None => self.payments.claims.remove(&queue_index),
             };
         }
     }

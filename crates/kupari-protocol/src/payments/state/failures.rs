@@ -23,46 +23,46 @@ pub(crate) struct Failures {
 
 impl MemberState {
     pub(crate) fn get_failure_log(&self, owner: MemberId) -> &FailureLog {
-        self.failures.logs.get(&owner).unwrap_or(&EMPTY_LOG)
+        self.payments.failures.logs.get(&owner).unwrap_or(&EMPTY_LOG)
     }
 
     pub(crate) fn get_failure_capacity(&self) -> usize {
-        compute_failure_capacity(self.locks.len())
+        compute_failure_capacity(self.chain.locks.len())
     }
 
     pub(crate) fn backed_up_failure_count(&self) -> u64 {
-        self.backed_up_failure_count
+        self.payments.backed_up_failure_count
     }
 
     pub(crate) fn recovered_failed_ids(&self) -> &BTreeSet<FailedId> {
-        &self.failures.recovered_ids
+        &self.payments.failures.recovered_ids
     }
 
     /// Returns whether an id that looks new may have been cancelled before a rollback.
     pub(crate) fn has_forgotten_failures(&self) -> bool {
-        self.failures.has_gap
+        self.payments.failures.has_gap
     }
 
     pub(crate) fn log_failed_id(&mut self, id: FailedId) {
         let capacity = self.get_failure_capacity();
-        self.failures.logs.entry(self.member).or_default().push(id, capacity);
+        self.payments.failures.logs.entry(self.member).or_default().push(id, capacity);
     }
 
     pub(crate) fn store_failed_ids(&mut self, owner: MemberId, suffix: &FailureLog) {
         let capacity = self.get_failure_capacity();
-        self.failures.logs.entry(owner).or_default().apply_suffix(suffix, capacity);
+        self.payments.failures.logs.entry(owner).or_default().apply_suffix(suffix, capacity);
     }
 
     pub(crate) fn recover_failed_ids(&mut self, copy: &FailureLog) {
         let capacity = self.get_failure_capacity();
-        let Failures { logs, recovered_ids, has_gap } = &mut self.failures;
+        let Failures { logs, recovered_ids, has_gap } = &mut self.payments.failures;
         let log = logs.entry(self.member).or_default();
         let known_ids: HashSet<&FailedId> = log.ids.iter().collect();
         recovered_ids.extend(copy.ids.iter().filter(|id| !known_ids.contains(id)));
         *has_gap |= log.has_gap_before(copy);
         if let Some(union) = log.compute_union(copy, capacity) {
             if !union.contains(log.end) {
-                self.backed_up_failure_count = 0;
+                self.payments.backed_up_failure_count = 0;
             }
             *log = union;
         }

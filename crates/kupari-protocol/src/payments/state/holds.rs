@@ -13,7 +13,7 @@
 
 use kupari_types::MemberId;
 
-use crate::api::{Failure, HoldReason, PaymentRequest};
+use crate::api::{Failure, HoldReason, MissingRange, PaymentRequest};
 use crate::message::Direction::Outgoing;
 use crate::state::{MemberState, QueueIndex};
 
@@ -33,9 +33,10 @@ impl Holds<'_> {
     ) -> Option<HoldReason> {
         if self.state.is_held_for_recovery(request) {
             Some(HoldReason::Recovery)
-        } else if self.state.outbox.is_unconfirmed(queue_index)
+        } else if self.state.payments.outbox.is_unconfirmed(queue_index)
             || self.may_reuse_id(queue_index)
-            || self.state.has_forgotten_failures() && !self.state.confirmed.contains(&queue_index)
+            || self.state.has_forgotten_failures()
+                && !self.state.payments.confirmed.contains(&queue_index)
         {
             Some(HoldReason::Confirmation)
         } else {
@@ -48,7 +49,7 @@ impl Holds<'_> {
     /// A restored payment may have a forgotten one's id too: it may have been accepted after an earlier
     /// rollback, or by a log entry that was never committed.
     pub fn qualify_failure(&self, queue_index: QueueIndex, failure: Failure) -> Failure {
-        let request = &self.state.outbox.queue()[&queue_index].request;
+        let request = &self.state.payments.outbox.queue()[&queue_index].request;
         match self.may_reuse_id(queue_index) || self.state.may_be_unanswered_retry(request) {
             true => Failure::PossibleDuplicate,
             false => failure,
@@ -56,16 +57,16 @@ impl Holds<'_> {
     }
 
     fn may_reuse_id(&self, queue_index: QueueIndex) -> bool {
-        self.has_forgotten_ids && !self.state.confirmed.contains(&queue_index)
+        self.has_forgotten_ids && !self.state.payments.confirmed.contains(&queue_index)
     }
 }
 
 impl MemberState {
     /// Returns the queued and pending payments in their order, except those that are about to fail.
     pub fn list_unfinished_payments(&self) -> Vec<PaymentRequest> {
-        let payments = self.outbox.list_payments(0, false, usize::MAX).into_iter();
+        let payments = self.payments.outbox.list_payments(0, false, usize::MAX).into_iter();
         payments
-            .filter(|(queue_index, _)| !self.decided_failures.contains_key(queue_index))
+            .filter(|(queue_index, _)| !self.payments.decided_failures.contains_key(queue_index))
             .map(|(_, payment)| payment.request.clone())
             .collect()
     }
@@ -77,29 +78,31 @@ impl MemberState {
     /// Returns whether the member may have paid an id that it does not know, apart from the payments
     /// that an operator has reconciled.
     pub(crate) fn has_forgotten_ids(&self) -> bool {
-        self.iter_unrecovered_payees().any(|payee| !self.reconciled_payees.contains(&payee))
+        self.iter_unrecovered_payees()
+            .any(|payee| !self.payments.reconciled_payees.contains(&payee))
     }
 
     /// Returns whether an operator has reconciled `payee`, even before the latest rollback.
     pub(crate) fn was_reconciled(&self, payee: MemberId) -> bool {
-        self.reconciled_payees.contains(&payee) || self.reconciliation_indexes.contains_key(&payee)
+        self.payments.reconciled_payees.contains(&payee)
+            || self.payments.reconciliation_indexes.contains_key(&payee)
     }
 
     fn iter_payees(&self) -> impl Iterator<Item = MemberId> {
-        (0..).map(MemberId).take(self.outgoing.len())
+        (0..).map(MemberId).take(self.chain.outgoing.len())
     }
 
     fn iter_unrecovered_payees(&self) -> impl Iterator<Item = MemberId> {
         let unanswered =
             self.iter_payees().filter(|&payee| self.get_uncovered_amount(Outgoing, payee) > 0);
-        unanswered.chain(self.unrecovered.iter().map(|range| range.counterparty))
+        unanswered.chain(self.payments.unrecovered.iter().map(|range| range.counterparty))
     }
 
     /// Returns the payees that may have forgotten payments, each with whether it is reconciled. Until
     /// the recovery from a rollback ends, the cut may lack a saved batch too.
     pub(crate) fn list_unrecovered_payees(&self) -> Vec<(MemberId, bool)> {
-        let create_entry = |payee| (payee, self.reconciled_payees.contains(&payee));
-        match self.recovery.is_some() && self.is_rollback_reported {
+        let create_entry = |payee| (payee, self.payments.reconciled_payees.contains(&payee));
+        match self.chain.recovery.is_some() && self.chain.is_rollback_reported {
             true => self.iter_payees().map(create_entry).collect(),
             false => self.iter_unrecovered_payees().map(create_entry).collect(),
         }
@@ -107,7 +110,7 @@ impl MemberState {
 
     /// Returns whether `request` may be a retry of one of the [`MemberState::unrecovered`] payments.
     pub(crate) fn is_possible_duplicate(&self, request: &PaymentRequest) -> bool {
-        let mut ranges = self.unrecovered.iter();
+        let mut ranges = self.payments.unrecovered.iter();
         ranges.any(|range| range.counterparty == request.payee && request.amount <= range.amount)
     }
 
@@ -125,40 +128,57 @@ impl MemberState {
     /// Returns whether `request` must not fail yet, because the payee's receipt may replace it. A
     /// reconciliation ends that wait, so that a payee that never answers cannot fill the queue.
     pub(crate) fn is_failure_deferred(&self, request: &PaymentRequest) -> bool {
-        self.may_be_unanswered_retry(request) && !self.reconciled_payees.contains(&request.payee)
+        self.may_be_unanswered_retry(request)
+            && !self.payments.reconciled_payees.contains(&request.payee)
     }
 
     /// Returns the queue index of the first payment after the reconciliation of `payee`, if there
     /// has been one since the latest rollback.
     pub(crate) fn get_reconciliation_index(&self, payee: MemberId) -> Option<QueueIndex> {
-        let queue_index = self.reconciliation_indexes.get(&payee);
-        queue_index.copied().filter(|_| self.reconciled_payees.contains(&payee))
+        let queue_index = self.payments.reconciliation_indexes.get(&payee);
+        queue_index.copied().filter(|_| self.payments.reconciled_payees.contains(&payee))
     }
 
     pub(crate) fn set_reconciliation_index(&mut self, payee: MemberId) {
-        self.reconciliation_indexes.insert(payee, self.outbox.next_queue_index());
+        self.payments.reconciliation_indexes.insert(payee, self.payments.outbox.next_queue_index());
     }
 
     pub(crate) fn confirm_payment(&mut self, queue_index: QueueIndex) {
-        self.outbox.confirm(queue_index);
-        self.confirmed.insert(queue_index);
-        let queue = self.outbox.queue();
-        if self.confirmed.len() > 2 * queue.len() {
-            self.confirmed.retain(|queue_index| queue.contains_key(queue_index));
+        self.payments.outbox.confirm(queue_index);
+        self.payments.confirmed.insert(queue_index);
+        let queue = self.payments.outbox.queue();
+        if self.payments.confirmed.len() > 2 * queue.len() {
+            self.payments.confirmed.retain(|queue_index| queue.contains_key(queue_index));
         }
     }
 
     pub(crate) fn remove_unrecovered(&mut self, payee: MemberId) {
-        self.unrecovered.retain(|range| range.counterparty != payee);
+        self.payments.unrecovered.retain(|range| range.counterparty != payee);
     }
 
     /// The member itself is no payee, and stands for its forgotten failures. A payment that they hold
     /// may be a retry of one, so it still needs a confirmation afterwards.
     pub(crate) fn reconcile_payee(&mut self, payee: MemberId) {
-        if payee == self.member && std::mem::take(&mut self.failures.has_gap) {
-            self.outbox.mark_queue_unconfirmed(&self.confirmed);
+        if payee == self.member && std::mem::take(&mut self.payments.failures.has_gap) {
+            self.payments.outbox.mark_queue_unconfirmed(&self.payments.confirmed);
         }
         self.remove_unrecovered(payee);
-        self.reconciled_payees.insert(payee);
+        self.payments.reconciled_payees.insert(payee);
+    }
+
+    pub(crate) fn add_unrecovered(&mut self, range: MissingRange) {
+        match self
+            .payments
+            .unrecovered
+            .iter_mut()
+            .find(|earlier| earlier.counterparty == range.counterparty)
+        {
+            Some(earlier) => {
+                earlier.first_sequence = earlier.first_sequence.min(range.first_sequence);
+                earlier.last_sequence = range.last_sequence;
+                earlier.amount += range.amount;
+            }
+            None => self.payments.unrecovered.push(range),
+        }
     }
 }

@@ -31,15 +31,15 @@ impl OmittedPayments {
 
 impl MemberState {
     pub(crate) fn omitted_payments(&self) -> &OmittedPayments {
-        &self.omitted_payments
+        &self.payments.omitted_payments
     }
 
     /// Notes that a seal omits the pending batch. One from before a rollback is held instead.
     pub(crate) fn omit_pending_batch(&mut self) {
-        let omitted = &mut self.omitted_payments;
-        if let Some(batch) = self.outbox.pending()
+        let omitted = &mut self.payments.omitted_payments;
+        if let Some(batch) = self.payments.outbox.pending()
             && omitted.is_enabled
-            && !self.outbox.is_pending_unconfirmed()
+            && !self.payments.outbox.is_pending_unconfirmed()
         {
             let sequences = batch.header.first_sequence..;
             for ((queue_index, payment), sequence) in batch.payments.iter().zip(sequences) {

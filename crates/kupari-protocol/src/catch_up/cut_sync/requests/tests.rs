@@ -3,7 +3,7 @@ use rand::rngs::StdRng;
 
 use super::*;
 use crate::aggregation::topology::Topology;
-use crate::catch_up::fetch_queue::FetchReason;
+use crate::chain::fetch_queue::FetchReason;
 
 const AGGREGATOR: MemberId = MemberId(299);
 const NEAR_COUNT: u16 = 100;

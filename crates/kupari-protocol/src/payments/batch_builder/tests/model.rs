@@ -6,6 +6,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::chain::record::ChainRecord;
+use crate::payments::record::PaymentsRecord;
 
 /// Exceeds the funds of every run.
 const UNPAYABLE_AMOUNT: u64 = 1_000_000;
@@ -52,7 +54,7 @@ impl Simulation {
     fn add_funds(&mut self, amount: i128) {
         let mut view = self.context.state().ledger().as_ref().clone();
         view.accounts[0].deposited = view.accounts[0].deposited.strict_add_signed(amount);
-        self.context.record(Record::ObserveView(view.into()));
+        self.context.record(ChainRecord::ObserveView(view.into()));
     }
 
     fn accept_random_payment(&mut self, rng: &mut StdRng) {
@@ -88,7 +90,7 @@ impl Simulation {
             let amount = self.model.paid_amounts.get(&queue_index);
             let amount = *amount.unwrap_or_else(|| panic!("seed {seed}: {queue_index} is paid"));
             self.add_funds(-i128::from(amount));
-            self.context.record(Record::Fail(queue_index, Failure::Cancelled));
+            self.context.record(PaymentsRecord::Fail(queue_index, Failure::Cancelled));
             self.paid_indexes.insert(queue_index);
         }
         for queue_index in std::mem::take(&mut self.expiring_indexes) {

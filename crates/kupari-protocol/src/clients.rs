@@ -13,6 +13,7 @@ mod cancellations;
 mod capacity;
 mod lookups;
 mod queue_changes;
+pub(crate) mod request;
 mod submit;
 mod unbacked_failures;
 mod views;
@@ -33,18 +34,21 @@ use submit::Submit;
 use unbacked_failures::UnbackedFailures;
 use views::{create_listing, find_id_failures, get_balance, get_payment, get_receipt};
 
-use super::failures::has_uncommitted_failure;
 use crate::api::{
-    AlertVersion, COMMIT_TIMEOUT_MS, CheckVersion, Cursor, EventStart, MAX_EVENT_LIMIT,
-    MemberStatus, Request, RequestError, Response, find_path_segment,
+    AccountRequest, AlertVersion, COMMIT_TIMEOUT_MS, CheckVersion, Cursor, EventStart, FeedRequest,
+    MAX_EVENT_LIMIT, MemberStatus, QueueRequest, Request, RequestError, Response,
+    find_path_segment,
 };
+use crate::chain::record::ChainRecord;
 use crate::feed::backfill::Backfill;
 use crate::feed::imports::import_receipt;
 use crate::history::query::{PaymentSearch, contains_cursor, read_events};
 use crate::history::{HistoryPosition, IdState, catch_damage};
 use crate::leader::Committed;
 use crate::node_io::Origin;
-use crate::state::{Record, Recovery};
+use crate::payments::failures::has_uncommitted_failure;
+use crate::payments::record::PaymentsRecord;
+use crate::state::Recovery;
 use crate::step::context::Context;
 use crate::step::gate::Action;
 
@@ -86,7 +90,9 @@ impl Call {
         match &self.work {
             Work::Submit(submit) => submit.iter_repeated_ids().collect(),
             Work::Other(
-                Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
+                Request::Queue(QueueRequest::GetPayment { id })
+                | Request::Queue(QueueRequest::Cancel { id, .. })
+                | Request::Queue(QueueRequest::Confirm { id }),
             ) => vec![id],
             _ => Vec::new(),
         }
@@ -94,7 +100,13 @@ impl Call {
 
     /// Returns whether releasing the call does more than answer it.
     fn has_later_effect(&self) -> bool {
-        matches!(self.work, Work::Other(Request::Cancel { .. } | Request::Settle))
+        matches!(
+            self.work,
+            Work::Other(
+                Request::Queue(QueueRequest::Cancel { .. })
+                    | Request::Account(AccountRequest::Settle)
+            )
+        )
     }
 }
 
@@ -123,23 +135,24 @@ pub(crate) struct Clients {
 /// not depend on that, and stays readable while the skip waits for a quorum or a seal.
 fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
     match request {
-        Request::GetMemberStatus | Request::Settle => true,
-        Request::GetEvents { .. }
-        | Request::GetReceipt { .. }
-        | Request::ImportReceipt(_)
-        | Request::EndAbstention
-        | Request::GetBalance => stage == Recovery::Skip,
-        Request::List(query) => query.limit == 0 && stage == Recovery::Skip,
-        Request::Submit { .. }
-        | Request::SubmitWithQuotedKey { .. }
-        | Request::SubmitChecked { .. }
-        | Request::Requeue(_)
-        | Request::GetPayment { .. }
-        | Request::Cancel { .. }
-        | Request::Confirm { .. }
-        | Request::Reconcile { .. }
-        | Request::FindIdFailures(_)
-        | Request::SetBalanceAlert { .. } => false,
+        Request::Account(AccountRequest::GetMemberStatus)
+        | Request::Account(AccountRequest::Settle) => true,
+        Request::Feed(FeedRequest::GetEvents { .. })
+        | Request::Feed(FeedRequest::GetReceipt { .. })
+        | Request::Feed(FeedRequest::ImportReceipt(_))
+        | Request::Account(AccountRequest::EndAbstention)
+        | Request::Account(AccountRequest::GetBalance) => stage == Recovery::Skip,
+        Request::Queue(QueueRequest::List(query)) => query.limit == 0 && stage == Recovery::Skip,
+        Request::Queue(QueueRequest::Submit { .. })
+        | Request::Queue(QueueRequest::SubmitWithQuotedKey { .. })
+        | Request::Queue(QueueRequest::SubmitChecked { .. })
+        | Request::Queue(QueueRequest::Requeue(_))
+        | Request::Queue(QueueRequest::GetPayment { .. })
+        | Request::Queue(QueueRequest::Cancel { .. })
+        | Request::Queue(QueueRequest::Confirm { .. })
+        | Request::Queue(QueueRequest::Reconcile { .. })
+        | Request::Queue(QueueRequest::FindIdFailures(_))
+        | Request::Account(AccountRequest::SetBalanceAlert { .. }) => false,
     }
 }
 
@@ -159,16 +172,19 @@ fn check_spellings(
         Ok(())
     };
     match request {
-        Request::Submit { payments, .. } | Request::Requeue(payments) => {
+        Request::Queue(QueueRequest::Submit { payments, .. })
+        | Request::Queue(QueueRequest::Requeue(payments)) => {
             payments.iter().try_for_each(|payment| check_id(&payment.remittance.id))
         }
-        Request::SubmitChecked { payment, .. } => check_id(&payment.remittance.id),
-        Request::SubmitWithQuotedKey { payment, quoted_key, .. } => {
+        Request::Queue(QueueRequest::SubmitChecked { payment, .. }) => {
+            check_id(&payment.remittance.id)
+        }
+        Request::Queue(QueueRequest::SubmitWithQuotedKey { payment, quoted_key, .. }) => {
             [&payment.remittance.id, quoted_key].into_iter().try_for_each(check_id)
         }
-        Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id } => {
-            check_id(id)
-        }
+        Request::Queue(QueueRequest::GetPayment { id })
+        | Request::Queue(QueueRequest::Cancel { id, .. })
+        | Request::Queue(QueueRequest::Confirm { id }) => check_id(id),
         _ => Ok(()),
     }
 }
@@ -193,14 +209,16 @@ impl Clients {
         let payment_count = self.payment_count + self.cancellations.row_count;
         match request {
             _ if self.held_answers.get_row_count() >= MAX_CALL_PAYMENTS => {
-                *request != Request::GetMemberStatus
+                *request != Request::Account(AccountRequest::GetMemberStatus)
             }
-            Request::Submit { payments, .. } if payments.len() > MAX_SMALL_CALL_PAYMENTS => {
+            Request::Queue(QueueRequest::Submit { payments, .. })
+                if payments.len() > MAX_SMALL_CALL_PAYMENTS =>
+            {
                 call_count >= MAX_CALLS || payment_count >= MAX_CALL_PAYMENTS
             }
-            Request::Submit { .. }
-            | Request::SubmitWithQuotedKey { .. }
-            | Request::SubmitChecked { .. } => {
+            Request::Queue(QueueRequest::Submit { .. })
+            | Request::Queue(QueueRequest::SubmitWithQuotedKey { .. })
+            | Request::Queue(QueueRequest::SubmitChecked { .. }) => {
                 call_count >= MAX_CALLS || payment_count >= 2 * MAX_CALL_PAYMENTS
             }
             _ => call_count >= MAX_CALLS + RESERVED_CALLS,
@@ -229,13 +247,13 @@ impl Clients {
         }
         let wait_until_ms = context.now_ms() + request.get_wait_ms();
         let work = match request {
-            Request::Submit { payments, .. } => Work::Submit(Submit::accept(
+            Request::Queue(QueueRequest::Submit { payments, .. }) => Work::Submit(Submit::accept(
                 context,
                 committed,
                 &mut self.reserved_funds,
                 payments,
             )?),
-            Request::Requeue(mut payments) => {
+            Request::Queue(QueueRequest::Requeue(mut payments)) => {
                 // A reconciliation removes the range that would identify a paid one as a duplicate.
                 payments.retain(|payment| !context.state().was_reconciled(payment.payee));
                 // Failing it again while ids are forgotten would make it a possible duplicate.
@@ -245,7 +263,8 @@ impl Clients {
                         .find_failure(context.state(), &payment.remittance.id)
                         .is_none()
                 });
-                let (funds, create_record) = (&mut self.reserved_funds, Record::AcceptUnconfirmed);
+                let (funds, create_record) =
+                    (&mut self.reserved_funds, PaymentsRecord::AcceptUnconfirmed);
                 Work::Submit(Submit::accept_with(
                     context,
                     committed,
@@ -254,12 +273,14 @@ impl Clients {
                     create_record,
                 )?)
             }
-            Request::SubmitWithQuotedKey { mut payment, quoted_key, .. } => {
+            Request::Queue(QueueRequest::SubmitWithQuotedKey {
+                mut payment, quoted_key, ..
+            }) => {
                 resolve_quoted_key(context, committed, &mut payment.remittance.id, quoted_key)?;
                 let funds = &mut self.reserved_funds;
                 Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
             }
-            Request::SubmitChecked { mut payment, check_version, .. } => {
+            Request::Queue(QueueRequest::SubmitChecked { mut payment, check_version, .. }) => {
                 if context.ids.resolve_id(committed.history, &mut payment.remittance.id)?
                     == IdState::Unused
                 {
@@ -272,10 +293,10 @@ impl Clients {
                 let funds = &mut self.reserved_funds;
                 Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
             }
-            Request::GetEvents { after, limit, .. } => {
+            Request::Feed(FeedRequest::GetEvents { after, limit, .. }) => {
                 Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
             }
-            Request::Cancel { ref mut id, may_cancel_withdrawal } => {
+            Request::Queue(QueueRequest::Cancel { ref mut id, may_cancel_withdrawal }) => {
                 if let Err(error) =
                     catch_damage(cancel_payment(context, committed, id, may_cancel_withdrawal))?
                 {
@@ -284,28 +305,30 @@ impl Clients {
                 }
                 Work::Other(request)
             }
-            Request::Reconcile { payee } if payee > context.committee.ledger_payee() => {
+            Request::Queue(QueueRequest::Reconcile { payee })
+                if payee > context.committee.ledger_payee() =>
+            {
                 context.respond(origin, Err(RequestError::NotFound));
                 return Ok(());
             }
-            Request::Reconcile { payee } => {
+            Request::Queue(QueueRequest::Reconcile { payee }) => {
                 reconcile_payee(context, payee);
                 Work::Other(request)
             }
-            Request::GetPayment { ref mut id } => {
+            Request::Queue(QueueRequest::GetPayment { ref mut id }) => {
                 context.ids.resolve_id(committed.history, id)?;
                 Work::Other(request)
             }
-            Request::Confirm { ref mut id } => {
+            Request::Queue(QueueRequest::Confirm { ref mut id }) => {
                 context.ids.resolve_id(committed.history, id)?;
                 confirm_payment(context, id);
                 Work::Other(request)
             }
-            Request::EndAbstention => {
-                context.record(Record::SetAbstention(None));
+            Request::Account(AccountRequest::EndAbstention) => {
+                context.record(ChainRecord::SetAbstention(None));
                 Work::Other(request)
             }
-            Request::ImportReceipt(ref receipt) => {
+            Request::Feed(FeedRequest::ImportReceipt(ref receipt)) => {
                 if let Err(error) =
                     catch_damage(import_receipt(context, committed, receipt))?.flatten()
                 {
@@ -314,17 +337,17 @@ impl Clients {
                 }
                 Work::Other(request)
             }
-            Request::SetBalanceAlert { alert, expected_version } => {
+            Request::Account(AccountRequest::SetBalanceAlert { alert, expected_version }) => {
                 if expected_version.is_some_and(|version| version != self.alert_version) {
                     context.respond(origin, Err(RequestError::AlertChanged));
                     return Ok(());
                 }
                 self.alert_version.1 += 1;
-                context.record(Record::SetBalanceAlert(alert));
+                context.record(PaymentsRecord::SetBalanceAlert(alert));
                 Work::Other(request)
             }
             // The registry includes uncommitted records, so it is read before the call enters the gate.
-            Request::FindIdFailures(ids) => {
+            Request::Queue(QueueRequest::FindIdFailures(ids)) => {
                 let unbacked_failures = UnbackedFailures::new(context);
                 let needs_backup = ids.iter().any(|id| unbacked_failures.contains_id(id));
                 let failures = catch_damage(find_id_failures(context, committed, ids))?;
@@ -350,7 +373,9 @@ impl Clients {
         let action = Action::Answer(id);
         match call.work {
             Work::Submit(_) => context.gate.push_action(action, context.get_lazy_deadline_ms()),
-            Work::Other(Request::GetMemberStatus) => context.gate.push_read(action),
+            Work::Other(Request::Account(AccountRequest::GetMemberStatus)) => {
+                context.gate.push_read(action)
+            }
             _ => context.after_commit(action),
         }
         self.gated.insert(id, (call, context.schedule(COMMIT_TIMEOUT_MS)));
@@ -372,7 +397,9 @@ impl Clients {
         let needs_commit = match &call.work {
             Work::Submit(submit) => submit.iter_ids().any(is_failing),
             Work::Other(
-                Request::GetPayment { id } | Request::Cancel { id, .. } | Request::Confirm { id },
+                Request::Queue(QueueRequest::GetPayment { id })
+                | Request::Queue(QueueRequest::Cancel { id, .. })
+                | Request::Queue(QueueRequest::Confirm { id }),
             ) => is_failing(id),
             _ => false,
         };
@@ -398,7 +425,9 @@ impl Clients {
             Work::Events { .. } => return self.answer_or_wait(context, committed, call),
             Work::Submit(_)
             | Work::Other(
-                Request::GetPayment { .. } | Request::Cancel { .. } | Request::Confirm { .. },
+                Request::Queue(QueueRequest::GetPayment { .. })
+                | Request::Queue(QueueRequest::Cancel { .. })
+                | Request::Queue(QueueRequest::Confirm { .. }),
             ) => return self.answer_payment_call(context, committed, call),
             Work::Answer { answer, needs_backup: true } => {
                 self.cancellations.hold_answer(
@@ -410,22 +439,19 @@ impl Clients {
                 return Ok(());
             }
             Work::Answer { answer, .. } => answer.clone(),
-            Work::Other(Request::GetReceipt { payer, sequence }) => {
+            Work::Other(Request::Feed(FeedRequest::GetReceipt { payer, sequence })) => {
                 catch_damage(get_receipt(context, committed, *payer, *sequence))?
                     .flatten()
                     .map(Response::Receipt)
             }
-            Work::Other(Request::List(query)) => Ok(Response::Listing(create_listing(
-                context,
-                committed,
-                backfill,
-                *query,
-                self.check_version,
-            ))),
-            Work::Other(Request::GetBalance | Request::SetBalanceAlert { .. }) => {
-                Ok(Response::Balance(get_balance(context, committed, self.alert_version)))
-            }
-            Work::Other(Request::GetMemberStatus) => {
+            Work::Other(Request::Queue(QueueRequest::List(query))) => Ok(Response::Listing(
+                create_listing(context, committed, backfill, *query, self.check_version),
+            )),
+            Work::Other(
+                Request::Account(AccountRequest::GetBalance)
+                | Request::Account(AccountRequest::SetBalanceAlert { .. }),
+            ) => Ok(Response::Balance(get_balance(context, committed, self.alert_version))),
+            Work::Other(Request::Account(AccountRequest::GetMemberStatus)) => {
                 let mut status = get_status(context);
                 // Calls are refused until the end of a recovery is committed too.
                 if committed.state.recovery().is_some() {
@@ -435,7 +461,8 @@ impl Clients {
                 Ok(Response::MemberStatus(status))
             }
             Work::Other(request) => {
-                self.is_settlement_requested |= *request == Request::Settle;
+                self.is_settlement_requested |=
+                    *request == Request::Account(AccountRequest::Settle);
                 Ok(Response::Done)
             }
         };
@@ -451,8 +478,11 @@ impl Clients {
         call: Call,
     ) -> io::Result<()> {
         let (id, is_cancellation) = match &call.work {
-            Work::Other(Request::GetPayment { id } | Request::Confirm { id }) => (id, false),
-            Work::Other(Request::Cancel { id, .. }) => (id, true),
+            Work::Other(
+                Request::Queue(QueueRequest::GetPayment { id })
+                | Request::Queue(QueueRequest::Confirm { id }),
+            ) => (id, false),
+            Work::Other(Request::Queue(QueueRequest::Cancel { id, .. })) => (id, true),
             _ => return self.answer_or_wait(context, committed, call),
         };
         let result = get_payment(context, committed, id, call.search.found);

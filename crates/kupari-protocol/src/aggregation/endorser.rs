@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use kupari_types::{Batch, Certificate, FairShare, MemberId, MerkleTree, Usage};
 
-use super::apply::apply_bundle;
-use super::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
 use crate::aggregation::ranking::Ranking;
 use crate::catch_up::cut_sync::note_deferred_batch;
-use crate::catch_up::fetch_queue::FetchReason;
-use crate::message::{Bundle, MAX_BUNDLE_BYTES, Objection, PeerMessage};
+use crate::chain::apply::apply_bundle;
+use crate::chain::fetch_queue::FetchReason;
+use crate::chain::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
+use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
 use crate::step::context::Context;
 use crate::step::invalid::{InvalidData, check_payees, check_payer_order};
 
@@ -239,7 +239,10 @@ impl HeldBundle {
         if self.deferral_ms.take_if(|due_ms| context.poll_deadline(*due_ms)).is_some() {
             let ahead = self.bundle.batches.iter().filter(|batch| is_ahead_of_cut(context, batch));
             let payers = ahead.map(|batch| batch.header().payer).collect();
-            context.send(self.aggregator, PeerMessage::Defer { root: self.tree.root(), payers });
+            context.send(
+                self.aggregator,
+                AggregationMessage::Defer { root: self.tree.root(), payers },
+            );
         }
         if context.poll_deadline(*fetch_ms) {
             note_deferred_batch(context, &self.bundle.batches[*reached_count]);
@@ -276,7 +279,7 @@ impl HeldBundle {
             context.is_applied(batch) && validate_batch(context, batch) == Validation::Known
         };
         if !is_expected && batches.iter().all(is_certified) {
-            context.send(self.aggregator, PeerMessage::Announce(self.list_heads()));
+            context.send(self.aggregator, ChainMessage::Announce(self.list_heads()));
             return Ok(false);
         }
         match endorse_bundle(context, self.aggregator, batches) {
@@ -295,7 +298,7 @@ impl HeldBundle {
                 };
                 let objections = refused.into_iter().map(create_objection).collect();
                 let root = self.tree.root();
-                context.send(self.aggregator, PeerMessage::Refuse { root, objections });
+                context.send(self.aggregator, AggregationMessage::Refuse { root, objections });
             }
         }
         Ok(false)

@@ -143,12 +143,12 @@ mod tests {
     use kupari_types::testing::TestNetwork;
 
     use super::*;
-    use crate::state::Record;
+    use crate::payments::record::PaymentsRecord;
 
     #[test]
     fn answer_is_held_until_the_leader_knows_that_it_is_no_sole_writer() {
         let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
-        context.record(Record::CancelId("id".to_owned()));
+        context.record(PaymentsRecord::CancelId("id".to_owned()));
         let (committed, mut answers) = (context.state().clone(), HeldAnswers::default());
         answers.send_answer(
             &mut context,

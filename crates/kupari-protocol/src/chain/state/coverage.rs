@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::api::MissingRange;
-use crate::message::ReceiptGap;
+use crate::state::MemberState;
+use kupari_types::MemberId;
 
 /// The part of one pair's certified total, in one direction, that the history accounts for.
 ///
@@ -57,5 +58,59 @@ impl Coverage {
     pub(crate) fn narrow_hole(&mut self, next_sequence: u64) {
         self.hole =
             self.hole.map(|(_, end)| (next_sequence, end)).filter(|(start, end)| start < end);
+    }
+}
+
+/// Which payments of a pair of members a query is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Direction {
+    /// Payments to the member that asks.
+    Incoming,
+    /// Payments by the member that asks.
+    Outgoing,
+}
+
+/// Sequence numbers among which a member lacks the receipts of some payments with a counterparty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiptGap {
+    /// The first of them.
+    pub first_sequence: u64,
+    /// The one after the last.
+    pub next_sequence: u64,
+    /// The sum of all of the pair's payments below `next_sequence`.
+    pub total: u64,
+}
+
+impl MemberState {
+    /// Returns the payer and the payee of the payments with `counterparty` in `direction`.
+    pub(crate) fn get_pair(&self, direction: Direction, counterparty: MemberId) -> [MemberId; 2] {
+        match direction {
+            Direction::Incoming => [counterparty, self.member],
+            Direction::Outgoing => [self.member, counterparty],
+        }
+    }
+
+    pub(crate) fn get_coverage(&self, direction: Direction, counterparty: MemberId) -> &Coverage {
+        match direction {
+            Direction::Incoming => &self.chain.incoming[counterparty.index()],
+            Direction::Outgoing => &self.chain.outgoing[counterparty.index()],
+        }
+    }
+
+    /// Returns the sum of all saved payments in `direction` that are not in the history.
+    pub(crate) fn sum_uncovered(&self, direction: Direction) -> i128 {
+        let count = match direction {
+            Direction::Incoming => self.chain.incoming.len(),
+            Direction::Outgoing => self.chain.outgoing.len(),
+        };
+        let counterparties = (0..).map(MemberId).take(count);
+        counterparties.map(|other| i128::from(self.get_uncovered_amount(direction, other))).sum()
+    }
+
+    /// Returns the sum of the saved payments with `counterparty` that are not in the history.
+    pub(crate) fn get_uncovered_amount(&self, direction: Direction, counterparty: MemberId) -> u64 {
+        let [payer, payee] = self.get_pair(direction, counterparty);
+        let certified_total = self.chain.cut.get_totals(payer).get(payee);
+        certified_total.saturating_sub(self.get_coverage(direction, counterparty).total)
     }
 }

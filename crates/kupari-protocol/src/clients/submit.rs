@@ -12,7 +12,8 @@ use crate::history::query::OwnPayment;
 use crate::history::{AcceptedPayment, IdState};
 use crate::leader::Committed;
 use crate::payments::failures::decide_failure;
-use crate::state::{MemberState, Record};
+use crate::payments::record::PaymentsRecord;
+use crate::state::MemberState;
 use crate::step::context::Context;
 
 /// This many payments are worth a sync of their own. They would otherwise lengthen the one that
@@ -35,7 +36,7 @@ impl Submit {
         reserved_funds: &mut ReservedFunds,
         payments: Vec<PaymentRequest>,
     ) -> io::Result<Self> {
-        Self::accept_with(context, committed, reserved_funds, payments, Record::Accept)
+        Self::accept_with(context, committed, reserved_funds, payments, PaymentsRecord::Accept)
     }
 
     /// Like [`Self::accept`], with the record that `create_record` returns for the new payments.
@@ -44,7 +45,7 @@ impl Submit {
         committed: &mut Committed<'_>,
         reserved_funds: &mut ReservedFunds,
         payments: Vec<PaymentRequest>,
-        create_record: fn(Vec<Arc<AcceptedPayment>>) -> Record,
+        create_record: fn(Vec<Arc<AcceptedPayment>>) -> PaymentsRecord,
     ) -> io::Result<Self> {
         let accepted_at_ms = context.get_timestamp_ms();
         let mut queue_size = QueueSize::new(context);
@@ -141,7 +142,7 @@ impl Submit {
 /// Records `payment`, whose id has already failed.
 fn accept_as_failed(context: &mut Context, payment: &Arc<AcceptedPayment>, failure: Failure) {
     context.ids.note_accepted(payment.id());
-    context.record(Record::Accept(vec![payment.clone()]));
+    context.record(PaymentsRecord::Accept(vec![payment.clone()]));
     let state = context.state();
     let (&queue_index, _) = state.outbox().queue().last_key_value().expect("it was just accepted");
     decide_failure(context, queue_index, failure);

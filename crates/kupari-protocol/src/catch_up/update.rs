@@ -18,7 +18,7 @@ use crate::step::peers::{BATCH_COST_US, PAIRING_COST_US};
 
 const PAIRINGS_PER_STEP: u64 = 8;
 
-pub(in crate::leader) struct PendingUpdate {
+pub(crate) struct PendingUpdate {
     unverified_entries: vec::IntoIter<CutEntry>,
     unverified_batches: vec::IntoIter<(Arc<Head>, PaymentList)>,
     entries: Vec<CutEntry>,

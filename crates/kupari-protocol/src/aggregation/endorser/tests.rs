@@ -5,6 +5,7 @@ use super::*;
 use crate::Effect;
 use crate::chain::apply::apply_certified;
 use crate::chain::rules::VALIDATED_COUNT;
+use crate::message::{ChainMessage, PeerMessage};
 
 const MEMBER_COUNT: usize = 31;
 const DEPOSIT: u64 = 100_000;
@@ -109,7 +110,7 @@ fn unexpected_bundle_of_applied_batches_is_answered_with_their_heads() {
     fixture.count_validated_batches(100);
     assert!(matches!(
         fixture.context.effects.as_slice(),
-        [Effect::SendPeer { to: MemberId(20), message: PeerMessage::Announce(heads) }]
+        [Effect::SendPeer { to: MemberId(20), message: PeerMessage::Chain(ChainMessage::Announce(heads)) }]
             if *heads == [(MemberId(1), 1)]
     ));
     assert!(fixture.context.state().get_lock(MemberId(2)).is_some());

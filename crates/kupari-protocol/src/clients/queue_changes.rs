@@ -11,7 +11,8 @@ use crate::history::query::find_payments;
 use crate::leader::Committed;
 use crate::payments::failures::decide_failure;
 use crate::payments::id_registry::MAX_NORMALIZED_ID_BYTES;
-use crate::state::{Record, Stage};
+use crate::payments::record::PaymentsRecord;
+use crate::state::Stage;
 use crate::step::context::Context;
 
 /// Cancels a queued payment, unless the chain may contain it after a restore.
@@ -26,7 +27,7 @@ pub(super) fn cancel_payment(
 ) -> io::Result<()> {
     let (state, id_state) = (context.state(), context.ids.resolve_id(committed.history, id)?);
     if id_state == IdState::Unused && id.len() <= MAX_NORMALIZED_ID_BYTES {
-        context.record(Record::CancelId(id.to_owned()));
+        context.record(PaymentsRecord::CancelId(id.to_owned()));
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && !state.is_failure_deferred(&payment.request)
         && (may_cancel_withdrawal || payment.request.payee != context.committee.ledger_payee())
@@ -51,7 +52,7 @@ fn has_cancelled_payment(committed: &mut Committed<'_>, id: &str) -> io::Result<
 fn log_repeated_cancellation(context: &mut Context, id: &str) {
     let failed_id = context.failure_key.compute_failed_id(id, Failure::Cancelled);
     if !context.state().get_failure_log(context.member).ids.contains(&failed_id) {
-        context.record(Record::LogFailedId(failed_id));
+        context.record(PaymentsRecord::LogFailedId(failed_id));
     }
 }
 
@@ -61,7 +62,7 @@ pub(super) fn confirm_payment(context: &mut Context, id: &str) {
     if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && state.get_holds().find_reason(queue_index, &payment.request).is_some()
     {
-        context.record(Record::ConfirmPayment(queue_index));
+        context.record(PaymentsRecord::ConfirmPayment(queue_index));
         context.is_queue_unblocked = true;
     }
 }
@@ -69,10 +70,10 @@ pub(super) fn confirm_payment(context: &mut Context, id: &str) {
 /// Refuses the retries that are queued already, because nothing identifies them afterwards.
 pub(super) fn reconcile_payee(context: &mut Context, payee: MemberId) {
     if context.state().get_reconciliation_index(payee).is_none() {
-        context.record(Record::SetReconciliationIndex(payee));
+        context.record(PaymentsRecord::SetReconciliationIndex(payee));
     }
     refuse_possible_duplicates(context, payee);
-    context.record(Record::ReconcilePayee(payee));
+    context.record(PaymentsRecord::ReconcilePayee(payee));
 }
 
 #[cfg(test)]

@@ -1,0 +1,146 @@
+//! The log records that change the state of the payers' chains.
+
+use std::sync::Arc;
+
+use kupari_types::crypto::Signature;
+use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, v1};
+use kupari_types::{Batch, Certificate, CutEntry, Head, MemberId, RemittanceProof, SignedHeader};
+
+use crate::chain::state::logged_batch::LoggedBatch;
+use crate::chain::state::{ChainEvent, ChainObserver};
+use crate::formats::define_tagged_enum;
+use crate::safety::Abstention;
+use crate::state::{MemberState, Recovery};
+
+define_tagged_enum! {
+    /// One change to the [`ChainState`](super::state::ChainState).
+    #[derive(Clone, Debug)]
+    pub(crate) enum ChainRecord {
+        /// Locks batches that extend their payers' locked chains.
+        Lock(Vec<LoggedBatch>) = 5,
+        /// In released logs: the member may have endorsed this header instead of its lock.
+        Contest(SignedHeader) = 6,
+        /// Applies the locks on `payers`, which are the whole certified bundle.
+        CertifyLocks {
+            certificate: Arc<Certificate>,
+            payers: Vec<MemberId>,
+            /// The resulting heads, which the leader's working and committed states share. Empty on a
+            /// node that decoded the record.
+            #[borsh(skip)]
+            heads: Vec<Arc<Head>>,
+        } = 7,
+        /// Merges `entries`, then applies `batches`. The resulting cut is solvent.
+        Advance { entries: Vec<CutEntry>, batches: Vec<(Arc<Batch>, Arc<Head>)> } = 8,
+        /// In released logs: drops the overtaken locks on these payers, which every peer has been shown.
+        FinishAudit(Vec<MemberId>) = 13,
+        /// Keeps a fraud proof until the ledger acts on it.
+        KeepEvidence(FraudProof) = 14,
+        /// `ObserveView` in released logs.
+        ObserveLedger(Arc<v1::LedgerView>) = 15,
+        /// Ends [`Recovery::Locks`](super::Recovery::Locks).
+        FinishLockRecovery = 16,
+        /// Ends [`Recovery::Skip`](super::Recovery::Skip).
+        FinishRecovery = 17,
+        /// Notes that the log came from a backup or a repair, and so may lack committed writes.
+        ReportRollback = 20,
+        /// Takes a later ledger block, whose accepted cut the member's cut covers.
+        ObserveView(Arc<LedgerView>) = 25,
+        /// An `ObserveView` of a view that differs from the observed one only in its stamp.
+        ObserveUnchangedView(BlockStamp) = 26,
+        /// Gives an abstention its height, or ends it.
+        SetAbstention(Option<Abstention>) = 29,
+        /// Stores the unverified remittances of the batch after the head of this payer.
+        StoreRemittances(MemberId, RemittanceProof) = 32,
+        /// Keeps signed headers for the audit.
+        KeepReleasedHeaders(Vec<SignedHeader>) = 35,
+        /// Notes that `peer` has been shown the released headers below `next_serial`.
+        FinishPeerAudit { peer: MemberId, next_serial: u64 } = 36,
+        /// Notes that an interrupted recovery has reported the rollback that this one may find.
+        ResumeRollback = 37,
+        /// Keeps the ledger's signature of the observed view.
+        SetViewSignature(Signature) = 44,
+        /// Ends the endorsement of this payer's batches with `RemittanceLayout::Sorted` above this index.
+        LimitSortedLayout(MemberId, u64) = 46,
+        /// Keeps the ledger's accepted head of an unsettleable payer.
+        KeepAcceptedHead(CutEntry) = 48,
+        /// Notes that a forgotten header of the member with this index or the previous one belongs to the reported rollback.
+        SetForgottenIndex(u64) = 57,
+    }
+}
+
+impl ChainRecord {
+    /// Returns the record that locks `batches`, each of which passed `Cut::check_extension`.
+    pub fn create_lock(batches: impl IntoIterator<Item = Arc<Batch>>) -> Self {
+        Self::Lock(batches.into_iter().map(LoggedBatch::Whole).collect())
+    }
+}
+
+impl MemberState {
+    pub(crate) fn apply_chain_record(
+        &mut self,
+        record: &ChainRecord,
+        observer: &mut ChainObserver<'_>,
+    ) {
+        match record {
+            ChainRecord::Lock(batches) => {
+                for logged in batches {
+                    let batch = logged.to_batch(self);
+                    self.chain.locks[batch.header().payer.index()].push(batch);
+                }
+            }
+            ChainRecord::StoreRemittances(payer, proof) => {
+                self.chain.stored_remittances.insert(*payer, proof.clone());
+            }
+            ChainRecord::Contest(signed) => {
+                self.chain.locks[signed.header.payer.index()].contested_by = Some(signed.clone());
+            }
+            ChainRecord::CertifyLocks { certificate, payers, heads } => {
+                self.certify_locks(certificate, payers, heads, observer);
+            }
+            ChainRecord::Advance { entries, batches } => {
+                for entry in entries {
+                    self.advance_head(&entry.head, observer, |cut| _ = cut.merge_entry(entry));
+                }
+                for (batch, head) in batches {
+                    self.apply_batch(batch, head.clone(), observer);
+                }
+            }
+            ChainRecord::FinishAudit(payers) => {
+                payers.iter().for_each(|payer| self.chain.locks[payer.index()].overtaken = None);
+            }
+            ChainRecord::KeepReleasedHeaders(headers) => self.keep_released_headers(headers),
+            &ChainRecord::FinishPeerAudit { peer, next_serial } => {
+                self.finish_peer_audit(peer, next_serial)
+            }
+            ChainRecord::KeepAcceptedHead(entry) => {
+                self.chain.accepted_heads.insert(entry.payer(), entry.clone());
+            }
+            ChainRecord::KeepEvidence(proof) => self.keep_evidence(proof.clone()),
+            ChainRecord::ObserveLedger(view) => self.observe_view(view.migrate().into()),
+            ChainRecord::ObserveView(view) => self.observe_view(view.clone()),
+            ChainRecord::ObserveUnchangedView(stamp) => {
+                (self.chain.ledger, self.chain.view_signature) =
+                    (self.chain.ledger.with_stamp(*stamp).into(), None)
+            }
+            &ChainRecord::SetViewSignature(signature) => {
+                self.chain.view_signature = Some(signature)
+            }
+            ChainRecord::FinishLockRecovery => {
+                self.raise_floors();
+                // Only a log of an earlier release can leave a rollback unreported here.
+                (self.chain.recovery, self.chain.is_rollback_due) = (Some(Recovery::Skip), false);
+            }
+            ChainRecord::SetAbstention(abstention) => {
+                self.raise_floors();
+                self.chain.abstention = *abstention;
+            }
+            ChainRecord::FinishRecovery => self.chain.recovery = None,
+            ChainRecord::ReportRollback => observer(self, ChainEvent::Rollback),
+            &ChainRecord::LimitSortedLayout(payer, index) => {
+                _ = self.chain.sorted_layout_limits.insert(payer, index)
+            }
+            &ChainRecord::SetForgottenIndex(index) => self.chain.forgotten_index = Some(index),
+            ChainRecord::ResumeRollback => self.resume_rollback(),
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The log records that change the state of the feed.
+
+use std::sync::Arc;
+
+use kupari_types::ledger::Settlement;
+use kupari_types::{Head, MemberId, PaymentChunk, Receipt, RemittanceProof};
+
+use crate::api::{FeedCorrection, MissingRange};
+use crate::formats::define_tagged_enum;
+use crate::history::HistoryBody;
+use crate::message::Direction;
+use crate::state::{HistorySink, MemberState, UsedTotals};
+
+define_tagged_enum! {
+    /// One change to the [`FeedState`](super::state::FeedState).
+    #[derive(Clone, Debug)]
+    pub(crate) enum FeedRecord {
+        /// Adds the next details of saved payments to the history.
+        Deliver(Receipt) = 9,
+        /// A `Deliver` of payments in the head of `payer`, which is half of a receipt's bytes.
+        DeliverFromHead {
+            payer: MemberId,
+            chunks: Vec<PaymentChunk>,
+            remittances: Option<RemittanceProof>,
+        } = 10,
+        /// Goes on without the details of saved payments.
+        ReportMissing(Direction, MissingRange) = 11,
+        /// Fills the oldest part of the hole in a payer's feed, up to `next_sequence`.
+        DeliverLate { payer: MemberId, receipts: Vec<Receipt>, next_sequence: u64 } = 12,
+        /// A `ReportMissing` that has an event in both directions, and that receipt pages mention.
+        ReportRange(Direction, MissingRange) = 27,
+        /// Adds the next statements, oldest first. The ledger has lost any others up to `last_number`.
+        AddStatements { settlements: Vec<Settlement>, last_number: u64 } = 30,
+        /// Adds late details from a receipt that a client imported.
+        ImportDetails(Receipt) = 31,
+        /// Keeps a receipt that a client imported, in place of any other of its batch.
+        KeepReceipt(Arc<Receipt>) = 33,
+        /// Drops the imported receipt of this payer and batch index.
+        DropReceipt(MemberId, u64) = 34,
+        /// Starts a revision, and discards the statements after that of this settlement, or all.
+        StartRevision(Option<Arc<Settlement>>) = 41,
+        /// Notes that no client saw a later incoming payment than those in the cut before the rollback.
+        LimitRepeatableEvents = 45,
+        /// Adds all corrections of the feed to the history.
+        CorrectFeed(Vec<FeedCorrection>) = 49,
+        /// Sets the sum of the history's deposits while the next ones are fetched, or ends that.
+        SetDepositBacklog(Option<u128>) = 52,
+        /// Replaces the totals of the deposits in discarded blocks.
+        SetUsedTotals(UsedTotals) = 53,
+        /// An `AddStatements` that reports each number that it leaves out before a statement as discarded.
+        CopySettlements { settlements: Vec<Settlement>, last_number: u64 } = 55,
+        /// Sets the sums of the history's releases and rewards while later ones wait for a statement, or ends that.
+        SetPayoutBacklog(Option<[u128; 2]>) = 56,
+    }
+}
+
+impl FeedRecord {
+    /// Returns the shortest record with the same effect, given the `state` that it results in.
+    pub fn shorten(self, state: &MemberState) -> Self {
+        let is_from_head = |receipt: &Receipt| {
+            state.chain.cut.get_head(receipt.payer()).is_some_and(|head| {
+                head.signature == receipt.signature && head.certified == receipt.certified
+            })
+        };
+        match self {
+            Self::Deliver(receipt) if receipt.payee == state.member && is_from_head(&receipt) => {
+                let (payer, Receipt { chunks, remittances, .. }) = (receipt.payer(), receipt);
+                Self::DeliverFromHead { payer, chunks, remittances }
+            }
+            record => record,
+        }
+    }
+}
+
+impl MemberState {
+    pub(crate) fn apply_feed_record(&mut self, record: &FeedRecord, history: &mut HistorySink<'_>) {
+        match record {
+            FeedRecord::Deliver(receipt) if receipt.payee == self.member => {
+                self.deliver_incoming(receipt, history);
+            }
+            FeedRecord::Deliver(receipt) => self.recover_outgoing(receipt, history),
+            FeedRecord::DeliverFromHead { payer, chunks, remittances } => {
+                let head = self.chain.cut.get_head(*payer).expect("the record names a head");
+                let Head { certified, signature } = Head::clone(head);
+                let (payee, chunks, remittances) =
+                    (self.member, chunks.clone(), remittances.clone());
+                let receipt = Receipt { certified, signature, payee, chunks, remittances };
+                self.deliver_incoming(&receipt, history);
+            }
+            FeedRecord::ReportMissing(direction, range) => {
+                self.report_missing(*direction, *range, history);
+            }
+            FeedRecord::DeliverLate { payer, receipts, next_sequence } => {
+                self.chain.incoming[payer.index()].narrow_hole(*next_sequence);
+                for receipt in receipts {
+                    history.push(self.time_ms, || HistoryBody::ReceivedLate(receipt.clone()));
+                }
+            }
+            FeedRecord::ReportRange(direction, range) => {
+                self.report_range(*direction, *range, history)
+            }
+            FeedRecord::AddStatements { settlements, last_number } => {
+                self.add_statements(settlements, *last_number, false, history);
+            }
+            FeedRecord::CopySettlements { settlements, last_number } => {
+                self.add_statements(settlements, *last_number, true, history);
+            }
+            FeedRecord::StartRevision(latest) => self.start_revision(latest.clone(), history),
+            &FeedRecord::SetDepositBacklog(total) => self.feed.deposits.reported_total = total,
+            &FeedRecord::SetPayoutBacklog(totals) => self.feed.payout_backlog = totals,
+            FeedRecord::SetUsedTotals(used) => self.feed.deposits.used_totals = used.clone(),
+            FeedRecord::ImportDetails(receipt) => {
+                self.feed.import_count += 1;
+                history.push(self.time_ms, || HistoryBody::DetailsReceived(receipt.clone()));
+            }
+            FeedRecord::KeepReceipt(receipt) => {
+                let key = (receipt.payer(), receipt.certified.header.index);
+                self.feed.imported_receipts.insert(key, receipt.clone());
+            }
+            &FeedRecord::DropReceipt(payer, index) => {
+                _ = self.feed.imported_receipts.remove(&(payer, index))
+            }
+            FeedRecord::CorrectFeed(corrections) => {
+                self.feed.is_feed_corrected = true;
+                for &correction in corrections {
+                    history.push(self.time_ms, || HistoryBody::Correction(correction));
+                }
+            }
+            FeedRecord::LimitRepeatableEvents => self.limit_repeatable_events(),
+        }
+    }
+}

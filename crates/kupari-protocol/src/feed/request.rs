@@ -1,0 +1,33 @@
+//! The client requests about events and receipts.
+
+use kupari_types::{MemberId, Receipt};
+
+use crate::api::EventStart;
+#[cfg(doc)]
+use crate::api::*;
+use crate::formats::define_tagged_enum;
+
+define_tagged_enum! {
+    /// A client's call about events and receipts.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum FeedRequest {
+        /// Answered with [`Response::Events`] once there is an event or `wait_ms` has passed.
+        GetEvents {
+            /// Where to start.
+            after: EventStart,
+            /// The largest number of events to return.
+            limit: u32,
+            /// How long to wait for the first event.
+            wait_ms: u32,
+        } = 3,
+        /// Answered with [`Response::Receipt`] for a payment that this member sent or received.
+        GetReceipt {
+            /// The payment's payer.
+            payer: MemberId,
+            /// The payment's sequence number.
+            sequence: u64,
+        } = 4,
+        /// Starts fetching the batch that a receipt proves. Answered with [`Response::Done`].
+        ImportReceipt(Box<Receipt>) = 5,
+    }
+}

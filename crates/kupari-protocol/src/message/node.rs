@@ -1,0 +1,35 @@
+//! The peer messages that a node handles whether or not it leads.
+
+use crate::formats::define_tagged_enum;
+use crate::formats::limits::Work::Paced;
+use crate::formats::limits::{Bound, LIFETIME_MS, MessageLimits};
+use crate::message::FailoverMessage;
+use crate::scheduler::Class::Control;
+use crate::scheduler::Traffic;
+
+define_tagged_enum! {
+    /// A message about failover, which needs no leader.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum NodeMessage {
+        /// Goes to every connected node of the recipient, whether or not it leads.
+        Failover(Box<FailoverMessage>) = 27,
+    }
+}
+
+impl MessageLimits for NodeMessage {
+    fn get_traffic(&self) -> Traffic {
+        let (name, class, lifetime_ms) = match self {
+            Self::Failover(_) => ("failover", Control, LIFETIME_MS),
+        };
+        Traffic { name, class, lifetime_ms }
+    }
+
+    fn get_bound(&self, _member_count: usize) -> Bound {
+        let (variable_bytes, work) = match self {
+            // Has a fixed size, and is handled by the node. Ten requests per second are verified for each
+            // sender, and replace its one register. A reply counts once per round.
+            Self::Failover(_) => (0, Paced),
+        };
+        Bound::new(variable_bytes, work)
+    }
+}

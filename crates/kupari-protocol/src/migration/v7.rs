@@ -1,0 +1,100 @@
+//! The state in snapshot versions 4 to 7, each of which appended fields to the previous one.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use borsh::BorshDeserialize;
+use kupari_types::crypto::Signature;
+use kupari_types::{Committee, CutEntry, MemberId};
+
+use super::v3;
+use crate::api::Failure;
+use crate::chain::state::released::ReleasedHeaders;
+use crate::feed::state::deposits::Deposits;
+use crate::feed::state::imports::ImportedReceipts;
+use crate::feed::state::statements::Revisions;
+use crate::payments::state::claims::TimedClaim;
+use crate::payments::state::failures::Failures;
+use crate::payments::state::omitted::OmittedPayments;
+use crate::state::{MemberState, QueueIndex};
+
+#[derive(BorshDeserialize)]
+struct Version4Fields {
+    imported_receipts: ImportedReceipts,
+    released_headers: ReleasedHeaders,
+    is_rollback_interrupted: bool,
+    failures: Failures,
+    revisions: Revisions,
+    decided_failures: BTreeMap<QueueIndex, Failure>,
+}
+
+#[derive(BorshDeserialize, Default)]
+struct Version5Fields {
+    reconciliation_indexes: BTreeMap<MemberId, QueueIndex>,
+    view_signature: Option<Signature>,
+    repeatable_totals: Vec<u64>,
+    sorted_layout_limits: BTreeMap<MemberId, u64>,
+    backed_up_failure_count: u64,
+    accepted_heads: BTreeMap<MemberId, CutEntry>,
+    _unreported_outgoing: BTreeMap<MemberId, u64>,
+}
+
+#[derive(BorshDeserialize, Default)]
+struct Version6Fields {
+    is_feed_corrected: bool,
+    omitted_payments: OmittedPayments,
+    deposits: Deposits,
+    payout_backlog: Option<[u128; 2]>,
+    forgotten_index: Option<u64>,
+    statement_gaps: Vec<(u64, u64)>,
+}
+
+#[derive(BorshDeserialize, Default)]
+struct Version7Fields {
+    claims: BTreeMap<QueueIndex, TimedClaim>,
+}
+
+/// Consumes the fields that a version appended if `is_present`, and otherwise returns their defaults.
+fn read_fields<T: BorshDeserialize + Default>(
+    bytes: &mut &[u8],
+    is_present: bool,
+) -> io::Result<T> {
+    if is_present { T::deserialize(bytes) } else { Ok(T::default()) }
+}
+
+/// Consumes a state of `version`, which is 4 to 7.
+pub(super) fn read_state(
+    committee: &Committee,
+    version: u32,
+    bytes: &mut &[u8],
+) -> io::Result<MemberState> {
+    let mut state = v3::State::deserialize(bytes)?.migrate(committee);
+
+    let fields = Version4Fields::deserialize(bytes)?;
+    state.feed.imported_receipts = fields.imported_receipts;
+    state.chain.released_headers = fields.released_headers;
+    state.chain.is_rollback_interrupted = fields.is_rollback_interrupted;
+    state.payments.failures = fields.failures;
+    state.feed.revisions = fields.revisions;
+    state.payments.decided_failures = fields.decided_failures;
+
+    let fields: Version5Fields = read_fields(bytes, version >= 5)?;
+    state.payments.reconciliation_indexes = fields.reconciliation_indexes;
+    state.chain.view_signature = fields.view_signature;
+    state.feed.repeatable_totals = fields.repeatable_totals;
+    state.chain.sorted_layout_limits = fields.sorted_layout_limits;
+    state.payments.backed_up_failure_count = fields.backed_up_failure_count;
+    state.chain.accepted_heads = fields.accepted_heads;
+
+    let fields: Version6Fields = read_fields(bytes, version >= 6)?;
+    state.feed.is_feed_corrected = fields.is_feed_corrected;
+    state.payments.omitted_payments = fields.omitted_payments;
+    state.feed.deposits = fields.deposits;
+    state.feed.payout_backlog = fields.payout_backlog;
+    state.chain.forgotten_index = fields.forgotten_index;
+    state.feed.statement_gaps = fields.statement_gaps;
+
+    let fields: Version7Fields = read_fields(bytes, version >= 7)?;
+    state.payments.claims = fields.claims;
+    Ok(state)
+}

@@ -1,0 +1,114 @@
+//! The log records that change the state of the member's own payments.
+
+use std::sync::Arc;
+
+use kupari_types::{Header, MemberId};
+
+use crate::api::{BalanceAlert, Failure};
+use crate::formats::define_tagged_enum;
+use crate::history::{AcceptedPayment, HistoryBody};
+use crate::message::{FailedId, FailureLog};
+use crate::payments::state::claims::TimedClaim;
+use crate::state::{HistorySink, MemberState, QueueIndex};
+
+define_tagged_enum! {
+    /// One change to the [`PaymentsState`](super::state::PaymentsState).
+    #[derive(Clone, Debug)]
+    pub(crate) enum PaymentsRecord {
+        /// Queues payments whose ids are new. The leader's two states and its history share them.
+        Accept(Vec<Arc<AcceptedPayment>>) = 1,
+        /// Removes a queued payment for good.
+        Fail(QueueIndex, Failure) = 2,
+        /// Makes `header`, with the queued payments `queue_indexes`, the pending batch.
+        BuildBatch { header: Header, salt_seed: [u8; 16], queue_indexes: Vec<QueueIndex> } = 3,
+        /// Requeues a restored pending batch, which the member may never have signed.
+        RequeueBatch = 4,
+        /// What earlier versions wrote instead of `ReconcilePayee`.
+        Reconcile(MemberId) = 18,
+        /// Replaces or removes the low-balance alert.
+        SetBalanceAlert(Option<BalanceAlert>) = 19,
+        /// What earlier versions wrote when a client submitted unconfirmed payments again.
+        Confirm(Vec<QueueIndex>) = 21,
+        /// Cancels an unused id, whose payment may still be on its way to the leader.
+        CancelId(String) = 22,
+        /// Notes a client's statement that a queued payment was neither cancelled nor paid.
+        ConfirmPayment(QueueIndex) = 23,
+        /// Notes that the operator has reconciled the forgotten payments to this payee.
+        ReconcilePayee(MemberId) = 28,
+        /// Appends to the member's own log of failed ids.
+        LogFailedId(FailedId) = 38,
+        /// Continues or replaces the copy of another member's log of failed ids.
+        StoreFailedIds(MemberId, FailureLog) = 39,
+        /// Merges another member's copy of this member's log of failed ids.
+        RecoverFailedIds(FailureLog) = 40,
+        /// Keeps a queued payment out of every batch. Its `Fail` follows once this is committed.
+        DecideFailure(QueueIndex, Failure) = 42,
+        /// Notes that the payments accepted from now on repeat no forgotten payment to this payee.
+        SetReconciliationIndex(MemberId) = 43,
+        /// Notes that a quorum has this many entries of the member's log of failed ids.
+        SetBackedUpFailureCount(u64) = 47,
+        /// From here on, the payments that a seal omits stay pending.
+        EnableOmittedPayments = 50,
+        /// Makes those payments queued ones, because they cannot be batched again.
+        RequeueOmittedPayments = 51,
+        /// An `Accept` of payments that each need a confirmation.
+        AcceptUnconfirmed(Vec<Arc<AcceptedPayment>>) = 54,
+        /// Sets or removes the claims of these queued payments.
+        UpdateClaims(Vec<(QueueIndex, Option<TimedClaim>)>) = 58,
+    }
+}
+
+impl MemberState {
+    pub(crate) fn apply_payments_record(
+        &mut self,
+        record: &PaymentsRecord,
+        history: &mut HistorySink<'_>,
+    ) {
+        match record {
+            PaymentsRecord::Accept(payments) => {
+                payments.iter().for_each(|payment| self.payments.outbox.accept(payment.clone()));
+            }
+            PaymentsRecord::AcceptUnconfirmed(payments) => {
+                payments
+                    .iter()
+                    .for_each(|payment| self.payments.outbox.accept_unconfirmed(payment.clone()));
+            }
+            PaymentsRecord::Fail(queue_index, failure) => {
+                self.fail_payment(*queue_index, *failure, history)
+            }
+            &PaymentsRecord::DecideFailure(queue_index, failure) => {
+                self.payments.decided_failures.insert(queue_index, failure);
+            }
+            PaymentsRecord::BuildBatch { header, salt_seed, queue_indexes } => {
+                self.payments.outbox.start_batch(header.clone(), *salt_seed, queue_indexes);
+                if !queue_indexes.is_empty() {
+                    self.payments.omitted_payments.clear();
+                }
+            }
+            PaymentsRecord::CancelId(id) => {
+                self.payments.outbox.note_change();
+                history.push(self.time_ms, || HistoryBody::CancelledId(id.clone()));
+            }
+            PaymentsRecord::SetBackedUpFailureCount(count) => {
+                self.payments.backed_up_failure_count = *count
+            }
+            PaymentsRecord::LogFailedId(id) => self.log_failed_id(*id),
+            PaymentsRecord::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
+            PaymentsRecord::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
+            PaymentsRecord::UpdateClaims(changes) => self.update_claims(changes),
+            PaymentsRecord::RequeueBatch => self.payments.outbox.requeue_batch(),
+            PaymentsRecord::EnableOmittedPayments => {
+                self.payments.omitted_payments.is_enabled = true
+            }
+            PaymentsRecord::RequeueOmittedPayments => self.payments.omitted_payments.clear(),
+            PaymentsRecord::Reconcile(payee) => self.remove_unrecovered(*payee),
+            PaymentsRecord::ReconcilePayee(payee) => self.reconcile_payee(*payee),
+            PaymentsRecord::SetReconciliationIndex(payee) => self.set_reconciliation_index(*payee),
+            PaymentsRecord::ConfirmPayment(queue_index) => self.confirm_payment(*queue_index),
+            PaymentsRecord::SetBalanceAlert(alert) => self.set_balance_alert(*alert),
+            PaymentsRecord::Confirm(queue_indexes) => queue_indexes
+                .iter()
+                .for_each(|&queue_index| self.payments.outbox.confirm(queue_index)),
+        }
+    }
+}
