@@ -17,6 +17,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Byzantine processes and bounded cost](decisions/hardening.md)
 - [Wallets, rewards and who may read the ledger](decisions/ledger-access.md)
 - [Members merge the ledger's cut](decisions/ledger-cut.md)
+- [A synchronous mirror for the ledger](decisions/ledger-mirror.md)
 - [A ledger that loses its disk, or its clock](decisions/ledger-restore.md)
 - [Settlement: a checkpoint that proves itself](decisions/ledger.md)
 - [A retry that paid twice, and answers that were too early](decisions/linearizability.md)

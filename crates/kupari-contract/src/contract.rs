@@ -97,8 +97,6 @@ pub struct Contract {
     pub(crate) verifier: CertificateVerifier,
     pub(crate) state: ContractState,
     pub(crate) transfers: TransferLog,
-    /// The argument of [`Contract::repeat_halted_settlement`], until the next block.
-    repeated_checkpoint_height: Option<u64>,
 }
 
 impl Contract {
@@ -146,14 +144,7 @@ impl Contract {
         transfers: Vec<WalletTransfer>,
     ) -> Self {
         let verifier = CertificateVerifier::new(committee.clone(), VERIFIED_CERTIFICATE_CAPACITY);
-        Self {
-            committee,
-            signer,
-            verifier,
-            state,
-            transfers: TransferLog::new(transfers),
-            repeated_checkpoint_height: None,
-        }
+        Self { committee, signer, verifier, state, transfers: TransferLog::new(transfers) }
     }
 
     /// Returns the state, for storage.
@@ -185,12 +176,6 @@ impl Contract {
     pub fn repeat_settlement(&mut self) {
         let settlements = &mut self.state.settlements;
         settlements.is_window_due |= settlements.pending.is_empty();
-    }
-
-    /// Makes the next block of a halted ledger settle the matured cut once more, which moves no funds.
-    /// The block at `checkpoint_height` accepted that cut.
-    pub fn repeat_halted_settlement(&mut self, checkpoint_height: u64) {
-        self.repeated_checkpoint_height = self.state.is_halted.then_some(checkpoint_height);
     }
 
     /// Returns the public state after the latest block.
@@ -245,9 +230,6 @@ impl Contract {
             self.finish_seals();
             matured = self.pay_out_funds();
             has_started_window = self.start_window(&previous_view, matured.is_some());
-        } else if let Some(checkpoint_height) = self.repeated_checkpoint_height.take() {
-            self.state.settlements.count_settlement(time_ms);
-            matured = Some(self.create_matured_cut(checkpoint_height));
         }
         let view = Arc::new(self.create_view());
         ExecutedBlock { block, view, statuses, has_started_window, matured }

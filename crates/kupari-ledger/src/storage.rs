@@ -163,3 +163,6 @@ fn read_state_file(path: &Path, network_id: &Digest) -> Result<Result<Option<Vec
     }
     Ok(payload.map(Some))
 }
+
+#[cfg(test)]
+mod tests;

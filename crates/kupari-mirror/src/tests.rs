@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use crate::memory::{MemoryDisk, MemoryPrimary, MirrorHost};
-use crate::{Commit, Error, FileName, RETAINED_BLOCK_COUNT};
+use crate::{Commit, Error, FileName, Head, Mirror, RETAINED_BLOCK_COUNT, Request};
 
 type Host = Rc<RefCell<MirrorHost>>;
 
@@ -117,4 +117,22 @@ fn file_that_both_copies_lose_is_an_error_until_it_is_put_back() {
     host.borrow_mut().disk_mut().files.insert(name, backup);
     assert_eq!(scrub_files(&mut primary), []);
     assert_eq!(primary.read_file(name).unwrap(), [7]);
+}
+
+#[test]
+fn resumed_primary_with_an_open_session_confirms_no_stale_head() {
+    let (mut primary, _host) = create_chain(&[1]);
+    let mut snapshot = primary.clone();
+    assert!(primary.commit_block(&create_commit(&primary, 2)).unwrap());
+    assert_eq!(snapshot.confirm_head().unwrap(), primary.store().head());
+}
+
+/// The primary's memory is captured between its comparison of the heads and its request to adopt.
+#[test]
+fn resumed_request_to_adopt_reverts_no_block() {
+    let mut mirror = Mirror::new(create_disk(&[1, 2]).open_store());
+    let request = Request::Adopt(Head::default(), create_disk(&[1]).open_store().manifest);
+    let session = mirror.start_session();
+    mirror.handle_request(session, request).unwrap();
+    assert_eq!(mirror.store.state(), [1, 2]);
 }

@@ -60,6 +60,16 @@ pub(super) fn check_length(length: usize) -> io::Result<usize> {
     Ok(length)
 }
 
+fn describe_read_error(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof => io::Error::other("it closed the connection"),
+        io::ErrorKind::WouldBlock => {
+            io::Error::other(format!("it did not answer within {IO_TIMEOUT:?}"))
+        }
+        _ => error,
+    }
+}
+
 pub(crate) struct TlsLink {
     address: Address,
     config: Arc<ClientConfig>,
@@ -99,7 +109,7 @@ impl TlsLink {
             (self.stream.take().ok_or(io::ErrorKind::NotConnected)?, [0; 4]);
         stream.write_all(&encode_message(message)?)?;
         stream.flush()?;
-        stream.read_exact(&mut length)?;
+        stream.read_exact(&mut length).map_err(describe_read_error)?;
         let mut body = vec![0; check_length(u32::from_be_bytes(length) as usize)?];
         stream.read_exact(&mut body)?;
         decode(&body).inspect(|_| self.stream = Some(stream))
