@@ -8,6 +8,7 @@ released binary gave. It needs libfaketime. fixtures/README.md has the command.
 import argparse
 import json
 import os
+import shutil
 import subprocess
 import tarfile
 import tempfile
@@ -212,11 +213,65 @@ def freeze_funds(devnet: Devnet) -> Json:
     return {"accounts": devnet.fetch_accounts()}
 
 
+def restore_ledger(devnet: Devnet, members: list[int]) -> None:
+    """Erases the ledger's disk, and restores it from the nodes of `members`. Everything else stays down."""
+    devnet.run_command("devnet down")
+    devnet.run_command(f"devnet restart --wait 1s --node {' '.join(map(str, members))}")
+    ledger = devnet.read_manifest()["ledger"]
+    shutil.rmtree(ledger["data_directory"])
+    command = [str(devnet.binary), "ledger", "restore", "--config", ledger["config_file"], f"--members={len(members)}"]
+    subprocess.run(command, env=os.environ | PAST_CLOCK_ENVIRONMENT, check=True, timeout=TIMEOUT_SECONDS)
+
+
+def run_ledger_until(devnet: Devnet, condition: Callable[[], bool]) -> None:
+    """Runs the ledger without starting the stopped nodes, as `devnet up` would."""
+    command = [str(devnet.binary), "ledger", "run", "--config", devnet.read_manifest()["ledger"]["config_file"]]
+    with subprocess.Popen(command, env=os.environ | PAST_CLOCK_ENVIRONMENT) as process:
+        try:
+            wait_until(condition)
+        finally:
+            process.kill()
+
+
+def list_events(devnet: Devnet, member: int) -> list[Json]:
+    return devnet.call_api(member, "/v1/events?limit=1000")["data"]
+
+
+def discard_fork(devnet: Devnet) -> Json:
+    """Restores the ledger without the blocks in which only member-0 saw a settlement and its own release."""
+    devnet.submit_payment(0, "saved", "settled", "member-1", 1_000)
+    devnet.settle_statement(1)
+    devnet.submit_payment(0, "saved", "resettled", "member-2", 200)
+    devnet.run_command("devnet kill --node 1 --node 2 --node 3")
+    devnet.run_command("deposit --member 0 --amount 500.00 --id deposit-1")
+    devnet.run_command("close --member 0 --yes")
+    wait_until(lambda: any(event["type"] == "account.released" for event in list_events(devnet, 0)))
+    restore_ledger(devnet, [1, 2, 3])
+    run_ledger_until(devnet, lambda: len(devnet.call_api(1, "/v1/statements")["data"]) >= 2)
+    # The second restore takes the late view, and merges its fork.
+    restore_ledger(devnet, [0, 1, 2, 3])
+    devnet.run_command("devnet up")
+    wait_until(lambda: [event["type"] for event in list_events(devnet, 0)].count("account.released") == 2)
+    return {"accounts": devnet.fetch_accounts(), "events": dict(enumerate(list_events(devnet, 0)))}
+
+
+def interrupt_restore(devnet: Devnet) -> Json:
+    """Leaves the ledger without its cut, and two nodes with a view that limits a repeated seal."""
+    expected = discard_fork(devnet)
+    restore_ledger(devnet, [0, 1])
+    height = devnet.call_api(1, "/v1/status")["node"]["ledger_height"]
+    run_ledger_until(devnet, lambda: devnet.call_api(1, "/v1/status")["node"]["ledger_height"] > height + 20)
+    restore_ledger(devnet, [0, 1])
+    return expected
+
+
 # The function that brings the devnet to its final state, and further options of `devnet up`.
 SCENARIOS: dict[str, tuple[Callable[[Devnet], Json], str]] = {
     "devnet": (populate_devnet, ""),
     "split-locks": (split_locks, "--replicas 1"),
     "frozen-funds": (freeze_funds, "--replicas 1 --closing-window 40s --challenge-window 2s"),
+    "discarded-fork": (discard_fork, "--replicas 1 --closing-window 40s"),
+    "unfinished-restore": (interrupt_restore, "--replicas 1 --closing-window 40s"),
 }
 
 
