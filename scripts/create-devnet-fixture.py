@@ -6,6 +6,7 @@ released binary gave. It needs libfaketime. fixtures/README.md has the command.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import shutil
@@ -13,6 +14,7 @@ import subprocess
 import tarfile
 import tempfile
 import time
+import urllib.error
 import urllib.parse
 import urllib.request
 from collections.abc import Callable
@@ -78,7 +80,10 @@ def fetch_json(request: urllib.request.Request | str) -> Json:
 
 def wait_until(condition: Callable[[], bool]) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
+    while True:
+        with contextlib.suppress(urllib.error.HTTPError):
+            if condition():
+                return
         if time.monotonic() > deadline:
             raise TimeoutError(f"a condition did not hold within {TIMEOUT_SECONDS} s")
         time.sleep(0.05)

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use kupari_node::Setup;
 use kupari_node::transport::{self, Endpoint, Event, Transport, bind_listener};
 use kupari_protocol::message::{
-    AggregationMessage, Bundle, CatchUpMessage, Objection, PaymentsMessage, PeerMessage,
+    AggregationMessage, Bundle, Objection, PaymentsMessage, PeerMessage,
 };
 use kupari_types::crypto::{Endorsement, SecretKeys, Signer};
 use kupari_types::encoding::{decode, encode};
@@ -350,10 +350,6 @@ async fn run_member(
                         let root = notice.root;
                         let endorsement = endorse_root(&setup.committee, &setup.keys, &root);
                         (sender, PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }))
-                    }
-                    // The lie that would end an abstention soonest.
-                    Ok(PeerMessage::CatchUp(CatchUpMessage::HeightQuery { nonce })) => {
-                        (sender, PeerMessage::CatchUp(CatchUpMessage::HeightReport { nonce, height: 0 }))
                     }
                     Ok(
                         answer @ (PeerMessage::Aggregation(AggregationMessage::Endorse { .. })

@@ -1,5 +1,4 @@
-# open:
-"""A restored member of four keeps abstaining if a dishonest member endorses, but does not confirm the ledger's height.
+"""A restored member of four ends its abstention, also if a dishonest member answers none of its queries.
 
 With --control, the fourth member is honest.
 """
@@ -27,7 +26,6 @@ def reproduce_fault() -> str | None:
         if wait_until(node.is_ready, TIMEOUT_SECONDS):
             return None
         reason = str(wait_until(lambda: node.get_status().get("waiting_on"), 10))
-        require_value("abstention" in reason and "member-3" in reason, f"the status names member 3, got {reason!r}")
         return f"after {TIMEOUT_SECONDS} s, member 0 waits on {reason!r}"
 
 

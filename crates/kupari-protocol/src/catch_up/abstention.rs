@@ -3,11 +3,8 @@
 //! A member abstains on a payer until that payer's head names a block after the rollback. It asks
 //! the ledger which block that is, and then every payer to name it.
 //!
-//! A ledger that has lost blocks answers with too low a height. So the answer counts only if q other
-//! members have observed no later block. They include an honest endorser of every certified header,
-//! which had observed the block that the header names. Certifying any header without this member
-//! takes q others too. Fewer answers would not do: such a header's other signers may be this member and
-//! f Byzantine ones.
+//! The ledger signs a height only after its mirror has confirmed it. So no header that the member has
+//! endorsed names a later block, and no other member has to confirm the answer.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,10 +14,8 @@ use rand::RngExt;
 
 use crate::Effect;
 use crate::chain::record::ChainRecord;
-use crate::leader::status::join_names;
-use crate::message::{CatchUpMessage, ChainMessage};
+use crate::message::ChainMessage;
 use crate::safety::Abstention;
-use crate::state::Recovery;
 use crate::step::context::Context;
 
 /// The gossip intervals within which a running honest payer names a block that a quorum names.
@@ -35,80 +30,40 @@ pub(crate) struct Abstainer {
     next_request_ms: u64,
 }
 
-/// The answers so far to the question which block was the latest at the rollback.
-#[derive(Default)]
+/// The question which block was the latest at the rollback.
 struct HeightQuery {
     /// Drawn after the rollback.
     nonce: u64,
     ledger_height: Option<u64>,
-    /// The first answer of each other member.
-    observed_heights: BTreeMap<MemberId, u64>,
 }
 
 impl HeightQuery {
-    /// Returns the ledger's answer, once this member and q others know of no later block.
+    /// Returns the ledger's answer, unless the member knows of a later block, which both copies have lost.
     fn find_confirmed_height(&self, context: &Context) -> Option<u64> {
-        let (height, state) = (self.ledger_height?, context.state());
-        let confirmed_count =
-            self.observed_heights.values().filter(|&&observed| observed <= height).count();
-        let is_confirmed = confirmed_count >= context.committee.quorum_size()
-            && state.ledger().height <= height
-            && context
-                .committee
-                .members()
-                .all(|payer| state.cut().get_block_height(payer) <= height);
-        is_confirmed.then_some(height)
-    }
-
-    fn send_requests(&self, context: &mut Context) {
-        let nonce = self.nonce;
-        context.effects.push(Effect::QueryLedgerHeight { nonce });
-        for peer in context.committee.members() {
-            if peer != context.member && !self.observed_heights.contains_key(&peer) {
-                context.send(peer, CatchUpMessage::HeightQuery { nonce });
-            }
-        }
+        let state = context.state();
+        self.ledger_height.filter(|&height| {
+            state.ledger().height <= height
+                && context
+                    .committee
+                    .members()
+                    .all(|payer| state.cut().get_block_height(payer) <= height)
+        })
     }
 }
 
 impl Abstainer {
     pub fn handle_height(&mut self, answer: &HeightAnswer) {
-        if let Some(query) = self.find_query(answer.nonce) {
+        if let Some(query) = self.query.as_mut().filter(|query| query.nonce == answer.nonce) {
             query.ledger_height = query.ledger_height.max(Some(answer.height));
         }
     }
 
-    pub fn handle_height_report(&mut self, from: MemberId, nonce: u64, height: u64) {
-        if let Some(query) = self.find_query(nonce) {
-            query.observed_heights.entry(from).or_insert(height);
-        }
-    }
-
     /// Returns what keeps the member from knowing the ledger's height after its rollback.
-    pub fn find_height_blocker(&self, context: &Context) -> Option<String> {
-        let query = self.query.as_ref()?;
-        let Some(height) = query.ledger_height else {
-            return Some("the ledger's current height".to_owned());
-        };
-        let is_unconfirmed = |peer: &MemberId| {
-            *peer != context.member
-                && query.observed_heights.get(peer).is_none_or(|&observed| observed > height)
-        };
-        let unconfirmed = Vec::from_iter(context.committee.members().filter(is_unconfirmed));
-        let (other_count, quorum_size) =
-            (context.committee.member_count() - 1, context.committee.quorum_size());
-        Some(if other_count - unconfirmed.len() < quorum_size {
-            let names = join_names(&context.committee, &unconfirmed);
-            format!(
-                "{quorum_size} other members to confirm the ledger's height (unconfirmed: {names})"
-            )
-        } else {
-            format!("a ledger that has not lost the blocks after {height}")
+    pub fn find_height_blocker(&self) -> Option<String> {
+        Some(match self.query.as_ref()?.ledger_height {
+            Some(height) => format!("a ledger that has not lost the blocks after {height}"),
+            None => "the ledger's current height".to_owned(),
         })
-    }
-
-    fn find_query(&mut self, nonce: u64) -> Option<&mut HeightQuery> {
-        self.query.as_mut().filter(|query| query.nonce == nonce)
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -133,8 +88,9 @@ impl Abstainer {
         match abstention {
             Abstention::AwaitingHeight => {
                 let create_query =
-                    || HeightQuery { nonce: context.rng.random(), ..HeightQuery::default() };
-                self.query.get_or_insert_with(create_query).send_requests(context);
+                    || HeightQuery { nonce: context.rng.random(), ledger_height: None };
+                let nonce = self.query.get_or_insert_with(create_query).nonce;
+                context.effects.push(Effect::QueryLedgerHeight { nonce });
             }
             Abstention::Through(height) if height < get_nameable_height(context) => {
                 for payer in context.state().iter_abstained_payers().collect::<Vec<_>>() {
@@ -143,17 +99,6 @@ impl Abstainer {
             }
             Abstention::Through(_) => {}
         }
-    }
-}
-
-/// Tells `peer` the latest observed block, unless this member may have forgotten a later one.
-pub(crate) fn answer_height_query(context: &mut Context, peer: MemberId, nonce: u64) {
-    let state = context.state();
-    if state.recovery() != Some(Recovery::Locks)
-        && state.abstention() != Some(Abstention::AwaitingHeight)
-    {
-        let height = state.ledger().height.max(state.get_abstention_height().unwrap_or(0));
-        context.send(peer, CatchUpMessage::HeightReport { nonce, height });
     }
 }
 
@@ -271,36 +216,24 @@ mod tests {
     }
 
     #[test]
-    fn ledger_height_counts_only_if_a_quorum_of_others_observed_no_later_block() {
+    fn ledger_height_counts_only_with_the_nonce_and_without_a_later_known_block() {
         let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
         let mut abstainer = Abstainer::default();
         context.record(ChainRecord::ReportRollback);
         abstainer.advance(&mut context);
         let nonce = abstainer.query.as_ref().unwrap().nonce;
-        abstainer.handle_height_report(MemberId(3), nonce ^ 1, 0);
-        for (peer, height) in [(1, 0), (2, 5), (3, 20)] {
-            abstainer.handle_height_report(MemberId(peer), nonce, height);
-        }
-        for (height, expected) in [(5, Abstention::AwaitingHeight), (21, Abstention::Through(21))] {
+        let mut view = context.state().ledger().as_ref().clone();
+        view.height = 20;
+        context.record(ChainRecord::ObserveView(view.into()));
+        for (nonce, height, expected) in [
+            (nonce ^ 1, 30, Abstention::AwaitingHeight),
+            (nonce, 5, Abstention::AwaitingHeight),
+            (nonce, 21, Abstention::Through(21)),
+        ] {
             abstainer.handle_height(&HeightAnswer { nonce, height });
             abstainer.advance(&mut context);
             assert_eq!(context.state().abstention(), Some(expected));
         }
-    }
-
-    #[test]
-    fn height_blocker_names_the_members_that_have_not_confirmed() {
-        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-        let mut abstainer = Abstainer::default();
-        context.record(ChainRecord::ReportRollback);
-        abstainer.advance(&mut context);
-        assert_eq!(abstainer.find_height_blocker(&context).unwrap(), "the ledger's current height");
-        let nonce = abstainer.query.as_ref().unwrap().nonce;
-        abstainer.handle_height(&HeightAnswer { nonce, height: 5 });
-        abstainer.handle_height_report(MemberId(1), nonce, 5);
-        abstainer.handle_height_report(MemberId(2), nonce, 6);
-        let blocker = abstainer.find_height_blocker(&context).unwrap();
-        assert!(blocker.ends_with("(unconfirmed: member-2, member-3)"), "{blocker}");
     }
 
     #[test]

@@ -8,10 +8,8 @@ use std::sync::Arc;
 use kupari_types::SignedHeader;
 
 use crate::formats::define_tagged_enum;
-use crate::formats::limits::Work::{Linear, Paced, Verification};
-use crate::formats::limits::{
-    BATCH_BYTES, Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, ROUND_LIFETIME_MS,
-};
+use crate::formats::limits::Work::{Paced, Verification};
+use crate::formats::limits::{BATCH_BYTES, Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits};
 use crate::message::{CutRequest, CutUpdate, FailurePosition, LockReport, MAX_PEER_MESSAGE_BYTES};
 use crate::payments::message::FAILURE_LOG_BYTES;
 use crate::scheduler::Class::{Control, Repair};
@@ -38,18 +36,6 @@ define_tagged_enum! {
         LockReport(LockReport) = 11,
         /// Shows signed headers that the sender has released, for comparison with the receiver's.
         Audit(Arc<Vec<SignedHeader>>) = 14,
-        /// Asks for the latest block that the receiver has observed, to check the ledger's answer.
-        HeightQuery {
-            /// Drawn after the sender's rollback.
-            nonce: u64,
-        } = 30,
-        /// Answers a `HeightQuery`.
-        HeightReport {
-            /// The value in the query.
-            nonce: u64,
-            /// The sender has endorsed no header that names a later block.
-            height: u64,
-        } = 31,
     }
 }
 
@@ -60,8 +46,6 @@ impl MessageLimits for CatchUpMessage {
             Self::CutReply(_) => ("cut_reply", Repair, LIFETIME_MS),
             Self::LockQuery { .. } => ("lock_query", Control, LIFETIME_MS),
             Self::LockReport(_) => ("lock_report", Repair, LIFETIME_MS),
-            Self::HeightQuery { .. } => ("height_query", Control, ROUND_LIFETIME_MS),
-            Self::HeightReport { .. } => ("height_report", Control, LIFETIME_MS),
             Self::Audit(_) => ("audit", Repair, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
@@ -76,8 +60,6 @@ impl MessageLimits for CatchUpMessage {
             Self::CutReply(_) => (MAX_PEER_MESSAGE_BYTES, Verification { base_cost_us: 0 }),
             // Dropped unless asked for. One signature is checked per sender and recovery.
             Self::LockReport(_) => (BATCH_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
-            // A query gets one report, and one report is kept per sender.
-            Self::HeightQuery { .. } | Self::HeightReport { .. } => (0, Linear),
         };
         Bound::new(variable_bytes, work)
     }

@@ -13,7 +13,7 @@ use kupari_types::{Certificate, MemberId};
 
 use super::Leader;
 use super::jobs::Job;
-use crate::catch_up::abstention::{answer_height_query, handle_block_request};
+use crate::catch_up::abstention::handle_block_request;
 use crate::catch_up::audit::check_page;
 use crate::catch_up::cut_sync::{EarlyBundle, handle_announcement, handle_certified};
 use crate::chain::view_age::{answer_bound_query, handle_bound, send_bound_query};
@@ -165,12 +165,6 @@ impl Leader {
             }
             PeerMessage::Chain(ChainMessage::NameBlock { height }) => {
                 handle_block_request(context, from, height)
-            }
-            PeerMessage::CatchUp(CatchUpMessage::HeightQuery { nonce }) => {
-                answer_height_query(context, from, nonce)
-            }
-            PeerMessage::CatchUp(CatchUpMessage::HeightReport { nonce, height }) => {
-                self.abstainer.handle_height_report(from, nonce, height)
             }
             PeerMessage::CatchUp(CatchUpMessage::LockQuery { nonce, indexes, failure_end }) => {
                 check_member_list(context, &indexes)?;

@@ -113,7 +113,7 @@ fn find_payment_blocker(context: &Context, payer: &Payer, abstainer: &Abstainer)
     } else if payer.is_stalled() && !context.cadence.is_overloaded() {
         "a quorum to certify the pending batch".to_owned()
     } else if is_abstention_ending(context) {
-        let cause = abstainer.find_height_blocker(context);
+        let cause = abstainer.find_height_blocker();
         let suffix = cause.map_or_else(String::new, |cause| format!(", which needs {cause}"));
         format!("the end of its abstention after a rollback{suffix}")
     } else {

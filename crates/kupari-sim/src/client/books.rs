@@ -47,7 +47,7 @@ impl Simulation {
                 "the events of member {member} add up to {total}, not to {change:?}"
             );
         }
-        if let EventBody::Statement(statement) = event {
+        if let EventBody::Statement(statement) | EventBody::RevisedStatement(statement, _) = event {
             let (genesis, account) =
                 (&self.committee.genesis().members[member.index()], statement.closing.account);
             let deposited = account.deposited - u128::from(genesis.deposit_minor);

@@ -178,14 +178,17 @@ impl Simulation {
         }
         self.book_event(group, &event.body)?;
         match &event.body {
-            EventBody::RevisedAccount(..)
-            | EventBody::RevisedStatement(..)
-            | EventBody::StatementsDiscarded(_) => {
+            EventBody::RevisedAccount(..) | EventBody::StatementsDiscarded(_) => {
                 panic!("the simulated ledger discards no block, but a feed has {event:?}")
             }
             EventBody::Correction(_) => panic!("no member ran 0.1.0, but a feed has {event:?}"),
             EventBody::Account(_) => self.report.increment("account changed"),
-            EventBody::Statement(_) => self.report.increment("statement created"),
+            EventBody::RevisedStatement(..) if !self.ledger.view().lineage.has_restore() => {
+                panic!("the ledger was not restored, but a feed has {event:?}")
+            }
+            EventBody::Statement(_) | EventBody::RevisedStatement(..) => {
+                self.report.increment("statement created")
+            }
             EventBody::Received { payer, sequence, amount, remittance } => {
                 require!(
                     !self.checker.is_honest(*payer)

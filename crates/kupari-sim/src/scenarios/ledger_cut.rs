@@ -7,7 +7,7 @@ use kupari_contract::{Contract, HeadPool, MemoryLedger};
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{AggregationMessage, Bundle};
 use kupari_protocol::watcher::SettlementStall;
-use kupari_types::ledger::{AccountStatus, DAY_MS, Transaction};
+use kupari_types::ledger::{AccountStatus, BlockId, DAY_MS, Transaction};
 use kupari_types::{Batch, Cut, MemberId};
 
 use super::{BYZANTINE, DEPOSIT, create_config, start_network};
@@ -263,6 +263,7 @@ fn restore_ledger(simulation: &mut Simulation) -> Outcome {
     entries.iter().for_each(|entry| _ = heads.insert_entry(entry).unwrap());
     let mut contract = Contract::rebuild(get_ledger_keys(), view, &heads, Vec::new()).unwrap();
     contract.start_restore(1);
+    contract.lineage_mut().start_run(BlockId { run_id: 1, height: view.height + 1 });
     simulation.ledger.server = MemoryLedger::from_contract(committee.clone(), contract);
     simulation.ledger.is_down = false;
     simulation.publish_block()
