@@ -60,6 +60,9 @@ runs, and one disk or memory-snapshot fault at a time. `scripts/check-guards.sh`
 | The check for missing files | A scripted test |
 | The comparison in an adoption | No seed, because snapshots are taken only between calls. It has a scripted test now. |
 
+The new kinds of `kupari fault-test` reordered its schedule, which exposed an older bug. A member that had lost all disks accepted a retry as new,
+recovered the earlier payment while the request waited, and answered with that payment but not as a replay. It paid once. The answer is fixed.
+
 ## What remains
 
 We expected that disk faults which each follow a refill never halt the ledger. Seed 1574 refuted that. The mirror stores a block, is

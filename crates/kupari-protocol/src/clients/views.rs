@@ -260,7 +260,37 @@ impl<'a> PaymentLookup<'a> {
             Some(field) => {
                 Err(PaymentError::IdConflict { id: view.remittance.id, field: field.to_owned() })
             }
-            None => Ok(Submission { payment: view, is_replay }),
+            // A payment that was recovered from its payee precedes `request`, even if that was
+            // accepted while the id was still forgotten.
+            None => Ok(Submission { payment: view, is_replay: is_replay || !are_options_known }),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::Remittance;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn request_that_a_recovered_payment_replaces_is_a_replay() {
+        let context = Context::from_test_network(&TestNetwork::new(4, 100));
+        let remittance = Remittance::new("id".to_owned(), String::new());
+        let request =
+            PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };
+        let accepted = AcceptedPayment { request, accepted_at_ms: 0 };
+        for is_recovered in [false, true] {
+            let mut payment = OwnPayment::new(&accepted, PaymentStatus::Saved { sequence: 1 });
+            payment.are_options_known = !is_recovered;
+            let lookup = PaymentLookup::from_parts(
+                &context,
+                context.state(),
+                [("id".to_owned(), payment)].into(),
+            );
+            let submission = lookup.create_submission(&accepted.request, false).unwrap().unwrap();
+            assert_eq!(submission.is_replay, is_recovered);
+        }
     }
 }
