@@ -6,6 +6,7 @@ cd "$(dirname "$0")/.."
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 old_directory=$target_directory/release-0.1.0
 export KUPARI_SOURCE=$PWD KUPARI_BINARY=$target_directory/release/kupari
+export KUPARI_BYZANTINE_BINARY=$target_directory/debug/kupari-byzantine
 export KUPARI_EXAMPLES=$target_directory/debug/examples KUPARI_OLD_BINARY=$old_directory/target/debug/kupari
 
 cargo build --release --locked --bin kupari

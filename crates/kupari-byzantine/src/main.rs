@@ -8,6 +8,7 @@ mod evidence;
 mod experiment;
 mod member;
 mod plan;
+mod script;
 
 use std::path::PathBuf;
 
@@ -28,7 +29,7 @@ struct CommandLine {
     log_filter: Targets,
 }
 
-/// The processes that a devnet starts.
+/// The processes of a network.
 #[derive(clap::Subcommand)]
 enum Server {
     #[command(subcommand, hide = true)]
@@ -37,6 +38,8 @@ enum Server {
     Ledger(LedgerCommand),
     #[command(subcommand, hide = true)]
     Member(Run),
+    /// Plays members of an existing devnet, with one JSON command per line of standard input.
+    Script(script::Args),
 }
 
 #[derive(clap::Subcommand)]
@@ -65,6 +68,7 @@ fn main() -> anyhow::Result<()> {
         None => experiment::run_experiment(experiment),
         Some(Server::Node(Run::Run { config })) => kupari_node::run_node(&config),
         Some(Server::Ledger(command)) => run_ledger(command),
+        Some(Server::Script(args)) => script::run_script(args),
         Some(Server::Member(Run::Run { config })) => member::run_member(&config),
     }
 }

@@ -1,34 +1,29 @@
 //! Members that double-spend with their real keys, over the real peer transport.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use kupari_node::Setup;
-use kupari_node::transport::{self, Endpoint, Event, Transport, bind_listener};
+use kupari_node::transport::bind_listener;
 use kupari_protocol::message::{
     AggregationMessage, Bundle, Objection, PaymentsMessage, PeerMessage,
 };
-use kupari_types::crypto::{Endorsement, SecretKeys, Signer};
-use kupari_types::encoding::{decode, encode};
+use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::{AccountList, Status};
 use kupari_types::{
     Batch, Certificate, Committee, Cut, Digest, Head, Header, MemberId, PaymentList, Remittance,
     RemittanceSet,
 };
-use tokio::net::TcpListener;
-use tokio::sync::mpsc;
+use tokio::sync::{broadcast, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
 
-use crate::{Devnet, NodeId};
+use crate::{ByzantineLinks, Devnet, NodeId};
 
 const QUEUE_CAPACITY: usize = 4_096;
-const RESEND_INTERVAL: Duration = Duration::from_millis(250);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
-const ENDORSEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// By index and digest. Never pruned, because a coalition lasts for one test.
 type SeenBatches = Arc<Mutex<BTreeMap<(u64, Digest), Arc<Batch>>>>;
@@ -37,12 +32,12 @@ type SeenBatches = Arc<Mutex<BTreeMap<(u64, Digest), Arc<Batch>>>>;
 /// every bundle without checking it. Dropping the coalition disconnects them.
 pub struct Coalition {
     committee: Arc<Committee>,
-    members: Vec<(MemberId, Arc<SecretKeys>)>,
+    payer: MemberId,
+    payer_keys: Arc<SecretKeys>,
+    links: ByzantineLinks,
     /// Holds only the payer's chain.
     cut: Cut,
-    /// What the payer sends, and the answers to its bundles.
-    outbox: mpsc::Sender<(MemberId, PeerMessage)>,
-    inbox: mpsc::Receiver<(MemberId, PeerMessage)>,
+    answers: mpsc::Receiver<(MemberId, PeerMessage)>,
     seen_batches: SeenBatches,
     _tasks: JoinSet<()>,
 }
@@ -72,35 +67,37 @@ pub struct Branch {
 impl Coalition {
     /// Connects the external members of the running `devnet`, and opens the payer's chain.
     pub async fn start(devnet: &Devnet) -> anyhow::Result<Self> {
-        let (mut members, mut tasks, mut queues) = (Vec::new(), JoinSet::new(), Vec::new());
-        let seen_batches = SeenBatches::default();
+        let committee = devnet.committee().clone();
+        let members =
+            Vec::from_iter(devnet.options().external_members.iter().copied().map(MemberId));
+        let (mut links, mut payer) =
+            (ByzantineLinks::new(committee.clone(), members.clone()), None);
         let audience: Vec<u16> = (0..devnet.member_count() as u16)
             .filter(|&member| !devnet.is_external(member))
             .collect();
         // Only the payer listens at its address. The others dial, and share a listener that no
         // address book names: 99 members with 201 links each then fit in 20,000 open files.
         let unused_listener = Arc::new(bind_listener((Ipv4Addr::LOCALHOST, 0).into())?);
-        for &member in &devnet.options().external_members {
+        for MemberId(member) in members {
             let setup = Setup::load(&devnet.get_process(NodeId::new(member, 0)).get_config_file())?;
-            let listener = if members.is_empty() {
+            let listener = if payer.is_none() {
                 Arc::new(bind_listener(setup.config.peer_listen_address)?)
             } else {
                 unused_listener.clone()
             };
             // One at a time, because a member briefly has a socket for every honest node.
-            let transport = connect_member(&setup, listener, &audience).await?;
-            members.push((setup.member, setup.keys.clone()));
-            let (outbox, outgoing) = mpsc::channel(QUEUE_CAPACITY);
-            let (incoming, inbox) = mpsc::channel(QUEUE_CAPACITY);
-            tasks.spawn(run_member(setup, transport, outgoing, incoming, seen_batches.clone()));
-            queues.push((outbox, inbox));
+            links
+                .connect_member(&setup, listener, audience.iter().copied().map(MemberId).collect())
+                .await?;
+            payer.get_or_insert((setup.member, setup.keys));
         }
-        let (outbox, inbox) =
-            queues.into_iter().next().context("the devnet has no external member")?;
-        let committee = devnet.committee().clone();
+        let (payer, payer_keys) = payer.context("the devnet has no external member")?;
+        let (seen_batches, mut tasks) = (SeenBatches::default(), JoinSet::new());
+        let (answer_sender, answers) = mpsc::channel(QUEUE_CAPACITY);
+        tasks.spawn(record_messages(links.subscribe(), answer_sender, seen_batches.clone()));
         let cut = Cut::new(&committee);
         let mut coalition =
-            Self { committee, members, cut, outbox, inbox, seen_batches, _tasks: tasks };
+            Self { committee, payer, payer_keys, links, cut, answers, seen_batches, _tasks: tasks };
 
         let skip = coalition.sign_skip(0);
         let answers = coalition.collect_answers(vec![skip.clone()], &audience).await?;
@@ -134,14 +131,14 @@ impl Coalition {
         devnet: &Devnet,
         sides: [Vec<u16>; 2],
     ) -> anyhow::Result<[usize; 2]> {
-        let payer = self.get_payer().index();
+        let payer = self.payer.index();
         let amount = self.committee.genesis().members[payer].deposit_minor;
         let branches = sides.map(|audience| Branch { payee: audience[0], amount, audience });
         let signer_counts = self.double_spend(&branches).await?;
         tracing::info!(?signer_counts, "signed both payments; waiting for the fraud proof");
         let is_slashed = |accounts: AccountList| accounts.data[payer].status == Status::Slashed;
         while !devnet.ledger().get_accounts().await.is_ok_and(is_slashed) {
-            tokio::time::sleep(RESEND_INTERVAL).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(signer_counts)
     }
@@ -152,8 +149,7 @@ impl Coalition {
         let remittance = Remittance::new(format!("to-{payee}"), "double spend".into());
         let remittances = RemittanceSet::new(&rand::random(), [(payee, &remittance)]);
         let payments = PaymentList::new([(payee, amount)]);
-        let header =
-            self.cut.create_payment_header(self.get_payer(), &payments, remittances.root());
+        let header = self.cut.create_payment_header(self.payer, &payments, remittances.root());
         let header = header.with_context(|| format!("there is no member {payee}"))?;
         for (payee, proof) in remittances.into_proofs() {
             self.send_message(
@@ -167,7 +163,7 @@ impl Coalition {
 
     /// Signs a skip of `sequence_count` numbers at the index of [`Coalition::sign_payment`].
     pub fn sign_skip(&self, sequence_count: u32) -> Arc<Batch> {
-        let header = self.cut.create_skip_header(self.get_payer(), sequence_count, rand::random());
+        let header = self.cut.create_skip_header(self.payer, sequence_count, rand::random());
         self.sign_batch(header, PaymentList::default())
     }
 
@@ -179,57 +175,32 @@ impl Coalition {
     ) -> anyhow::Result<Answers> {
         let bundle = Arc::new(Bundle { batches });
         let root = bundle.build_tree().root();
-        let endorse = |(member, keys): &(_, Arc<SecretKeys>)| {
-            (*member, endorse_root(&self.committee, keys, &root))
-        };
-        let mut endorsements: BTreeMap<MemberId, Endorsement> =
-            self.members.iter().map(endorse).collect();
-        let (mut silent_members, mut refusals) = (audience.to_vec(), BTreeMap::new());
-        // They may answer an earlier bundle with the same root.
-        self.take_answers();
-        let start = Instant::now();
-        while !silent_members.is_empty() {
-            ensure!(
-                start.elapsed() < ENDORSEMENT_TIMEOUT,
-                "members {silent_members:?} do not answer a bundle"
-            );
-            for &member in &silent_members {
-                self.send_message(
-                    member,
-                    PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
-                )
-                .await?;
+        let parse_answer = |message| match message {
+            PeerMessage::Aggregation(AggregationMessage::Endorse {
+                root: answered,
+                endorsement,
+            }) => (answered == root).then_some(Ok(endorsement)),
+            PeerMessage::Aggregation(AggregationMessage::Refuse { root: answered, objections }) => {
+                (answered == root).then_some(Err(objections))
             }
-            let deadline = Instant::now() + RESEND_INTERVAL;
-            while !silent_members.is_empty()
-                && let Ok(Some((sender, answer))) = timeout_at(deadline, self.inbox.recv()).await
-            {
-                match answer {
-                    PeerMessage::Aggregation(AggregationMessage::Endorse {
-                        root: answered,
-                        endorsement,
-                    }) if answered == root => {
-                        endorsements.insert(sender, endorsement);
-                    }
-                    PeerMessage::Aggregation(AggregationMessage::Refuse {
-                        root: answered,
-                        objections,
-                    }) if answered == root => {
-                        refusals.insert(sender.0, objections);
-                    }
-                    _ => continue,
-                }
-                silent_members.retain(|&member| member != sender.0);
+            _ => None,
+        };
+        let audience = Vec::from_iter(audience.iter().copied().map(MemberId));
+        let request = AggregationMessage::Bundle(bundle.clone());
+        let answers =
+            self.links.collect_answers(self.payer, &audience, request, parse_answer).await?;
+        let (mut shares, mut objections) = (BTreeMap::new(), BTreeMap::new());
+        for (member, answer) in answers {
+            match answer {
+                Ok(share) => shares.extend([(member, share)]),
+                Err(refusal) => objections.extend([(member.0, refusal)]),
             }
         }
-        let shares: Vec<Endorsement> = endorsements.values().copied().collect();
-        let aggregate = self.committee.verifier().aggregate_endorsements(&shares);
-        let certificate = Arc::new(Certificate::new(
-            root,
-            endorsements.into_keys().collect(),
-            aggregate.context("an endorsement is malformed")?,
-        ));
-        Ok(Answers { bundle, certificate, objections: refusals })
+        Ok(Answers {
+            bundle,
+            certificate: self.links.create_certificate(root, shares)?,
+            objections,
+        })
     }
 
     /// Sends the bundle of `answers` and then its certificate to `audience`.
@@ -258,12 +229,13 @@ impl Coalition {
 
     /// Sends `message` from the payer to `member`.
     pub async fn send_message(&self, member: u16, message: PeerMessage) -> anyhow::Result<()> {
-        Ok(self.outbox.send((MemberId(member), message)).await?)
+        self.links.send_message(self.payer, &[MemberId(member)], message);
+        Ok(())
     }
 
     /// Removes the endorsements, refusals and probe replies that the payer has received.
     pub fn take_answers(&mut self) -> Vec<(MemberId, PeerMessage)> {
-        std::iter::from_fn(|| self.inbox.try_recv().ok()).collect()
+        std::iter::from_fn(|| self.answers.try_recv().ok()).collect()
     }
 
     /// Returns the batches of `payer` that were submitted or bundled to the coalition, by index.
@@ -272,12 +244,8 @@ impl Coalition {
         batches.values().filter(|batch| batch.header().payer.0 == payer).cloned().collect()
     }
 
-    fn get_payer(&self) -> MemberId {
-        self.members[0].0
-    }
-
     fn sign_batch(&self, header: Header, payments: PaymentList) -> Arc<Batch> {
-        Arc::new(Batch::new(header.sign(&self.committee, self.members[0].1.as_ref()), payments))
+        Arc::new(Batch::new(header.sign(&self.committee, self.payer_keys.as_ref()), payments))
     }
 }
 
@@ -287,87 +255,23 @@ fn keep_batches(seen_batches: &SeenBatches, batches: &[Arc<Batch>]) {
     seen_batches.lock().unwrap_or_else(PoisonError::into_inner).extend(entries);
 }
 
-fn endorse_root(committee: &Committee, keys: &SecretKeys, root: &Digest) -> Endorsement {
-    keys.endorse(&Certificate::get_endorsed_message(committee, root))
-}
-
-/// Links the member of `setup` to each of `honest_members`, and to no other member.
-async fn connect_member(
-    setup: &Setup,
-    listener: Arc<TcpListener>,
-    honest_members: &[u16],
-) -> anyhow::Result<Transport> {
-    let mut unlinked_members = BTreeSet::from_iter(honest_members.iter().copied());
-    let mut routes = setup.load_routes()?;
-    let byzantine_members =
-        setup.committee.members().filter(|member| !unlinked_members.contains(&member.0));
-    routes.deny_list.0.extend(byzantine_members.map(|member| (member, None)));
-    let local = transport::NodeId { member: setup.member, replica: 0 };
-    let mut transport =
-        Transport::start(setup.committee.clone(), local, &setup.keys, listener, routes)?;
-    transport.set_leading(true);
-    let deadline = Instant::now() + CONNECT_TIMEOUT;
-    while !unlinked_members.is_empty() {
-        let event = timeout_at(deadline, transport.receive_event()).await.with_context(|| {
-            format!(
-                "cheater {} has no link to members {unlinked_members:?} after {CONNECT_TIMEOUT:?}; \
-                 each pair of a cheater and an honest member needs an open file",
-                setup.member
-            )
-        })?;
-        if let Event::Link { endpoint: Endpoint::Peer(member), is_connected: true } = event {
-            unlinked_members.remove(&member.0);
-        }
-    }
-    Ok(transport)
-}
-
-/// Drives one member's links, and endorses every bundle, but relays none.
-async fn run_member(
-    setup: Setup,
-    mut transport: Transport,
-    mut outgoing: mpsc::Receiver<(MemberId, PeerMessage)>,
-    incoming: mpsc::Sender<(MemberId, PeerMessage)>,
+/// Keeps the batches in `inbox`, and forwards its endorsements, refusals and probe replies.
+async fn record_messages(
+    mut inbox: broadcast::Receiver<(MemberId, PeerMessage)>,
+    answers: mpsc::Sender<(MemberId, PeerMessage)>,
     seen_batches: SeenBatches,
 ) {
-    loop {
-        let (receiver, message) = tokio::select! {
-            Some(item) = outgoing.recv() => item,
-            event = transport.receive_event() => {
-                let Event::Message { from: Endpoint::Peer(sender), bytes } = event else { continue };
-                match decode(&bytes) {
-                    Ok(PeerMessage::Aggregation(AggregationMessage::Submit(batch))) => {
-                        keep_batches(&seen_batches, &[batch]);
-                        continue;
-                    }
-                    Ok(PeerMessage::Aggregation(AggregationMessage::Bundle(bundle))) => {
-                        keep_batches(&seen_batches, &bundle.batches);
-                        let root = bundle.build_tree().root();
-                        let endorsement = endorse_root(&setup.committee, &setup.keys, &root);
-                        (sender, PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }))
-                    }
-                    Ok(PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, _))) => {
-                        let root = notice.root;
-                        let endorsement = endorse_root(&setup.committee, &setup.keys, &root);
-                        (sender, PeerMessage::Aggregation(AggregationMessage::Endorse { root, endorsement }))
-                    }
-                    Ok(
-                        answer @ (PeerMessage::Aggregation(AggregationMessage::Endorse { .. })
-                        | PeerMessage::Aggregation(AggregationMessage::Refuse { .. })
-                        | PeerMessage::Aggregation(AggregationMessage::ProbeReply { .. })),
-                    ) => {
-                        // A dropped answer is requested again.
-                        let _ = incoming.try_send((sender, answer));
-                        continue;
-                    }
-                    _ => continue,
-                }
+    use AggregationMessage::{Bundle, Endorse, ProbeReply, Refuse, Submit};
+    while !inbox.is_closed() {
+        let Ok((sender, PeerMessage::Aggregation(message))) = inbox.recv().await else { continue };
+        match message {
+            Submit(batch) => keep_batches(&seen_batches, &[batch]),
+            Bundle(bundle) => keep_batches(&seen_batches, &bundle.batches),
+            Endorse { .. } | Refuse { .. } | ProbeReply { .. } => {
+                // The queue is full only if nobody reads it.
+                let _ = answers.try_send((sender, message.into()));
             }
-        };
-        transport.send_message(
-            Endpoint::Peer(receiver),
-            message.get_traffic(),
-            encode(&message).into(),
-        );
+            _ => {}
+        }
     }
 }

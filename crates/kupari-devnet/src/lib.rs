@@ -6,6 +6,7 @@
 //! and gives the same checker a more detailed [`Transcript`]. `docs/devnet.md` is the manual.
 
 mod bench;
+mod byzantine_links;
 mod byzantine_member;
 mod checker;
 mod demo;
@@ -26,6 +27,7 @@ pub use bench::{
     BenchOptions, CallMode, Load, RemoteReport, WorkerReport, run_bench, run_scenario, run_worker,
 };
 pub use bench::{SoakOptions, SoakReport, run_soak};
+pub use byzantine_links::ByzantineLinks;
 pub use byzantine_member::{Answers, Branch, Coalition};
 pub use checker::{Verdict, ViolationKind, Violations, check_history};
 pub use demo::{create_demo, run_demo};

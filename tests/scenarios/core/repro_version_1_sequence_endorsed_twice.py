@@ -17,14 +17,14 @@ def reproduce_fault():
     with ByzantineCluster(4, 1, ["--block-interval", "1s"]) as cluster:
 
         def request_endorsements(parent, payments, endorsers, is_version_1=not IS_CONTROL):
-            """Returns the handle of the new batch, or None unless all `endorsers` endorse it within 20 s."""
+            """Returns the handle of the new batch, or None unless all `endorsers` endorse it within 30 s."""
             batch = cluster.send_command(
                 "sign_batch", payer=PAYER, batch=parent, payments=payments, is_version_1=is_version_1
             )
             try:
                 cluster.send_command("certify_batch", batch=batch, recipients=endorsers)
             except SetupError as error:
-                require_value("did not endorse" in str(error), str(error))
+                require_value("did not answer" in str(error), str(error))
                 return None
             return batch
 

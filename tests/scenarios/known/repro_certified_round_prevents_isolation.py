@@ -10,11 +10,11 @@ import hashlib
 import hmac
 import json
 import struct
-import subprocess
 import threading
 import tomllib
 
 from py_arkworks_bls12381 import G1Point, Scalar
+from support.byzantine_script import start_script
 from support.prelude import *
 from support.seals import ByzantineCluster, get_balance, wait_for_payments
 
@@ -59,9 +59,7 @@ class SelectiveEndorser:
         node = cluster.members[ENDORSER][0]
         key_file = tomllib.loads(pathlib.Path(node.config_file).read_text())["key_file"]
         self.key = derive_endorsement_key(bytes.fromhex(pathlib.Path(key_file).read_text()))
-        self.process = subprocess.Popen(
-            [find_example("peer_link"), node.config_file], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
-        )
+        self.process = start_script("--raw", node.config_file)
         self.network_id, self.headers, self.aggregators, self.endorsed_index = read_network_id(cluster), {}, {}, 0
         threading.Thread(target=self.read_bundles, daemon=True).start()
 

@@ -4,8 +4,7 @@ Both nodes restart during a seal, which prolongs their recovery. The follower is
 accepts a payment alone and dies, and every witness restarts without its table. `--control` pauses after the recovery.
 """
 
-import subprocess
-
+from support.byzantine_script import request_seal
 from support.storage import *
 
 
@@ -15,7 +14,7 @@ def reproduce_bug():
     nodes = cluster.members[0]
     with cluster:
         kill_member(cluster, 0)
-        subprocess.run([find_example("seal_tool"), "request-seal", nodes[0].config_file], check=True, timeout=30)
+        request_seal(nodes[0].config_file)
         wait_for_next_block(cluster)
         for node in nodes:
             node.start()

@@ -7,8 +7,7 @@ runs twice, with no start of the ledger in between. With --abstainer, member 3 i
 With --control, the restore runs once.
 """
 
-import subprocess
-
+from support.byzantine_script import request_seal
 from support.prelude import *
 
 
@@ -16,7 +15,7 @@ def reproduce_bug():
     with create_cluster() as cluster:
         payer, other = cluster.nodes[0], cluster.nodes[3]
         submit_saved_payment(payer, "before-seal", "member-1", 1)
-        subprocess.run([find_example("seal_tool"), "request-seal", payer.config_file], check=True, timeout=20)
+        request_seal(payer.config_file)
         require_value(
             wait_until(lambda: get_member_status(payer).get("next_sequence", 0) > 8_000_000, 20), "the seal ends"
         )

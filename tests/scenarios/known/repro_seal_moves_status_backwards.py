@@ -4,8 +4,7 @@ Member 0 signs a payment while it reaches neither the ledger nor another member,
 ledger, gets a cancellation and a more urgent payment, and only then a quorum. `--control` omits the seal.
 """
 
-import subprocess
-
+from support.byzantine_script import request_seal
 from support.prelude import *
 
 
@@ -23,7 +22,7 @@ def reproduce_bug():
         if not IS_CONTROL:
             config_file = os.path.join(os.path.dirname(payer.config_file), "seal.toml")
             set_config_values(payer.config_file, config_file, ledger_url=f"http://127.0.0.1:{cluster.ledger.port}")
-            subprocess.run([find_example("seal_tool"), "request-seal", config_file], check=True, timeout=30)
+            request_seal(config_file)
         end_height = get_ledger_state(cluster)["height"] + 10
         require_value(wait_until(lambda: get_ledger_state(cluster)["height"] >= end_height, 60), "the seal ends")
         proxy.mode = "forward"

@@ -36,7 +36,7 @@ def reproduce_fault():
         payee = cluster.members[0][0]
         cluster.send_command("start_answering_queries", step=0 if IS_CONTROL else 1, interval_ms=20_000)
         skip = cluster.append_batch(0, sequence_count=524_288)
-        cluster.append_batch(skip, payee=0, amounts=[DISHONEST_AMOUNT], remittance_groups=[[{"id": "withheld"}]])
+        cluster.append_batch(skip, payments=[[0, DISHONEST_AMOUNT]], remittance_groups=[[{"id": "withheld"}]])
         start = time.monotonic()
         require_value(
             cluster.members[1][0].submit_payment("honest", "member-0", HONEST_AMOUNT, wait=20).status == 201,

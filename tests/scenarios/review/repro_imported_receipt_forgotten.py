@@ -28,14 +28,14 @@ def reproduce_fault():
     with DishonestCluster(4, ["--block-interval", "1s", "--settlement-interval", "10s"]) as cluster:
         payee, parent = cluster.members[0][0], cluster.append_batch(0)
         opening_balance = cluster.get_account(0)["settled_minor"]
-        cluster.send_command("stop_endorsing")
-        skip = cluster.send_command("sign_batch", position=parent)
+        cluster.send_command("set_endorsing", value=False)
+        skip = cluster.send_command("sign_batch", batch=parent)
         payment = cluster.send_command(
-            "sign_batch", position=parent, payee=0, amounts=[AMOUNT], remittance_groups=[[{"id": "INV-88"}]]
+            "sign_batch", batch=parent, payments=[[0, AMOUNT]], remittance_groups=[[{"id": "INV-88"}]]
         )
-        cluster.send_command("certify_batch", position=skip, recipients=[0])
-        cluster.send_command("certify_batch", position=payment, recipients=[1, 2])
-        receipt = cluster.send_command("export_receipt", position=payment)
+        cluster.send_command("certify_batch", batch=skip, recipients=[0])
+        cluster.send_command("certify_batch", batch=payment, recipients=[1, 2])
+        receipt = cluster.send_command("export_receipt", batch=payment)
 
         def import_receipt():
             return payee.call_api("POST", "/v1/receipts", receipt).status == 202

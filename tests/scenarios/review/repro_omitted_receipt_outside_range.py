@@ -27,13 +27,13 @@ def reproduce_fault():
         payee.kill()
         cluster.honest_members.remove(0)
         for amount in AMOUNTS:
-            fields = {"payee": 0, "amounts": [amount], "remittance_groups": [[{"id": str(amount)}]]}
+            fields = {"payments": [[0, amount]], "remittance_groups": [[{"id": str(amount)}]]}
             positions.append(cluster.append_batch(positions[-1], **fields))
         # A lock on this skip is durable only together with the certificates before it.
         cluster.append_batch(positions[-1])
         for node in endorsers:
             node.kill()
-        cluster.send_command("start_answering_queries", position=positions[1 if IS_CONTROL else 2], chunk_count=1)
+        cluster.send_command("start_answering_queries", batch=positions[1 if IS_CONTROL else 2], chunk_count=1)
         for node in cluster.nodes:
             node.start()
 

@@ -55,7 +55,7 @@ def reproduce_fault():
             for start in range(0, len(others), RECIPIENTS_PER_NOTICE):
                 cluster.send_command(
                     "send_relay_task",
-                    relay=relay,
+                    peer=relay,
                     recipients=others[start : start + RECIPIENTS_PER_NOTICE],
                     shard_bytes=SHARD_BYTES,
                 )

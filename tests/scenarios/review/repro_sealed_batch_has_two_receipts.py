@@ -17,9 +17,9 @@ GROUPS = [[{"id": f"INV-{number}", "invoice": str(number)}] for number in (88, 9
 
 def reproduce_fault():
     with DishonestCluster(4, ["--block-interval", "2s"]) as cluster:
-        fields = {"payee": 0, "amounts": [125_050], "remittance_groups": GROUPS, "has_sorted_layout": not IS_CONTROL}
-        position = cluster.send_command("sign_batch", position=cluster.append_batch(0), **fields)
-        receipts = cluster.send_command("export_sealed_receipts", position=position, peer=0)
+        fields = {"payments": [[0, 125_050]], "remittance_groups": GROUPS, "has_sorted_layout": not IS_CONTROL}
+        position = cluster.send_command("sign_batch", batch=cluster.append_batch(0), **fields)
+        receipts = cluster.send_command("export_sealed_receipts", batch=position, peer=0)
         require_value(receipts or not IS_CONTROL, "the seal executes the batch")
         path, genesis = (os.path.join(cluster.root_directory, name) for name in ("receipt.json", "net/genesis.json"))
         valid_ids = []

@@ -34,21 +34,21 @@ def reproduce_fault():
     with DishonestCluster(4, ["--block-interval", "1s"]) as cluster:
         payee = cluster.members[0][0]
         first = cluster.append_batch(
-            cluster.append_batch(0), payee=0, amounts=[125_050], remittance_groups=[[{"id": "first", "invoice": "88"}]]
+            cluster.append_batch(0), payments=[[0, 125_050]], remittance_groups=[[{"id": "first", "invoice": "88"}]]
         )
-        cluster.send_command("send_remittances", position=first)
+        cluster.send_command("send_remittances", batch=first)
         require_value(
             wait_until(lambda: search_ids(payee, "invoice=88") == ["first"], 10), "the search finds the first payment"
         )
         position = cluster.append_batch(cluster.send_command("seal_chain", peer=0))
         if IS_CONTROL:
             position = cluster.append_batch(position)
-        second = cluster.append_batch(position, payee=0, amounts=[1], remittance_groups=[[{"id": "second"}]])
+        second = cluster.append_batch(position, payments=[[0, 1]], remittance_groups=[[{"id": "second"}]])
         require_value(
             wait_until(lambda: count_events(payee, "payment.received") == 2, 90, 1),
             "the feed reports the second payment",
         )
-        receipt = cluster.send_command("export_receipt", position=second)
+        receipt = cluster.send_command("export_receipt", batch=second)
         require_value(
             wait_until(lambda: payee.call_api("POST", "/v1/receipts", receipt).status == 202, 10),
             "the receipt is imported",

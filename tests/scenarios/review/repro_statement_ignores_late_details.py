@@ -22,16 +22,16 @@ def reproduce_fault():
         payee, total = cluster.members[0][0], PAYMENT_COUNT * AMOUNT
         remittances = [{"id": f"INV-{index}"} for index in range(PAYMENT_COUNT)]
         batch = cluster.append_batch(
-            cluster.append_batch(0), payee=0, amounts=[AMOUNT] * PAYMENT_COUNT, remittance_groups=[remittances]
+            cluster.append_batch(0), payments=[[0, AMOUNT]] * PAYMENT_COUNT, remittance_groups=[remittances]
         )
         cluster.send_command(
-            "start_answering_queries", position=batch, chunk_count=2 if IS_CONTROL else 1, interval_ms=3_600_000
+            "start_answering_queries", batch=batch, chunk_count=2 if IS_CONTROL else 1, interval_ms=3_600_000
         )
         require_value(
             wait_until(lambda: sum_amounts(payee, "payment.received", "payment.missing_range") == total, 90, 1),
             "the feed reports the amount",
         )
-        receipt = cluster.send_command("export_receipt", position=batch)
+        receipt = cluster.send_command("export_receipt", batch=batch)
         require_value(
             wait_until(lambda: payee.call_api("POST", "/v1/receipts", receipt).status == 202, 10),
             "the receipt is imported",

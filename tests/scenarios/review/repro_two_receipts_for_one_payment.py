@@ -48,16 +48,16 @@ def list_payments(node):
 def reproduce_fault():
     with DishonestCluster(4, ["--block-interval", "1s"]) as cluster:
         payee, groups = cluster.members[0][0], [[remittance] for remittance in REMITTANCES[: 1 if IS_CONTROL else 2]]
-        skip, fields = cluster.append_batch(0), {"payee": 0, "amounts": [125_050], "remittance_groups": groups}
+        skip, fields = cluster.append_batch(0), {"payments": [[0, 125_050]], "remittance_groups": groups}
         if "--sorted" in sys.argv:
-            position = cluster.send_command("sign_batch", position=skip, has_sorted_layout=True, **fields)
-            if cluster.send_command("count_endorsements", position=position, recipients=cluster.honest_members) > 0:
+            position = cluster.send_command("sign_batch", batch=skip, has_sorted_layout=True, **fields)
+            if cluster.send_command("count_endorsements", batch=position, recipients=cluster.honest_members) > 0:
                 return "an honest member has endorsed a new batch whose receipts are not unique"
         payment = cluster.append_batch(skip, **fields)
-        cluster.send_command("send_remittances", position=payment, group_index=0)
+        cluster.send_command("send_remittances", batch=payment, group_index=0)
         wait_until(lambda: list_payments(payee), 10)
         receipts = [
-            cluster.send_command("export_receipt", position=payment, group_index=index) for index in range(len(groups))
+            cluster.send_command("export_receipt", batch=payment, group_index=index) for index in range(len(groups))
         ]
         if IS_CONTROL:
             receipts.append({**receipts[0], "id": "INV-99", "reference": "Invoice 99", "details": {"invoice": "99"}})

@@ -12,7 +12,6 @@ MAX_BLOCK_COUNT = 3 + 10  # The documented duration, and the documented inclusio
 
 
 def reproduce_fault():
-    executable = find_example("seal_tool")
     with ByzantineCluster(
         MEMBER_COUNT, BYZANTINE_COUNT, ["--block-interval", "1s", "--replicas", "1", "--deposit", str(DEPOSIT)]
     ) as cluster:
@@ -29,7 +28,7 @@ def reproduce_fault():
                     member, head, payments, [endorser for endorser in cluster.honest_members if endorser != 1]
                 )
         print_log("the locks are in place")
-        with run_tool(executable, cluster, "fill-lane", cluster.byzantine_members) as spammer:
+        with run_script(cluster, cluster.byzantine_members, {"fill_checkpoint_lane": {}}, "--ledger-only") as spammer:
             cluster.wait_for_next_block()
             for member in [] if IS_CONTROL else cluster.byzantine_members:
                 cluster.send_command("request_seal", sender=member, wait=False)

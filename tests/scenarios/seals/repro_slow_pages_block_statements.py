@@ -10,7 +10,6 @@ TIMEOUT_SECONDS = int(os.environ.get("TIMEOUT_SECONDS", 150))
 
 
 def reproduce_fault():
-    executable = find_example("seal_tool")
     with ByzantineCluster(4, 1, ["--block-interval", "1s"]) as cluster:
         payee = cluster.members[0][0]
         head = cluster.open_chain(3)
@@ -27,7 +26,8 @@ def reproduce_fault():
             wait_until(lambda: get_balance(payee).get("unreported_minor") == "1", 10),
             "the payee has merged the payment",
         )
-        with contextlib.nullcontext() if IS_CONTROL else run_tool(executable, cluster, "advance-pages", [3]):
+        commands = {"set_endorsing": {"value": False}, "start_answering_queries": {"step": 1, "interval_ms": 20_000}}
+        with contextlib.nullcontext() if IS_CONTROL else run_script(cluster, [3], commands):
 
             def export_statement():
                 return payee.call_api("GET", "/v1/statements/1", timeout=15)

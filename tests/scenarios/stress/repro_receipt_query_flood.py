@@ -39,7 +39,6 @@ def build_row(payer, index):
 
 
 def reproduce():
-    executable = find_example("peer_link")
     with create_network("--block-interval", "1s") as network:
         network.start_all()
         for payer in HONEST_MEMBERS:
@@ -47,7 +46,7 @@ def reproduce():
                 submit_rows(network, payer, [build_row(payer, index) for index in range(start, start + 10000)])
         for key in network.list_nodes(3):
             network.kill_process(key)
-        link = PeerLink(executable, network, (3, 0))
+        link = PeerLink(network, (3, 0))
         time.sleep(4)
         probes = [FinalityProbe(network, payer, (payer + 1) % 3) for payer in HONEST_MEMBERS]
         time.sleep(4)

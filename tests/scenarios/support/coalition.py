@@ -1,4 +1,4 @@
-"""A devnet whose last members are played by byzantine_member.rs. Every other process is KUPARI_BINARY."""
+"""A devnet whose last members are scripted. Every other process is KUPARI_BINARY."""
 
 import fcntl
 import hashlib
@@ -12,7 +12,8 @@ import time
 import traceback
 
 sys.dont_write_bytecode = True
-from support.cluster import Cluster, SetupError, find_example, require_value, wait_until
+from support.byzantine_script import execute_command, start_script
+from support.cluster import Cluster, SetupError, require_value, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 START_TIME = time.monotonic()
@@ -26,7 +27,7 @@ class ByzantineCluster(Cluster):
     """A context manager. `honest_members` and `byzantine_members` are lists of member indexes."""
 
     def __init__(self, member_count, byzantine_count, options):
-        self.program, self.coalition = find_example("byzantine_member"), None
+        self.coalition = None
         super().__init__(
             member_count=member_count, options=options, log_directory=os.environ.get("KUPARI_LOG_DIRECTORY")
         )
@@ -36,12 +37,7 @@ class ByzantineCluster(Cluster):
 
     def start_coalition(self):
         config_files = [self.members[member][0].config_file for member in self.byzantine_members]
-        self.coalition = subprocess.Popen(
-            [self.program, f"http://127.0.0.1:{self.ledger.port}", *config_files],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
+        self.coalition = start_script("--ledger-url", f"http://127.0.0.1:{self.ledger.port}", *config_files)
 
     def corrupt_last_honest_member(self):
         """Gives one more member to the coalition. A network with more than f of them would not have started."""
@@ -63,11 +59,7 @@ class ByzantineCluster(Cluster):
         super().__exit__()
 
     def send_command(self, name, **parameters):
-        """Executes one command of byzantine_member.rs and returns its result."""
-        print(json.dumps({"name": name, **parameters}), file=self.coalition.stdin, flush=True)
-        answer = json.loads(require_value(self.coalition.stdout.readline(), f"the Byzantine program answers {name}"))
-        require_value("error" not in answer, f"{name} succeeds, got {answer}")
-        return answer["result"]
+        return execute_command(self.coalition, name, **parameters)
 
     def certify_batch(self, payer, parent, payments, endorsers):
         """Returns the handle of a new batch above `parent`, whose certificate no honest member has. No `payments` means a skip."""

@@ -2,6 +2,7 @@
 
 import subprocess
 
+from support.byzantine_script import request_seal
 from support.prelude import *
 
 AMOUNT = 5_000
@@ -12,7 +13,7 @@ def refuse_locked_payment(cluster: Cluster, proxy: Proxy, payee_proxy: Proxy, pa
     *others, payer = cluster.nodes
     submit_saved_payment(others[0], "inflow", "member-3", AMOUNT)
     require_value(wait_for_settlement([payer], lambda: get_ledger_state(cluster)["checkpoint_height"]), "accepted")
-    subprocess.run([find_example("seal_tool"), "request-seal", others[0].config_file], check=True, timeout=20)
+    request_seal(others[0].config_file)
     # No checkpoint follows this stored cut, so the payer's node does not replace it after the next seal.
     require_value(
         wait_until(lambda: get_member_status(others[0]).get("next_sequence", 0) > 8_000_000, 20), "the seal ends"

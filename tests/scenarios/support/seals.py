@@ -11,10 +11,10 @@ import time
 
 sys.dont_write_bytecode = True
 
+from support.byzantine_script import start_script, write_command
 from support.coalition import (
     IS_CONTROL,
     ByzantineCluster,
-    find_example,
     get_waiting_reason,
     print_log,
     run_reproduction,
@@ -83,10 +83,12 @@ def list_reported_ids(node):
 
 
 @contextlib.contextmanager
-def run_tool(executable, cluster, command, members):
-    """Runs `command` of seal_tool.rs with the keys of `members` until the block ends."""
-    process = subprocess.Popen([executable, command, *(cluster.members[member][0].config_file for member in members)])
+def run_script(cluster, members, commands, *options):
+    """Plays `members` until the block ends. `commands` maps each command's name to its parameters."""
+    process = start_script(*options, *(cluster.members[member][0].config_file for member in members))
     try:
+        for name, parameters in commands.items():
+            write_command(process, name, **parameters)
         yield process
     finally:
         process.kill()

@@ -12,6 +12,7 @@ import time
 import traceback
 
 sys.dont_write_bytecode = True
+from support.byzantine_script import start_script
 from support.cluster import find_example
 from support.devnet import Client, FinalityProbe, build_payment, create_token, format_time, run_cli
 from support.network import create_network, print_log, wait_until
@@ -54,13 +55,8 @@ def count_log_lines(network, keys, text):
 class PeerLink:
     """Plays the node at key, which must not be running. received_counts is keyed by message tag."""
 
-    def __init__(self, executable, network, key):
-        self.process = subprocess.Popen(
-            [executable, network.get_entry(key)["config_file"]],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
+    def __init__(self, network, key):
+        self.process = start_script("--raw", network.get_entry(key)["config_file"])
         network.processes[key] = self.process
         self.received_counts = {}
         threading.Thread(target=self.read_messages, daemon=True).start()
