@@ -82,7 +82,7 @@ check_guard lock $safety/endorsement.rs \
 check_guard abstention $safety/endorsement.rs 'self.abstains_on(batch.header().payer)' 'false'
 check_guard stop-on-seal $safety/endorsement.rs '_ => return Validation::Sealed,' '_ => {}'
 check_guard complete-report $safety/report.rs '&& self.is_chain_on_ledger(payer)' ''
-check_guard seal-request $protocol/chain/seals.rs '!is_chain_sealed(context)' 'false'
+check_guard seal-request $protocol/chain/seals.rs '!is_chain_sealed(step)' 'false'
 check_guard sync-before-signing $protocol/step/gate.rs \
     'waiting.index <= index && waiting.round <= round' \
     'matches!(waiting.action, Action::Endorse { .. } | Action::Sign(_)) || waiting.index <= index && waiting.round <= round'
@@ -103,16 +103,16 @@ check_guard missed-release $protocol/chain/apply.rs '|| account.has_candidate(he
 check_guard recovery-end $protocol/payer.rs 'header.is_skip() && header.sequence_count > 0' 'false'
 check_guard stored-remittances $protocol/feed/incoming/early.rs '!stored.contains_key(&payer)' 'stored.len() == usize::MAX'
 check_guard checked-forwarding $protocol/aggregation/aggregator.rs \
-    'validate_batch(context, &queued.batch),' 'Validation::Fresh,'
+    'validate_batch(step, chain, &queued.batch),' 'Validation::Fresh,'
 check_guard inherited-ids $protocol/node.rs \
     'state.outbox(), &inherited_history' 'state.outbox(), &[]'
 check_guard certified-ids $protocol/payments/id_registry.rs \
     'if self.unindexed.get(id) != Some(&state) {' \
     'if entry.iter_headers().count() > 0 { self.unindexed.remove(id); } else {'
-check_guard cancelled-ids $protocol/clients/queue_changes.rs 'context.record(PaymentsRecord::CancelId(id.to_owned()));' ''
+check_guard cancelled-ids $protocol/clients/queue_changes.rs 'step.record(PaymentsRecord::CancelId(id.to_owned()));' ''
 check_guard reads-wait-for-commit $protocol/clients.rs \
-    '_ => context.after_commit(action),' \
-    'Work::Other(Request::Queue(QueueRequest::GetPayment { .. })) => context.gate.push_read(action), _ => context.after_commit(action),'
+    '_ => step.after_commit(action),' \
+    'Work::Other(Request::Queue(QueueRequest::GetPayment { .. })) => step.gate.push_read(action), _ => step.after_commit(action),'
 check_guard confirmed-feed-end $protocol/clients.rs '!call.is_confirmed' 'false'
 check_guard launch-deadline $protocol/aggregation/aggregator.rs 'launch_ms.min(deadline_ms)' 'launch_ms'
 check_guard forgotten-ids $protocol/payments/state/holds.rs \
@@ -126,7 +126,7 @@ check_guard receipt-gap $protocol/feed/backfill/pages.rs \
 check_guard repeated-details $protocol/feed/backfill/late_details.rs \
     '&& !has_remittances(committed.history, header)?' ''
 check_guard repeated-sum $protocol/feed/incoming.rs \
-    'context.state().may_repeat_all_events(payer)' 'false'
+    'step.state().may_repeat_all_events(payer)' 'false'
 check_guard median-clock $protocol/step/wall_clock.rs \
     'TimeBounds { earliest_ms, latest_ms }' 'TimeBounds { earliest_ms: now.unix_ms, latest_ms: now.unix_ms }'
 check_guard missing-range $protocol/chain/state/coverage.rs \

@@ -6,9 +6,74 @@ pub(crate) mod evidence;
 pub(crate) mod fetch_queue;
 pub(crate) mod ledger_cut;
 pub(crate) mod message;
+pub(crate) mod named_blocks;
 pub(crate) mod recent;
 pub(crate) mod record;
+pub(crate) mod released;
 pub(crate) mod rules;
 pub(crate) mod seals;
 pub(crate) mod state;
 pub(crate) mod view_age;
+
+use std::collections::BTreeMap;
+
+use kupari_types::{CertificateVerifier, MemberId};
+
+use self::conflicts::Conflicts;
+use self::fetch_queue::FetchQueue;
+use self::named_blocks::NamedBlocks;
+use self::recent::RecentBatches;
+use self::view_age::ViewAge;
+use crate::safety::Voter;
+use crate::step::Step;
+
+/// Enough for the certificates of every head, and of the bundles of several minutes.
+const CERTIFICATE_CAPACITY: usize = 3_500;
+
+/// What the leader knows about the chains beyond the replicated state.
+pub(crate) struct Chain {
+    pub view_age: ViewAge,
+    pub recent: RecentBatches,
+    pub conflicts: Conflicts,
+    pub named_blocks: NamedBlocks,
+    pub fetch_queue: FetchQueue,
+    pub verifier: CertificateVerifier,
+    /// By payer, the highest index of a verified head that lacks a payment of the cut, and so is never merged.
+    pub refused_indexes: BTreeMap<MemberId, u64>,
+}
+
+impl Chain {
+    pub fn new(step: &Step) -> Self {
+        let member_count = step.committee.member_count();
+        Self {
+            view_age: ViewAge::default(),
+            recent: RecentBatches::new(member_count, step.tuning.recent_bytes),
+            conflicts: Conflicts::new(member_count),
+            named_blocks: NamedBlocks::default(),
+            fetch_queue: FetchQueue::default(),
+            verifier: CertificateVerifier::new(step.committee.clone(), CERTIFICATE_CAPACITY),
+            refused_indexes: BTreeMap::new(),
+        }
+    }
+
+    /// Returns an instance whose view does not age.
+    #[cfg(test)]
+    pub fn from_test_step(step: &Step) -> Self {
+        let mut chain = Self::new(step);
+        chain.view_age.own_bound =
+            Some(view_age::HeightBound::from_answer(&step.committee, 0, u64::MAX));
+        chain
+    }
+
+    /// Returns why the member endorses nothing at present, if so.
+    pub fn get_endorsement_blocker(&self, step: &Step) -> Option<&'static str> {
+        self.get_voter(step).get_blocker()
+    }
+
+    pub fn get_voter<'a>(&self, step: &'a Step) -> Voter<'a> {
+        let (committee, state) = (&step.committee, step.state());
+        let view_age_ms =
+            self.view_age.compute_age_ms(committee, state.ledger().height, step.now_ms());
+        state.get_voter(committee, view_age_ms)
+    }
+}

@@ -39,18 +39,21 @@ use crate::api::{
     MAX_EVENT_LIMIT, MemberStatus, QueueRequest, Request, RequestError, Response,
     find_path_segment,
 };
+use crate::catch_up::audit::import_receipt;
+use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
 use crate::feed::backfill::Backfill;
-use crate::feed::imports::import_receipt;
 use crate::history::query::{PaymentSearch, contains_cursor, read_events};
 use crate::history::{HistoryPosition, IdState, catch_damage};
-use crate::leader::Committed;
 use crate::node_io::Origin;
+use crate::payments::Payments;
+use crate::payments::failure_backup::FailureBackup;
 use crate::payments::failures::has_uncommitted_failure;
 use crate::payments::record::PaymentsRecord;
+use crate::state::Committed;
 use crate::state::Recovery;
-use crate::step::context::Context;
-use crate::step::gate::Action;
+use crate::step::Step;
+use crate::step::gate::{Action, CallId};
 
 /// The number of calls, and of payments in them, beyond which submissions are turned away.
 const MAX_CALLS: usize = 20_000;
@@ -60,8 +63,6 @@ const MAX_SMALL_CALL_PAYMENTS: usize = 150;
 /// The further calls that other requests may use, so that submissions cannot keep readers out.
 /// It exceeds the long polls that the API of three nodes admits.
 const RESERVED_CALLS: usize = 8_192;
-
-pub(crate) type CallId = u64;
 
 enum Work {
     Submit(Submit),
@@ -159,14 +160,14 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
 /// Reads the history entries that resolving the ids of `request` needs, so that a damaged one fails
 /// the request before any of its rows has changed the state.
 fn check_spellings(
-    context: &Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     request: &Request,
 ) -> io::Result<()> {
     let mut check_id = |id: &String| {
         if may_have_equivalent(id) {
             for id in find_path_segment(id).into_iter().chain([id.as_str()]) {
-                context.ids.resolve_id(committed.history, &mut id.to_owned())?;
+                step.working.ids.resolve_id(committed.history, &mut id.to_owned())?;
             }
         }
         Ok(())
@@ -227,130 +228,123 @@ impl Clients {
 
     pub fn handle_request(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        chain: &mut Chain,
+        Payments { batch_builder, failure_backup }: &mut Payments,
         committed: &mut Committed<'_>,
         origin: Origin,
         mut request: Request,
     ) -> io::Result<()> {
-        let stages = [context.state().recovery(), committed.state.recovery()];
+        let stages = [step.state().recovery(), committed.state.recovery()];
         if !stages.into_iter().flatten().all(|stage| is_allowed_in_recovery(&request, stage)) {
-            context.respond(origin, Err(create_recovery_error()));
+            step.respond(origin, Err(create_recovery_error()));
             return Ok(());
         }
         if self.is_overloaded(&request) {
-            context.respond(origin, Err(RequestError::Overloaded));
+            step.respond(origin, Err(RequestError::Overloaded));
             return Ok(());
         }
-        if let Err(error) = catch_damage(check_spellings(context, committed, &request))? {
-            context.respond(origin, Err(error));
+        if let Err(error) = catch_damage(check_spellings(step, committed, &request))? {
+            step.respond(origin, Err(error));
             return Ok(());
         }
-        let wait_until_ms = context.now_ms() + request.get_wait_ms();
+        let wait_until_ms = step.now_ms() + request.get_wait_ms();
         let work = match request {
-            Request::Queue(QueueRequest::Submit { payments, .. }) => Work::Submit(Submit::accept(
-                context,
-                committed,
-                &mut self.reserved_funds,
-                payments,
-            )?),
+            Request::Queue(QueueRequest::Submit { payments, .. }) => {
+                Work::Submit(Submit::accept(step, committed, &mut self.reserved_funds, payments)?)
+            }
             Request::Queue(QueueRequest::Requeue(mut payments)) => {
                 // A reconciliation removes the range that would identify a paid one as a duplicate.
-                payments.retain(|payment| !context.state().was_reconciled(payment.payee));
+                payments.retain(|payment| !step.state().was_reconciled(payment.payee));
                 // Failing it again while ids are forgotten would make it a possible duplicate.
                 payments.retain(|payment| {
-                    context
+                    step.working
                         .failure_key
-                        .find_failure(context.state(), &payment.remittance.id)
+                        .find_failure(step.state(), &payment.remittance.id)
                         .is_none()
                 });
                 let (funds, create_record) =
                     (&mut self.reserved_funds, PaymentsRecord::AcceptUnconfirmed);
-                Work::Submit(Submit::accept_with(
-                    context,
-                    committed,
-                    funds,
-                    payments,
-                    create_record,
-                )?)
+                Work::Submit(Submit::accept_with(step, committed, funds, payments, create_record)?)
             }
             Request::Queue(QueueRequest::SubmitWithQuotedKey {
                 mut payment, quoted_key, ..
             }) => {
-                resolve_quoted_key(context, committed, &mut payment.remittance.id, quoted_key)?;
+                resolve_quoted_key(step, committed, &mut payment.remittance.id, quoted_key)?;
                 let funds = &mut self.reserved_funds;
-                Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
+                Work::Submit(Submit::accept(step, committed, funds, vec![*payment])?)
             }
             Request::Queue(QueueRequest::SubmitChecked { mut payment, check_version, .. }) => {
-                if context.ids.resolve_id(committed.history, &mut payment.remittance.id)?
+                if step.working.ids.resolve_id(committed.history, &mut payment.remittance.id)?
                     == IdState::Unused
                 {
                     if check_version != self.check_version {
-                        context.respond(origin, Err(RequestError::CheckOutdated));
+                        step.respond(origin, Err(RequestError::CheckOutdated));
                         return Ok(());
                     }
                     self.check_version.1 += 1;
                 }
                 let funds = &mut self.reserved_funds;
-                Work::Submit(Submit::accept(context, committed, funds, vec![*payment])?)
+                Work::Submit(Submit::accept(step, committed, funds, vec![*payment])?)
             }
             Request::Feed(FeedRequest::GetEvents { after, limit, .. }) => {
                 Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
             }
             Request::Queue(QueueRequest::Cancel { ref mut id, may_cancel_withdrawal }) => {
                 if let Err(error) =
-                    catch_damage(cancel_payment(context, committed, id, may_cancel_withdrawal))?
+                    catch_damage(cancel_payment(step, committed, id, may_cancel_withdrawal))?
                 {
-                    context.respond(origin, Err(error));
+                    step.respond(origin, Err(error));
                     return Ok(());
                 }
                 Work::Other(request)
             }
             Request::Queue(QueueRequest::Reconcile { payee })
-                if payee > context.committee.ledger_payee() =>
+                if payee > step.committee.ledger_payee() =>
             {
-                context.respond(origin, Err(RequestError::NotFound));
+                step.respond(origin, Err(RequestError::NotFound));
                 return Ok(());
             }
             Request::Queue(QueueRequest::Reconcile { payee }) => {
-                reconcile_payee(context, payee);
+                reconcile_payee(step, batch_builder, payee);
                 Work::Other(request)
             }
             Request::Queue(QueueRequest::GetPayment { ref mut id }) => {
-                context.ids.resolve_id(committed.history, id)?;
+                step.working.ids.resolve_id(committed.history, id)?;
                 Work::Other(request)
             }
             Request::Queue(QueueRequest::Confirm { ref mut id }) => {
-                context.ids.resolve_id(committed.history, id)?;
-                confirm_payment(context, id);
+                step.working.ids.resolve_id(committed.history, id)?;
+                confirm_payment(step, batch_builder, id);
                 Work::Other(request)
             }
             Request::Account(AccountRequest::EndAbstention) => {
-                context.record(ChainRecord::SetAbstention(None));
+                step.record(ChainRecord::SetAbstention(None));
                 Work::Other(request)
             }
             Request::Feed(FeedRequest::ImportReceipt(ref receipt)) => {
                 if let Err(error) =
-                    catch_damage(import_receipt(context, committed, receipt))?.flatten()
+                    catch_damage(import_receipt(step, chain, committed, receipt))?.flatten()
                 {
-                    context.respond(origin, Err(error));
+                    step.respond(origin, Err(error));
                     return Ok(());
                 }
                 Work::Other(request)
             }
             Request::Account(AccountRequest::SetBalanceAlert { alert, expected_version }) => {
                 if expected_version.is_some_and(|version| version != self.alert_version) {
-                    context.respond(origin, Err(RequestError::AlertChanged));
+                    step.respond(origin, Err(RequestError::AlertChanged));
                     return Ok(());
                 }
                 self.alert_version.1 += 1;
-                context.record(PaymentsRecord::SetBalanceAlert(alert));
+                step.record(PaymentsRecord::SetBalanceAlert(alert));
                 Work::Other(request)
             }
             // The registry includes uncommitted records, so it is read before the call enters the gate.
             Request::Queue(QueueRequest::FindIdFailures(ids)) => {
-                let unbacked_failures = UnbackedFailures::new(context);
+                let unbacked_failures = UnbackedFailures::new(step);
                 let needs_backup = ids.iter().any(|id| unbacked_failures.contains_id(id));
-                let failures = catch_damage(find_id_failures(context, committed, ids))?;
+                let failures = catch_damage(find_id_failures(step, committed, ids))?;
                 Work::Answer { answer: failures.map(Response::IdFailures), needs_backup }
             }
             request => Work::Other(request),
@@ -361,39 +355,40 @@ impl Clients {
         if let Work::Events { after: EventStart::Cursor(cursor), .. } = call.work
             && catch_damage(contains_cursor(committed.history, cursor))? == Ok(true)
         {
-            return self.answer_or_wait(context, committed, call);
+            return self.answer_or_wait(step, failure_backup, committed, call);
         }
-        self.wait_at_gate(context, call);
+        self.wait_at_gate(step, call);
         Ok(())
     }
 
-    fn wait_at_gate(&mut self, context: &mut Context, call: Call) {
+    fn wait_at_gate(&mut self, step: &mut Step, call: Call) {
         let id = self.next_id;
         self.next_id += 1;
         let action = Action::Answer(id);
         match call.work {
-            Work::Submit(_) => context.gate.push_action(action, context.get_lazy_deadline_ms()),
+            Work::Submit(_) => step.gate.push_action(action, step.get_lazy_deadline_ms()),
             Work::Other(Request::Account(AccountRequest::GetMemberStatus)) => {
-                context.gate.push_read(action)
+                step.gate.push_read(action)
             }
-            _ => context.after_commit(action),
+            _ => step.after_commit(action),
         }
-        self.gated.insert(id, (call, context.schedule(COMMIT_TIMEOUT_MS)));
+        self.gated.insert(id, (call, step.schedule(COMMIT_TIMEOUT_MS)));
     }
 
     /// Continues a call that the gate has released.
     pub fn handle_released(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        failure_backup: &mut FailureBackup,
         committed: &mut Committed<'_>,
         id: CallId,
         backfill: &Backfill,
-        get_status: impl FnOnce(&Context) -> MemberStatus,
+        get_status: impl FnOnce(&Step) -> MemberStatus,
     ) -> io::Result<()> {
         let Some((mut call, _)) = self.gated.remove(&id) else { return Ok(()) };
         call.is_confirmed = true;
         // A failure takes a second commit, which the answer must not precede.
-        let is_failing = |id: &str| has_uncommitted_failure(context, committed.state, id);
+        let is_failing = |id: &str| has_uncommitted_failure(step, committed.state, id);
         let needs_commit = match &call.work {
             Work::Submit(submit) => submit.iter_ids().any(is_failing),
             Work::Other(
@@ -404,7 +399,7 @@ impl Clients {
             _ => false,
         };
         if needs_commit {
-            self.wait_at_gate(context, call);
+            self.wait_at_gate(step, call);
             return Ok(());
         }
         let ids = call.list_known_ids().into_iter();
@@ -412,7 +407,7 @@ impl Clients {
         call.search = PaymentSearch::new(committed.history, finished_ids)?;
         if call.search.get_next_position().is_some() {
             self.lookups.calls.push_back(call);
-            context.wake_at(0);
+            step.wake_at(0);
             return Ok(());
         }
         let result = match &mut call.work {
@@ -422,16 +417,19 @@ impl Clients {
             {
                 result.and(Err(RequestError::UnknownCursor))
             }
-            Work::Events { .. } => return self.answer_or_wait(context, committed, call),
+            Work::Events { .. } => {
+                return self.answer_or_wait(step, failure_backup, committed, call);
+            }
             Work::Submit(_)
             | Work::Other(
                 Request::Queue(QueueRequest::GetPayment { .. })
                 | Request::Queue(QueueRequest::Cancel { .. })
                 | Request::Queue(QueueRequest::Confirm { .. }),
-            ) => return self.answer_payment_call(context, committed, call),
+            ) => return self.answer_payment_call(step, failure_backup, committed, call),
             Work::Answer { answer, needs_backup: true } => {
                 self.cancellations.hold_answer(
-                    context,
+                    step,
+                    failure_backup,
                     committed.state,
                     call.origin,
                     answer.clone(),
@@ -440,19 +438,19 @@ impl Clients {
             }
             Work::Answer { answer, .. } => answer.clone(),
             Work::Other(Request::Feed(FeedRequest::GetReceipt { payer, sequence })) => {
-                catch_damage(get_receipt(context, committed, *payer, *sequence))?
+                catch_damage(get_receipt(step, committed, *payer, *sequence))?
                     .flatten()
                     .map(Response::Receipt)
             }
             Work::Other(Request::Queue(QueueRequest::List(query))) => Ok(Response::Listing(
-                create_listing(context, committed, backfill, *query, self.check_version),
+                create_listing(step, committed, backfill, *query, self.check_version),
             )),
             Work::Other(
                 Request::Account(AccountRequest::GetBalance)
                 | Request::Account(AccountRequest::SetBalanceAlert { .. }),
-            ) => Ok(Response::Balance(get_balance(context, committed, self.alert_version))),
+            ) => Ok(Response::Balance(get_balance(step, committed, self.alert_version))),
             Work::Other(Request::Account(AccountRequest::GetMemberStatus)) => {
-                let mut status = get_status(context);
+                let mut status = get_status(step);
                 // Calls are refused until the end of a recovery is committed too.
                 if committed.state.recovery().is_some() {
                     status.is_accepting = false;
@@ -466,14 +464,15 @@ impl Clients {
                 Ok(Response::Done)
             }
         };
-        self.held_answers.send_answer(context, committed.state, call.origin, result);
+        self.held_answers.send_answer(step, committed.state, call.origin, result);
         Ok(())
     }
 
     /// Continues a call about the member's own payments, whose `search` is complete.
     fn answer_payment_call(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        failure_backup: &mut FailureBackup,
         committed: &mut Committed<'_>,
         call: Call,
     ) -> io::Result<()> {
@@ -483,39 +482,46 @@ impl Clients {
                 | Request::Queue(QueueRequest::Confirm { id }),
             ) => (id, false),
             Work::Other(Request::Queue(QueueRequest::Cancel { id, .. })) => (id, true),
-            _ => return self.answer_or_wait(context, committed, call),
+            _ => return self.answer_or_wait(step, failure_backup, committed, call),
         };
-        let result = get_payment(context, committed, id, call.search.found);
+        let result = get_payment(step, committed, id, call.search.found);
         let result = result.and_then(|result| match result {
             Err(RequestError::NotFound) if is_cancellation => {
-                find_alias_payment(context, committed, id)
+                find_alias_payment(step, committed, id)
             }
             result => Ok(result),
         });
         let result = catch_damage(result)?.flatten().map(Response::Payment);
-        if is_cancellation && needs_backup(context, committed.state, &result)
+        if is_cancellation && needs_backup(step, committed.state, &result)
             || matches!(&result, Ok(Response::Payment(payment))
-                if UnbackedFailures::new(context).contains_payment(payment))
+                if UnbackedFailures::new(step).contains_payment(payment))
         {
-            self.cancellations.hold_answer(context, committed.state, call.origin, result);
+            self.cancellations.hold_answer(
+                step,
+                failure_backup,
+                committed.state,
+                call.origin,
+                result,
+            );
         } else {
-            self.held_answers.send_answer(context, committed.state, call.origin, result);
+            self.held_answers.send_answer(step, committed.state, call.origin, result);
         }
         Ok(())
     }
 
     fn answer_or_wait(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        failure_backup: &mut FailureBackup,
         committed: &mut Committed<'_>,
         mut call: Call,
     ) -> io::Result<()> {
-        let is_due = context.poll_deadline(call.wait_until_ms);
+        let is_due = step.poll_deadline(call.wait_until_ms);
         let response = match &mut call.work {
             Work::Submit(submit) => (is_due || submit.is_finished(committed.state))
                 .then(|| {
                     let finished = std::mem::take(&mut call.search.found);
-                    catch_damage(submit.create_response(context, committed, finished))
+                    catch_damage(submit.create_response(step, committed, finished))
                 })
                 .transpose()?,
             Work::Events { after, limit } => {
@@ -529,7 +535,7 @@ impl Clients {
                 let (events, next_cursor) = match catch_damage(page)? {
                     Ok(page) => page,
                     Err(error) => {
-                        context.respond(call.origin, Err(error));
+                        step.respond(call.origin, Err(error));
                         return Ok(());
                     }
                 };
@@ -537,12 +543,12 @@ impl Clients {
                 if events.is_empty() && next_cursor.position != committed.history.get_end() {
                     // An empty page would assert the end of the feed, so the next step reads on.
                     self.next_deadline_ms = 0;
-                    context.wake_at(0);
+                    step.wake_at(0);
                     self.waiting.push(call);
                     return Ok(());
                 }
                 if is_due && events.is_empty() && !call.is_confirmed {
-                    self.wait_at_gate(context, call);
+                    self.wait_at_gate(step, call);
                     return Ok(());
                 }
                 (is_due || !events.is_empty())
@@ -552,10 +558,16 @@ impl Clients {
         };
         if let Some(response) = response {
             self.payment_count -= call.get_payment_count();
-            if needs_backup(context, committed.state, &response) {
-                self.cancellations.hold_answer(context, committed.state, call.origin, response);
+            if needs_backup(step, committed.state, &response) {
+                self.cancellations.hold_answer(
+                    step,
+                    failure_backup,
+                    committed.state,
+                    call.origin,
+                    response,
+                );
             } else {
-                self.held_answers.send_answer(context, committed.state, call.origin, response);
+                self.held_answers.send_answer(step, committed.state, call.origin, response);
             }
         } else {
             self.next_deadline_ms = self.next_deadline_ms.min(call.wait_until_ms);
@@ -566,42 +578,42 @@ impl Clients {
 
     pub fn advance(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        failure_backup: &mut FailureBackup,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
-        for (call, error) in self.lookups.advance(context, committed.history)? {
+        for (call, error) in self.lookups.advance(step, committed.history)? {
             if let Some(error) = error {
                 self.payment_count -= call.get_payment_count();
-                context.respond(call.origin, Err(error));
+                step.respond(call.origin, Err(error));
             } else {
-                self.answer_payment_call(context, committed, call)?;
+                self.answer_payment_call(step, failure_backup, committed, call)?;
             }
         }
-        while let Some((origin, answer)) = self.cancellations.pop_answer(context) {
-            self.held_answers.send_answer(context, committed.state, origin, answer);
+        while let Some((origin, answer)) = self.cancellations.pop_answer(step, failure_backup) {
+            self.held_answers.send_answer(step, committed.state, origin, answer);
         }
-        self.held_answers.advance(context, committed.state);
+        self.held_answers.advance(step, committed.state);
         while let Some(oldest) = self.gated.first_entry()
-            && context.poll_deadline(oldest.get().1)
+            && step.poll_deadline(oldest.get().1)
         {
             let (call, _) = oldest.remove();
             self.payment_count -= call.get_payment_count();
             let reason = "its other nodes to confirm the request";
-            context.respond(call.origin, Err(RequestError::NotReady(reason.to_owned())));
+            step.respond(call.origin, Err(RequestError::NotReady(reason.to_owned())));
         }
         let history_end = committed.history.get_end();
-        if self.examined_history_end != history_end || context.poll_deadline(self.next_deadline_ms)
-        {
+        if self.examined_history_end != history_end || step.poll_deadline(self.next_deadline_ms) {
             (self.examined_history_end, self.next_deadline_ms) = (history_end, u64::MAX);
             for call in std::mem::take(&mut self.waiting) {
-                self.answer_or_wait(context, committed, call)?;
+                self.answer_or_wait(step, failure_backup, committed, call)?;
             }
         }
         Ok(())
     }
 
     /// Fails the calls of `origins`, whose clients have disconnected, and frees what they hold.
-    pub fn abandon_calls(&mut self, context: &mut Context, origins: &HashSet<Origin>) {
+    pub fn abandon_calls(&mut self, step: &mut Step, origins: &HashSet<Origin>) {
         let is_abandoned = |call: &Call| origins.contains(&call.origin) && !call.has_later_effect();
         let gated = self.gated.extract_if(.., |_, (call, _)| is_abandoned(call));
         let waiting = self.waiting.extract_if(.., |call| is_abandoned(call));
@@ -610,7 +622,7 @@ impl Clients {
         self.lookups.calls = remaining.into();
         for call in gated.map(|(_, (call, _))| call).chain(waiting).chain(reading) {
             self.payment_count -= call.get_payment_count();
-            context.respond(
+            step.respond(
                 call.origin,
                 Err(RequestError::NotReady("the client to reconnect".to_owned())),
             );
@@ -618,13 +630,13 @@ impl Clients {
     }
 
     /// Fails every open call, because this node no longer leads.
-    pub fn abort(self, context: &mut Context) {
+    pub fn abort(self, step: &mut Step) {
         let calls = self.gated.into_values().map(|(call, _)| call).chain(self.waiting);
         let calls = calls.chain(self.lookups.calls);
         let held_origins =
             self.cancellations.into_origins().chain(self.held_answers.into_origins());
         for origin in calls.map(|call| call.origin).chain(held_origins) {
-            context.respond(origin, Err(RequestError::create_leader_change()));
+            step.respond(origin, Err(RequestError::create_leader_change()));
         }
     }
 }

@@ -5,20 +5,20 @@
 //! |---|---|
 //! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `failures`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
 //! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
-//! | Whom to send to, and when | `ranking`, `cadence`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
-//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `feed_correction`, `finisher`, `imports`, `ledger_cut`, `view_age` |
+//! | Whom to send to, and when | `ranking`, `pacemaker`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
+//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `feed_correction`, `lock_completer`, `imports`, `ledger_cut`, `view_age` |
 //! | Fraud | `evidence`, `conflicts`, `audit` |
 //! | Peer messages | `dispatch`, `jobs`, `invalid` |
 //!
 //! Each role has `handle_*` methods for its inputs and an `advance` method for its timers, and acts
-//! through the [`Context`]. This file creates the roles and fixes their order within a step.
+//! through the [`Step`]. This file creates the roles and fixes their order within a step.
 
 mod dispatch;
 mod jobs;
 mod link_reports;
 #[cfg(test)]
 pub(crate) mod rollback_tests;
-pub(crate) mod status;
+mod status;
 
 use std::io;
 use std::sync::Arc;
@@ -27,78 +27,63 @@ use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
 use kupari_types::ledger::api::DepositList;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
-use kupari_types::{Committee, CutEntry, Digest, MemberId, Time};
-use rand::rngs::StdRng;
+use kupari_types::{CutEntry, Digest, MemberId, Time};
 
 use crate::aggregation::aggregator::Aggregator;
 use crate::aggregation::endorser::Endorser;
-use crate::aggregation::lock_completer::Finisher;
+use crate::aggregation::lock_completer::LockCompleter;
 use crate::aggregation::ranking::Ranking;
-pub use crate::aggregation::ranking::rank_aggregators;
 use crate::aggregation::relay::Relay;
-pub use crate::aggregation::relay::rank_relays;
 use crate::aggregation::topology::LinkReporter;
 use crate::catch_up::abstention::Abstainer;
 use crate::catch_up::audit::{Auditor, HeadGossip};
 use crate::catch_up::cut_sync::CatchUp;
 use crate::catch_up::recovery::LockRecovery;
 use crate::chain::seals::Seals;
-pub(crate) use crate::chain::view_age::HeightBound;
+use crate::chain::view_age::HeightBound;
 use crate::clients::Clients;
 use crate::feed::backfill::Backfill;
 use crate::feed::imports::Importer;
 use crate::feed::incoming::Feed;
 use crate::feed::page_check::PageChecker;
-pub use crate::feed::page_check::{CheckedPage, PageCheck};
 use crate::feed::statements::StatementKeeper;
 use crate::migration::feed_correction::FeedCorrector;
 use crate::payer::Payer;
-pub(crate) use crate::payments::id_registry::IdRegistry;
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::gate::{Gate, Released};
-pub(crate) use crate::step::ledger_clock::LedgerClock;
+use crate::step::ledger_clock::LedgerClock;
 use jobs::JobQueue;
 
+use crate::Effect;
+use crate::aggregation::pacemaker::Pacemaker;
 use crate::api::Request;
+use crate::chain::Chain;
+use crate::chain::apply::CutChange;
+use crate::chain::ledger_cut::observe_update;
+use crate::chain::named_blocks::sample_named_blocks;
 use crate::failover::SessionTag;
-use crate::history::{HistoryEntry, HistoryStore};
+use crate::history::HistoryEntry;
 use crate::message::{AggregationMessage, Bundle};
 use crate::node_io::Origin;
+use crate::payments::Payments;
 use crate::payments::record::PaymentsRecord;
-use crate::state::{MemberState, Record, Recovery};
+use crate::state::{Committed, Record, Recovery};
+use crate::step::StepOptions;
 use crate::watcher::SettlementStall;
-use crate::{Effect, Tuning};
-
-/// What a new leader starts from.
-pub(crate) struct LeaderOptions {
-    pub committee: Arc<Committee>,
-    pub member: MemberId,
-    pub tuning: Tuning,
-    /// The state after the whole log, including its uncommitted entries.
-    pub state: MemberState,
-    pub ids: IdRegistry,
-    pub rng: StdRng,
-    pub now: Time,
-}
-
-/// The part of the member's state that clients may see.
-pub(crate) struct Committed<'a> {
-    pub state: &'a MemberState,
-    /// The last log entry that `state` has.
-    pub applied_index: u64,
-    pub history: &'a mut dyn HistoryStore,
-}
 
 pub(crate) struct Leader {
     term: Term,
-    context: Context,
+    step: Step,
+    chain: Chain,
+    pacemaker: Pacemaker,
+    payments: Payments,
     ranking: Ranking,
     link_reporter: LinkReporter,
     payer: Payer,
     aggregator: Aggregator,
     relay: Relay,
     endorser: Endorser,
-    finisher: Finisher,
+    lock_completer: LockCompleter,
     catch_up: CatchUp,
     feed: Feed,
     feed_corrector: FeedCorrector,
@@ -119,49 +104,52 @@ pub(crate) struct Leader {
 impl Leader {
     /// `first_index` is the index of the first entry of `term`.
     pub fn new(
-        options: LeaderOptions,
+        options: StepOptions,
         signer: Arc<dyn Signer>,
         term: Term,
         first_index: u64,
     ) -> Self {
-        let mut context = Context::new(options, Gate::new(signer, first_index));
-        crate::catch_up::recovery::report_due_rollback(&mut context);
-        if !context.state().omitted_payments().is_enabled {
-            context.record_lazily(PaymentsRecord::EnableOmittedPayments);
+        let mut step = Step::new(options, Gate::new(signer, first_index));
+        crate::catch_up::recovery::report_due_rollback(&mut step);
+        if !step.state().omitted_payments().is_enabled {
+            step.record_lazily(PaymentsRecord::EnableOmittedPayments);
         }
-        let member_count = context.committee.member_count();
-        let needs_locks = context.state().recovery() == Some(Recovery::Locks);
+        let member_count = step.committee.member_count();
+        let needs_locks = step.state().recovery() == Some(Recovery::Locks);
         Self {
             term,
-            ranking: Ranking::new(&context.committee),
-            link_reporter: LinkReporter::new(context.member),
-            payer: Payer::new(&context),
+            chain: Chain::new(&step),
+            pacemaker: Pacemaker::new(&step.tuning, member_count),
+            payments: Payments::new(&step),
+            ranking: Ranking::new(&step.committee),
+            link_reporter: LinkReporter::new(step.member),
+            payer: Payer::new(&step),
             abstainer: Abstainer::default(),
             seals: Seals::default(),
-            aggregator: Aggregator::new(&context),
+            aggregator: Aggregator::new(&step),
             relay: Relay::default(),
             endorser: Endorser::new(member_count),
-            finisher: Finisher::new(member_count),
+            lock_completer: LockCompleter::new(member_count),
             catch_up: CatchUp::default(),
-            feed: Feed::new(&context),
+            feed: Feed::new(&step),
             feed_corrector: FeedCorrector::default(),
             backfill: Backfill::default(),
             importer: Importer::default(),
-            statements: StatementKeeper::new(&context),
-            page_checker: PageChecker::new(&context),
-            auditor: Auditor::new(&mut context),
+            statements: StatementKeeper::new(&step),
+            page_checker: PageChecker::new(&step),
+            auditor: Auditor::new(&mut step),
             head_gossip: HeadGossip::default(),
-            lock_recovery: needs_locks.then(|| LockRecovery::new(&mut context)),
+            lock_recovery: needs_locks.then(|| LockRecovery::new(&mut step)),
             clients: Clients::new(term),
             jobs: JobQueue::new(member_count),
             settlement_stall: None,
-            context,
+            step,
         }
     }
 
     /// Takes an entry that the history has appended.
     pub fn note_history_entry(&mut self, entry: &HistoryEntry) {
-        self.context.ids.note_indexed(entry);
+        self.step.working.ids.note_indexed(entry);
     }
 
     pub fn term(&self) -> Term {
@@ -169,8 +157,8 @@ impl Leader {
     }
 
     pub fn iter_banned_members(&self) -> impl Iterator<Item = MemberId> {
-        let context = &self.context;
-        context.committee.members().filter(|&peer| context.peers.is_banned(peer, context.now_ms()))
+        let step = &self.step;
+        step.committee.members().filter(|&peer| step.peers.is_banned(peer, step.now_ms()))
     }
 
     pub fn find_relayed_bundle(&self, digest: &Digest) -> Option<&Arc<Bundle>> {
@@ -178,28 +166,28 @@ impl Leader {
     }
 
     pub fn set_session_tag(&mut self, session_tag: SessionTag) {
-        self.context.session_tag = session_tag;
+        self.payer.session_tag = session_tag;
     }
 
     pub fn set_time(&mut self, now: Time) {
-        self.context.now = now;
+        self.step.now = now;
     }
 
     pub fn get_deadline_ms(&self, replica: &Replica, applied_index: u64) -> u64 {
         // A node that writes alone confirms a round by itself, so no sibling's answer wakes it.
-        if self.context.gate.has_releasable_action(replica, applied_index) {
+        if self.step.gate.has_releasable_action(replica, applied_index) {
             return 0;
         }
-        self.context.deadline_ms.min(self.context.gate.get_deadline_ms())
+        self.step.deadline_ms.min(self.step.gate.get_deadline_ms())
     }
 
     pub fn drain_effects(&mut self) -> impl Iterator<Item = Effect> {
-        self.context.effects.drain(..)
+        self.step.effects.drain(..)
     }
 
     /// Returns the records of the committed entry at `index`, if this leader created it.
     pub fn take_records(&mut self, index: u64) -> Option<Vec<Record>> {
-        self.context.gate.take_records(index)
+        self.step.gate.take_records(index)
     }
 
     /// Returns whether a client has asked for a checkpoint since the last call.
@@ -209,27 +197,33 @@ impl Leader {
 
     /// Fails the open calls and returns the last effects. Actions at the gate never happen.
     pub fn resign(mut self) -> Vec<Effect> {
-        self.clients.abort(&mut self.context);
-        self.context.effects
+        self.clients.abort(&mut self.step);
+        self.step.effects
     }
 
     pub fn handle_ledger_update(&mut self, update: &LedgerUpdate, clock: &LedgerClock) {
         self.ranking.set_clock(clock.clone());
-        self.context.clock.set_ledger_clock(clock.clone());
-        crate::chain::ledger_cut::observe_update(&mut self.context, update);
+        self.step.clock.set_ledger_clock(clock.clone());
+        let change = observe_update(&mut self.step, &mut self.chain, update);
+        self.handle_cut_change(change);
+    }
+
+    fn handle_cut_change(&mut self, change: CutChange) {
+        self.head_gossip.handle_cut_change(&change);
+        self.feed.handle_cut_change(&self.step, change);
     }
 
     pub fn keep_accepted_head(&mut self, entry: &CutEntry) {
-        crate::chain::ledger_cut::keep_accepted_head(&mut self.context, entry);
+        crate::chain::ledger_cut::keep_accepted_head(&mut self.step, entry);
     }
 
     pub fn set_height_bound(&mut self, bound: Option<HeightBound>) {
-        self.context.view_age.own_bound = bound;
+        self.chain.view_age.own_bound = bound;
     }
 
     pub fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
         self.abstainer.handle_height(answer);
-        self.payer.batch_builder.funds_check.handle_height(answer);
+        self.payments.batch_builder.funds_check.handle_height(answer);
     }
 
     /// Sets what the member's status says. It is this node that submits a client's checkpoint.
@@ -238,15 +232,15 @@ impl Leader {
     }
 
     pub fn handle_deposits(&mut self, list: DepositList) {
-        self.statements.handle_deposits(&mut self.context, list);
+        self.statements.handle_deposits(&mut self.step, list);
     }
 
     pub fn handle_settlements(&mut self, list: SettlementList) {
-        self.statements.handle_settlements(&mut self.context, list);
+        self.statements.handle_settlements(&mut self.step, list);
     }
 
     pub fn abandon_calls(&mut self, origins: impl Iterator<Item = Origin>) {
-        self.clients.abandon_calls(&mut self.context, &origins.collect());
+        self.clients.abandon_calls(&mut self.step, &origins.collect());
     }
 
     pub fn handle_request(
@@ -255,7 +249,14 @@ impl Leader {
         origin: Origin,
         request: Request,
     ) -> io::Result<()> {
-        self.clients.handle_request(&mut self.context, committed, origin, request)
+        self.clients.handle_request(
+            &mut self.step,
+            &mut self.chain,
+            &mut self.payments,
+            committed,
+            origin,
+            request,
+        )
     }
 
     /// Performs what the gate releases, lets each role act, then writes their records as one entry.
@@ -264,47 +265,74 @@ impl Leader {
         replica: &mut Replica,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
-        self.context.deadline_ms = u64::MAX;
-        crate::payments::failures::finish_failures(&mut self.context, committed.state);
+        self.step.deadline_ms = u64::MAX;
+        crate::payments::failures::finish_failures(&mut self.step, committed.state);
         self.release_actions(replica, committed)?;
-        self.clients.advance(&mut self.context, committed)?;
-        while let Some(message) = self.context.loopback.pop_front() {
-            self.handle_peer_message(self.context.member, message);
+        self.clients.advance(&mut self.step, &mut self.payments.failure_backup, committed)?;
+        while let Some(message) = self.step.loopback.pop_front() {
+            self.handle_peer_message(self.step.member, message);
         }
         self.run_jobs(committed)?;
-        while let Some(bundle) = self.relay.take_decoded(&self.context) {
+        while let Some(bundle) = self.relay.take_decoded(&self.step, &self.chain.recent) {
             self.handle_relayed_bundle(&bundle);
         }
-        if self.catch_up.apply_early_bundle(&mut self.context) {
-            self.context.wake_at(0);
+        if let Some(change) = self.catch_up.apply_early_bundle(&mut self.step, &mut self.chain) {
+            self.handle_cut_change(change);
+            self.step.wake_at(0);
         }
 
-        let context = &mut self.context;
-        self.lock_recovery.take_if(|recovery| recovery.advance(context));
+        let step = &mut self.step;
+        self.lock_recovery.take_if(|recovery| recovery.advance(step, &mut self.chain));
         if self.lock_recovery.is_none() {
-            self.ranking.advance(context);
+            self.ranking.advance(step, &self.pacemaker);
         }
         // The relay takes the aggregator's new bundles, and the backfill the feed's gaps, in this step.
-        self.aggregator.advance(context, &self.ranking, &self.relay);
-        self.relay.advance(context, &self.ranking);
-        self.endorser.advance(context, &self.ranking);
-        self.importer.advance(context, committed, &mut self.feed)?;
-        self.feed.advance(context, &mut self.backfill);
-        self.backfill.advance(context);
-        crate::payments::failure_backup::advance(context, committed.state);
-        self.statements.advance(context);
-        self.feed_corrector.advance(context, committed)?;
-        self.payer.advance(context, &mut self.ranking);
-        self.seals.advance(context, self.payer.get_outstanding(context.now_ms()));
-        self.abstainer.advance(context);
-        crate::catch_up::abstention::sample_named_blocks(context);
-        crate::chain::view_age::query_bounds(context);
-        self.finisher.advance(context, &self.ranking);
-        self.catch_up.advance(context);
-        self.auditor.advance(context, committed)?;
-        self.head_gossip.advance(context);
-        context.effects.extend(context.clock.poll_broadcast(context.now).map(Effect::Broadcast));
-        context.gate.flush(context.now.monotonic_ms, replica);
+        let bundles = self.aggregator.advance(
+            step,
+            &mut self.chain,
+            &self.pacemaker,
+            &self.ranking,
+            &self.relay,
+        );
+        self.relay.advance(
+            step,
+            &mut self.chain.fetch_queue,
+            &self.pacemaker,
+            &self.ranking,
+            bundles,
+        );
+        self.endorser.advance(step, &mut self.chain, &mut self.pacemaker, &self.ranking);
+        self.importer.advance(step, committed, &mut self.feed)?;
+        self.feed.advance(step, &mut self.chain.fetch_queue, &mut self.backfill);
+        self.backfill.advance(
+            step,
+            &mut self.payments.batch_builder,
+            self.pacemaker.is_overloaded(),
+        );
+        crate::payments::failure_backup::advance(
+            step,
+            &mut self.payments.failure_backup,
+            committed.state,
+        );
+        self.statements.advance(step);
+        self.feed_corrector.advance(step, committed)?;
+        self.payer.advance(
+            step,
+            &self.chain,
+            &self.pacemaker,
+            &mut self.payments.batch_builder,
+            &mut self.ranking,
+        );
+        self.seals.advance(step, &self.chain, self.payer.get_outstanding(step.now_ms()));
+        self.abstainer.advance(step);
+        sample_named_blocks(step, &mut self.chain);
+        crate::chain::view_age::query_bounds(step, &mut self.chain);
+        self.lock_completer.advance(step, &self.ranking);
+        self.catch_up.advance(step, &mut self.chain, &mut self.pacemaker, &self.ranking.topology);
+        self.auditor.advance(step, &self.pacemaker, committed)?;
+        self.head_gossip.advance(step);
+        step.effects.extend(step.clock.poll_broadcast(step.now).map(Effect::Broadcast));
+        step.gate.flush(step.now.monotonic_ms, replica);
         Ok(())
     }
 
@@ -315,30 +343,43 @@ impl Leader {
         committed: &mut Committed<'_>,
     ) -> io::Result<bool> {
         self.clients.held_answers.is_sole_writer = replica.is_sole_writer();
-        let context = &mut self.context;
-        let actions = context.gate.release(&context.committee, replica, committed.applied_index);
+        let step = &mut self.step;
+        let actions = step.gate.release(&step.committee, replica, committed.applied_index);
         let has_actions = !actions.is_empty();
         for released in actions {
             match released {
                 Released::Endorsement { aggregator, root, endorsement } => {
-                    context.send(aggregator, AggregationMessage::Endorse { root, endorsement });
+                    step.send(aggregator, AggregationMessage::Endorse { root, endorsement });
                 }
-                Released::Header(signed) => {
-                    self.payer.handle_signed(context, &self.ranking, signed)
-                }
-                Released::Report(report) => context.effects.push(Effect::SubmitTransaction(report)),
+                Released::Header(signed) => self.payer.handle_signed(
+                    step,
+                    &self.pacemaker,
+                    &mut self.payments.batch_builder,
+                    &self.ranking,
+                    signed,
+                ),
+                Released::Report(report) => step.effects.push(Effect::SubmitTransaction(report)),
                 Released::Answer(call) => {
-                    let get_status = |context: &Context| {
+                    let get_status = |step: &Step| {
                         status::get_member_status(
-                            context,
-                            &self.payer,
-                            &self.abstainer,
+                            step,
+                            &self.chain,
+                            &self.pacemaker,
+                            &self.payments.batch_builder,
                             &self.ranking,
+                            status::find_payment_blocker(
+                                step,
+                                &self.chain,
+                                &self.pacemaker,
+                                &self.payer,
+                                &self.abstainer,
+                            ),
                             self.settlement_stall.as_ref(),
                         )
                     };
                     self.clients.handle_released(
-                        context,
+                        step,
+                        &mut self.payments.failure_backup,
                         committed,
                         call,
                         &self.backfill,

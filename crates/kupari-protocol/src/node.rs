@@ -27,10 +27,13 @@ use crate::Tuning;
 use crate::api::{Request, RequestError};
 use crate::failover::{SessionTag, UplinkMonitor, Witness, WitnessCaller};
 use crate::history::{HistoryPosition, HistoryStore};
-use crate::leader::{Committed, IdRegistry, Leader, LeaderOptions, LedgerClock};
+use crate::leader::Leader;
 use crate::message::{Bundle, NodeMessage, PeerMessage};
 use crate::node_io::{Effect, Input, Origin, SiblingMessage};
-use crate::state::{HistorySink, MemberState};
+use crate::payments::id_registry::IdRegistry;
+use crate::state::{Committed, HistorySink, MemberState};
+use crate::step::StepOptions;
+use crate::step::ledger_clock::LedgerClock;
 use crate::watcher::{SettlementStall, SettlementStatus, Watcher};
 
 type Result<T = ()> = std::io::Result<T>;
@@ -503,7 +506,7 @@ impl<H: HistoryStore> Node<H> {
         let state = self.replay_unapplied_entries(HistorySink::Collect(&mut inherited_history))?;
         let last_index = self.replica.get_last_index();
         tracing::info!(is_recovering = state.recovery().is_some(), "started leading");
-        let options = LeaderOptions {
+        let options = StepOptions {
             committee: self.committee.clone(),
             member: self.options.member,
             tuning: self.options.tuning.clone(),

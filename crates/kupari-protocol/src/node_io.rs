@@ -11,8 +11,8 @@ use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList
 
 use crate::WitnessTable;
 use crate::api::{Request, RequestError, RequestId, Response};
+use crate::feed::page_check::{CheckedPage, PageCheck};
 use crate::history::{HistoryEntry, HistoryPosition};
-use crate::leader::{CheckedPage, PageCheck};
 use crate::message::{PeerMessage, WitnessMessage};
 use crate::watcher::LedgerLinkEvent;
 

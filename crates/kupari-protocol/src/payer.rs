@@ -19,15 +19,18 @@ use kupari_types::ledger::AccountStatus;
 use kupari_types::{Batch, Header, MAX_BATCH_PAYMENTS, MemberId, SignedHeader};
 use rand::RngExt;
 
+use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::ranking::Ranking;
+use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
 use crate::chain::seals::is_chain_sealed;
+use crate::failover::SessionTag;
 use crate::message::{AggregationMessage, PaymentsMessage};
 use crate::payments::batch_builder::{BatchBuilder, record_batch};
 use crate::payments::record::PaymentsRecord;
 use crate::safety::Session;
 use crate::state::Recovery;
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::gate::Action;
 
 /// Short enough for a payer to be back within 5 s of the end of an outage.
@@ -72,22 +75,21 @@ enum Phase {
 pub(crate) struct Payer {
     phase: Phase,
     session: Session,
-    pub batch_builder: BatchBuilder,
+    pub session_tag: SessionTag,
     /// Whether a certificate arrived in this step, so that a new batch would share its sync.
     is_cycle_start: bool,
 }
 
 impl Payer {
-    pub fn new(context: &Context) -> Self {
-        let inherited = context.state().outbox().pending().map(|pending| &pending.header);
-        let batch_builder = BatchBuilder::new(context.state());
-        Self { session: Session::new(inherited), batch_builder, ..Self::default() }
+    pub fn new(step: &Step) -> Self {
+        let inherited = step.state().outbox().pending().map(|pending| &pending.header);
+        Self { session: Session::new(inherited), ..Self::default() }
     }
 
     /// Returns whether this leader has proved that the chain is where it believes it is.
-    pub fn has_open_session(&self, context: &Context) -> bool {
-        let state = context.state();
-        let head_digest = state.cut().get_head_digest(context.member);
+    pub fn has_open_session(&self, step: &Step) -> bool {
+        let state = step.state();
+        let head_digest = state.cut().get_head_digest(step.member);
         self.session.is_open(head_digest, state.outbox().pending().is_some())
     }
 
@@ -105,18 +107,19 @@ impl Payer {
     /// Notes a bundle or certificate from `aggregator`, which may have been passed the batch.
     pub fn handle_aggregator_progress(
         &mut self,
-        context: &Context,
+        step: &Step,
+        pacemaker: &Pacemaker,
         ranking: &Ranking,
         aggregator: MemberId,
     ) {
         if let Phase::Outstanding(outstanding) = &mut self.phase
             && outstanding.extension_count < MAX_EXTENSION_COUNT
             && (outstanding.aggregator == aggregator
-                || aggregator == ranking.select_aggregator(context)
-                || outstanding.attempt_count > 1 && ranking.is_expected(context, aggregator))
+                || aggregator == ranking.select_aggregator(step)
+                || outstanding.attempt_count > 1 && ranking.is_expected(step, aggregator))
         {
             outstanding.extension_count += 1;
-            let retry_ms = context.now_ms() + context.cadence.get_timeout_ms();
+            let retry_ms = step.now_ms() + pacemaker.get_timeout_ms();
             outstanding.retry_ms = outstanding.retry_ms.max(retry_ms);
         }
     }
@@ -138,28 +141,36 @@ impl Payer {
     /// Sends out the pending batch, whose signature the gate has released.
     pub fn handle_signed(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
+        batch_builder: &mut BatchBuilder,
         ranking: &Ranking,
         signed: SignedHeader,
     ) {
-        let pending = context.state().outbox().pending();
+        let pending = step.state().outbox().pending();
         let Some(pending) = pending.filter(|pending| pending.header == signed.header) else {
             return;
         };
-        let (list, remittances) = self.batch_builder.take_parts(pending);
+        let (list, remittances) = batch_builder.take_parts(pending);
         let index = signed.header.index;
-        self.submit(context, ranking, Arc::new(Batch::new(signed, list)));
+        self.submit(step, pacemaker, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {
-            if context.committee.contains(payee) {
-                context.send(payee, PaymentsMessage::Remittances { index, proof });
+            if step.committee.contains(payee) {
+                step.send(payee, PaymentsMessage::Remittances { index, proof });
             }
         }
     }
 
-    fn submit(&mut self, context: &mut Context, ranking: &Ranking, batch: Arc<Batch>) {
-        let aggregator = ranking.select_aggregator(context);
-        context.send(aggregator, AggregationMessage::Submit(batch.clone()));
-        let retry_ms = context.schedule(context.cadence.get_timeout_ms());
+    fn submit(
+        &mut self,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+        batch: Arc<Batch>,
+    ) {
+        let aggregator = ranking.select_aggregator(step);
+        step.send(aggregator, AggregationMessage::Submit(batch.clone()));
+        let retry_ms = step.schedule(pacemaker.get_timeout_ms());
         self.phase = Phase::Outstanding(Outstanding {
             batch,
             aggregator,
@@ -169,129 +180,151 @@ impl Payer {
             extension_count: 0,
             has_seen_certificate: false,
             has_tried_busy_aggregator: false,
-            waiting_since_ms: context.now_ms(),
+            waiting_since_ms: step.now_ms(),
         });
     }
 
-    pub fn advance(&mut self, context: &mut Context, ranking: &mut Ranking) {
-        if context.state().recovery() == Some(Recovery::Locks) {
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
+        batch_builder: &mut BatchBuilder,
+        ranking: &mut Ranking,
+    ) {
+        if step.state().recovery() == Some(Recovery::Locks) {
             return;
         }
-        if std::mem::take(&mut context.is_queue_unblocked) {
-            self.batch_builder.reset();
-        }
-        let head_index = context.state().cut().get_index(context.member);
+        let head_index = step.state().cut().get_index(step.member);
         match &self.phase {
             Phase::Signing { index } if *index <= head_index => self.phase = Phase::Idle,
-            Phase::Outstanding(outstanding) if context.is_applied(&outstanding.batch) => {
+            Phase::Outstanding(outstanding) if step.is_applied(&outstanding.batch) => {
                 self.is_cycle_start = true;
                 self.phase = Phase::Idle;
             }
-            Phase::Outstanding(_) => self.retry_if_due(context, ranking),
+            Phase::Outstanding(_) => self.retry_if_due(step, chain, pacemaker, ranking),
             _ => {}
         }
         if matches!(self.phase, Phase::Idle) {
-            self.start_batch(context, ranking);
+            self.start_batch(step, chain, pacemaker, batch_builder, ranking);
         }
         self.is_cycle_start = false;
-        if !is_account_active(context) {
-            self.refuse_queue(context);
+        if !is_account_active(step) {
+            self.refuse_queue(step, chain, batch_builder);
         }
-        if context.state().recovery().is_none() {
-            self.batch_builder.fail_payments(context);
+        if step.state().recovery().is_none() {
+            batch_builder.fail_payments(step);
         }
     }
 
     /// Fails the queued payments of a closing account. Its last seal decides every forgotten header,
     /// and so ends a recovery.
-    fn refuse_queue(&mut self, context: &mut Context) {
-        if context.state().recovery().is_some() {
-            if context.state().ledger().get_account(context.member).seal.is_some() {
+    fn refuse_queue(&mut self, step: &mut Step, chain: &Chain, batch_builder: &mut BatchBuilder) {
+        if step.state().recovery().is_some() {
+            if step.state().ledger().get_account(step.member).seal.is_some() {
                 return;
             }
-            context.record(ChainRecord::FinishRecovery);
+            step.record(ChainRecord::FinishRecovery);
         }
-        self.batch_builder.build_batch(context);
+        batch_builder.build_batch(step, &chain.named_blocks);
     }
 
-    fn start_batch(&mut self, context: &mut Context, ranking: &Ranking) {
-        let (state, member) = (context.state(), context.member);
+    fn start_batch(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
+        batch_builder: &mut BatchBuilder,
+        ranking: &Ranking,
+    ) {
+        let (state, member) = (step.state(), step.member);
         let pending_header = state.outbox().pending().map(|pending| pending.header.clone());
         // A header that is signed already comes first: it may hold enough locks to block any other.
         if let Some(lock) = state.get_lock(member).cloned()
             && pending_header.as_ref() != Some(lock.header())
         {
             if pending_header.is_some() {
-                context.record(PaymentsRecord::RequeueBatch);
+                step.record(PaymentsRecord::RequeueBatch);
             }
             self.session = Session::default();
-            return self.submit(context, ranking, lock);
+            return self.submit(step, pacemaker, ranking, lock);
         }
-        if pending_header.is_none() && is_account_active(context) && !is_chain_sealed(context) {
+        if pending_header.is_none() && is_account_active(step) && !is_chain_sealed(step) {
             if self.session.can_continue(state.cut().get_head_digest(member)) {
-                self.continue_session(context);
+                self.continue_session(step, chain, pacemaker, batch_builder);
             } else {
-                build_skip(context);
-                self.batch_builder.reset();
+                build_skip(step, chain, &self.session_tag);
+                batch_builder.reset();
             }
         }
-        if let Some(pending) = context.state().outbox().pending() {
+        if let Some(pending) = step.state().outbox().pending() {
             let permit = self.session.permit_header(&pending.header);
             self.phase = Phase::Signing { index: pending.header.index };
-            context.after_commit(Action::Sign(
+            step.after_commit(Action::Sign(
                 permit.expect("the header is inherited or in the session"),
             ));
         }
     }
 
     /// Batches payments, or else builds an empty header if the chain needs one.
-    fn continue_session(&mut self, context: &mut Context) {
-        if context.state().recovery().is_some() {
-            let head = context.state().cut().get_head(context.member).map(|head| head.header());
+    fn continue_session(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
+        batch_builder: &mut BatchBuilder,
+    ) {
+        if step.state().recovery().is_some() {
+            let head = step.state().cut().get_head(step.member).map(|head| head.header());
             if head.is_some_and(|header| header.is_skip() && header.sequence_count > 0) {
-                return build_empty_header(context);
+                return build_empty_header(step, chain);
             }
-            context.record(ChainRecord::FinishRecovery);
+            step.record(ChainRecord::FinishRecovery);
         }
-        let is_idle = context.state().outbox().queue().is_empty() && !is_header_required(context);
-        if is_idle
-            || !(self.is_cycle_start || context.poll_deadline(context.cadence.get_build_time_ms()))
-        {
+        let is_idle = step.state().outbox().queue().is_empty() && !is_header_required(step, chain);
+        if is_idle || !(self.is_cycle_start || step.poll_deadline(pacemaker.get_build_time_ms())) {
             return;
         }
-        if !self.batch_builder.build_batch(context) && is_header_required(context) {
-            build_empty_header(context);
+        if !batch_builder.build_batch(step, &chain.named_blocks) && is_header_required(step, chain)
+        {
+            build_empty_header(step, chain);
         }
     }
 
     /// Resends the same bytes to the next aggregator, if the present one is late or gone.
-    fn retry_if_due(&mut self, context: &mut Context, ranking: &mut Ranking) {
-        let timeout_ms = context.cadence.get_timeout_ms();
+    fn retry_if_due(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
+        ranking: &mut Ranking,
+    ) {
+        let timeout_ms = pacemaker.get_timeout_ms();
         let Phase::Outstanding(outstanding) = &mut self.phase else { return };
-        if !context.has_quorum_connected() || context.get_endorsement_blocker().is_some() {
-            outstanding.waiting_since_ms = context.now_ms();
+        if !step.has_quorum_connected() || chain.get_endorsement_blocker(step).is_some() {
+            outstanding.waiting_since_ms = step.now_ms();
         }
-        if is_chain_sealed(context) {
+        if is_chain_sealed(step) {
             // The watcher submits locks, so the seal then executes the batch.
-            if context.state().get_lock(context.member).is_none() {
-                context.record(ChainRecord::create_lock([outstanding.batch.clone()]));
+            if step.state().get_lock(step.member).is_none() {
+                step.record(ChainRecord::create_lock([outstanding.batch.clone()]));
             }
             return;
         }
-        if !context.has_quorum_connected() {
+        if !step.has_quorum_connected() {
             // No aggregator is to blame. Retry soon after the links are back.
-            outstanding.retry_ms = context.now_ms() + context.tuning.min_hedge_ms;
+            outstanding.retry_ms = step.now_ms() + step.tuning.min_hedge_ms;
             return;
         }
-        let is_late = outstanding.aggregator == context.member
-            || ranking.is_usable(context, outstanding.aggregator);
+        let is_late = outstanding.aggregator == step.member
+            || ranking.is_usable(step, outstanding.aggregator);
         if is_late {
-            if !context.poll_deadline(outstanding.retry_ms) {
+            if !step.poll_deadline(outstanding.retry_ms) {
                 return;
             }
-            ranking.mark_late(context, outstanding.aggregator);
+            ranking.mark_late(step, outstanding.aggregator);
         }
-        let busy_aggregator = ranking.find_busy_aggregator(context).filter(|&busy| {
+        let busy_aggregator = ranking.find_busy_aggregator(step).filter(|&busy| {
             !outstanding.has_tried_busy_aggregator && busy != outstanding.aggregator
         });
         outstanding.has_tried_busy_aggregator |= busy_aggregator.is_some();
@@ -305,39 +338,39 @@ impl Payer {
         };
         outstanding.aggregator =
             busy_aggregator.unwrap_or_else(|| match outstanding.attempt_count % period {
-                0 => context.member,
-                _ => ranking.select_aggregator(context),
+                0 => step.member,
+                _ => ranking.select_aggregator(step),
             });
         outstanding.extension_count = 0;
         let backoff_ms = timeout_ms << (outstanding.attempt_count / 3).min(4);
-        outstanding.retry_ms = context.schedule(backoff_ms.min(MAX_HEDGE_MS));
-        context.send(outstanding.aggregator, AggregationMessage::Submit(outstanding.batch.clone()));
+        outstanding.retry_ms = step.schedule(backoff_ms.min(MAX_HEDGE_MS));
+        step.send(outstanding.aggregator, AggregationMessage::Submit(outstanding.batch.clone()));
     }
 }
 
-fn is_account_active(context: &Context) -> bool {
-    context.state().ledger().get_account(context.member).status == AccountStatus::Active
+fn is_account_active(step: &Step) -> bool {
+    step.state().ledger().get_account(step.member).status == AccountStatus::Active
 }
 
 /// Returns whether the chain must still reflect a change to the queue, or end an abstention.
-fn is_header_required(context: &Context) -> bool {
-    let state = context.state();
+fn is_header_required(step: &Step, chain: &Chain) -> bool {
+    let state = step.state();
     state.outbox().has_unanchored_change()
-        || state.cut().get_block_height(context.member) < context.named_blocks.get_target_height()
+        || state.cut().get_block_height(step.member) < chain.named_blocks.get_target_height()
 }
 
-fn build_skip(context: &mut Context) {
-    let nonce = context.session_tag.tag_nonce(context.rng.random());
-    let state = context.state();
+fn build_skip(step: &mut Step, chain: &Chain, session_tag: &SessionTag) {
+    let nonce = session_tag.tag_nonce(step.rng.random());
+    let state = step.state();
     // Only a skip can start a chain or follow a seal.
     let may_have_forgotten = state.recovery().is_some()
-        && state.cut().get_head(context.member).is_some_and(|head| !head.header().is_seal());
+        && state.cut().get_head(step.member).is_some_and(|head| !head.header().is_seal());
     let sequence_count = if may_have_forgotten { MAX_BATCH_PAYMENTS as u32 } else { 0 };
-    let header = state.cut().create_skip_header(context.member, sequence_count, nonce);
-    record_batch(context, header, [0; 16], Vec::new());
+    let header = state.cut().create_skip_header(step.member, sequence_count, nonce);
+    record_batch(step, &chain.named_blocks, header, [0; 16], Vec::new());
 }
 
-fn build_empty_header(context: &mut Context) {
-    let header = context.state().cut().get_tip(context.member).create_empty_header();
-    record_batch(context, header, [0; 16], Vec::new());
+fn build_empty_header(step: &mut Step, chain: &Chain) {
+    let header = step.state().cut().get_tip(step.member).create_empty_header();
+    record_batch(step, &chain.named_blocks, header, [0; 16], Vec::new());
 }

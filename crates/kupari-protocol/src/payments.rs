@@ -8,3 +8,23 @@ pub(crate) mod message;
 pub(crate) mod record;
 pub(crate) mod request;
 pub(crate) mod state;
+
+use self::batch_builder::BatchBuilder;
+use self::failure_backup::FailureBackup;
+use crate::step::Step;
+
+/// The roles that decide what happens to a queued payment.
+pub(crate) struct Payments {
+    pub batch_builder: BatchBuilder,
+    pub failure_backup: FailureBackup,
+}
+
+impl Payments {
+    pub fn new(step: &Step) -> Self {
+        let failure_log = step.state().get_failure_log(step.member);
+        Self {
+            batch_builder: BatchBuilder::new(step.state()),
+            failure_backup: FailureBackup::new(&step.committee, failure_log),
+        }
+    }
+}

@@ -3,6 +3,7 @@
 mod apply;
 mod record;
 mod snapshot;
+mod working;
 
 use std::io;
 
@@ -20,9 +21,11 @@ pub(crate) use crate::payments::state::claims::Claim;
 pub(crate) use crate::payments::state::holds::Holds;
 pub(crate) use crate::payments::state::outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;
+pub(crate) use working::WorkingState;
 
 use crate::chain::state::ChainState;
 use crate::feed::state::FeedState;
+use crate::history::HistoryStore;
 use crate::payments::state::PaymentsState;
 
 /// The state of one member. It changes only by records, so it is the same on all of its nodes.
@@ -83,4 +86,12 @@ impl MemberState {
     pub(crate) fn time_ms(&self) -> u64 {
         self.time_ms
     }
+}
+
+/// The part of the member's state that clients may see.
+pub(crate) struct Committed<'a> {
+    pub state: &'a MemberState,
+    /// The last log entry that `state` has.
+    pub applied_index: u64,
+    pub history: &'a mut dyn HistoryStore,
 }

@@ -1,9 +1,11 @@
 //! What every role of the leader uses in a step: the time, the peers, and the gate to the log.
 
-pub(crate) mod context;
+mod context;
 pub(crate) mod gate;
 pub(crate) mod invalid;
 pub(crate) mod ledger_clock;
 pub(crate) mod message;
 pub(crate) mod peers;
 pub(crate) mod wall_clock;
+
+pub(crate) use context::{Step, StepOptions};

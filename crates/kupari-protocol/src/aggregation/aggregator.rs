@@ -18,12 +18,13 @@ use self::round::Round;
 use self::suspects::Suspects;
 use super::ranking::Ranking;
 use super::relay::Relay;
-use super::shares::Step;
-use crate::catch_up::cut_sync::note_deferred_batch;
-use crate::chain::fetch_queue::FetchReason;
+use super::shares::ShareCheck;
+use crate::aggregation::pacemaker::Pacemaker;
+use crate::chain::Chain;
+use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
 use crate::chain::rules::{Validation, validate_batch};
 use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payees};
 
 /// Rounds stay open after a later one starts, because late endorsements can still complete them.
@@ -73,8 +74,8 @@ pub(crate) struct Aggregator {
 }
 
 impl Aggregator {
-    pub fn new(context: &Context) -> Self {
-        let member_count = context.committee.member_count();
+    pub fn new(step: &Step) -> Self {
+        let member_count = step.committee.member_count();
         Self {
             unverified: Vec::new(),
             queue: BTreeMap::new(),
@@ -95,23 +96,24 @@ impl Aggregator {
 
     pub fn handle_submit(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        chain: &mut Chain,
         from: MemberId,
         batch: Arc<Batch>,
     ) -> Result<(), InvalidData> {
         check_payees(&batch)?;
         let (payer, index) = (batch.header().payer, batch.header().index);
-        match validate_batch(context, &batch) {
+        match validate_batch(step, chain, &batch) {
             Validation::Invalid => return Err(InvalidData("invalid batch")),
-            Validation::Conflict(other) => context.check_double_spend(&other, batch.signed()),
-            Validation::Behind if from != context.member => {
-                note_deferred_batch(context, &batch);
-                context.fetch_queue.push(from, FetchReason::Unknown)
+            Validation::Conflict(other) => chain.check_double_spend(step, &other, batch.signed()),
+            Validation::Behind if from != step.member => {
+                note_deferred_batch(step, chain, &batch);
+                chain.fetch_queue.push(from, FetchReason::Unknown)
             }
             _ => {}
         }
-        if context.is_applied(&batch) {
-            context.send(from, ChainMessage::Announce(vec![(payer, index)]));
+        if step.is_applied(&batch) {
+            step.send(from, ChainMessage::Announce(vec![(payer, index)]));
             return Ok(());
         }
         let queued = self.queue.get(&payer);
@@ -119,41 +121,47 @@ impl Aggregator {
             self.unverified.push((from, batch));
         }
         if self.unverified.len() >= MAX_UNVERIFIED_COUNT {
-            self.verify_submissions(context);
+            self.verify_submissions(step, chain);
         }
         Ok(())
     }
 
     /// Queues the submissions whose signatures are valid. One batch verification takes a third of
     /// the time of single ones, so an aggregator that falls behind a wave catches up.
-    fn verify_submissions(&mut self, context: &mut Context) {
+    fn verify_submissions(&mut self, step: &mut Step, chain: &mut Chain) {
         let submissions = std::mem::take(&mut self.unverified);
         let batches = submissions.iter().map(|(_, batch)| batch.as_ref());
-        let are_all_valid = Batch::verify_signatures(&context.committee, batches);
+        let are_all_valid = Batch::verify_signatures(&step.committee, batches);
         for (from, batch) in submissions {
-            if context.peers.is_banned(from, context.now_ms()) {
+            if step.peers.is_banned(from, step.now_ms()) {
                 continue;
             }
-            if are_all_valid || batch.signed().verify(&context.committee) {
-                self.enqueue_batch(context, from, batch);
+            if are_all_valid || batch.signed().verify(&step.committee) {
+                self.enqueue_batch(step, chain, from, batch);
             } else {
-                context.ban(from, "invalid payer signature");
+                step.ban(from, "invalid payer signature");
             }
         }
     }
 
-    fn enqueue_batch(&mut self, context: &mut Context, from: MemberId, batch: Arc<Batch>) {
+    fn enqueue_batch(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        from: MemberId,
+        batch: Arc<Batch>,
+    ) {
         let payer = batch.header().payer;
         if let Some(queued) = self.queue.get(&payer).map(|queued| queued.batch.clone()) {
-            context.check_double_spend(queued.signed(), batch.signed());
+            chain.check_double_spend(step, queued.signed(), batch.signed());
             // Only the payer may replace its queued batch.
-            if queued.digest() == batch.digest() || from != payer && !context.is_applied(&queued) {
+            if queued.digest() == batch.digest() || from != payer && !step.is_applied(&queued) {
                 return;
             }
         }
-        let (received_ms, may_forward) = (context.now_ms(), from == payer);
+        let (received_ms, may_forward) = (step.now_ms(), from == payer);
         self.queue.insert(payer, Submission { batch, received_ms, may_forward });
-        self.last_arrival_ms = context.now_ms();
+        self.last_arrival_ms = step.now_ms();
         self.stalled_at_version = None;
     }
 
@@ -165,7 +173,9 @@ impl Aggregator {
 
     pub fn handle_refusal(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        chain: &mut Chain,
+        pacemaker: &Pacemaker,
         from: MemberId,
         root: &Digest,
         objections: Vec<Objection>,
@@ -173,7 +183,7 @@ impl Aggregator {
         let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) else {
             return Ok(());
         };
-        round.handle_refusal(context, from, objections, &mut self.isolated_until_ms)
+        round.handle_refusal(step, chain, pacemaker, from, objections, &mut self.isolated_until_ms)
     }
 
     pub fn handle_deferral(&mut self, from: MemberId, root: &Digest, payers: &MemberSet) {
@@ -182,22 +192,34 @@ impl Aggregator {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, ranking: &Ranking, relay: &Relay) {
-        self.collect_shares(context, ranking, relay);
-        self.verify_submissions(context);
-        self.expire_rounds(context, relay);
+    /// Returns the new bundles, for the relay to send.
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+        relay: &Relay,
+    ) -> Vec<Arc<Bundle>> {
+        self.collect_shares(step, ranking, relay);
+        self.verify_submissions(step, chain);
+        self.expire_rounds(step, pacemaker, relay);
         self.launch_deadline_ms.take_if(|_| self.queue.is_empty());
         if !self.queue.is_empty()
-            && self.stalled_at_version != Some(context.cut_version())
-            && context.get_endorsement_blocker().is_none()
-            && !context.is_backlogged()
+            && self.stalled_at_version != Some(step.cut_version())
+            && chain.get_endorsement_blocker(step).is_none()
+            && !step.is_backlogged()
             // The member's own certificate is not applied yet.
-            && context.loopback.is_empty()
-            && !self.defer_to_selected(context, ranking)
+            && step.loopback.is_empty()
+            && !self.defer_to_selected(step, chain, pacemaker, ranking)
         {
-            self.start_shared_round(context);
-            self.start_isolated_round(context);
+            let bundles = [
+                self.start_shared_round(step, chain, pacemaker),
+                self.start_isolated_round(step, chain, pacemaker),
+            ];
+            return bundles.into_iter().flatten().collect();
         }
+        Vec::new()
     }
 
     /// While another aggregator is busy, passes the queued batches to it and gives it one timeout
@@ -205,70 +227,72 @@ impl Aggregator {
     ///
     /// A bundle for a few late payers would cost every member as many syncs as the full one, slow
     /// that one down, and so make more payers late. A censored payer loses only the timeout.
-    fn defer_to_selected(&mut self, context: &mut Context, ranking: &Ranking) -> bool {
-        let selected = ranking.select_aggregator(context);
+    fn defer_to_selected(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+    ) -> bool {
+        let selected = ranking.select_aggregator(step);
         // Payers may have left the first choice without this member having to time out on it.
-        let target = ranking.find_busy_aggregator(context).unwrap_or(selected);
-        if [selected, target].contains(&context.member)
-            || context.poll_deadline(context.cadence.get_busy_until_ms())
+        let target = ranking.find_busy_aggregator(step).unwrap_or(selected);
+        if [selected, target].contains(&step.member)
+            || step.poll_deadline(pacemaker.get_busy_until_ms())
         {
             return false;
         }
-        self.queue.retain(|_, queued| !context.is_applied(&queued.batch));
+        self.queue.retain(|_, queued| !step.is_applied(&queued.batch));
         for queued in self.queue.values_mut() {
             // A batch that is ahead of the cut is unchecked, and could get this member banned.
             if queued.may_forward
                 && matches!(
-                    validate_batch(context, &queued.batch),
+                    validate_batch(step, chain, &queued.batch),
                     Validation::Fresh | Validation::Known
                 )
             {
                 queued.may_forward = false;
-                context.send(target, AggregationMessage::Submit(queued.batch.clone()));
+                step.send(target, AggregationMessage::Submit(queued.batch.clone()));
             }
         }
         let oldest_ms = self.queue.values().map(|queued| queued.received_ms).min();
-        oldest_ms.is_none_or(|time_ms| {
-            !context.poll_deadline(time_ms + context.cadence.get_timeout_ms())
-        })
+        oldest_ms.is_none_or(|time_ms| !step.poll_deadline(time_ms + pacemaker.get_timeout_ms()))
     }
 
-    fn collect_shares(&mut self, context: &mut Context, ranking: &Ranking, relay: &Relay) {
+    fn collect_shares(&mut self, step: &mut Step, ranking: &Ranking, relay: &Relay) {
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
             index += 1;
             match round
                 .shares
-                .step(&context.committee, &round.root, |signer| relay.is_recent_signer(signer))
+                .check_shares(&step.committee, &round.root, |signer| relay.is_recent_signer(signer))
             {
-                Step::Waiting => continue,
-                Step::Checked => {}
-                Step::Faulty(member) => context.ban(member, "invalid endorsement"),
-                Step::Certified(certificate) => {
+                ShareCheck::Waiting => continue,
+                ShareCheck::Checked => {}
+                ShareCheck::Faulty(member) => step.ban(member, "invalid endorsement"),
+                ShareCheck::Certified(certificate) => {
                     index -= 1;
                     let round = self.rounds.remove(index);
                     self.suspects.release_payers(&round.suspected_payers);
                     self.failed_round_count = 0;
                     tracing::debug!(
                         batch_count = round.bundle.batches.len(),
-                        duration_ms = context.now_ms() - round.started_ms,
+                        duration_ms = step.now_ms() - round.started_ms,
                         "certified a bundle"
                     );
-                    let (certificate, time_ms) =
-                        (Arc::new(certificate), ranking.get_time_ms(context));
-                    context.broadcast(AggregationMessage::Certificate { certificate, time_ms });
+                    let (certificate, time_ms) = (Arc::new(certificate), ranking.get_time_ms(step));
+                    step.broadcast(AggregationMessage::Certificate { certificate, time_ms });
                 }
             }
-            context.wake_at(0);
+            step.wake_at(0);
         }
     }
 
     /// Lets the next bundle go ahead of rounds that are late. If a payer has been isolated, the
     /// batches are bundled again at once. Otherwise they come back if their payers retry here.
-    fn expire_rounds(&mut self, context: &mut Context, relay: &Relay) {
+    fn expire_rounds(&mut self, step: &mut Step, pacemaker: &Pacemaker, relay: &Relay) {
         for round in &mut self.rounds {
-            if round.blocks_until_ms.take_if(|until_ms| context.poll_deadline(*until_ms)).is_none()
-            {
+            if round.blocks_until_ms.take_if(|until_ms| step.poll_deadline(*until_ms)).is_none() {
                 continue;
             }
             tracing::debug!(
@@ -287,10 +311,11 @@ impl Aggregator {
             let objections = round
                 .iter_objections()
                 .filter(|&(member, _)| is_repeated || relay.is_recent_signer(member));
-            round.suspected_payers = self.suspects.isolate_payers(context, objections.collect());
+            round.suspected_payers =
+                self.suspects.isolate_payers(step, pacemaker, objections.collect());
             let own_batch = round
                 .bundle
-                .find_batch(context.member)
+                .find_batch(step.member)
                 .filter(|_| is_repeated && round.bundle.batches.len() > 1);
             self.isolated_own_digest =
                 own_batch.map(|batch| *batch.digest()).or(self.isolated_own_digest);
@@ -300,76 +325,90 @@ impl Aggregator {
             };
             for batch in batches {
                 let submission =
-                    Submission { batch, received_ms: context.now_ms(), may_forward: false };
+                    Submission { batch, received_ms: step.now_ms(), may_forward: false };
                 self.queue.entry(submission.batch.header().payer).or_insert(submission);
             }
         }
     }
 
-    fn start_shared_round(&mut self, context: &mut Context) {
+    fn start_shared_round(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
+    ) -> Option<Arc<Bundle>> {
         if self.rounds.iter().any(|round| round.blocks_until_ms.is_some()) {
-            return;
+            return None;
         }
-        let launch_ms = context.cadence.get_launch_time_ms(self.queue.len(), self.last_arrival_ms);
+        let launch_ms = pacemaker.get_launch_time_ms(self.queue.len(), self.last_arrival_ms);
         let deadline_ms =
-            *self.launch_deadline_ms.get_or_insert(context.cadence.get_launch_deadline_ms());
-        if !context.poll_deadline(self.next_bundle_ms.max(launch_ms.min(deadline_ms))) {
-            return;
+            *self.launch_deadline_ms.get_or_insert(pacemaker.get_launch_deadline_ms());
+        if !step.poll_deadline(self.next_bundle_ms.max(launch_ms.min(deadline_ms))) {
+            return None;
         }
         self.launch_deadline_ms = None;
-        let batches = self.take_batches(context, false, usize::MAX);
+        let batches = self.take_batches(step, chain, pacemaker, false, usize::MAX);
         if !batches.is_empty() {
-            self.next_bundle_ms = context.now_ms() + context.cadence.get_interval_ms();
-            let blocks_until_ms = context.schedule(context.cadence.get_timeout_ms());
-            self.start_round(context, batches, Some(blocks_until_ms));
+            self.next_bundle_ms = step.now_ms() + pacemaker.get_interval_ms();
+            let blocks_until_ms = step.schedule(pacemaker.get_timeout_ms());
+            return Some(self.start_round(step, batches, Some(blocks_until_ms)));
         }
+        None
     }
 
     /// Returns whether the queued batch of `payer` is bundled apart.
-    fn is_isolated(&self, context: &Context, payer: MemberId) -> bool {
+    fn is_isolated(&self, step: &Step, chain: &Chain, payer: MemberId) -> bool {
         // Until the ledger slashes a proven double spender, any of its batches may have a conflicting header.
-        context.now_ms() < self.isolated_until_ms[payer.index()]
-            || self.suspects.is_isolated(payer, context.now_ms())
+        step.now_ms() < self.isolated_until_ms[payer.index()]
+            || self.suspects.is_isolated(payer, step.now_ms())
             || self.isolated_own_digest == Some(*self.queue[&payer].batch.digest())
-            || context.state().has_evidence_against(payer)
-            || context.conflicts.is_suspect(self.queue[&payer].batch.header(), context.now_ms())
+            || step.state().has_evidence_against(payer)
+            || chain.conflicts.is_suspect(self.queue[&payer].batch.header(), step.now_ms())
     }
 
-    fn start_isolated_round(&mut self, context: &mut Context) {
-        if self.queue.keys().any(|&payer| self.is_isolated(context, payer))
-            && context.poll_deadline(self.next_isolated_bundle_ms)
+    fn start_isolated_round(
+        &mut self,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
+    ) -> Option<Arc<Bundle>> {
+        if self.queue.keys().any(|&payer| self.is_isolated(step, chain, payer))
+            && step.poll_deadline(self.next_isolated_bundle_ms)
         {
-            self.next_isolated_bundle_ms = context.schedule(context.cadence.get_timeout_ms());
-            let batches = self.take_batches(context, true, 1);
+            self.next_isolated_bundle_ms = step.schedule(pacemaker.get_timeout_ms());
+            let batches = self.take_batches(step, chain, pacemaker, true, 1);
             if !batches.is_empty() {
-                self.start_round(context, batches, None);
+                return Some(self.start_round(step, batches, None));
             }
         }
+        None
     }
 
     /// Takes the oldest endorsable batches that fit a bundle and their payers' allowances, and drops
     /// those that will never be endorsable.
     fn take_batches(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        chain: &Chain,
+        pacemaker: &Pacemaker,
         is_isolated: bool,
         limit: usize,
     ) -> Vec<Arc<Batch>> {
         let mut ready = Vec::new();
-        self.queue.retain(|&payer, queued| match validate_batch(context, &queued.batch) {
-            Validation::Fresh | Validation::Known if !context.is_applied(&queued.batch) => {
+        self.queue.retain(|&payer, queued| match validate_batch(step, chain, &queued.batch) {
+            Validation::Fresh | Validation::Known if !step.is_applied(&queued.batch) => {
                 ready.push((queued.received_ms, payer));
                 true
             }
-            Validation::Behind => context.now_ms() < queued.received_ms + SUBMISSION_LIFETIME_MS,
+            Validation::Behind => step.now_ms() < queued.received_ms + SUBMISSION_LIFETIME_MS,
             _ => false,
         });
         if ready.is_empty() {
-            self.stalled_at_version = Some(context.cut_version());
+            self.stalled_at_version = Some(step.cut_version());
         }
-        ready.retain(|&(_, payer)| self.is_isolated(context, payer) == is_isolated);
+        ready.retain(|&(_, payer)| self.is_isolated(step, chain, payer) == is_isolated);
         ready.sort_unstable_by_key(|&(received_ms, payer)| {
-            (is_isolated && payer != context.member, received_ms, payer)
+            (is_isolated && payer != step.member, received_ms, payer)
         });
         let (mut batches, mut byte_count, mut retry_ms) = (Vec::new(), 0, u64::MAX);
         for (_, payer) in ready {
@@ -377,7 +416,7 @@ impl Aggregator {
             if batches.len() == limit || byte_count + batch_bytes > MAX_BUNDLE_BYTES {
                 continue;
             }
-            if self.bundle_bytes.try_acquire(context.now_ms(), payer, batch_bytes as u64) {
+            if self.bundle_bytes.try_acquire(step.now_ms(), payer, batch_bytes as u64) {
                 byte_count += batch_bytes;
                 batches.extend(self.queue.remove(&payer).map(|queued| queued.batch));
             } else {
@@ -386,8 +425,8 @@ impl Aggregator {
         }
         if batches.is_empty() && !is_isolated && retry_ms != u64::MAX {
             // Otherwise every step would validate the waiting batches again.
-            let delay_ms = (retry_ms - context.now_ms()).min(context.cadence.get_interval_ms());
-            self.next_bundle_ms = context.schedule(delay_ms.max(1));
+            let delay_ms = (retry_ms - step.now_ms()).min(pacemaker.get_interval_ms());
+            self.next_bundle_ms = step.schedule(delay_ms.max(1));
         }
         batches.sort_unstable_by_key(|batch| batch.header().payer);
         batches
@@ -395,10 +434,10 @@ impl Aggregator {
 
     fn start_round(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
         batches: Vec<Arc<Batch>>,
         blocks_until_ms: Option<u64>,
-    ) {
+    ) -> Arc<Bundle> {
         let bundle = Arc::new(Bundle { batches });
         let root = bundle.build_tree().root();
         // A repeated bundle keeps the shares that it has.
@@ -406,11 +445,11 @@ impl Aggregator {
         if self.rounds.len() == MAX_OPEN_ROUNDS {
             self.rounds.extract_if(.., |round| round.blocks_until_ms.is_none()).next();
         }
-        context.outgoing_bundles.push(bundle.clone());
         let (shares, suspected_payers) =
             earlier.map(|round| (round.shares, round.suspected_payers)).unwrap_or_default();
-        let mut round = Round::new(context, bundle, root, blocks_until_ms, shares);
+        let mut round = Round::new(step, bundle.clone(), root, blocks_until_ms, shares);
         round.suspected_payers = suspected_payers;
         self.rounds.push(round);
+        bundle
     }
 }

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use kupari_types::{Batch, Certificate, FairShare, MemberId, MerkleTree, Usage};
 
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
+use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::ranking::Ranking;
-use crate::catch_up::cut_sync::note_deferred_batch;
-use crate::chain::apply::apply_bundle;
-use crate::chain::fetch_queue::FetchReason;
+use crate::chain::Chain;
+use crate::chain::apply::{CutChange, apply_bundle};
+use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
 use crate::chain::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
 use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payees, check_payer_order};
 
 const MAX_BUNDLES_PER_AGGREGATOR: usize = 3;
@@ -36,8 +37,8 @@ enum Progress {
 }
 
 impl Progress {
-    fn start_waiting(context: &Context) -> Self {
-        Self::Waiting { reached_count: 0, fetch_ms: context.now_ms() + FETCH_GRACE_MS }
+    fn start_waiting(step: &Step) -> Self {
+        Self::Waiting { reached_count: 0, fetch_ms: step.now_ms() + FETCH_GRACE_MS }
     }
 }
 
@@ -50,6 +51,13 @@ struct HeldBundle {
     progress: Progress,
     /// When the aggregator is told which batches are still ahead of the cut. `None` afterwards.
     deferral_ms: Option<u64>,
+}
+
+/// A bundle with a verified certificate, after the cut has taken what it can.
+pub(crate) struct CertifiedBundle {
+    pub bundle: Arc<Bundle>,
+    pub received_ms: u64,
+    pub change: CutChange,
 }
 
 pub(crate) struct Endorser {
@@ -77,19 +85,20 @@ impl Endorser {
 
     pub fn handle_bundle(
         &mut self,
-        context: &Context,
+        step: &Step,
+        pacemaker: &Pacemaker,
         aggregator: MemberId,
         bundle: Arc<Bundle>,
         received_ms: u64,
     ) -> Result<(), InvalidData> {
         let batches = &bundle.batches;
         let byte_count = bundle.estimate_size();
-        check_payer_order(context, batches.iter().map(|batch| batch.header().payer))?;
+        check_payer_order(step, batches.iter().map(|batch| batch.header().payer))?;
         if batches.is_empty() || byte_count > MAX_BUNDLE_BYTES {
             return Err(InvalidData("bundle is empty or too large"));
         }
         batches.iter().try_for_each(|batch| check_payees(batch))?;
-        self.received_counts.add_units(context.now_ms(), aggregator, 1);
+        self.received_counts.add_units(step.now_ms(), aggregator, 1);
         let tree = bundle.build_tree();
         self.bundles
             .retain(|held| held.aggregator != aggregator || held.tree.root() != tree.root());
@@ -99,8 +108,8 @@ impl Endorser {
             tree,
             byte_count,
             received_ms,
-            progress: Progress::start_waiting(context),
-            deferral_ms: Some(received_ms + context.cadence.get_deferral_delay_ms()),
+            progress: Progress::start_waiting(step),
+            deferral_ms: Some(received_ms + pacemaker.get_deferral_delay_ms()),
         });
         if self.iter_from(aggregator).count() > MAX_BUNDLES_PER_AGGREGATOR {
             self.evict_oldest(aggregator);
@@ -109,17 +118,16 @@ impl Endorser {
     }
 
     /// Evicts bundles of the aggregators that hold much and send often, and of expected ones last.
-    fn limit_memory(&mut self, context: &Context, ranking: &Ranking) {
+    fn limit_memory(&mut self, step: &Step, ranking: &Ranking) {
         while self.bundles.iter().map(|held| held.byte_count).sum::<usize>() > MAX_HELD_BYTES {
             let mut weights = BTreeMap::<MemberId, u64>::new();
             for held in &self.bundles {
-                let received_count =
-                    self.received_counts.get_units(context.now_ms(), held.aggregator);
+                let received_count = self.received_counts.get_units(step.now_ms(), held.aggregator);
                 *weights.entry(held.aggregator).or_default() +=
                     held.byte_count as u64 * received_count.max(1);
             }
             let heaviest = weights.into_iter().max_by_key(|&(aggregator, weight)| {
-                (!ranking.is_expected(context, aggregator), weight)
+                (!ranking.is_expected(step, aggregator), weight)
             });
             heaviest.into_iter().for_each(|(aggregator, _)| self.evict_oldest(aggregator));
         }
@@ -133,37 +141,38 @@ impl Endorser {
         self.bundles.extract_if(.., |held| held.aggregator == aggregator).next();
     }
 
-    /// Applies the bundle that `certificate` is for, if the member holds it. Returns that bundle and
-    /// the time at which it arrived, unless it has no new batch: such a certificate is not verified,
+    /// Applies the bundle that `certificate` is for, if the member holds it. Returns that bundle,
+    /// unless it has no new batch: such a certificate is not verified,
     /// and so must not influence anything.
     pub fn handle_certificate(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        chain: &mut Chain,
         aggregator: MemberId,
         certificate: &Arc<Certificate>,
-    ) -> Result<Option<(Arc<Bundle>, u64)>, InvalidData> {
+    ) -> Result<Option<CertifiedBundle>, InvalidData> {
         let is_certified = |held: &mut HeldBundle| {
             held.aggregator == aggregator && held.tree.root() == certificate.root
         };
         let Some(held) = self.bundles.extract_if(.., is_certified).next() else {
-            context.fetch_queue.push(aggregator, FetchReason::Unknown);
+            chain.fetch_queue.push(aggregator, FetchReason::Unknown);
             return Ok(None);
         };
         let is_applied =
-            |context: &Context| held.bundle.batches.iter().all(|batch| context.is_applied(batch));
-        if is_applied(context) {
+            |step: &Step| held.bundle.batches.iter().all(|batch| step.is_applied(batch));
+        if is_applied(step) {
             return Ok(None);
         }
         // The member's own aggregator has verified the shares that it added up.
-        if aggregator != context.member {
-            let result = context.verifier.verify_certificate(certificate);
+        if aggregator != step.member {
+            let result = chain.verifier.verify_certificate(certificate);
             result.map_err(|_| InvalidData("invalid certificate"))?;
         }
-        apply_bundle(context, &held.bundle, &held.tree, certificate)?;
-        if !is_applied(context) {
-            context.fetch_queue.push_front(aggregator, FetchReason::Heads(held.list_heads()));
+        let change = apply_bundle(step, chain, &held.bundle, &held.tree, certificate)?;
+        if !is_applied(step) {
+            chain.fetch_queue.push_front(aggregator, FetchReason::Heads(held.list_heads()));
         }
-        Ok(Some((held.bundle, held.received_ms)))
+        Ok(Some(CertifiedBundle { bundle: held.bundle, received_ms: held.received_ms, change }))
     }
 
     /// Examines at most one bundle.
@@ -172,51 +181,56 @@ impl Endorser {
     /// are paced like one, and among the due bundles the one with the most new batches goes first.
     /// A payer that collects its own quorum passes those that send bundles all the time.
     /// Every examination is paced, and none happens while a bundle is ahead of the cut.
-    pub fn advance(&mut self, context: &mut Context, ranking: &Ranking) {
-        let now_ms = context.now_ms();
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        pacemaker: &mut Pacemaker,
+        ranking: &Ranking,
+    ) {
+        let now_ms = step.now_ms();
         self.bundles.retain(|held| {
             now_ms < held.received_ms + BUNDLE_LIFETIME_MS
-                && !context.peers.is_banned(held.aggregator, now_ms)
+                && !step.peers.is_banned(held.aggregator, now_ms)
         });
-        self.limit_memory(context, ranking);
-        if context.get_endorsement_blocker().is_some() || context.is_backlogged() {
+        self.limit_memory(step, ranking);
+        if chain.get_endorsement_blocker(step).is_some() || step.is_backlogged() {
             return;
         }
         let mut best = None;
         for (index, held) in self.bundles.iter_mut().enumerate() {
             let (aggregator, turn_ms) =
                 (held.aggregator, self.next_turn_ms[held.aggregator.index()]);
-            if !held.poll_ready(context, ranking) || !context.poll_deadline(turn_ms) {
+            if !held.poll_ready(step, chain, ranking) || !step.poll_deadline(turn_ms) {
                 continue;
             }
-            let is_expected = ranking.is_expected(context, aggregator);
+            let is_expected = ranking.is_expected(step, aggregator);
             let allowance_ms =
                 self.unexpected_bytes.get_ready_ms(aggregator, held.byte_count as u64);
-            if is_expected || context.poll_deadline(self.next_unexpected_turn_ms.max(allowance_ms))
-            {
+            if is_expected || step.poll_deadline(self.next_unexpected_turn_ms.max(allowance_ms)) {
                 let aging_ms =
                     AGING_MS_PER_BATCH * self.received_counts.get_units(now_ms, aggregator).max(1);
-                let priority = held.count_new_batches(context)
+                let priority = held.count_new_batches(step)
                     + (now_ms - held.received_ms.max(turn_ms)) / aging_ms;
                 best = best.max(Some((is_expected, priority, index)));
             }
         }
         let Some((is_expected, _, index)) = best else { return };
-        context.wake_at(0);
+        step.wake_at(0);
         let held = &mut self.bundles[index];
         let is_endorsed =
-            held.examine(context, is_expected).unwrap_or_else(|InvalidData(reason)| {
-                context.ban(held.aggregator, reason);
+            held.examine(step, chain, is_expected).unwrap_or_else(|InvalidData(reason)| {
+                step.ban(held.aggregator, reason);
                 false
             });
-        let next_turn_ms = now_ms + context.cadence.get_interval_ms() / 3;
+        let next_turn_ms = now_ms + pacemaker.get_interval_ms() / 3;
         self.next_turn_ms[held.aggregator.index()] = next_turn_ms;
         if !is_expected {
             self.next_unexpected_turn_ms = next_turn_ms;
             self.unexpected_bytes.try_acquire(now_ms, held.aggregator, held.byte_count as u64);
         }
         if is_endorsed && is_expected {
-            context.cadence.handle_endorsement(now_ms);
+            pacemaker.handle_endorsement(now_ms);
         }
     }
 }
@@ -227,32 +241,34 @@ impl HeldBundle {
     ///
     /// Each call resumes at the batch that blocked the previous one, so waiting costs constant time
     /// per call, whatever the size of the bundle and however often the cut changes.
-    fn poll_ready(&mut self, context: &mut Context, ranking: &Ranking) -> bool {
+    fn poll_ready(&mut self, step: &mut Step, chain: &mut Chain, ranking: &Ranking) -> bool {
         let Progress::Waiting { reached_count, fetch_ms } = &mut self.progress else {
             return false;
         };
         let unreached = self.bundle.batches[*reached_count..].iter();
-        *reached_count += unreached.take_while(|batch| !is_ahead_of_cut(context, batch)).count();
+        *reached_count +=
+            unreached.take_while(|batch| !is_ahead_of_cut(step, chain, batch)).count();
         if *reached_count == self.bundle.batches.len() {
             return true;
         }
-        if self.deferral_ms.take_if(|due_ms| context.poll_deadline(*due_ms)).is_some() {
-            let ahead = self.bundle.batches.iter().filter(|batch| is_ahead_of_cut(context, batch));
+        if self.deferral_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some() {
+            let ahead =
+                self.bundle.batches.iter().filter(|batch| is_ahead_of_cut(step, chain, batch));
             let payers = ahead.map(|batch| batch.header().payer).collect();
-            context.send(
+            step.send(
                 self.aggregator,
                 AggregationMessage::Defer { root: self.tree.root(), payers },
             );
         }
-        if context.poll_deadline(*fetch_ms) {
-            note_deferred_batch(context, &self.bundle.batches[*reached_count]);
+        if step.poll_deadline(*fetch_ms) {
+            note_deferred_batch(step, chain, &self.bundle.batches[*reached_count]);
             // Anybody can send a bundle that is ahead, so only an expected aggregator goes first.
-            if ranking.is_expected(context, self.aggregator) {
-                context.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);
+            if ranking.is_expected(step, self.aggregator) {
+                chain.fetch_queue.push_front(self.aggregator, FetchReason::Unknown);
             } else {
-                context.fetch_queue.push(self.aggregator, FetchReason::Unknown);
+                chain.fetch_queue.push(self.aggregator, FetchReason::Unknown);
             }
-            *fetch_ms = context.schedule(FETCH_RETRY_MS);
+            *fetch_ms = step.schedule(FETCH_RETRY_MS);
         }
         false
     }
@@ -262,43 +278,48 @@ impl HeldBundle {
         headers.map(|header| (header.payer, header.index)).collect()
     }
 
-    fn count_new_batches(&self, context: &Context) -> u64 {
+    fn count_new_batches(&self, step: &Step) -> u64 {
         let is_new = |batch: &&Arc<Batch>| {
-            !context.is_applied(batch) && context.state().get_lock(batch.header().payer).is_none()
+            !step.is_applied(batch) && step.state().get_lock(batch.header().payer).is_none()
         };
         self.bundle.batches.iter().filter(is_new).count() as u64
     }
 
     /// Endorses the bundle, refuses it or defers it. Returns whether it endorsed.
-    fn examine(&mut self, context: &mut Context, is_expected: bool) -> Result<bool, InvalidData> {
+    fn examine(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+        is_expected: bool,
+    ) -> Result<bool, InvalidData> {
         self.progress = Progress::Answered;
         let batches = &self.bundle.batches;
         // Anybody can bundle certified batches again. An honest aggregator that does so is only
         // behind, and their heads tell it that without a signature or a round among the nodes.
         let is_certified = |batch: &Arc<Batch>| {
-            context.is_applied(batch) && validate_batch(context, batch) == Validation::Known
+            step.is_applied(batch) && validate_batch(step, chain, batch) == Validation::Known
         };
         if !is_expected && batches.iter().all(is_certified) {
-            context.send(self.aggregator, ChainMessage::Announce(self.list_heads()));
+            step.send(self.aggregator, ChainMessage::Announce(self.list_heads()));
             return Ok(false);
         }
-        match endorse_bundle(context, self.aggregator, batches) {
+        match endorse_bundle(step, chain, self.aggregator, batches) {
             Ok(()) => return Ok(true),
             Err(Refusal::InvalidBatch) => return Err(InvalidData("invalid batch in a bundle")),
             Err(Refusal::InvalidSignature) => {
                 return Err(InvalidData("invalid payer signature in a bundle"));
             }
             // A payer's outflow limit or locked chain has changed since the cut reached its batch.
-            Err(Refusal::Behind) => self.progress = Progress::start_waiting(context),
+            Err(Refusal::Behind) => self.progress = Progress::start_waiting(step),
             Err(Refusal::Objections(refused)) => {
                 let create_objection = |(index, conflict): (usize, Option<_>)| {
                     let signed = batches[index].signed();
-                    conflict.iter().for_each(|other| context.check_double_spend(other, signed));
+                    conflict.iter().for_each(|other| chain.check_double_spend(step, other, signed));
                     Objection { payer: signed.header.payer, conflict }
                 };
                 let objections = refused.into_iter().map(create_objection).collect();
                 let root = self.tree.root();
-                context.send(self.aggregator, AggregationMessage::Refuse { root, objections });
+                step.send(self.aggregator, AggregationMessage::Refuse { root, objections });
             }
         }
         Ok(false)

@@ -7,7 +7,7 @@ use kupari_types::MemberId;
 
 use super::ranking::Ranking;
 use crate::message::AggregationMessage;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// The extra delay for each member between the payer and this one, so that few act at once.
 const STAGGER_MS: u64 = 100;
@@ -22,40 +22,40 @@ struct Watch {
     due_ms: u64,
 }
 
-pub(crate) struct Finisher {
+pub(crate) struct LockCompleter {
     /// By payer.
     watches: Vec<Watch>,
     next_scan_ms: u64,
 }
 
-impl Finisher {
+impl LockCompleter {
     pub fn new(member_count: usize) -> Self {
         Self { watches: vec![Watch::default(); member_count], next_scan_ms: 0 }
     }
 
-    pub fn advance(&mut self, context: &mut Context, ranking: &Ranking) {
-        if !context.poll_deadline(self.next_scan_ms) {
+    pub fn advance(&mut self, step: &mut Step, ranking: &Ranking) {
+        if !step.poll_deadline(self.next_scan_ms) {
             return;
         }
-        self.next_scan_ms = context.schedule(context.tuning.finish_delay_ms / 2);
-        let member_count = context.committee.member_count();
+        self.next_scan_ms = step.schedule(step.tuning.finish_delay_ms / 2);
+        let member_count = step.committee.member_count();
         for (payer, watch) in (0..).map(MemberId).zip(&mut self.watches) {
-            let Some(lock) = context.state().get_lock(payer) else { continue };
-            let distance = (context.member.index() + member_count - payer.index()) % member_count;
-            let delay_ms = context.tuning.finish_delay_ms + distance as u64 * STAGGER_MS;
-            if watch.index != lock.header().index || !context.has_quorum_connected() {
-                let due_ms = context.now_ms() + delay_ms;
+            let Some(lock) = step.state().get_lock(payer) else { continue };
+            let distance = (step.member.index() + member_count - payer.index()) % member_count;
+            let delay_ms = step.tuning.finish_delay_ms + distance as u64 * STAGGER_MS;
+            if watch.index != lock.header().index || !step.has_quorum_connected() {
+                let due_ms = step.now_ms() + delay_ms;
                 *watch = Watch { index: lock.header().index, attempt_count: 0, due_ms };
-            } else if watch.due_ms <= context.now_ms() {
+            } else if watch.due_ms <= step.now_ms() {
                 let rank = watch.attempt_count % SELF_ATTEMPT_PERIOD;
-                let ranked = ranking.iter_usable(context).nth(rank as usize);
+                let ranked = ranking.iter_usable(step).nth(rank as usize);
                 let aggregator = ranked.filter(|_| rank + 1 < SELF_ATTEMPT_PERIOD);
-                context.send(
-                    aggregator.unwrap_or(context.member),
+                step.send(
+                    aggregator.unwrap_or(step.member),
                     AggregationMessage::Submit(lock.clone()),
                 );
                 let exponent = (watch.attempt_count / 2).min(MAX_BACKOFF_EXPONENT);
-                watch.due_ms = context.now_ms() + (delay_ms << exponent);
+                watch.due_ms = step.now_ms() + (delay_ms << exponent);
                 watch.attempt_count += 1;
             }
         }

@@ -17,7 +17,7 @@ const STALL_FACTOR: u64 = 3;
 const OVERLOADED_TIMEOUT_MS: u64 = 3_000;
 const BASELINE_RISE_US_PER_MS: u64 = 10;
 
-pub(crate) struct Cadence {
+pub(crate) struct Pacemaker {
     min_timeout_ms: u64,
     max_interval_ms: u64,
     /// The time from a bundle to its certificate. It rises faster than it falls, because a timeout
@@ -37,7 +37,7 @@ pub(crate) struct Cadence {
     is_overloaded: bool,
 }
 
-impl Cadence {
+impl Pacemaker {
     pub fn new(tuning: &Tuning, member_count: usize) -> Self {
         let max_interval_us = tuning.bundle_interval_us_per_member * member_count as u64;
         Self {
@@ -161,24 +161,24 @@ mod tests {
     use super::*;
 
     /// Returns the number of stalls in 50 consecutive rounds of `round_ms`.
-    fn count_stalls(cadence: &mut Cadence, round_ms: u64) -> usize {
+    fn count_stalls(pacemaker: &mut Pacemaker, round_ms: u64) -> usize {
         let run_round = |_: &u32| {
-            let received_ms = cadence.certified_ms;
-            cadence.handle_certificate(received_ms + round_ms, received_ms, 1);
-            cadence.detect_stall()
+            let received_ms = pacemaker.certified_ms;
+            pacemaker.handle_certificate(received_ms + round_ms, received_ms, 1);
+            pacemaker.detect_stall()
         };
         (0..50).filter(run_round).count()
     }
 
     #[test]
     fn sudden_long_rounds_are_a_stall_at_most_twice() {
-        let mut cadence = Cadence::new(&Tuning::default(), 300);
+        let mut pacemaker = Pacemaker::new(&Tuning::default(), 300);
         assert_eq!(
-            [20, 390, 20, 800].map(|round_ms| count_stalls(&mut cadence, round_ms)),
+            [20, 390, 20, 800].map(|round_ms| count_stalls(&mut pacemaker, round_ms)),
             [0, 0, 0, 2]
         );
-        assert!(cadence.get_timeout_ms() > 3_000);
+        assert!(pacemaker.get_timeout_ms() > 3_000);
         // A network that is slow from the start has no stall.
-        assert_eq!(count_stalls(&mut Cadence::new(&Tuning::default(), 300), 700), 0);
+        assert_eq!(count_stalls(&mut Pacemaker::new(&Tuning::default(), 300), 700), 0);
     }
 }

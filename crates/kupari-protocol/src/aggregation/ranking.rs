@@ -21,8 +21,10 @@
 use kupari_types::{Committee, Digest, Domain, MemberId};
 
 use super::pacemaker::BUSY_BATCH_COUNT;
+use crate::aggregation::pacemaker::Pacemaker;
+use crate::aggregation::topology::Topology;
 use crate::message::{AggregationMessage, Bundle};
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::ledger_clock::LedgerClock;
 
 /// How many usable aggregators are probed ahead of their use.
@@ -59,6 +61,7 @@ struct Candidate {
 }
 
 pub(crate) struct Ranking {
+    pub topology: Topology,
     order: Vec<MemberId>,
     candidates: Vec<Candidate>,
     unanswered_probes: Vec<MemberId>,
@@ -84,6 +87,7 @@ impl Ranking {
     pub fn new(committee: &Committee) -> Self {
         let order = rank_aggregators(committee);
         Self {
+            topology: Topology::new(order.len()),
             candidates: vec![Candidate::default(); order.len()],
             order,
             unanswered_probes: Vec::new(),
@@ -99,80 +103,78 @@ impl Ranking {
     }
 
     /// Returns the time that this member puts in its certificates.
-    pub fn get_time_ms(&self, context: &Context) -> u64 {
-        let unix_ms = context.now.unix_ms.saturating_add_signed(self.clock_offset_ms);
-        self.clock.clamp_time(context.now_ms(), unix_ms)
+    pub fn get_time_ms(&self, step: &Step) -> u64 {
+        let unix_ms = step.now.unix_ms.saturating_add_signed(self.clock_offset_ms);
+        self.clock.clamp_time(step.now_ms(), unix_ms)
     }
 
     /// While certificates arrive, the turn changes only with one of them. All payers then move on
     /// together, instead of splitting a wave between two aggregators.
-    fn get_turn(&self, context: &Context) -> u64 {
-        let time_ms =
-            if self.is_aligned(context) { self.aligned_ms } else { self.get_time_ms(context) };
-        time_ms / context.tuning.rotation_ms
+    fn get_turn(&self, step: &Step) -> u64 {
+        let time_ms = if self.is_aligned(step) { self.aligned_ms } else { self.get_time_ms(step) };
+        time_ms / step.tuning.rotation_ms
     }
 
-    fn is_aligned(&self, context: &Context) -> bool {
-        self.get_time_ms(context).abs_diff(self.aligned_ms) <= context.tuning.rotation_ms / 10
+    fn is_aligned(&self, step: &Step) -> bool {
+        self.get_time_ms(step).abs_diff(self.aligned_ms) <= step.tuning.rotation_ms / 10
     }
 
     /// Adopts an aggregator's time, as far as the ledger's clock allows. A Byzantine member can lengthen its
     /// turn by 1.5 s, or by one block interval at a member that has seen only one block.
-    pub fn align_turn(&mut self, context: &Context, time_ms: u64) {
+    pub fn align_turn(&mut self, step: &Step, time_ms: u64) {
         self.aligned_ms = time_ms;
         // A slightly earlier time is the certificate's transit, and adopting it would add up.
-        let is_adopted = time_ms > self.get_time_ms(context) || !self.is_aligned(context);
+        let is_adopted = time_ms > self.get_time_ms(step) || !self.is_aligned(step);
         if is_adopted && self.clock.is_set() {
-            let time_ms = self.clock.clamp_time(context.now_ms(), time_ms);
-            self.clock_offset_ms = time_ms.wrapping_sub(context.now.unix_ms) as i64;
+            let time_ms = self.clock.clamp_time(step.now_ms(), time_ms);
+            self.clock_offset_ms = time_ms.wrapping_sub(step.now.unix_ms) as i64;
         }
     }
 
     /// Iterates over the reachable members that take turns, from the one whose turn was `turns_ago`.
-    fn iter_reachable(&self, context: &Context, turns_ago: u64) -> impl Iterator<Item = MemberId> {
-        let turn = self.get_turn(context).saturating_sub(turns_ago);
+    fn iter_reachable(&self, step: &Step, turns_ago: u64) -> impl Iterator<Item = MemberId> {
+        let turn = self.get_turn(step).saturating_sub(turns_ago);
         let (earlier, later) = self.order.split_at((turn % self.order.len() as u64) as usize);
         let members = later.iter().chain(earlier).copied();
         members.filter(|&member| {
-            context.peers.is_reachable(member, context.now_ms())
-                && context.topology.takes_turns(member)
+            step.peers.is_reachable(member, step.now_ms()) && self.topology.takes_turns(member)
         })
     }
 
     /// Returns whether nothing speaks against `member` as an aggregator.
-    pub fn is_usable(&self, context: &Context, member: MemberId) -> bool {
-        let penalty = self.get_penalty(context, member);
+    pub fn is_usable(&self, step: &Step, member: MemberId) -> bool {
+        let penalty = self.get_penalty(step, member);
         let has_failed = penalty.is_late() || self.candidates[member.index()].has_failed_probe;
-        context.peers.is_reachable(member, context.now_ms())
+        step.peers.is_reachable(member, step.now_ms())
             && !penalty.is_stalling
-            && (member == context.member || !has_failed)
+            && (member == step.member || !has_failed)
     }
 
     /// Iterates over the usable aggregators, best first.
-    pub fn iter_usable(&self, context: &Context) -> impl Iterator<Item = MemberId> {
-        self.iter_reachable(context, 0).filter(|&member| self.is_usable(context, member))
+    pub fn iter_usable(&self, step: &Step) -> impl Iterator<Item = MemberId> {
+        self.iter_reachable(step, 0).filter(|&member| self.is_usable(step, member))
     }
 
-    pub fn select_aggregator(&self, context: &Context) -> MemberId {
-        self.iter_usable(context).next().unwrap_or(context.member)
+    pub fn select_aggregator(&self, step: &Step) -> MemberId {
+        self.iter_usable(step).next().unwrap_or(step.member)
     }
 
     /// Returns the best of the next usable aggregators that has lately served many payers.
-    pub fn find_busy_aggregator(&self, context: &Context) -> Option<MemberId> {
-        self.iter_reachable(context, 0).take(EXPECTED_COUNT).find(|&member| {
-            context.now_ms() < self.candidates[member.index()].busy_until_ms
-                && self.is_usable(context, member)
+    pub fn find_busy_aggregator(&self, step: &Step) -> Option<MemberId> {
+        self.iter_reachable(step, 0).take(EXPECTED_COUNT).find(|&member| {
+            step.now_ms() < self.candidates[member.index()].busy_until_ms
+                && self.is_usable(step, member)
         })
     }
 
     /// Returns whether honest payers are likely to be using `member`.
-    pub fn is_expected(&self, context: &Context, member: MemberId) -> bool {
-        self.iter_reachable(context, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
-            || member == self.select_aggregator(context)
+    pub fn is_expected(&self, step: &Step, member: MemberId) -> bool {
+        self.iter_reachable(step, 1).take(EXPECTED_COUNT).any(|expected| expected == member)
+            || member == self.select_aggregator(step)
     }
 
-    fn get_penalty(&self, context: &Context, member: MemberId) -> Penalty {
-        let (penalty, turn) = (self.candidates[member.index()].penalty, self.get_turn(context));
+    fn get_penalty(&self, step: &Step, member: MemberId) -> Penalty {
+        let (penalty, turn) = (self.candidates[member.index()].penalty, self.get_turn(step));
         if penalty.turn == turn {
             return penalty;
         }
@@ -181,40 +183,46 @@ impl Ranking {
         Penalty { turn, late_until_turn, ..Penalty::default() }
     }
 
-    fn update_penalty(&mut self, context: &Context, member: MemberId) -> &mut Penalty {
-        self.candidates[member.index()].penalty = self.get_penalty(context, member);
+    fn update_penalty(&mut self, step: &Step, member: MemberId) -> &mut Penalty {
+        self.candidates[member.index()].penalty = self.get_penalty(step, member);
         &mut self.candidates[member.index()].penalty
     }
 
-    pub fn mark_late(&mut self, context: &Context, member: MemberId) {
+    pub fn mark_late(&mut self, step: &Step, member: MemberId) {
         tracing::debug!(aggregator = member.0, "an aggregator is late");
         // In an outage every aggregator is late.
         let has_recent_certificate =
-            self.get_time_ms(context).abs_diff(self.aligned_ms) <= context.tuning.rotation_ms;
+            self.get_time_ms(step).abs_diff(self.aligned_ms) <= step.tuning.rotation_ms;
         let turn_count = if has_recent_certificate { EXPECTED_COUNT as u64 } else { 1 };
-        let penalty = self.update_penalty(context, member);
+        let penalty = self.update_penalty(step, member);
         penalty.late_until_turn = penalty.turn + turn_count;
     }
 
-    pub fn mark_stalling(&mut self, context: &Context, member: MemberId) {
+    pub fn mark_stalling(&mut self, step: &Step, member: MemberId) {
         tracing::debug!(aggregator = member.0, "an aggregator is stalling");
-        self.update_penalty(context, member).is_stalling = true;
+        self.update_penalty(step, member).is_stalling = true;
     }
 
-    pub fn is_stalling(&self, context: &Context, member: MemberId) -> bool {
-        self.get_penalty(context, member).is_stalling
+    pub fn is_stalling(&self, step: &Step, member: MemberId) -> bool {
+        self.get_penalty(step, member).is_stalling
     }
 
     /// Takes the certificate of `bundle` as evidence that other payers are using `aggregator`. This
     /// member's own batch in it is no better evidence: the next aggregator may have passed it back.
-    pub fn handle_certificate(&mut self, context: &Context, aggregator: MemberId, bundle: &Bundle) {
+    pub fn handle_certificate(
+        &mut self,
+        step: &Step,
+        pacemaker: &Pacemaker,
+        aggregator: MemberId,
+        bundle: &Bundle,
+    ) {
         if bundle.batches.len() >= BUSY_BATCH_COUNT {
             self.candidates[aggregator.index()].busy_until_ms =
-                context.now_ms() + BUSY_TIMEOUT_COUNT * context.cadence.get_timeout_ms();
+                step.now_ms() + BUSY_TIMEOUT_COUNT * pacemaker.get_timeout_ms();
         }
-        let penalty = self.update_penalty(context, aggregator);
+        let penalty = self.update_penalty(step, aggregator);
         // More than f payers include an honest one, to which the rounds did not seem stretched.
-        let has_honest_payer = bundle.batches.len() > context.committee.fault_tolerance();
+        let has_honest_payer = bundle.batches.len() > step.committee.fault_tolerance();
         let can_return = if penalty.is_stalling { has_honest_payer } else { penalty.is_late() };
         if can_return && penalty.return_count < MAX_RETURN_COUNT {
             (penalty.late_until_turn, penalty.is_stalling) = (0, false);
@@ -229,20 +237,19 @@ impl Ranking {
 
     /// Probes the next aggregators, so that a silent one is known before a payment waits for it,
     /// and the ones before them that failed a probe, so that they are used as soon as they return.
-    pub fn advance(&mut self, context: &mut Context) {
-        if !context.poll_deadline(self.next_probe_ms) {
+    pub fn advance(&mut self, step: &mut Step, pacemaker: &Pacemaker) {
+        if !step.poll_deadline(self.next_probe_ms) {
             return;
         }
         for silent in std::mem::take(&mut self.unanswered_probes) {
             self.candidates[silent.index()].has_failed_probe = true;
         }
-        let last = self.iter_usable(context).nth(PROBE_COUNT);
-        let probed = self.iter_reachable(context, 0).take_while(|&member| Some(member) != last);
-        self.unanswered_probes = probed.filter(|&member| member != context.member).collect();
+        let last = self.iter_usable(step).nth(PROBE_COUNT);
+        let probed = self.iter_reachable(step, 0).take_while(|&member| Some(member) != last);
+        self.unanswered_probes = probed.filter(|&member| member != step.member).collect();
         for &member in &self.unanswered_probes {
-            context.send(member, AggregationMessage::Probe);
+            step.send(member, AggregationMessage::Probe);
         }
-        self.next_probe_ms =
-            context.schedule(context.tuning.gossip_ms.max(context.cadence.get_timeout_ms()));
+        self.next_probe_ms = step.schedule(step.tuning.gossip_ms.max(pacemaker.get_timeout_ms()));
     }
 }

@@ -39,10 +39,13 @@ pub use self::routes::rank_relays;
 use self::shards::{ReceivedShard, ShardCollector};
 use self::tasks::{ForwardingLimits, verify_task};
 use super::ranking::Ranking;
+use crate::aggregation::pacemaker::Pacemaker;
+use crate::chain::fetch_queue::FetchQueue;
+use crate::chain::recent::RecentBatches;
 use crate::message::{
     AggregationMessage, Bundle, BundleNotice, MAX_BUNDLE_BYTES, RelayTask, Shard, ShardLayout,
 };
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// The bundles of an expected aggregator that a member can await, and so apply without repair after
@@ -105,22 +108,29 @@ impl Relay {
     }
 
     /// Sends out the bundles of this member's aggregator, and repairs those that are late.
-    pub fn advance(&mut self, context: &mut Context, ranking: &Ranking) {
-        for bundle in std::mem::take(&mut context.outgoing_bundles) {
-            if self.send_shards(context, ranking, &bundle).is_none() {
-                self.send_copies(context, bundle);
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        pacemaker: &Pacemaker,
+        ranking: &Ranking,
+        bundles: Vec<Arc<Bundle>>,
+    ) {
+        for bundle in bundles {
+            if self.send_shards(step, ranking, &bundle).is_none() {
+                self.send_copies(step, &ranking.topology, bundle);
             }
         }
         self.awaited.retain_mut(|awaited| {
-            context.now_ms() < awaited.notice_ms + BUNDLE_LIFETIME_MS
-                && awaited.advance(context, self.decoded_ms)
+            step.now_ms() < awaited.notice_ms + BUNDLE_LIFETIME_MS
+                && awaited.advance(step, fetch_queue, pacemaker, &ranking.topology, self.decoded_ms)
         });
-        self.served.retain(|served| context.now_ms() < served.until_ms);
+        self.served.retain(|served| step.now_ms() < served.until_ms);
     }
 
     fn serve_bundle(
         &mut self,
-        context: &Context,
+        step: &Step,
         digest: Digest,
         bundle: Arc<Bundle>,
         groups: Arc<[Group]>,
@@ -129,7 +139,7 @@ impl Relay {
         if self.served.len() == MAX_SERVED_COUNT {
             self.served.pop_front();
         }
-        let until_ms = context.now_ms() + BUNDLE_LIFETIME_MS;
+        let until_ms = step.now_ms() + BUNDLE_LIFETIME_MS;
         let requesters = MemberSet::default();
         self.served.push_back(Served { digest, bundle, requesters, groups, until_ms });
     }
@@ -157,7 +167,8 @@ impl Relay {
 
     pub fn handle_notice(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
         ranking: &Ranking,
         aggregator: MemberId,
         notice: Arc<BundleNotice>,
@@ -165,42 +176,43 @@ impl Relay {
     ) -> Result<(), InvalidData> {
         let collector =
             ShardCollector::new(&notice.layout).ok_or(InvalidData("malformed bundle notice"))?;
-        let verify_shards = |task| verify_task(&context.committee, &notice.layout, task);
+        let verify_shards = |task| verify_task(&step.committee, &notice.layout, task);
         let task_shards = task.as_deref().map(verify_shards).transpose()?.unwrap_or_default();
-        let is_expected = ranking.is_expected(context, aggregator);
+        let is_expected = ranking.is_expected(step, aggregator);
         if is_expected {
             let ShardLayout { payload_bytes, data_count, total_count, .. } = notice.layout;
             let byte_count =
                 u64::from(payload_bytes) * u64::from(total_count) / u64::from(data_count);
-            self.shard_rate.add_bytes(context.now_ms(), byte_count);
+            self.shard_rate.add_bytes(step.now_ms(), byte_count);
         }
         let limit_key = is_expected.then_some(aggregator);
-        let is_admitted = self.admit_work(context, limit_key, &notice.layout, task.as_deref());
+        let is_admitted = self.admit_work(step, limit_key, &notice.layout, task.as_deref());
         let mut announced = Announced::new(
-            context,
+            step,
+            pacemaker,
             aggregator,
             is_expected,
             notice,
             is_admitted.then_some(collector),
         );
-        let is_selected = aggregator == ranking.select_aggregator(context);
+        let is_selected = aggregator == ranking.select_aggregator(step);
         if let Some(task) = task.as_deref().filter(|_| is_admitted)
-            && self.forwarding_limits.admit_task(context.now_ms(), limit_key, is_selected, task)
+            && self.forwarding_limits.admit_task(step.now_ms(), limit_key, is_selected, task)
         {
             for shard in &task.shards {
                 for member in task.recipients.iter() {
-                    if member != context.member && member != aggregator {
-                        context.send(member, AggregationMessage::Shard(shard.clone()));
+                    if member != step.member && member != aggregator {
+                        step.send(member, AggregationMessage::Shard(shard.clone()));
                     }
                 }
             }
         }
         let mut is_decoded = false;
-        for shard in task_shards.iter().chain(self.early_shards.iter_current(context.now_ms())) {
+        for shard in task_shards.iter().chain(self.early_shards.iter_current(step.now_ms())) {
             is_decoded |= announced.add_shard(shard);
         }
         if is_decoded && is_expected {
-            self.decoded_ms = context.now_ms();
+            self.decoded_ms = step.now_ms();
         }
         self.await_bundle(announced);
         Ok(())
@@ -229,7 +241,7 @@ impl Relay {
     /// is fetched.
     fn admit_work(
         &mut self,
-        context: &Context,
+        step: &Step,
         expected_aggregator: Option<MemberId>,
         layout: &ShardLayout,
         task: Option<&RelayTask>,
@@ -246,22 +258,22 @@ impl Relay {
         let limit = self.work_limits.entry(expected_aggregator);
         let limit =
             limit.or_insert(RateLimit::new(2 * MAX_WORK_BYTES / divisor, MAX_WORK_BYTES / divisor));
-        let is_admitted = byte_count <= MAX_WORK_BYTES && limit.get_ready_ms() <= context.now_ms();
+        let is_admitted = byte_count <= MAX_WORK_BYTES && limit.get_ready_ms() <= step.now_ms();
         if is_admitted {
-            limit.charge_units(context.now_ms(), byte_count);
+            limit.charge_units(step.now_ms(), byte_count);
         }
         is_admitted
     }
 
-    pub fn handle_shard(&mut self, context: &mut Context, from: MemberId, shard: Shard) {
+    pub fn handle_shard(&mut self, step: &mut Step, from: MemberId, shard: Shard) {
         let (byte_count, shard) = (get_encoded_size(&shard), ReceivedShard::from(shard));
         // A Byzantine member may have copied the root into a notice of its own.
         for announced in &mut self.awaited {
             if announced.add_shard(&shard) && announced.is_expected {
-                self.decoded_ms = context.now_ms();
+                self.decoded_ms = step.now_ms();
                 if announced.has_complained {
                     let digest = announced.notice.digest;
-                    context.send(
+                    step.send(
                         announced.aggregator,
                         AggregationMessage::MissingShards { digest, mask: 0 },
                     );
@@ -269,8 +281,8 @@ impl Relay {
             }
         }
         self.early_shards.insert(
-            context.now_ms(),
-            context.committee.member_count(),
+            step.now_ms(),
+            step.committee.member_count(),
             from,
             shard,
             byte_count,
@@ -278,8 +290,8 @@ impl Relay {
     }
 
     /// Returns a bundle that has been restored from its shards, for [`Relay::handle_copy`].
-    pub fn take_decoded(&mut self, context: &Context) -> Option<Arc<Bundle>> {
-        self.awaited.iter_mut().find_map(|awaited| awaited.take_decoded(context)).map(Arc::new)
+    pub fn take_decoded(&mut self, step: &Step, recent: &RecentBatches) -> Option<Arc<Bundle>> {
+        self.awaited.iter_mut().find_map(|awaited| awaited.take_decoded(step, recent)).map(Arc::new)
     }
 
     /// Keeps `certificate` if its bundle is still on the way. Returns whether it did.
@@ -298,7 +310,7 @@ impl Relay {
     }
 
     /// Takes a copy from anybody, and returns the notices that it matches.
-    pub fn handle_copy(&mut self, context: &Context, bundle: &Arc<Bundle>) -> Vec<Announced> {
+    pub fn handle_copy(&mut self, step: &Step, bundle: &Arc<Bundle>) -> Vec<Announced> {
         if self.awaited.is_empty() || bundle.estimate_size() > MAX_BUNDLE_BYTES {
             return Vec::new();
         }
@@ -308,11 +320,8 @@ impl Relay {
             .extract_if(.., |announcement| announcement.notice.digest == digest)
             .collect();
         if let Some(announced) = matches.iter().find(|announced| announced.is_expected) {
-            tracing::trace!(
-                duration_ms = context.now_ms() - announced.notice_ms,
-                "received a bundle"
-            );
-            self.serve_bundle(context, digest, bundle.clone(), Arc::default());
+            tracing::trace!(duration_ms = step.now_ms() - announced.notice_ms, "received a bundle");
+            self.serve_bundle(step, digest, bundle.clone(), Arc::default());
         }
         matches
     }
@@ -330,9 +339,10 @@ mod tests {
     #[test]
     fn full_bundle_of_narrow_rows_is_accepted_from_an_honest_aggregator() {
         let network = TestNetwork::new(300, 1 << 20);
-        let mut context = Context::from_test_network(&network);
+        let mut step = Step::from_test_network(&network);
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
         let members: Vec<_> = network.committee.members().collect();
-        members.iter().for_each(|&member| context.peers.set_connected(member, true));
+        members.iter().for_each(|&member| step.peers.set_connected(member, true));
         let mut cut = Cut::new(&network.committee);
         // 14 + 9 + 1 bits are 3 bytes in a `PaymentList`, and 9 + 16 bits when packed.
         let create_batch = |payer| {
@@ -344,8 +354,8 @@ mod tests {
         let bundle = Arc::new(Bundle { batches: (1..=84).map(create_batch).collect() });
         assert!(bundle.estimate_size() <= MAX_BUNDLE_BYTES);
         let ranking = Ranking::new(&network.committee);
-        Relay::default().send_shards(&mut context, &ranking, &bundle).expect("enough relays");
-        let notice = context.effects.iter().find_map(|effect| match effect {
+        Relay::default().send_shards(&mut step, &ranking, &bundle).expect("enough relays");
+        let notice = step.effects.iter().find_map(|effect| match effect {
             Effect::SendPeer {
                 message: PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice, _)),
                 ..
@@ -354,8 +364,14 @@ mod tests {
         });
         let notice = notice.unwrap().clone();
         let (size, payload_bytes) = (bundle.estimate_size(), notice.layout.payload_bytes);
-        let result =
-            Relay::default().handle_notice(&mut context, &ranking, MemberId(200), notice, None);
+        let result = Relay::default().handle_notice(
+            &mut step,
+            pacemaker,
+            &ranking,
+            MemberId(200),
+            notice,
+            None,
+        );
         assert!(result.is_ok(), "{result:?}: bundle {size} B, payload {payload_bytes} B");
     }
 }

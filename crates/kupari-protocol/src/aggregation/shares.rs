@@ -9,8 +9,8 @@ type Share = (MemberId, Endorsement);
 /// pairing check, and every member waits while the aggregator does it.
 const CHUNK_SIZE: usize = 16;
 
-/// The result of one [`ShareCollector::step`].
-pub(crate) enum Step {
+/// The result of one [`ShareCollector::check_shares`].
+pub(crate) enum ShareCheck {
     Waiting,
     /// A group was checked, and there is more to do.
     Checked,
@@ -53,12 +53,12 @@ impl ShareCollector {
     /// its first certificate. So the first chunk is checked at once, and after a failure every
     /// chunk: the search then runs while slower members are still syncing. And once the members
     /// that `is_likely_valid` make a quorum, they go first.
-    pub fn step(
+    pub fn check_shares(
         &mut self,
         committee: &Committee,
         root: &Digest,
         is_likely_valid: impl Fn(MemberId) -> bool,
-    ) -> Step {
+    ) -> ShareCheck {
         if !self.suspect_groups.is_empty() {
             let likely_count =
                 self.unchecked.iter().filter(|share| is_likely_valid(share.0)).count();
@@ -79,7 +79,7 @@ impl ShareCollector {
             !self.chunk_sums.is_empty() && (self.has_failed_check || self.verified_sums.is_empty());
         let has_quorum = self.senders.len() - self.faulty_count >= committee.quorum_size();
         if !has_quorum && !is_chunk_due && self.suspect_groups.is_empty() {
-            return Step::Waiting;
+            return ShareCheck::Waiting;
         }
         let (sum, mut group) = match self.suspect_groups.pop() {
             Some(group) => (add_shares(&group), group),
@@ -99,7 +99,7 @@ impl ShareCollector {
             (Some(sum), _) => self.verified_sums.push(sum),
             (None, &[faulty]) => {
                 self.faulty_count += 1;
-                return Step::Faulty(faulty);
+                return ShareCheck::Faulty(faulty);
             }
             (None, _) => {
                 group.sort_by_key(|share| is_likely_valid(share.0));
@@ -108,17 +108,17 @@ impl ShareCollector {
                 let second_part =
                     group.split_off(if is_mixed { boundary } else { group.len() / 2 });
                 self.suspect_groups.extend([group, second_part]);
-                return Step::Checked;
+                return ShareCheck::Checked;
             }
         }
         for signer in signers {
             self.verified_signers.insert(signer);
         }
         if self.verified_signers.len() < committee.quorum_size() {
-            return Step::Checked;
+            return ShareCheck::Checked;
         }
         let aggregate = verifier.aggregate_endorsements(&self.verified_sums).expect("valid sums");
-        Step::Certified(Certificate::new(*root, self.verified_signers.clone(), aggregate))
+        ShareCheck::Certified(Certificate::new(*root, self.verified_signers.clone(), aggregate))
     }
 }
 
@@ -148,15 +148,17 @@ mod tests {
         let message = Certificate::get_endorsed_message(committee, &root);
         let mut early_count = 0;
         for member in senders {
-            let steps = (0..step_count).map(|_| collector.step(committee, &root, is_likely_valid));
-            early_count += steps.filter(|step| !matches!(step, Step::Waiting)).count();
+            let steps =
+                (0..step_count).map(|_| collector.check_shares(committee, &root, is_likely_valid));
+            early_count += steps.filter(|step| !matches!(step, ShareCheck::Waiting)).count();
             let signed = if is_faulty(member) { &root } else { &message };
             collector.add(member, network.keys[member.index()].endorse(signed));
         }
-        let is_certified = |_: &usize| match collector.step(committee, &root, is_likely_valid) {
-            Step::Certified(certificate) => certificate.verify(committee).is_ok(),
-            _ => false,
-        };
+        let is_certified =
+            |_: &usize| match collector.check_shares(committee, &root, is_likely_valid) {
+                ShareCheck::Certified(certificate) => certificate.verify(committee).is_ok(),
+                _ => false,
+            };
         (early_count, (1..1_000).find(is_certified).expect("a certificate"))
     }
 

@@ -12,27 +12,28 @@ mod comparison;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{
-    Batch, Committee, CutEntry, Digest, MAX_LOCKED_HEADERS, MemberId, Receipt, SignedHeader,
-};
+use kupari_types::{Committee, MAX_LOCKED_HEADERS, MemberId, Receipt, SignedHeader};
 
 pub(crate) use self::certificates::{HeadGossip, compare_head};
 pub(crate) use self::comparison::compare_headers;
+use crate::aggregation::pacemaker::Pacemaker;
+use crate::api::RequestError;
+use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
-use crate::feed::backfill::keep_stored_remittances;
+use crate::chain::released::keep_headers;
+use crate::feed::imports::{check_receipt, keep_receipt};
+use crate::history::catch_damage;
 use crate::history::evicted::list_evicted_headers;
 use crate::history::query::find_certified_header;
-use crate::history::{HistoryBody, HistoryRecord, catch_damage};
-use crate::leader::Committed;
 use crate::message::CatchUpMessage;
-use crate::message::Direction::Incoming;
-use crate::step::context::Context;
+use crate::state::Committed;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// Evidence is not urgent, and every member that was away has released locks.
@@ -68,11 +69,10 @@ pub(crate) struct Auditor {
 
 impl Auditor {
     /// Takes over the locks that an earlier version has left to audit.
-    pub fn new(context: &mut Context) -> Self {
-        let chains =
-            context.committee.members().map(|payer| context.state().get_locked_chain(payer));
+    pub fn new(step: &mut Step) -> Self {
+        let chains = step.committee.members().map(|payer| step.state().get_locked_chain(payer));
         keep_headers(
-            context,
+            step,
             chains.filter_map(|chain| chain.overtaken.as_deref().cloned()).collect(),
         );
         Self::default()
@@ -86,40 +86,40 @@ impl Auditor {
     /// Shows only committed headers, because the history has no others.
     pub fn advance(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
         let next_serial = committed.state.released_headers().next_serial();
         if self.idle_serial.take_if(|serial| *serial != next_serial).is_some() {
             self.next_send_ms = 0;
         }
-        if context.state().released_headers().is_empty()
-            || !context.has_quorum_connected()
-            || !context.poll_deadline(self.next_send_ms)
+        if step.state().released_headers().is_empty()
+            || !step.has_quorum_connected()
+            || !step.poll_deadline(self.next_send_ms)
         {
             return Ok(());
         }
-        let member_count = context.committee.member_count();
+        let member_count = step.committee.member_count();
         for _ in 0..member_count {
             self.peer_offset = (self.peer_offset + 1) % member_count;
-            let peer =
-                MemberId(((context.member.index() + self.peer_offset) % member_count) as u16);
-            if context.peers.is_reachable(peer, context.now_ms())
+            let peer = MemberId(((step.member.index() + self.peer_offset) % member_count) as u16);
+            if step.peers.is_reachable(peer, step.now_ms())
                 && let Ok(Some(headers)) = catch_damage(
-                    self.audits.entry(peer).or_default().take_page(context, committed, peer),
+                    self.audits.entry(peer).or_default().take_page(step, committed, peer),
                 )?
             {
-                let is_overloaded = context.cadence.is_overloaded();
+                let is_overloaded = pacemaker.is_overloaded();
                 let bytes_per_ms =
                     if is_overloaded { OVERLOADED_BYTES_PER_MS } else { BYTES_PER_MS };
                 let delay_ms =
                     PEER_SPACING_MS.max(get_encoded_size(&headers) as u64 / bytes_per_ms);
-                (self.next_send_ms, self.idle_serial) = (context.schedule(delay_ms), None);
-                context.send(peer, CatchUpMessage::Audit(Arc::new(headers)));
+                (self.next_send_ms, self.idle_serial) = (step.schedule(delay_ms), None);
+                step.send(peer, CatchUpMessage::Audit(Arc::new(headers)));
                 return Ok(());
             }
         }
-        self.next_send_ms = context.schedule(context.tuning.gossip_ms);
+        self.next_send_ms = step.schedule(step.tuning.gossip_ms);
         self.idle_serial = Some(next_serial);
         Ok(())
     }
@@ -130,19 +130,19 @@ impl PeerAudit {
     /// could postpone them for good with new headers.
     fn take_page(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
         committed: &mut Committed<'_>,
         peer: MemberId,
     ) -> io::Result<Option<Vec<SignedHeader>>> {
         let (released, limit) =
-            (committed.state.released_headers(), get_page_limit(&context.committee));
-        let audited_serial = context.state().released_headers().get_audited_serial(peer);
+            (committed.state.released_headers(), get_page_limit(&step.committee));
+        let audited_serial = step.state().released_headers().get_audited_serial(peer);
         self.sent_serial = self.sent_serial.max(audited_serial);
         if self.repeated_serials.is_empty() {
             self.repeated_serials = audited_serial..self.sent_serial;
-            self.repeat_ms = context.now_ms() + 2 * context.tuning.details_timeout_ms;
+            self.repeat_ms = step.now_ms() + 2 * step.tuning.details_timeout_ms;
         }
-        let is_repeat = !self.repeated_serials.is_empty() && self.repeat_ms <= context.now_ms();
+        let is_repeat = !self.repeated_serials.is_empty() && self.repeat_ms <= step.now_ms();
         let serials = match is_repeat {
             true => self.repeated_serials.clone(),
             false => self.sent_serial..released.next_serial(),
@@ -154,7 +154,7 @@ impl PeerAudit {
         let (headers, next_serial) = released.list_page(&evicted, serials, limit);
         if is_repeat {
             self.repeated_serials.start = next_serial;
-            context.record_lazily(ChainRecord::FinishPeerAudit { peer, next_serial });
+            step.record_lazily(ChainRecord::FinishPeerAudit { peer, next_serial });
         } else {
             self.sent_serial = next_serial;
         }
@@ -177,49 +177,25 @@ pub(crate) fn check_page(
     is_valid.then_some(()).ok_or(InvalidData("audit with too many headers or an unknown payer"))
 }
 
-/// Keeps those of the `earlier_locks` that a step has released, unless it applied them as the batches
-/// with `applied_digests`. A skip is never evidence.
-pub(crate) fn keep_released_locks(
-    context: &mut Context,
-    mut earlier_locks: Vec<Arc<Batch>>,
-    applied_digests: &BTreeSet<Digest>,
-) {
-    earlier_locks.retain(|lock| {
-        let chain = context.state().get_locked_chain(lock.header().payer);
-        !lock.header().is_skip()
-            && !applied_digests.contains(lock.digest())
-            && chain.find_prefix(lock.digest()).is_none()
-    });
-    for lock in &earlier_locks {
-        if lock.payments().iter_payee(context.member).next().is_some() {
-            context.record(HistoryRecord::AppendHistory(HistoryBody::ReleasedLock(
-                lock.signed().clone(),
-            )));
-        }
+/// Verifies a client's `receipt`, audits its header, and passes it to the feed.
+pub(crate) fn import_receipt(
+    step: &mut Step,
+    chain: &mut Chain,
+    committed: &mut Committed<'_>,
+    receipt: &Receipt,
+) -> io::Result<Result<(), RequestError>> {
+    if let Err(error) = check_receipt(step, &mut chain.verifier, committed, receipt)? {
+        return Ok(Err(error));
     }
-    keep_headers(context, earlier_locks.iter().map(|lock| lock.signed().clone()).collect());
-}
-
-/// Keeps the heads that pay the member and that `entries` are about to replace, unless an entry is the
-/// child of its head. Nothing else shows that the entry is on the same branch. Also keeps the remittances
-/// that are stored for the children of the replaced heads.
-pub(crate) fn keep_replaced_heads(context: &mut Context, entries: &[CutEntry]) {
-    let (state, cut) = (context.state(), context.state().cut());
-    let replaced = entries.iter().filter_map(|entry| {
-        let (payer, head) = (entry.payer(), cut.get_head(entry.payer())?);
-        let is_kept = head.header().has_payments()
-            && head.header().next_sequence() == state.get_coverage(Incoming, payer).next_sequence
-            && entry.head.header().previous != *cut.get_head_digest(payer);
-        is_kept.then(|| head.to_signed())
-    });
-    keep_headers(context, replaced.collect());
-    keep_stored_remittances(context, entries);
+    audit_receipt(step, chain, committed, receipt)?;
+    keep_receipt(step, committed, receipt)
 }
 
 /// Has the header of an imported, verified `receipt` compared here and by every peer, unless the history
 /// has its batch.
-pub(crate) fn audit_receipt(
-    context: &mut Context,
+fn audit_receipt(
+    step: &mut Step,
+    chain: &mut Chain,
     committed: &mut Committed<'_>,
     receipt: &Receipt,
 ) -> io::Result<()> {
@@ -228,26 +204,10 @@ pub(crate) fn audit_receipt(
     let known = find_certified_header(committed.history, payer, signed.header.first_sequence)?;
     if !head.is_from_ledger()
         && known.is_none_or(|known| *known.header() != signed.header)
-        && context.state().released_headers().iter_headers(payer).all(|kept| *kept != signed)
-        && compare_head(context, committed, context.member, head)?.is_ok()
+        && step.state().released_headers().iter_headers(payer).all(|kept| *kept != signed)
+        && compare_head(step, chain, committed, step.member, head)?.is_ok()
     {
-        keep_headers(context, vec![signed]);
+        keep_headers(step, vec![signed]);
     }
     Ok(())
-}
-
-fn keep_headers(context: &mut Context, headers: Vec<SignedHeader>) {
-    for (serial, signed) in context.state().list_evictions(&headers) {
-        context.record(HistoryRecord::AppendHistory(HistoryBody::EvictedHeader(serial, signed)));
-    }
-    if !headers.is_empty() {
-        context.record(ChainRecord::KeepReleasedHeaders(headers));
-    }
-}
-
-/// Returns whether `batch` must not be locked yet. Its payer could otherwise fill the history with
-/// evicted headers while a partition keeps the member from showing them.
-pub(crate) fn awaits_audit(context: &Context, batch: &Batch) -> bool {
-    !context.has_quorum_connected()
-        && context.state().has_audit_backlog(&context.committee, batch.header().payer)
 }

@@ -25,13 +25,14 @@ use std::sync::Arc;
 use kupari_types::{Batch, Digest, MemberId, MemberSet};
 use rand::RngExt;
 
-use super::cut_sync::{handle_announcement, list_head_indexes};
-use crate::chain::fetch_queue::FetchReason;
+use super::cut_sync::handle_announcement;
+use crate::chain::Chain;
+use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
 use crate::chain::record::ChainRecord;
 use crate::message::{CatchUpMessage, FailurePosition, LockReport};
-use crate::payments::failure_backup::{find_copy_for_recovery, recover_failed_ids};
+use crate::payments::failure_backup::{FailureBackup, find_copy_for_recovery, recover_failed_ids};
 use crate::payments::record::PaymentsRecord;
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// How long the member waits for the remaining reports once it has enough.
@@ -65,14 +66,14 @@ pub(crate) struct LockRecovery {
 }
 
 impl LockRecovery {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(step: &mut Step) -> Self {
         Self {
-            nonce: context.rng.random(),
-            reporters: MemberSet::from_iter([context.member]),
+            nonce: step.rng.random(),
+            reporters: MemberSet::from_iter([step.member]),
             pending_reports: BTreeMap::new(),
-            checked_cut_version: context.cut_version(),
+            checked_cut_version: step.cut_version(),
             next_fetch_ms: 0,
-            query_ms: vec![0; context.committee.member_count()],
+            query_ms: vec![0; step.committee.member_count()],
             next_query_ms: 0,
             finish_ms: None,
             own_batches: BTreeMap::new(),
@@ -86,56 +87,59 @@ impl LockRecovery {
 
     pub fn handle_report(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        chain: &mut Chain,
+        failure_backup: &mut FailureBackup,
         from: MemberId,
         report: LockReport,
     ) -> Result<(), InvalidData> {
         if report.nonce != self.nonce || self.reporters.contains(from) {
             return Ok(());
         }
-        report.failed_ids.map_or(Ok(()), |copy| recover_failed_ids(context, *copy))?;
+        report.failed_ids.map_or(Ok(()), |copy| recover_failed_ids(step, failure_backup, *copy))?;
         let (mut heads, lock) = (report.later_heads, report.lock);
-        handle_announcement(context, from, heads.clone())?;
-        if lock.as_ref().is_some_and(|batch| batch.header().payer != context.member) {
+        handle_announcement(step, chain, from, heads.clone())?;
+        if lock.as_ref().is_some_and(|batch| batch.header().payer != step.member) {
             return Err(InvalidData("reported lock is of another payer"));
         }
         // The later report may also be the lower one, if its sender has been rolled back since.
         if let Some(earlier) = self.pending_reports.remove(&from) {
-            for (payer, index) in heads.iter_mut().filter(|(payer, _)| *payer != context.member) {
+            for (payer, index) in heads.iter_mut().filter(|(payer, _)| *payer != step.member) {
                 let position = earlier.heads.binary_search_by_key(payer, |&(payer, _)| payer);
                 *index = position.map_or(0, |position| earlier.heads[position].1.min(*index));
             }
         }
-        self.count_report(context, from, PendingReport { heads, lock })
+        self.count_report(step, chain, from, PendingReport { heads, lock })
     }
 
     /// Counts `report` if the cut has reached its heads, and otherwise keeps it pending.
     fn count_report(
         &mut self,
-        context: &Context,
+        step: &Step,
+        chain: &Chain,
         from: MemberId,
         mut report: PendingReport,
     ) -> Result<(), InvalidData> {
         report.heads.retain(|&(payer, index)| {
-            let is_refused = payer != context.member
-                && context.refused_indexes.get(&payer).is_some_and(|&refused| index <= refused);
-            index > context.state().cut().get_index(payer) && !is_refused
+            let is_refused = payer != step.member
+                && chain.refused_indexes.get(&payer).is_some_and(|&refused| index <= refused);
+            index > step.state().cut().get_index(payer) && !is_refused
         });
         // If the cut has passed the lock since the query, the sender may hold another one above it.
-        let is_lock_applied = report.lock.as_ref().is_some_and(|batch| context.is_applied(batch));
+        let is_lock_applied = report.lock.as_ref().is_some_and(|batch| step.is_applied(batch));
         if !report.heads.is_empty() || is_lock_applied {
             if report.heads.is_empty() {
-                let query_ms = context.now_ms() + FETCH_INTERVAL_MS;
+                let query_ms = step.now_ms() + FETCH_INTERVAL_MS;
                 self.schedule_query(from, query_ms.min(self.query_ms[from.index()]));
             }
             self.pending_reports.insert(from, report);
             return Ok(());
         }
         if let Some(batch) = report.lock {
-            if !batch.signed().verify(&context.committee) {
+            if !batch.signed().verify(&step.committee) {
                 return Err(InvalidData("reported lock is not signed by this member"));
             }
-            if context.state().cut().check_extension(&batch).is_ok() {
+            if step.state().cut().check_extension(&batch).is_ok() {
                 let entry = self.own_batches.entry(*batch.digest());
                 entry.or_insert((MemberSet::default(), batch)).0.insert(from);
             }
@@ -145,85 +149,85 @@ impl LockRecovery {
     }
 
     /// Returns whether the recovery has finished.
-    pub fn advance(&mut self, context: &mut Context) -> bool {
-        report_due_rollback(context);
-        self.advance_pending_reports(context);
-        if context.poll_deadline(self.next_query_ms) {
-            self.send_queries(context);
+    pub fn advance(&mut self, step: &mut Step, chain: &mut Chain) -> bool {
+        report_due_rollback(step);
+        self.advance_pending_reports(step, chain);
+        if step.poll_deadline(self.next_query_ms) {
+            self.send_queries(step);
         }
         let report_count = self.reporters.len();
-        if report_count < context.committee.quorum_size() {
+        if report_count < step.committee.quorum_size() {
             return false;
         }
-        let finish_ms = *self.finish_ms.get_or_insert(context.now_ms() + GRACE_MS);
-        if report_count < context.committee.member_count() && !context.poll_deadline(finish_ms) {
+        let finish_ms = *self.finish_ms.get_or_insert(step.now_ms() + GRACE_MS);
+        if report_count < step.committee.member_count() && !step.poll_deadline(finish_ms) {
             return false;
         }
-        self.adopt_own_batch(context);
-        if context.state().is_rollback_reported() {
+        self.adopt_own_batch(step);
+        if step.state().is_rollback_reported() {
             // A lock may be certified already, and then have a forgotten successor at the skip's index.
-            let (state, member) = (context.state(), context.member);
+            let (state, member) = (step.state(), step.member);
             let lock_count = u64::from(state.get_lock(member).is_some());
             let skip_index = state.cut().get_index(member) + lock_count + 1;
-            context.record(ChainRecord::SetForgottenIndex(skip_index));
+            step.record(ChainRecord::SetForgottenIndex(skip_index));
         }
-        context.record(ChainRecord::FinishLockRecovery);
+        step.record(ChainRecord::FinishLockRecovery);
         true
     }
 
-    fn advance_pending_reports(&mut self, context: &mut Context) {
-        let cut_version = context.cut_version();
+    fn advance_pending_reports(&mut self, step: &mut Step, chain: &mut Chain) {
+        let cut_version = step.cut_version();
         // A refusal does not change the cut's version.
         let is_refusal_check_due =
-            !context.refused_indexes.is_empty() && context.now_ms() >= self.next_fetch_ms;
+            !chain.refused_indexes.is_empty() && step.now_ms() >= self.next_fetch_ms;
         if std::mem::replace(&mut self.checked_cut_version, cut_version) != cut_version
             || is_refusal_check_due
         {
             for (peer, report) in std::mem::take(&mut self.pending_reports) {
-                if let Err(InvalidData(reason)) = self.count_report(context, peer, report) {
-                    context.ban(peer, reason);
+                if let Err(InvalidData(reason)) = self.count_report(step, chain, peer, report) {
+                    step.ban(peer, reason);
                 }
             }
         }
-        if !self.pending_reports.is_empty() && context.poll_deadline(self.next_fetch_ms) {
-            self.next_fetch_ms = context.schedule(FETCH_INTERVAL_MS);
+        if !self.pending_reports.is_empty() && step.poll_deadline(self.next_fetch_ms) {
+            self.next_fetch_ms = step.schedule(FETCH_INTERVAL_MS);
             for (&peer, report) in &self.pending_reports {
-                context.fetch_queue.push(peer, FetchReason::Heads(report.heads.clone()));
+                chain.fetch_queue.push(peer, FetchReason::Heads(report.heads.clone()));
             }
         }
     }
 
-    fn adopt_own_batch(&mut self, context: &mut Context) {
-        self.own_batches.retain(|_, (_, batch)| !context.is_applied(batch));
-        let lock = context.state().get_lock(context.member).cloned();
-        let pending = context.state().outbox().pending();
+    fn adopt_own_batch(&mut self, step: &mut Step) {
+        self.own_batches.retain(|_, (_, batch)| !step.is_applied(batch));
+        let lock = step.state().get_lock(step.member).cloned();
+        let pending = step.state().outbox().pending();
         let known_headers =
             [lock.as_deref().map(Batch::header), pending.map(|pending| &pending.header)];
         if self.own_batches.values().any(|(_, batch)| {
             !known_headers.contains(&Some(batch.header()))
-                && context.state().reveals_rollback(batch.header().index)
+                && step.state().reveals_rollback(batch.header().index)
         }) {
-            context.record(ChainRecord::ReportRollback);
+            step.record(ChainRecord::ReportRollback);
         }
         let most_reported = self.own_batches.values().max_by_key(|(reporters, _)| reporters.len());
         if let Some((_, batch)) = most_reported.filter(|_| lock.is_none()) {
-            context.record(ChainRecord::create_lock([batch.clone()]));
-        } else if lock.is_none() && context.state().outbox().is_pending_unconfirmed() {
-            context.record(PaymentsRecord::RequeueBatch);
+            step.record(ChainRecord::create_lock([batch.clone()]));
+        } else if lock.is_none() && step.state().outbox().is_pending_unconfirmed() {
+            step.record(PaymentsRecord::RequeueBatch);
         }
     }
 
-    fn send_queries(&mut self, context: &mut Context) {
-        let (now_ms, indexes) = (context.now_ms(), list_head_indexes(context));
-        let failure_end = context.state().get_failure_log(context.member).end;
+    fn send_queries(&mut self, step: &mut Step) {
+        let (now_ms, indexes) = (step.now_ms(), list_head_indexes(step));
+        let failure_end = step.state().get_failure_log(step.member).end;
         self.next_query_ms = now_ms + QUERY_TIMEOUT_MS;
-        for (peer, query_ms) in context.committee.members().zip(&mut self.query_ms) {
-            if self.reporters.contains(peer) || !context.peers.is_reachable(peer, now_ms) {
+        for (peer, query_ms) in step.committee.members().zip(&mut self.query_ms) {
+            if self.reporters.contains(peer) || !step.peers.is_reachable(peer, now_ms) {
                 continue;
             }
             if *query_ms <= now_ms {
                 *query_ms = now_ms + QUERY_TIMEOUT_MS;
-                context.send(
+                step.send(
                     peer,
                     CatchUpMessage::LockQuery {
                         nonce: self.nonce,
@@ -234,36 +238,36 @@ impl LockRecovery {
             }
             self.next_query_ms = self.next_query_ms.min(*query_ms);
         }
-        context.wake_at(self.next_query_ms);
+        step.wake_at(self.next_query_ms);
     }
 }
 
 /// Reports a rollback that replication or a certificate has revealed, or resumes a reported one.
-pub(crate) fn report_due_rollback(context: &mut Context) {
-    if context.state().is_rollback_due() {
-        context.record(ChainRecord::ReportRollback);
-    } else if context.state().is_rollback_interrupted() {
-        context.record(ChainRecord::ResumeRollback);
+pub(crate) fn report_due_rollback(step: &mut Step) {
+    if step.state().is_rollback_due() {
+        step.record(ChainRecord::ReportRollback);
+    } else if step.state().is_rollback_interrupted() {
+        step.record(ChainRecord::ResumeRollback);
     }
 }
 
 /// Answers the query of `peer`, whose `indexes` are checked. A member answers while it is recovering
 /// itself, so that a whole network can restart.
 pub(crate) fn create_lock_report(
-    context: &Context,
+    step: &Step,
     peer: MemberId,
     nonce: u64,
     indexes: &[u64],
     failure_end: FailurePosition,
 ) -> LockReport {
-    let state = context.state();
-    let heads = context.committee.members().map(|payer| (payer, state.cut().get_index(payer)));
+    let state = step.state();
+    let heads = step.committee.members().map(|payer| (payer, state.cut().get_index(payer)));
     let mut locks = state.get_locked_chain(peer).batches.iter();
     LockReport {
         nonce,
         later_heads: heads.filter(|&(payer, index)| index > indexes[payer.index()]).collect(),
         lock: locks.find(|lock| lock.header().index > indexes[peer.index()]).cloned(),
-        failed_ids: find_copy_for_recovery(context, peer, failure_end).map(Box::new),
+        failed_ids: find_copy_for_recovery(step, peer, failure_end).map(Box::new),
     }
 }
 
@@ -278,90 +282,107 @@ mod tests {
 
     const REPORTER: MemberId = MemberId(1);
 
-    fn merge_head(context: &mut Context, cut: &Cut, payer: MemberId) {
-        apply_certified(context, Vec::from_iter(cut.get_entry(payer)), Vec::new()).unwrap();
+    fn merge_head(step: &mut Step, chain: &mut Chain, cut: &Cut, payer: MemberId) {
+        _ = apply_certified(step, chain, Vec::from_iter(cut.get_entry(payer)), Vec::new()).unwrap();
     }
 
     #[test]
     fn report_counts_once_the_cut_reaches_the_lowest_reported_heads() {
         for reported_indexes in [[2, 9], [9, 2]] {
             let (network, payer) = (TestNetwork::new(4, 0), MemberId(3));
-            let mut context = Context::from_test_network(&network);
+            let mut step = Step::from_test_network(&network);
+            let chain = &mut Chain::from_test_step(&step);
+            let failure_backup =
+                &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
             let (mut recovery, mut cut) =
-                (LockRecovery::new(&mut context), Cut::new(&network.committee));
+                (LockRecovery::new(&mut step), Cut::new(&network.committee));
             for index in reported_indexes {
                 let (nonce, later_heads) = (recovery.nonce, vec![(payer, index)]);
                 let report = LockReport { nonce, later_heads, lock: None, failed_ids: None };
-                recovery.handle_report(&mut context, REPORTER, report).unwrap();
+                recovery.handle_report(&mut step, chain, failure_backup, REPORTER, report).unwrap();
             }
             for is_counted in [false, true] {
                 network.pay(&mut cut, payer, &[]);
-                merge_head(&mut context, &cut, payer);
-                recovery.advance(&mut context);
+                merge_head(&mut step, chain, &cut, payer);
+                recovery.advance(&mut step, chain);
                 assert_eq!(recovery.reporters.contains(REPORTER), is_counted);
             }
         }
     }
 
     /// Starts a recovery, and ends its first step with a report of `lock` from every other member.
-    fn recover_locks(context: &mut Context, lock: Batch) {
-        context.begin_test_recovery();
-        let mut recovery = LockRecovery::new(context);
+    fn recover_locks(
+        step: &mut Step,
+        chain: &mut Chain,
+        failure_backup: &mut FailureBackup,
+        lock: Batch,
+    ) {
+        step.begin_test_recovery();
+        let mut recovery = LockRecovery::new(step);
         for reporter in (1..4).map(MemberId) {
             let (nonce, lock) = (recovery.nonce, Some(lock.clone().into()));
             let report = LockReport { nonce, later_heads: Vec::new(), lock, failed_ids: None };
-            recovery.handle_report(context, reporter, report).unwrap();
+            recovery.handle_report(step, chain, failure_backup, reporter, report).unwrap();
         }
-        assert!(recovery.advance(context));
+        assert!(recovery.advance(step, chain));
     }
 
     #[test]
     fn successor_of_an_adopted_header_restarts_the_abstention_but_is_no_new_rollback() {
         let network = TestNetwork::new(4, 0);
-        let mut context = Context::from_test_network(&network);
-        let (mut cut, member) = (Cut::new(&network.committee), context.member);
-        recover_locks(&mut context, network.pay(&mut cut, member, &[]));
-        assert!(context.state().is_rollback_reported());
-        merge_head(&mut context, &cut, member);
-        context.record(ChainRecord::SetAbstention(None));
+        let mut step = Step::from_test_network(&network);
+        let chain = &mut Chain::from_test_step(&step);
+        let failure_backup =
+            &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
+        let (mut cut, member) = (Cut::new(&network.committee), step.member);
+        recover_locks(&mut step, chain, failure_backup, network.pay(&mut cut, member, &[]));
+        assert!(step.state().is_rollback_reported());
+        merge_head(&mut step, chain, &cut, member);
+        step.record(ChainRecord::SetAbstention(None));
 
-        recover_locks(&mut context, network.pay(&mut cut, member, &[]));
-        merge_head(&mut context, &cut, member);
-        assert!(!context.state().is_rollback_reported());
-        assert!(context.state().abstention().is_some());
+        recover_locks(&mut step, chain, failure_backup, network.pay(&mut cut, member, &[]));
+        merge_head(&mut step, chain, &cut, member);
+        assert!(!step.state().is_rollback_reported());
+        assert!(step.state().abstention().is_some());
 
         network.pay(&mut cut, member, &[]);
-        merge_head(&mut context, &cut, member);
-        assert!(context.state().is_rollback_reported());
+        merge_head(&mut step, chain, &cut, member);
+        assert!(step.state().is_rollback_reported());
     }
 
     #[test]
     fn restart_changes_neither_the_wait_for_repeatable_events_nor_its_limit() {
         let network = TestNetwork::new(4, 100);
-        let mut context = Context::from_test_network(&network);
-        let (mut cut, member) = (Cut::new(&network.committee), context.member);
-        recover_locks(&mut context, network.pay(&mut cut, member, &[]));
+        let mut step = Step::from_test_network(&network);
+        let chain = &mut Chain::from_test_step(&step);
+        let failure_backup =
+            &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
+        let (mut cut, member) = (Cut::new(&network.committee), step.member);
+        recover_locks(&mut step, chain, failure_backup, network.pay(&mut cut, member, &[]));
         for is_repeatable in [true, false] {
             network.pay(&mut cut, REPORTER, &[(member, 5)]);
-            merge_head(&mut context, &cut, REPORTER);
-            context.begin_test_recovery();
-            assert_eq!(context.state().may_repeat_all_events(REPORTER), is_repeatable);
-            context.record(FeedRecord::LimitRepeatableEvents);
+            merge_head(&mut step, chain, &cut, REPORTER);
+            step.begin_test_recovery();
+            assert_eq!(step.state().may_repeat_all_events(REPORTER), is_repeatable);
+            step.record(FeedRecord::LimitRepeatableEvents);
         }
     }
 
     #[test]
     fn report_whose_lock_is_applied_counts_only_with_the_next_lock() {
         let network = TestNetwork::new(4, 0);
-        let mut context = Context::from_test_network(&network);
-        let (mut recovery, member) = (LockRecovery::new(&mut context), context.member);
+        let mut step = Step::from_test_network(&network);
+        let chain = &mut Chain::from_test_step(&step);
+        let failure_backup =
+            &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
+        let (mut recovery, member) = (LockRecovery::new(&mut step), step.member);
         let mut cut = Cut::new(&network.committee);
         let applied_lock = network.pay(&mut cut, member, &[]);
-        merge_head(&mut context, &cut, member);
+        merge_head(&mut step, chain, &cut, member);
         for (lock, expected_count) in [(applied_lock, 0), (network.pay(&mut cut, member, &[]), 1)] {
             let (nonce, lock) = (recovery.nonce, Some(lock.into()));
             let report = LockReport { nonce, later_heads: Vec::new(), lock, failed_ids: None };
-            recovery.handle_report(&mut context, REPORTER, report).unwrap();
+            recovery.handle_report(&mut step, chain, failure_backup, REPORTER, report).unwrap();
             assert_eq!(recovery.reporters.len(), 1 + expected_count);
             assert_eq!(recovery.own_batches.len(), expected_count);
         }

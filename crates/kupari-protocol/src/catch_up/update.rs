@@ -2,6 +2,7 @@
 //!
 //! Every head can have a certificate of its own, so even an honest answer can take seconds to verify.
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use std::vec;
 
@@ -10,9 +11,10 @@ use kupari_types::ledger::LedgerUpdate;
 use kupari_types::{Batch, CutEntry, Head, MemberId, PaymentList};
 
 use crate::catch_up::cut_sync::MAX_UPDATE_BATCHES;
-use crate::chain::apply::{apply_with_view, is_unknown};
+use crate::chain::Chain;
+use crate::chain::apply::{CutChange, apply_with_view, is_unknown};
 use crate::message::CutUpdate;
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payer_order};
 use crate::step::peers::{BATCH_COST_US, PAIRING_COST_US};
 
@@ -31,13 +33,13 @@ pub(crate) struct PendingUpdate {
 
 impl PendingUpdate {
     /// Checks the structure of `update`, which names each header at most once.
-    pub fn new(context: &Context, update: CutUpdate) -> Result<Self, InvalidData> {
-        check_payer_order(context, update.entries.iter().map(CutEntry::payer))?;
+    pub fn new(step: &Step, update: CutUpdate) -> Result<Self, InvalidData> {
+        check_payer_order(step, update.entries.iter().map(CutEntry::payer))?;
         let mut positions =
             update.batches.iter().map(|(head, _)| (head.header().payer, head.header().index));
         if positions.len() > MAX_UPDATE_BATCHES
             || !positions.clone().is_sorted_by(|left, right| left < right)
-            || !positions.all(|(payer, _)| context.committee.contains(payer))
+            || !positions.all(|(payer, _)| step.committee.contains(payer))
         {
             return Err(InvalidData(
                 "update with too many batches, or not in order of payer and index",
@@ -46,8 +48,7 @@ impl PendingUpdate {
         let byte_count = get_encoded_size(&update);
         let ledger_update = update.view.map(|signed| {
             let signature = signed.signature();
-            let view =
-                signed.verify(&context.committee).ok_or(InvalidData("invalid ledger view"))?;
+            let view = signed.verify(&step.committee).ok_or(InvalidData("invalid ledger view"))?;
             Ok(LedgerUpdate { view: view.into(), signature, entries: Vec::new() })
         });
         Ok(Self {
@@ -64,42 +65,46 @@ impl PendingUpdate {
     /// Does one step's work on the update from `peer`. Returns the update unless it is finished.
     pub fn advance(
         mut self,
-        context: &mut Context,
+        step: &mut Step,
+        chain: &mut Chain,
         peer: MemberId,
-    ) -> Result<Option<Self>, InvalidData> {
-        let (first_count, mut has_more) = (context.verifier.pairing_count(), true);
-        while has_more && context.verifier.pairing_count() < first_count + PAIRINGS_PER_STEP {
-            has_more = self.verify_next_head(context)?;
+    ) -> Result<ControlFlow<CutChange, Self>, InvalidData> {
+        let (first_count, mut has_more) = (chain.verifier.pairing_count(), true);
+        while has_more && chain.verifier.pairing_count() < first_count + PAIRINGS_PER_STEP {
+            has_more = self.verify_next_head(step, chain)?;
         }
-        self.pairing_count += context.verifier.pairing_count() - first_count;
+        self.pairing_count += chain.verifier.pairing_count() - first_count;
         if has_more {
-            return Ok(Some(self));
+            return Ok(Continue(self));
         }
         let entry_heads = self.entries.iter().map(|entry| entry.head.clone());
         let heads: Vec<_> =
             entry_heads.chain(self.batches.iter().map(|(_, head)| head.clone())).collect();
-        apply_with_view(context, self.entries, self.batches, self.ledger_update)?;
-        let unused_count = heads.iter().filter(|head| is_unknown(context, head)).count() as u64;
+        let change = apply_with_view(step, chain, self.entries, self.batches, self.ledger_update)?;
+        let unused_count = heads.iter().filter(|head| is_unknown(step, head)).count() as u64;
         if unused_count > 0 {
-            context.fetch_queue.request_view(context.now.monotonic_ms);
+            chain.fetch_queue.request_view(step.now.monotonic_ms);
         }
         let cost_us =
             unused_count.min(self.pairing_count) * PAIRING_COST_US + unused_count * BATCH_COST_US;
-        context.peers.verification_us.charge_units(context.now.monotonic_ms, peer, cost_us);
-        Ok(None)
+        step.peers.verification_us.charge_units(step.now.monotonic_ms, peer, cost_us);
+        Ok(Break(change))
     }
 
     /// Verifies the next head if the cut lacks it. Returns whether there was one.
-    fn verify_next_head(&mut self, context: &mut Context) -> Result<bool, InvalidData> {
-        if let Some(entry) = self.unverified_entries.find(|entry| is_unknown(context, &entry.head))
-        {
-            let result = entry.verify(&context.committee, &mut context.verifier);
+    fn verify_next_head(
+        &mut self,
+        step: &mut Step,
+        chain: &mut Chain,
+    ) -> Result<bool, InvalidData> {
+        if let Some(entry) = self.unverified_entries.find(|entry| is_unknown(step, &entry.head)) {
+            let result = entry.verify(&step.committee, &mut chain.verifier);
             result.map_err(|_| InvalidData("invalid cut entry"))?;
             self.entries.push(entry);
         } else if let Some((head, payments)) =
-            self.unverified_batches.find(|(head, _)| is_unknown(context, head))
+            self.unverified_batches.find(|(head, _)| is_unknown(step, head))
         {
-            let result = context.verifier.verify_header(&head.certified);
+            let result = chain.verifier.verify_header(&head.certified);
             result.map_err(|_| InvalidData("invalid certificate"))?;
             self.batches.push((Arc::new(Batch::new(head.to_signed(), payments)), head));
         } else {
@@ -133,16 +138,17 @@ mod tests {
     fn update_is_verified_in_steps_and_its_sender_pays_only_for_unusable_heads() {
         for (deposit, expected_index) in [(19, 20), (0, 0)] {
             let network = TestNetwork::new(300, deposit);
-            let mut context = Context::from_test_network(&network);
-            let mut pending = PendingUpdate::new(&context, create_update(&network)).ok();
+            let mut step = Step::from_test_network(&network);
+            let chain = &mut Chain::from_test_step(&step);
+            let mut pending = PendingUpdate::new(&step, create_update(&network)).ok();
             let mut pairing_counts = Vec::new();
             while let Some(update) = pending {
-                pending = update.advance(&mut context, PEER).unwrap();
-                pairing_counts.push(context.verifier.pairing_count());
+                pending = update.advance(&mut step, chain, PEER).unwrap().continue_value();
+                pairing_counts.push(chain.verifier.pairing_count());
             }
             assert_eq!(pairing_counts, [8, 16, 20]);
-            assert_eq!(context.state().cut().get_index(PEER), expected_index);
-            assert_eq!(context.peers.verification_us.is_in_debt(0, PEER), expected_index == 0);
+            assert_eq!(step.state().cut().get_index(PEER), expected_index);
+            assert_eq!(step.peers.verification_us.is_in_debt(0, PEER), expected_index == 0);
         }
     }
 
@@ -154,17 +160,18 @@ mod tests {
             (&network.ledger_keys, 21, Some((0, 0))),
             (&network.keys[PEER.index()], 20, None),
         ] {
-            let mut context = Context::from_test_network(&network);
+            let mut step = Step::from_test_network(&network);
+            let chain = &mut Chain::from_test_step(&step);
             let mut view = LedgerView { height: 1, ..LedgerView::from_genesis(&network.committee) };
             let account = &mut view.accounts[PEER.index()];
             (account.deposited, account.accepted_index) = (19, accepted_index);
             let view = Some(LedgerSigned::sign(&network.committee, signer.as_ref(), view).into());
             let update = CutUpdate { view, ..create_update(&network) };
-            let outcome = PendingUpdate::new(&context, update).ok().map(|mut update| {
-                while let Some(rest) = update.advance(&mut context, PEER).unwrap() {
+            let outcome = PendingUpdate::new(&step, update).ok().map(|mut update| {
+                while let Continue(rest) = update.advance(&mut step, chain, PEER).unwrap() {
                     update = rest;
                 }
-                (context.state().cut().get_index(PEER), context.state().ledger().height)
+                (step.state().cut().get_index(PEER), step.state().ledger().height)
             });
             assert_eq!(outcome, expected, "accepted_index {accepted_index}");
         }
@@ -174,9 +181,8 @@ mod tests {
     #[test]
     fn update_that_repeats_a_header_or_has_too_many_is_invalid() {
         let network = TestNetwork::new(300, 0);
-        let context = Context::from_test_network(&network);
-        let head =
-            network.certify(&network.create_batch(context.state().cut(), PEER, &[]), &[PEER]);
+        let step = Step::from_test_network(&network);
+        let head = network.certify(&network.create_batch(step.state().cut(), PEER, &[]), &[PEER]);
         let is_valid = |indexes: Vec<u64>| {
             let create_batch = |index| {
                 let mut head = Head::clone(&head);
@@ -184,7 +190,7 @@ mod tests {
                 (Arc::new(head), PaymentList::default())
             };
             let batches = indexes.into_iter().map(create_batch).collect();
-            PendingUpdate::new(&context, CutUpdate { batches, ..CutUpdate::default() }).is_ok()
+            PendingUpdate::new(&step, CutUpdate { batches, ..CutUpdate::default() }).is_ok()
         };
         let max_index = MAX_UPDATE_BATCHES as u64;
         assert!(is_valid((1..=max_index).collect()));

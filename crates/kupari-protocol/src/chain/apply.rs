@@ -13,14 +13,14 @@ use kupari_types::{
     MerkleTree,
 };
 
-use super::ledger_cut::{is_later_view, observe_update};
+use super::ledger_cut::{is_later_view, observe_view};
 use super::recent::AppliedBatch;
-use crate::catch_up::audit::{keep_released_locks, keep_replaced_heads};
+use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
-use crate::feed::incoming::IncomingBatch;
+use crate::chain::released::{keep_released_locks, keep_replaced_heads};
 use crate::message::Bundle;
 use crate::safety::Voter;
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// How many times an update is retried without the payers that it left insolvent.
@@ -28,14 +28,34 @@ const MAX_SOLVENCY_PASSES: usize = 8;
 /// How long a payee waits for the overdue block that ends a seal.
 const SEAL_TIMEOUT_MS: u64 = 2_000;
 
+/// An applied batch that pays the member.
+pub(crate) struct IncomingBatch {
+    pub applied: AppliedBatch,
+    /// The payer's total for the member before this batch.
+    pub total_before: u64,
+}
+
+/// What an update of the cut means for the other domains.
+#[derive(Default)]
+#[must_use = "the feed needs every change of the cut"]
+pub(crate) struct CutChange {
+    /// In the order in which they were applied.
+    pub incoming_batches: Vec<IncomingBatch>,
+    /// The payers whose heads moved without their batches.
+    pub merged_payers: Vec<MemberId>,
+    /// A payer with a certified header that is not on the chain of its head.
+    pub diverged_payer: Option<MemberId>,
+}
+
 /// Applies the batches of a bundle whose `certificate` is verified.
 pub(crate) fn apply_bundle(
-    context: &mut Context,
+    step: &mut Step,
+    chain: &mut Chain,
     bundle: &Bundle,
     tree: &MerkleTree,
     certificate: &Arc<Certificate>,
-) -> Result<(), InvalidData> {
-    let (state, voter) = (context.state(), context.get_voter());
+) -> Result<CutChange, InvalidData> {
+    let (state, voter) = (step.state(), chain.get_voter(step));
     let get_funded_lock = |batch: &Arc<Batch>| {
         let header = batch.header();
         let lock = state.get_lock(header.payer).filter(|lock| lock.digest() == batch.digest());
@@ -52,40 +72,41 @@ pub(crate) fn apply_bundle(
             heads: heads.clone(),
         };
         // Only a payer's or payee's client waits for this record. The feed hurries it for a payee.
-        match bundle.find_batch(context.member) {
-            Some(_) => context.record(record),
-            None => context.record_lazily(record),
+        match bundle.find_batch(step.member) {
+            Some(_) => step.record(record),
+            None => step.record_lazily(record),
         }
         let applied =
             locks.into_iter().zip(heads).map(|(batch, head)| AppliedBatch { batch, head });
-        publish_applied(context, applied.collect());
-        return Ok(());
+        let incoming_batches = publish_applied(step, chain, applied.collect());
+        return Ok(CutChange { incoming_batches, ..CutChange::default() });
     }
     let heads = Head::create_all(&bundle.batches, certificate, tree);
     let batches = bundle.batches.iter().cloned().zip(heads);
-    apply_certified(context, Vec::new(), batches.collect())
+    apply_certified(step, chain, Vec::new(), batches.collect())
 }
 
 /// Applies a prefix of a locked chain, whose last header is the verified `certified`.
 pub(crate) fn apply_locks(
-    context: &mut Context,
+    step: &mut Step,
+    chain: &mut Chain,
     locks: &[Arc<Batch>],
     certified: CertifiedHeader,
-) -> Result<(), InvalidData> {
-    let Some((last, ancestors)) = locks.split_last() else { return Ok(()) };
+) -> Result<CutChange, InvalidData> {
+    let Some((last, ancestors)) = locks.split_last() else { return Ok(CutChange::default()) };
     let head = Arc::new(Head { certified, signature: last.signed().signature });
     if ancestors.is_empty() || head.is_from_ledger() {
-        return apply_certified(context, Vec::new(), vec![(last.clone(), head)]);
+        return apply_certified(step, chain, Vec::new(), vec![(last.clone(), head)]);
     }
     // The certificate certifies the ancestors too, but is no receipt for them.
-    let tip = context.state().cut().get_tip(last.header().payer);
+    let tip = step.state().cut().get_tip(last.header().payer);
     let totals = Arc::new(tip.append_checked(locks.iter().map(Arc::as_ref)).totals().clone());
-    apply_certified(context, vec![CutEntry { head, totals }], Vec::new())
+    apply_certified(step, chain, vec![CutEntry { head, totals }], Vec::new())
 }
 
 /// Returns whether `head` is later than the member's head of that payer, or a header that conflicts with it.
-pub(crate) fn is_unknown(context: &Context, head: &Head) -> bool {
-    let own_head = context.state().cut().get_head(head.header().payer);
+pub(crate) fn is_unknown(step: &Step, head: &Head) -> bool {
+    let own_head = step.state().cut().get_head(head.header().payer);
     own_head.is_none_or(|own| {
         own.header().index < head.header().index || own.header().conflicts_with(head.header())
     })
@@ -94,66 +115,66 @@ pub(crate) fn is_unknown(context: &Context, head: &Head) -> bool {
 /// Applies as much as leaves the cut solvent. The caller has verified `entries`, and the
 /// certificates of `batches`, whose payers are members.
 pub(crate) fn apply_certified(
-    context: &mut Context,
+    step: &mut Step,
+    chain: &mut Chain,
     entries: Vec<CutEntry>,
     batches: Vec<(Arc<Batch>, Arc<Head>)>,
-) -> Result<(), InvalidData> {
-    apply_with_view(context, entries, batches, None)
+) -> Result<CutChange, InvalidData> {
+    apply_with_view(step, chain, entries, batches, None)
 }
 
 /// Like [`apply_certified`]. Also observes the view of the verified `ledger_update`, if it is a later
 /// one and the resulting cut covers its accepted cut.
 pub(crate) fn apply_with_view(
-    context: &mut Context,
+    step: &mut Step,
+    chain: &mut Chain,
     mut entries: Vec<CutEntry>,
     mut batches: Vec<(Arc<Batch>, Arc<Head>)>,
     ledger_update: Option<LedgerUpdate>,
-) -> Result<(), InvalidData> {
+) -> Result<CutChange, InvalidData> {
     // A batch that the ledger has executed enters the cut only through its seal.
-    batches.retain(|(_, head)| is_unknown(context, head) && !head.is_from_ledger());
+    batches.retain(|(_, head)| is_unknown(step, head) && !head.is_from_ledger());
     // A certificate does not cover the payer's signature, which a checkpoint needs.
     let is_locked = |batch: &Batch| {
-        context
-            .state()
+        step.state()
             .get_lock(batch.header().payer)
             .is_some_and(|lock| lock.signed() == batch.signed())
     };
     let unlocked =
         batches.iter().map(|(batch, _)| batch.as_ref()).filter(|batch| !is_locked(batch));
-    if !Batch::verify_signatures(&context.committee, unlocked) {
+    if !Batch::verify_signatures(&step.committee, unlocked) {
         return Err(InvalidData("invalid payer signature"));
     }
-    entries.retain(|entry| {
-        !context.check_conflicting_head(&entry.head) && !context.check_shrunk_totals(entry)
-    });
-    batches.retain(|(_, head)| !context.check_conflicting_head(head));
-    entries.retain(|entry| !skips_awaited_seal(context, entry.head.header()));
+    let mut change = CutChange::default();
+    entries.retain(|entry| !chain.check_entry(step, &mut change, entry));
+    batches.retain(|(_, head)| !chain.check_conflicting_head(step, &mut change, head));
+    entries.retain(|entry| !skips_awaited_seal(step, chain, entry.head.header()));
 
     let with_view =
-        ledger_update.filter(|update| is_later_view(context, &update.view)).and_then(|update| {
+        ledger_update.filter(|update| is_later_view(step, &update.view)).and_then(|update| {
             let selection =
-                select_solvent(context, &update.view, entries.clone(), batches.clone())?;
-            let is_covered = context.committee.members().all(|payer| {
+                select_solvent(step, chain, &update.view, entries.clone(), batches.clone())?;
+            let is_covered = step.committee.members().all(|payer| {
                 update.view.get_account(payer).accepted_index <= selection.cut.get_index(payer)
             });
             is_covered.then_some((selection, update))
         });
     let (selection, ledger_update) = with_view.unzip();
     let selection =
-        selection.or_else(|| select_solvent(context, context.state().ledger(), entries, batches));
+        selection.or_else(|| select_solvent(step, chain, step.state().ledger(), entries, batches));
     if let Some(Selection { entries, batches, .. }) = selection
         && entries.len() + batches.len() > 0
     {
         if !entries.is_empty() {
             tracing::info!(payer_count = entries.len(), "merged a peer's cut");
         }
-        record_advance(context, entries, batches);
+        record_advance(step, chain, &mut change, entries, batches);
     }
     if let Some(update) = ledger_update {
         tracing::info!(height = update.view.height, "observed a peer's ledger block");
-        observe_update(context, &update);
+        observe_view(step, chain, &mut change, &update);
     }
-    Ok(())
+    Ok(change)
 }
 
 /// Entries and batches that can be applied together, and the resulting cut.
@@ -165,14 +186,14 @@ struct Selection {
 
 /// Selects what leaves the cut solvent under `view`, unless that takes over [`MAX_SOLVENCY_PASSES`].
 fn select_solvent(
-    context: &Context,
+    step: &Step,
+    chain: &Chain,
     view: &LedgerView,
     mut entries: Vec<CutEntry>,
     mut batches: Vec<(Arc<Batch>, Arc<Head>)>,
 ) -> Option<Selection> {
-    let view_age_ms =
-        context.view_age.compute_age_ms(&context.committee, view.height, context.now_ms());
-    let voter = Voter { view, view_age_ms, ..context.get_voter() };
+    let view_age_ms = chain.view_age.compute_age_ms(&step.committee, view.height, step.now_ms());
+    let voter = Voter { view, view_age_ms, ..chain.get_voter(step) };
     entries.retain(|entry| is_safe_from_release(&voter, entry.head.header()));
     batches.retain(|(_, head)| is_safe_from_release(&voter, head.header()));
     for _ in 0..MAX_SOLVENCY_PASSES {
@@ -198,17 +219,17 @@ fn select_solvent(
 
 /// Returns whether `header` is beyond a seal that the next block will bring, and that may execute a
 /// locked payment to this member. That seal is the only certificate from which it gets a receipt.
-fn skips_awaited_seal(context: &Context, header: &Header) -> bool {
-    let (state, payer) = (context.state(), header.payer);
-    let block_interval_ms = context.committee.genesis().parameters.block_interval_ms;
+fn skips_awaited_seal(step: &Step, chain: &Chain, header: &Header) -> bool {
+    let (state, payer) = (step.state(), header.payer);
+    let block_interval_ms = step.committee.genesis().parameters.block_interval_ms;
     let mut locks = state.get_locked_chain(payer).batches.iter();
     state.ledger().get_account(payer).seal.is_some()
         && !header.is_seal()
         && locks.any(|lock| {
             lock.header().generation() < header.generation()
-                && lock.payments().iter_payee(context.member).next().is_some()
+                && lock.payments().iter_payee(step.member).next().is_some()
         })
-        && context.get_voter().view_age_ms <= block_interval_ms.saturating_add(SEAL_TIMEOUT_MS)
+        && chain.get_voter(step).view_age_ms <= block_interval_ms.saturating_add(SEAL_TIMEOUT_MS)
 }
 
 /// Returns whether no release that the member has missed can have taken the funds of `header`.
@@ -229,46 +250,49 @@ fn is_safe_from_release(voter: &Voter<'_>, header: &Header) -> bool {
 
 /// Merges `entries` and then applies `batches`, which together leave the cut solvent.
 pub(crate) fn record_advance(
-    context: &mut Context,
+    step: &mut Step,
+    chain: &mut Chain,
+    change: &mut CutChange,
     entries: Vec<CutEntry>,
     batches: Vec<(Arc<Batch>, Arc<Head>)>,
 ) {
-    context.merged_payers.extend(entries.iter().map(CutEntry::payer));
+    change.merged_payers.extend(entries.iter().map(CutEntry::payer));
     let mut applied: Vec<_> =
-        entries.iter().filter_map(|entry| find_executed_lock(context, &entry.head)).collect();
+        entries.iter().filter_map(|entry| find_executed_lock(step, &entry.head)).collect();
     let batch_payers = batches.iter().map(|(batch, _)| batch.header().payer);
     let payers = MemberSet::from_iter(entries.iter().map(CutEntry::payer).chain(batch_payers));
-    let locks = payers.iter().flat_map(|payer| &context.state().get_locked_chain(payer).batches);
+    let locks = payers.iter().flat_map(|payer| &step.state().get_locked_chain(payer).batches);
     let locks = locks.cloned().collect();
-    keep_replaced_heads(context, &entries);
-    context.record(ChainRecord::Advance { entries, batches: batches.clone() });
-    keep_released_locks(
-        context,
-        locks,
-        &batches.iter().map(|(batch, _)| *batch.digest()).collect(),
-    );
+    keep_replaced_heads(step, &entries);
+    step.record(ChainRecord::Advance { entries, batches: batches.clone() });
+    keep_released_locks(step, locks, &batches.iter().map(|(batch, _)| *batch.digest()).collect());
     applied.extend(batches.into_iter().map(|(batch, head)| AppliedBatch { batch, head }));
-    publish_applied(context, applied);
+    change.incoming_batches.extend(publish_applied(step, chain, applied));
 }
 
 /// Returns the lock that `head` has executed, if it is a seal.
-fn find_executed_lock(context: &Context, head: &Head) -> Option<AppliedBatch> {
-    let chain = context.state().get_locked_chain(head.header().payer);
+fn find_executed_lock(step: &Step, head: &Head) -> Option<AppliedBatch> {
+    let chain = step.state().get_locked_chain(head.header().payer);
     let batch = chain.find_prefix(&head.header().previous)?.last()?.clone();
     Some(AppliedBatch { head: head.certify_previous(batch.header())?.into(), batch })
 }
 
-/// Hands batches that were just applied, in this order, to the feed and to the recent batches.
-fn publish_applied(context: &mut Context, batches: Vec<AppliedBatch>) {
-    queue_incoming(context, &batches);
+/// Adds `batches`, which were just applied in this order, to the recent ones. Returns those that pay the member.
+fn publish_applied(
+    step: &Step,
+    chain: &mut Chain,
+    batches: Vec<AppliedBatch>,
+) -> Vec<IncomingBatch> {
+    let incoming_batches = list_incoming(step, &batches);
     // Peers take a batch that the ledger has executed only through its seal.
     for applied in batches.into_iter().filter(|applied| !applied.head.is_from_ledger()) {
-        context.recent.push(applied);
+        chain.recent.push(applied);
     }
+    incoming_batches
 }
 
-fn queue_incoming(context: &mut Context, batches: &[AppliedBatch]) {
-    let (member, first_incoming) = (context.member, context.incoming_batches.len());
+fn list_incoming(step: &Step, batches: &[AppliedBatch]) -> Vec<IncomingBatch> {
+    let (member, mut incoming_batches) = (step.member, Vec::new());
     let mut totals = BTreeMap::new();
     for applied in batches.iter().rev() {
         let amount: u64 =
@@ -276,14 +300,13 @@ fn queue_incoming(context: &mut Context, batches: &[AppliedBatch]) {
         let payer = applied.batch.header().payer;
         if amount > 0 {
             let total =
-                totals.entry(payer).or_insert(context.state().cut().get_totals(payer).get(member));
+                totals.entry(payer).or_insert(step.state().cut().get_totals(payer).get(member));
             *total -= amount;
-            context
-                .incoming_batches
-                .push(IncomingBatch { applied: applied.clone(), total_before: *total });
+            incoming_batches.push(IncomingBatch { applied: applied.clone(), total_before: *total });
         }
     }
-    context.incoming_batches[first_incoming..].reverse();
+    incoming_batches.reverse();
+    incoming_batches
 }
 
 #[cfg(test)]
@@ -297,30 +320,32 @@ mod tests {
     fn skip_above_a_fork_is_merged_if_the_reservation_covers_its_outflow() {
         for (reserved_outflow, expected_index) in [(4, 0), (5, 3)] {
             let (network, payer) = (TestNetwork::new(4, 100), MemberId(1));
-            let mut context = Context::from_test_network(&network);
+            let mut step = Step::from_test_network(&network);
+            let chain = &mut Chain::from_test_step(&step);
             let (mut cut, mut view) =
-                (context.state().cut().clone(), context.state().ledger().as_ref().clone());
+                (step.state().cut().clone(), step.state().ledger().as_ref().clone());
             let account = &mut view.accounts[payer.index()];
             account.status = AccountStatus::Closed;
             account.reservation = Some(Reservation { index: 2, outflow: reserved_outflow });
-            context.record(ChainRecord::ObserveView(view.into()));
+            step.record(ChainRecord::ObserveView(view.into()));
             network.pay(&mut cut, payer, &[(MemberId(2), 5)]);
             network.pay(&mut cut, payer, &[]);
             let entries = Vec::from_iter(cut.get_entry(payer));
-            apply_certified(&mut context, entries, Vec::new()).unwrap();
-            assert_eq!(context.state().cut().get_index(payer), expected_index);
+            _ = apply_certified(&mut step, chain, entries, Vec::new()).unwrap();
+            assert_eq!(step.state().cut().get_index(payer), expected_index);
         }
     }
 
     #[test]
     fn executed_lock_keeps_its_total_when_later_batches_arrive_with_its_seal() {
         let (network, payer) = (TestNetwork::new(4, 100), MemberId(1));
-        let mut context = Context::from_test_network(&network);
-        let (mut cut, payee) = (context.state().cut().clone(), context.member);
+        let mut step = Step::from_test_network(&network);
+        let chain = &mut Chain::from_test_step(&step);
+        let (mut cut, payee) = (step.state().cut().clone(), step.member);
         network.pay(&mut cut, payer, &[]);
-        apply_certified(&mut context, Vec::from_iter(cut.get_entry(payer)), Vec::new()).unwrap();
-        context
-            .record(ChainRecord::create_lock([network.pay(&mut cut, payer, &[(payee, 5)]).into()]));
+        _ = apply_certified(&mut step, chain, Vec::from_iter(cut.get_entry(payer)), Vec::new())
+            .unwrap();
+        step.record(ChainRecord::create_lock([network.pay(&mut cut, payer, &[(payee, 5)]).into()]));
         let header = cut.get_tip(payer).create_seal_header(1, 0);
         let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
         let seal = CutEntry { head, totals: cut.get_totals(payer).clone().into() };
@@ -328,8 +353,8 @@ mod tests {
         let batches = [&[][..], &[(payee, 7)]].map(|payments| {
             (network.pay(&mut cut, payer, payments).into(), cut.get_head(payer).unwrap().clone())
         });
-        apply_certified(&mut context, vec![seal], batches.into()).unwrap();
-        let totals = context.incoming_batches.iter().map(|incoming| incoming.total_before);
+        let change = apply_certified(&mut step, chain, vec![seal], batches.into()).unwrap();
+        let totals = change.incoming_batches.iter().map(|incoming| incoming.total_before);
         assert_eq!(Vec::from_iter(totals), [0, 5]);
     }
 }

@@ -8,75 +8,106 @@ use std::sync::Arc;
 use kupari_types::ledger::FraudProof;
 use kupari_types::{CutEntry, Head, SignedHeader};
 
+use crate::chain::Chain;
+use crate::chain::apply::CutChange;
 use crate::chain::record::ChainRecord;
-use crate::step::context::Context;
+use crate::step::Step;
 
-impl Context {
+impl Chain {
     /// Records the evidence if `unverified` and `verified` prove a double spend.
-    pub fn check_double_spend(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
-        self.note_conflict(verified, unverified);
+    pub fn check_double_spend(
+        &mut self,
+        step: &mut Step,
+        verified: &SignedHeader,
+        unverified: &SignedHeader,
+    ) {
+        self.note_conflict(step, verified, unverified);
         if verified.header.is_double_spend_with(&unverified.header) {
             let proof = FraudProof::DoubleSpend(Box::new([verified.clone(), unverified.clone()]));
             // In this order, so that repeating a known conflict costs no signature check.
-            if self.state().is_new_evidence(&proof) && unverified.verify(&self.committee) {
-                self.record(ChainRecord::KeepEvidence(proof));
+            if step.state().is_new_evidence(&proof) && unverified.verify(&step.committee) {
+                step.record(ChainRecord::KeepEvidence(proof));
             }
         }
     }
 
     /// Remembers two headers at one index, if it is that of the payer's head or the next. Anybody
     /// can replay old ones, and a pair far ahead would hide every conflicting header below its index.
-    fn note_conflict(&mut self, verified: &SignedHeader, unverified: &SignedHeader) {
+    fn note_conflict(&mut self, step: &Step, verified: &SignedHeader, unverified: &SignedHeader) {
         let header = &verified.header;
-        let head_index = self.state().cut().get_index(header.payer);
+        let head_index = step.state().cut().get_index(header.payer);
         if header.conflicts_with(&unverified.header)
             && header.index == unverified.header.index
             && (head_index..=head_index + 1).contains(&header.index)
             && self.conflicts.is_new(header)
-            && unverified.verify(&self.committee)
+            && unverified.verify(&step.committee)
         {
-            self.conflicts.insert(header, self.now.monotonic_ms);
+            self.conflicts.insert(header, step.now.monotonic_ms);
         }
     }
 
     /// Returns whether the verified `head` conflicts with the member's own, and records the evidence.
-    pub fn check_conflicting_head(&mut self, head: &Arc<Head>) -> bool {
-        let (cut, header) = (self.state().cut(), head.header());
+    pub fn check_conflicting_head(
+        &mut self,
+        step: &mut Step,
+        change: &mut CutChange,
+        head: &Arc<Head>,
+    ) -> bool {
+        let (cut, header) = (step.state().cut(), head.header());
         if header.index.checked_sub(1) == Some(cut.get_index(header.payer))
             && header.previous != *cut.get_head_digest(header.payer)
         {
-            self.diverged_payer = Some(header.payer);
+            change.diverged_payer = Some(header.payer);
         }
-        let own_head = self.state().cut().get_head(head.header().payer);
+        let own_head = step.state().cut().get_head(head.header().payer);
         let Some(own_head) = own_head.filter(|own| own.header().conflicts_with(head.header()))
         else {
             return false;
         };
-        self.record_evidence(FraudProof::ConflictingCertificates([own_head.clone(), head.clone()]));
-        self.diverged_payer = Some(header.payer);
+        record_evidence(
+            step,
+            FraudProof::ConflictingCertificates([own_head.clone(), head.clone()]),
+        );
+        change.diverged_payer = Some(header.payer);
         true
     }
 
     /// Returns whether the verified, later `entry` has a smaller total than the member's own, and
     /// records the evidence.
-    pub fn check_shrunk_totals(&mut self, entry: &CutEntry) -> bool {
-        let cut = self.state().cut();
+    pub fn check_shrunk_totals(
+        &mut self,
+        step: &mut Step,
+        change: &mut CutChange,
+        entry: &CutEntry,
+    ) -> bool {
+        let cut = step.state().cut();
         let Some(own_entry) = cut.get_entry(entry.payer()).filter(|_| !cut.is_monotonic(entry))
         else {
             return false;
         };
-        self.record_evidence(FraudProof::ShrunkTotals(Box::new([own_entry, entry.clone()])));
-        self.diverged_payer = Some(entry.payer());
+        record_evidence(step, FraudProof::ShrunkTotals(Box::new([own_entry, entry.clone()])));
+        change.diverged_payer = Some(entry.payer());
         let refused_index = self.refused_indexes.entry(entry.payer()).or_default();
         *refused_index = entry.head.header().index.max(*refused_index);
         true
     }
 
-    /// Records `proof`, whose halves are verified, if it has a conflict and is new.
-    pub fn record_evidence(&mut self, proof: FraudProof) {
-        if proof.has_conflict() && self.state().is_new_evidence(&proof) {
-            self.record(ChainRecord::KeepEvidence(proof));
-        }
+    /// Returns whether the verified `entry` contradicts the member's cut, and records the evidence.
+    pub fn check_entry(
+        &mut self,
+        step: &mut Step,
+        change: &mut CutChange,
+        entry: &CutEntry,
+    ) -> bool {
+        self.check_conflicting_head(step, change, &entry.head)
+            || self.check_shrunk_totals(step, change, entry)
+    }
+}
+
+/// Records `proof`, whose halves are verified, if it has a conflict and is new.
+pub(crate) fn record_evidence(step: &mut Step, proof: FraudProof) {
+    if proof.has_conflict() && step.state().is_new_evidence(&proof) {
+        step.record(ChainRecord::KeepEvidence(proof));
     }
 }
 
@@ -87,27 +118,29 @@ mod tests {
 
     use super::*;
     use crate::aggregation::aggregator::Aggregator;
+    use crate::aggregation::pacemaker::Pacemaker;
     use crate::aggregation::ranking::Ranking;
     use crate::aggregation::relay::Relay;
 
     #[test]
     fn conflicts_far_ahead_of_the_cut_do_not_hide_later_ones() {
         let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
-        let mut context = Context::from_test_network(&network);
-        let (mut aggregator, ranking) =
-            (Aggregator::new(&context), Ranking::new(&network.committee));
-        let cut = context.state().cut().clone();
+        let mut step = Step::from_test_network(&network);
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+        let chain = &mut Chain::from_test_step(&step);
+        let (mut aggregator, ranking) = (Aggregator::new(&step), Ranking::new(&network.committee));
+        let cut = step.state().cut().clone();
         let sign_skip = |index, nonce| {
             let header = Header { index, ..cut.create_skip_header(payer, 0, [nonce; 16]) };
             header.sign(&network.committee, network.keys[1].as_ref())
         };
         for nonce in [1, 2] {
             let batch = Arc::new(Batch::new(sign_skip(u64::MAX, nonce), PaymentList::default()));
-            assert!(aggregator.handle_submit(&mut context, payer, batch).is_ok());
+            assert!(aggregator.handle_submit(&mut step, chain, payer, batch).is_ok());
         }
-        aggregator.advance(&mut context, &ranking, &Relay::default());
-        assert!(!context.peers.is_banned(payer, 0));
-        context.check_double_spend(&sign_skip(1, 1), &sign_skip(1, 2));
-        assert!(context.conflicts.is_suspect(&sign_skip(1, 1).header, 0));
+        aggregator.advance(&mut step, chain, pacemaker, &ranking, &Relay::default());
+        assert!(!step.peers.is_banned(payer, 0));
+        chain.check_double_spend(&mut step, &sign_skip(1, 1), &sign_skip(1, 2));
+        assert!(chain.conflicts.is_suspect(&sign_skip(1, 1).header, 0));
     }
 }

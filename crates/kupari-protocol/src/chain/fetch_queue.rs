@@ -2,8 +2,13 @@
 
 use std::collections::VecDeque;
 
-use kupari_types::{Cut, MemberId};
+use kupari_types::{Batch, Cut, MemberId};
 
+use super::Chain;
+use crate::step::Step;
+
+/// The least time between unlimited requests while a bundle waits for the update.
+pub(crate) const URGENT_SPACING_MS: u64 = 100;
 /// How long requests ask for a later ledger view too, after a sign that the member lacks one.
 const VIEW_REQUEST_DURATION_MS: u64 = 5_000;
 
@@ -80,4 +85,17 @@ impl FetchQueue {
     pub fn remove_obsolete(&mut self, cut: &Cut, is_reachable: impl Fn(MemberId) -> bool) {
         self.claims.retain(|claim| !claim.reason.has_lapsed(cut) && is_reachable(claim.peer));
     }
+}
+
+/// Notes that the member cannot endorse `batch` yet. If it has the parent, it lacks a block or funds.
+pub(crate) fn note_deferred_batch(step: &mut Step, chain: &mut Chain, batch: &Batch) {
+    if batch.header().index.saturating_sub(1) == step.state().cut().get_index(batch.header().payer)
+    {
+        chain.fetch_queue.request_view(step.now.monotonic_ms);
+    }
+}
+
+/// Returns the index of each payer's head, in member order.
+pub(crate) fn list_head_indexes(step: &Step) -> Vec<u64> {
+    step.committee.members().map(|payer| step.state().cut().get_index(payer)).collect()
 }

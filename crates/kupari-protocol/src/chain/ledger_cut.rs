@@ -12,59 +12,79 @@ use kupari_types::{CutEntry, MemberId};
 
 use super::apply::record_advance;
 use crate::Effect;
-use crate::catch_up::cut_sync::list_head_indexes;
+use crate::chain::Chain;
+use crate::chain::apply::CutChange;
+use crate::chain::fetch_queue::list_head_indexes;
 use crate::chain::record::ChainRecord;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// Returns whether `view` may replace the observed one.
-pub(crate) fn is_later_view(context: &Context, view: &LedgerView) -> bool {
-    let observed = context.state().ledger();
+pub(crate) fn is_later_view(step: &Step, view: &LedgerView) -> bool {
+    let observed = step.state().ledger();
     observed.height < view.height && view.may_follow(observed)
 }
 
 /// Observes the block of `update`, or asks for the accepted heads that the cut and `update` lack.
-pub(crate) fn observe_update(context: &mut Context, update: &LedgerUpdate) {
+pub(crate) fn observe_update(
+    step: &mut Step,
+    chain: &mut Chain,
+    update: &LedgerUpdate,
+) -> CutChange {
+    let mut change = CutChange::default();
+    observe_view(step, chain, &mut change, update);
+    change
+}
+
+pub(super) fn observe_view(
+    step: &mut Step,
+    chain: &mut Chain,
+    change: &mut CutChange,
+    update: &LedgerUpdate,
+) {
     let (LedgerUpdate { view, signature, entries }, observed) =
-        (update, context.state().ledger().clone());
-    if !is_later_view(context, view) {
+        (update, step.state().ledger().clone());
+    if !is_later_view(step, view) {
         return;
     }
-    let cut = context.state().cut();
+    let cut = step.state().cut();
     let is_ahead = |payer: MemberId| view.get_account(payer).accepted_index > cut.get_index(payer);
     let entries: Vec<_> = entries.iter().filter(|entry| is_ahead(entry.payer())).cloned().collect();
-    if entries.len() < context.committee.members().filter(|&payer| is_ahead(payer)).count() {
-        return context.effects.push(Effect::FetchLedgerHeads(list_head_indexes(context)));
+    if entries.len() < step.committee.members().filter(|&payer| is_ahead(payer)).count() {
+        return step.effects.push(Effect::FetchLedgerHeads(list_head_indexes(step)));
     }
     if !entries.is_empty() {
-        merge_entries(context, entries);
+        merge_entries(step, chain, change, entries);
     }
-    context.record_lazily(match view.has_same_state(&observed) {
+    step.record_lazily(match view.has_same_state(&observed) {
         true => ChainRecord::ObserveUnchangedView(view.get_stamp()),
         false => ChainRecord::ObserveView(view.clone()),
     });
-    context.record_lazily(ChainRecord::SetViewSignature(*signature));
+    step.record_lazily(ChainRecord::SetViewSignature(*signature));
 }
 
 /// Records the accepted `entry` of an unsettleable payer, unless the state has it or a later one.
-pub(crate) fn keep_accepted_head(context: &mut Context, entry: &CutEntry) {
-    let stored = context.state().accepted_heads().get(&entry.payer());
+pub(crate) fn keep_accepted_head(step: &mut Step, entry: &CutEntry) {
+    let stored = step.state().accepted_heads().get(&entry.payer());
     if stored.is_none_or(|stored| stored.head.header().index < entry.head.header().index) {
-        context.record(ChainRecord::KeepAcceptedHead(entry.clone()));
+        step.record(ChainRecord::KeepAcceptedHead(entry.clone()));
     }
 }
 
 /// The ledger's signature makes `entries` valid, so neither certificates nor funds are checked.
-fn merge_entries(context: &mut Context, mut entries: Vec<CutEntry>) {
-    entries.retain(|entry| {
-        !context.check_conflicting_head(&entry.head) && !context.check_shrunk_totals(entry)
-    });
+fn merge_entries(
+    step: &mut Step,
+    chain: &mut Chain,
+    change: &mut CutChange,
+    mut entries: Vec<CutEntry>,
+) {
+    entries.retain(|entry| !chain.check_entry(step, change, entry));
     // A head that certifies a lock is applied as a batch, which its payees may have to fetch.
     let mut batches = Vec::new();
     entries.retain(|CutEntry { head, .. }| {
-        let lock = context.state().get_lock(head.header().payer);
+        let lock = step.state().get_lock(head.header().payer);
         let lock = lock.filter(|lock| lock.header() == head.header());
         batches.extend(lock.map(|lock| (Arc::clone(lock), head.clone())));
         lock.is_none()
     });
-    record_advance(context, entries, batches);
+    record_advance(step, chain, change, entries, batches);
 }

@@ -73,6 +73,16 @@ impl ChainRecord {
     pub fn create_lock(batches: impl IntoIterator<Item = Arc<Batch>>) -> Self {
         Self::Lock(batches.into_iter().map(LoggedBatch::Whole).collect())
     }
+
+    pub fn changes_cut_or_view(&self) -> bool {
+        matches!(
+            self,
+            Self::CertifyLocks { .. }
+                | Self::Advance { .. }
+                | Self::ObserveView(_)
+                | Self::ObserveUnchangedView(_)
+        )
+    }
 }
 
 impl MemberState {

@@ -6,7 +6,8 @@ use kupari_types::ledger::Transaction;
 use kupari_types::{Header, get_generation};
 
 use crate::Effect;
-use crate::step::context::Context;
+use crate::chain::Chain;
+use crate::step::Step;
 use crate::step::gate::Action;
 
 /// How long a header may stay uncertified after the member has seen one that conflicts with it.
@@ -24,35 +25,35 @@ pub(crate) struct Seals {
 impl Seals {
     /// `outstanding` is the member's uncertified header, with the time for which a quorum has been
     /// connected since it was sent.
-    pub fn advance(&mut self, context: &mut Context, outstanding: Option<(&Header, u64)>) {
-        let height = context.state().ledger().height;
+    pub fn advance(&mut self, step: &mut Step, chain: &Chain, outstanding: Option<(&Header, u64)>) {
+        let height = step.state().ledger().height;
         if std::mem::replace(&mut self.report_height, height) != height
-            && let Some(permit) = context.get_voter().permit_reports(context.member)
+            && let Some(permit) = chain.get_voter(step).permit_reports(step.member)
         {
-            context.after_commit(Action::Report(permit));
+            step.after_commit(Action::Report(permit));
         }
         if let Some((header, age_ms)) = outstanding
-            && is_stuck(context, header, age_ms)
+            && is_stuck(step, chain, header, age_ms)
             && self.request_height.replace(height) != Some(height)
         {
             tracing::warn!(index = header.index, age_ms, "requesting a seal of the member's chain");
             let request = Transaction::RequestSeal { generation: header.generation() };
-            context.effects.push(Effect::SubmitTransaction(request));
+            step.effects.push(Effect::SubmitTransaction(request));
         }
     }
 }
 
 /// Returns whether a seal has stopped the generation of the member's head.
-pub(crate) fn is_chain_sealed(context: &Context) -> bool {
-    let (state, member) = (context.state(), context.member);
+pub(crate) fn is_chain_sealed(step: &Step) -> bool {
+    let (state, member) = (step.state(), step.member);
     get_generation(state.cut().get_index(member)) < state.ledger().get_account(member).generation
 }
 
-fn is_stuck(context: &Context, header: &Header, age_ms: u64) -> bool {
-    let is_split = context.conflicts.is_suspect(header, context.now_ms());
-    !is_chain_sealed(context)
+fn is_stuck(step: &Step, chain: &Chain, header: &Header, age_ms: u64) -> bool {
+    let is_split = chain.conflicts.is_suspect(header, step.now_ms());
+    !is_chain_sealed(step)
         && (is_split && age_ms >= SPLIT_TIMEOUT_MS
-            || context.state().recovery().is_some() && age_ms >= RECOVERY_TIMEOUT_MS)
+            || step.state().recovery().is_some() && age_ms >= RECOVERY_TIMEOUT_MS)
 }
 
 #[cfg(test)]
@@ -63,15 +64,16 @@ mod tests {
 
     #[test]
     fn stuck_payer_requests_one_seal_without_waiting_for_a_block() {
-        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-        let header = context.state().cut().create_skip_header(context.member, 0, [0; 16]);
-        context.conflicts.insert(&header, 0);
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+        let chain = &mut Chain::from_test_step(&step);
+        let header = step.state().cut().create_skip_header(step.member, 0, [0; 16]);
+        chain.conflicts.insert(&header, 0);
         let mut seals = Seals::default();
         for (age_ms, expected_count) in
             [(SPLIT_TIMEOUT_MS - 1, 0), (SPLIT_TIMEOUT_MS, 1), (SPLIT_TIMEOUT_MS + 1, 1)]
         {
-            seals.advance(&mut context, Some((&header, age_ms)));
-            let requests = context.effects.iter().filter(|effect| {
+            seals.advance(&mut step, chain, Some((&header, age_ms)));
+            let requests = step.effects.iter().filter(|effect| {
                 matches!(effect, Effect::SubmitTransaction(Transaction::RequestSeal { .. }))
             });
             assert_eq!(requests.count(), expected_count, "age_ms {age_ms}");

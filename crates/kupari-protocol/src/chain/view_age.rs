@@ -15,9 +15,10 @@ use std::collections::BTreeMap;
 use kupari_types::{Committee, MemberId};
 use rand::RngExt;
 
+use crate::chain::Chain;
 use crate::message::ChainMessage;
 use crate::safety::{UNKNOWN_VIEW_AGE_MS, compute_max_view_age_ms};
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// How long the answers to one nonce are collected. A bound is too high by at most this time.
 const ROUND_DURATION_MS: u64 = 4_000;
@@ -83,37 +84,45 @@ impl ViewAge {
 }
 
 /// Starts a round of queries, if the view is stale and only other members can show otherwise.
-pub(crate) fn query_bounds(context: &mut Context) {
-    if context.view_age.own_bound.is_some() || !context.get_voter().is_view_stale() {
+pub(crate) fn query_bounds(step: &mut Step, chain: &mut Chain) {
+    if chain.view_age.own_bound.is_some() || !chain.get_voter(step).is_view_stale() {
         return;
     }
     let end_ms =
-        context.view_age.round.as_ref().map_or(0, |round| round.start_ms + ROUND_DURATION_MS);
-    if context.poll_deadline(end_ms) {
-        let (nonce, start_ms) = (context.rng.random(), context.now_ms());
-        context.view_age.round = Some(Round { nonce, start_ms, answers: BTreeMap::new() });
-        context.schedule(ROUND_DURATION_MS);
-        context.list_reachable_peers().into_iter().for_each(|peer| send_bound_query(context, peer));
+        chain.view_age.round.as_ref().map_or(0, |round| round.start_ms + ROUND_DURATION_MS);
+    if step.poll_deadline(end_ms) {
+        let (nonce, start_ms) = (step.rng.random(), step.now_ms());
+        chain.view_age.round = Some(Round { nonce, start_ms, answers: BTreeMap::new() });
+        step.schedule(ROUND_DURATION_MS);
+        step.list_reachable_peers()
+            .into_iter()
+            .for_each(|peer| send_bound_query(step, chain, peer));
     }
 }
 
 /// Asks `peer` for its bound, if a round is under way.
-pub(crate) fn send_bound_query(context: &mut Context, peer: MemberId) {
-    if let Some(Round { nonce, start_ms, .. }) = context.view_age.round
-        && context.now_ms() < start_ms + ROUND_DURATION_MS
+pub(crate) fn send_bound_query(step: &mut Step, chain: &Chain, peer: MemberId) {
+    if let Some(Round { nonce, start_ms, .. }) = chain.view_age.round
+        && step.now_ms() < start_ms + ROUND_DURATION_MS
     {
-        context.send(peer, ChainMessage::HeightBoundQuery { nonce });
+        step.send(peer, ChainMessage::HeightBoundQuery { nonce });
     }
 }
 
-pub(crate) fn answer_bound_query(context: &mut Context, peer: MemberId, nonce: u64) {
-    if let Some(height_ms) = context.view_age.get_bound_ms(context.now_ms()) {
-        context.send(peer, ChainMessage::HeightBound { nonce, height_ms });
+pub(crate) fn answer_bound_query(step: &mut Step, chain: &Chain, peer: MemberId, nonce: u64) {
+    if let Some(height_ms) = chain.view_age.get_bound_ms(step.now_ms()) {
+        step.send(peer, ChainMessage::HeightBound { nonce, height_ms });
     }
 }
 
-pub(crate) fn handle_bound(context: &mut Context, peer: MemberId, nonce: u64, height_ms: u64) {
-    let (now_ms, view_age) = (context.now_ms(), &mut context.view_age);
+pub(crate) fn handle_bound(
+    step: &mut Step,
+    chain: &mut Chain,
+    peer: MemberId,
+    nonce: u64,
+    height_ms: u64,
+) {
+    let (now_ms, view_age) = (step.now_ms(), &mut chain.view_age);
     let Some(round) = view_age.round.as_mut().filter(|round| round.nonce == nonce) else { return };
     if round.answers.insert(peer, height_ms).is_some() {
         return;
@@ -121,8 +130,11 @@ pub(crate) fn handle_bound(context: &mut Context, peer: MemberId, nonce: u64, he
     let mut answers = Vec::from_iter(round.answers.values().copied());
     answers.sort_unstable();
     let outage_ms = view_age.peer_bound.map_or(0, |bound| bound.compute_outage_ms(round.start_ms));
-    let new_bound = (answers.get(context.committee.fault_tolerance()))
-        .map(|&height_ms| HeightBound { height_ms, monotonic_ms: round.start_ms, outage_ms });
+    let new_bound = (answers.get(step.committee.fault_tolerance())).map(|&height_ms| HeightBound {
+        height_ms,
+        monotonic_ms: round.start_ms,
+        outage_ms,
+    });
     let bounds = view_age.peer_bound.into_iter().chain(new_bound);
     view_age.peer_bound = bounds.min_by_key(|bound| bound.extrapolate_ms(now_ms));
 }
@@ -142,12 +154,13 @@ mod tests {
 
     #[test]
     fn view_ages_with_the_monotonic_clock_whatever_the_wall_clock_shows() {
-        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-        context.view_age.own_bound = Some(HeightBound::from_answer(&context.committee, 0, 0));
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+        let chain = &mut Chain::from_test_step(&step);
+        chain.view_age.own_bound = Some(HeightBound::from_answer(&step.committee, 0, 0));
         for unix_ms in [0, u64::MAX / 2] {
             for monotonic_ms in [HALF_WINDOW_MS, HALF_WINDOW_MS + 1] {
-                context.now = Time { monotonic_ms, unix_ms };
-                assert_eq!(context.get_voter().is_view_stale(), monotonic_ms > HALF_WINDOW_MS);
+                step.now = Time { monotonic_ms, unix_ms };
+                assert_eq!(chain.get_voter(&step).is_view_stale(), monotonic_ms > HALF_WINDOW_MS);
             }
         }
     }
@@ -163,32 +176,34 @@ mod tests {
 
     #[test]
     fn blocker_distinguishes_an_unknown_age_from_an_old_view() {
-        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-        context.now.monotonic_ms = HALF_WINDOW_MS + 1;
-        let bound = HeightBound::from_answer(&context.committee, 0, 0);
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+        let chain = &mut Chain::from_test_step(&step);
+        step.now.monotonic_ms = HALF_WINDOW_MS + 1;
+        let bound = HeightBound::from_answer(&step.committee, 0, 0);
         for (own_bound, expected_blocker) in [
             (None, "the ledger's current height"),
             (Some(bound), "a ledger block younger than half the closing window"),
         ] {
-            context.view_age.own_bound = own_bound;
-            assert_eq!(context.get_voter().get_blocker(), Some(expected_blocker));
+            chain.view_age.own_bound = own_bound;
+            assert_eq!(chain.get_voter(&step).get_blocker(), Some(expected_blocker));
         }
     }
 
     #[test]
     fn one_byzantine_answer_makes_a_view_neither_fresh_nor_stale() {
         for (byzantine_ms, honest_ms) in [(0, HALF_WINDOW_MS + 1), (u64::MAX, HALF_WINDOW_MS)] {
-            let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-            context.view_age.own_bound = None;
-            query_bounds(&mut context);
-            let nonce = context.view_age.round.as_ref().unwrap().nonce;
-            handle_bound(&mut context, MemberId(1), nonce, byzantine_ms);
-            handle_bound(&mut context, MemberId(2), !nonce, 0);
-            assert!(context.get_voter().is_view_stale());
+            let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+            let chain = &mut Chain::from_test_step(&step);
+            chain.view_age.own_bound = None;
+            query_bounds(&mut step, chain);
+            let nonce = chain.view_age.round.as_ref().unwrap().nonce;
+            handle_bound(&mut step, chain, MemberId(1), nonce, byzantine_ms);
+            handle_bound(&mut step, chain, MemberId(2), !nonce, 0);
+            assert!(chain.get_voter(&step).is_view_stale());
             for peer in [2, 3].map(MemberId) {
-                handle_bound(&mut context, peer, nonce, honest_ms);
+                handle_bound(&mut step, chain, peer, nonce, honest_ms);
             }
-            assert_eq!(context.get_voter().is_view_stale(), honest_ms > HALF_WINDOW_MS);
+            assert_eq!(chain.get_voter(&step).is_view_stale(), honest_ms > HALF_WINDOW_MS);
         }
     }
 }

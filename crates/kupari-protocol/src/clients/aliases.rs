@@ -12,20 +12,20 @@ use crate::api::{
     parse_quoted_key,
 };
 use crate::history::IdState;
-use crate::leader::Committed;
-use crate::step::context::Context;
+use crate::state::Committed;
+use crate::step::Step;
 
 /// Returns a payment that may be paid and whose id is an alias of `id`, or else `NotFound`.
 pub(super) fn find_alias_payment(
-    context: &Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     id: &str,
 ) -> io::Result<Result<PaymentView, RequestError>> {
     // Before data version 4, the quotes of an `Idempotency-Key` became part of the id.
     let quoted_id = format!("\"{}\"", id.replace('\\', r"\\").replace('"', r#"\""#));
     for mut alias in iter_path_aliases(id).chain(parse_quoted_key(id)).chain([quoted_id]) {
-        if context.ids.resolve_id(committed.history, &mut alias)? == IdState::Used
-            && let Ok(payment) = get_payment(context, committed, &alias, HashMap::new())?
+        if step.working.ids.resolve_id(committed.history, &mut alias)? == IdState::Used
+            && let Ok(payment) = get_payment(step, committed, &alias, HashMap::new())?
             && !matches!(payment.status, PaymentStatus::Failed(failure) if failure != Failure::PossibleDuplicate)
         {
             return Ok(Ok(payment));
@@ -36,31 +36,31 @@ pub(super) fn find_alias_payment(
 
 /// Returns whether a cancellation may have named the unused `id` before a proxy normalized its path.
 pub(super) fn has_cancelled_alias(
-    context: &Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     id: &str,
 ) -> io::Result<bool> {
     let Some(mut alias) = find_path_segment(id).map(str::to_owned) else { return Ok(false) };
-    let (state, key) = (context.state(), &context.failure_key);
-    Ok(match context.ids.resolve_id(committed.history, &mut alias)? {
+    let (state, key) = (step.state(), &step.working.failure_key);
+    Ok(match step.working.ids.resolve_id(committed.history, &mut alias)? {
         IdState::Cancelled => true,
         IdState::Unused => key.find_failure(state, &alias) == Some(Failure::Cancelled),
         // Reading the payment instead would decode a batch for each row of a request.
-        IdState::Used => (state.get_failure_log(context.member).ids)
+        IdState::Used => (state.get_failure_log(step.member).ids)
             .contains(&key.compute_failed_id(&alias, Failure::Cancelled)),
     })
 }
 
 /// Replaces `id`, the content of `quoted_key`, by that key if only the key has been used or cancelled.
 pub(super) fn resolve_quoted_key(
-    context: &Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     id: &mut String,
     mut quoted_key: String,
 ) -> io::Result<()> {
-    if context.ids.resolve_id(committed.history, id)? == IdState::Unused
-        && (context.ids.resolve_id(committed.history, &mut quoted_key)? != IdState::Unused
-            || context.failure_key.find_failure(context.state(), &quoted_key).is_some())
+    if step.working.ids.resolve_id(committed.history, id)? == IdState::Unused
+        && (step.working.ids.resolve_id(committed.history, &mut quoted_key)? != IdState::Unused
+            || step.working.failure_key.find_failure(step.state(), &quoted_key).is_some())
     {
         *id = quoted_key;
     }

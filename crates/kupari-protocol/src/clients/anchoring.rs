@@ -16,7 +16,7 @@ use crate::api::{
 };
 use crate::node_io::Origin;
 use crate::state::MemberState;
-use crate::step::context::Context;
+use crate::step::Step;
 
 pub(super) type Answer = Result<Response, RequestError>;
 
@@ -45,23 +45,23 @@ impl Default for HeldAnswers {
 
 /// Returns the lowest index at which a header can follow all changes to the queue in `state`, or
 /// `None` if a certified one does already, or the account pays nothing any more.
-fn find_anchor_index(context: &Context, state: &MemberState) -> Option<u64> {
+fn find_anchor_index(step: &Step, state: &MemberState) -> Option<u64> {
     let pending = state.outbox().pending().map(|batch| &batch.header);
-    if state.ledger().get_account(context.member).status != AccountStatus::Active {
+    if state.ledger().get_account(step.member).status != AccountStatus::Active {
         None
     } else if state.outbox().has_unanchored_change() {
-        Some(pending.map_or(state.cut().get_index(context.member), |header| header.index) + 1)
+        Some(pending.map_or(state.cut().get_index(step.member), |header| header.index) + 1)
     } else {
         pending.filter(|header| !header.is_skip()).map(|header| header.index)
     }
 }
 
 /// A seal may drop a skip even if it is certified, and follows no change itself. So neither is an anchor.
-fn is_anchored(context: &Context, state: &MemberState, anchor_index: u64) -> bool {
-    let head = state.cut().get_head(context.member).map(|head| &head.certified.header);
+fn is_anchored(step: &Step, state: &MemberState, anchor_index: u64) -> bool {
+    let head = state.cut().get_head(step.member).map(|head| &head.certified.header);
     head.is_some_and(|header| {
         header.index >= anchor_index && !header.is_skip() && !header.is_seal()
-    }) || find_anchor_index(context, state).is_none()
+    }) || find_anchor_index(step, state).is_none()
 }
 
 fn is_saved(payment: &PaymentView) -> bool {
@@ -100,28 +100,26 @@ impl HeldAnswers {
     /// Sends `answer`, which was built from the `committed` state, as soon as that is safe.
     pub fn send_answer(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
         committed: &MemberState,
         origin: Origin,
         answer: Answer,
     ) {
         let row_count = if self.is_sole_writer { count_queue_rows(&answer) } else { 0 };
-        let Some(anchor_index) = find_anchor_index(context, committed).filter(|_| row_count > 0)
+        let Some(anchor_index) = find_anchor_index(step, committed).filter(|_| row_count > 0)
         else {
-            return context.respond(origin, answer);
+            return step.respond(origin, answer);
         };
         self.row_count += row_count;
-        let deadline_ms = context.schedule(COMMIT_TIMEOUT_MS);
+        let deadline_ms = step.schedule(COMMIT_TIMEOUT_MS);
         self.answers.push_back(HeldAnswer { origin, answer, anchor_index, deadline_ms });
     }
 
-    pub fn advance(&mut self, context: &mut Context, committed: &MemberState) {
+    pub fn advance(&mut self, step: &mut Step, committed: &MemberState) {
         while let Some(held) = self.answers.front() {
-            let is_safe =
-                !self.is_sole_writer || is_anchored(context, committed, held.anchor_index);
-            let Some(held) = self
-                .answers
-                .pop_front_if(|held| is_safe || context.poll_deadline(held.deadline_ms))
+            let is_safe = !self.is_sole_writer || is_anchored(step, committed, held.anchor_index);
+            let Some(held) =
+                self.answers.pop_front_if(|held| is_safe || step.poll_deadline(held.deadline_ms))
             else {
                 return;
             };
@@ -129,7 +127,7 @@ impl HeldAnswers {
             let reason = "a quorum to certify the changes to the queue, which are on one disk";
             let answer =
                 if is_safe { held.answer } else { Err(RequestError::NotReady(reason.to_owned())) };
-            context.respond(held.origin, answer);
+            step.respond(held.origin, answer);
         }
     }
 
@@ -147,18 +145,13 @@ mod tests {
 
     #[test]
     fn answer_is_held_until_the_leader_knows_that_it_is_no_sole_writer() {
-        let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
-        context.record(PaymentsRecord::CancelId("id".to_owned()));
-        let (committed, mut answers) = (context.state().clone(), HeldAnswers::default());
-        answers.send_answer(
-            &mut context,
-            &committed,
-            Origin::Local(0),
-            Err(RequestError::NotFound),
-        );
-        assert!(context.effects.is_empty());
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
+        step.record(PaymentsRecord::CancelId("id".to_owned()));
+        let (committed, mut answers) = (step.state().clone(), HeldAnswers::default());
+        answers.send_answer(&mut step, &committed, Origin::Local(0), Err(RequestError::NotFound));
+        assert!(step.effects.is_empty());
         answers.is_sole_writer = false;
-        answers.advance(&mut context, &committed);
-        assert_eq!(context.effects.len(), 1);
+        answers.advance(&mut step, &committed);
+        assert_eq!(step.effects.len(), 1);
     }
 }

@@ -8,8 +8,9 @@ use super::anchoring::Answer;
 use super::unbacked_failures::{UnbackedFailures, is_account_closed};
 use crate::api::{COMMIT_TIMEOUT_MS, Failure, PaymentStatus, PaymentView, RequestError, Response};
 use crate::node_io::Origin;
+use crate::payments::failure_backup::FailureBackup;
 use crate::state::MemberState;
-use crate::step::context::Context;
+use crate::step::Step;
 
 struct Cancellation {
     origin: Origin,
@@ -29,7 +30,7 @@ pub(super) struct Cancellations {
 
 /// Returns whether `answer` to a cancellation, a submission or a request for events says that an id is never paid, and a
 /// rollback of the `committed` state could change that.
-pub(super) fn needs_backup(context: &Context, committed: &MemberState, answer: &Answer) -> bool {
+pub(super) fn needs_backup(step: &Step, committed: &MemberState, answer: &Answer) -> bool {
     let has_failed = match answer {
         Ok(Response::Payment(payment)) => {
             matches!(payment.status, PaymentStatus::Failed(_))
@@ -37,11 +38,11 @@ pub(super) fn needs_backup(context: &Context, committed: &MemberState, answer: &
         Ok(Response::Submitted(results)) => (results.iter().flatten())
             .any(|submission| matches!(submission.payment.status, PaymentStatus::Failed(_))),
         Ok(Response::Events { events, .. }) => {
-            UnbackedFailures::new(context).find_event(events).is_some()
+            UnbackedFailures::new(step).find_event(events).is_some()
         }
         answer => *answer == Err(RequestError::NotFound),
     };
-    has_failed && !is_account_closed(context, committed)
+    has_failed && !is_account_closed(step, committed)
 }
 
 fn count_rows(answer: &Answer) -> usize {
@@ -56,29 +57,34 @@ impl Cancellations {
     /// Takes an `answer` that was built from the `committed` state.
     pub fn hold_answer(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        failure_backup: &mut FailureBackup,
         committed: &MemberState,
         origin: Origin,
         answer: Answer,
     ) {
-        let failure_count = committed.get_failure_log(context.member).end.count;
-        context.failure_backup.request_replication(failure_count);
-        context.wake_at(0);
-        let deadline_ms = context.now_ms() + COMMIT_TIMEOUT_MS;
+        let failure_count = committed.get_failure_log(step.member).end.count;
+        failure_backup.request_replication(failure_count);
+        step.wake_at(0);
+        let deadline_ms = step.now_ms() + COMMIT_TIMEOUT_MS;
         self.row_count += count_rows(&answer);
         self.answers.push_back(Cancellation { origin, answer, failure_count, deadline_ms });
     }
 
     /// Removes the oldest answer if it is safe. If it cannot become safe in time, an error replaces it.
-    pub fn pop_answer(&mut self, context: &mut Context) -> Option<(Origin, Answer)> {
-        let is_safe = context.failure_backup.is_replicated(self.answers.front()?.failure_count);
+    pub fn pop_answer(
+        &mut self,
+        step: &mut Step,
+        failure_backup: &FailureBackup,
+    ) -> Option<(Origin, Answer)> {
+        let is_safe = failure_backup.is_replicated(self.answers.front()?.failure_count);
         let Cancellation { origin, mut answer, .. } = self.answers.pop_front_if(|oldest| {
-            is_safe || !context.has_quorum_connected() || context.poll_deadline(oldest.deadline_ms)
+            is_safe || !step.has_quorum_connected() || step.poll_deadline(oldest.deadline_ms)
         })?;
         self.row_count -= count_rows(&answer);
         if !is_safe
             && let Ok(Response::Events { events, next_cursor }) = &mut answer
-            && let Some(index @ 1..) = UnbackedFailures::new(context).find_event(events)
+            && let Some(index @ 1..) = UnbackedFailures::new(step).find_event(events)
         {
             events.truncate(index);
             *next_cursor = events[index - 1].cursor;

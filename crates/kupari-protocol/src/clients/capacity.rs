@@ -4,7 +4,7 @@
 //! batch can pay, so that waiting ones never keep them out.
 
 use crate::api::{MAX_SUBMIT_PAYMENTS, PaymentRequest};
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// The ids, texts and metadata in the queue beyond which new payments need the reserve. Together
 /// with that, it keeps a snapshot within one message to a sibling.
@@ -26,23 +26,23 @@ pub(super) struct QueueSize {
 }
 
 impl QueueSize {
-    pub fn new(context: &Context) -> Self {
-        let outbox = context.state().outbox();
+    pub fn new(step: &Step) -> Self {
+        let outbox = step.state().outbox();
         Self { payment_count: outbox.queue().len(), text_bytes: outbox.queued_text_bytes() }
     }
 
     /// Counts `request` and returns true if the queue has room for it.
     pub fn admit_payment(
         &mut self,
-        context: &Context,
+        step: &Step,
         funds: &mut ReservedFunds,
         request: &PaymentRequest,
     ) -> bool {
-        let max_count = context.tuning.max_queued_payments;
+        let max_count = step.tuning.max_queued_payments;
         let is_admitted = self.payment_count < max_count && self.text_bytes < MAX_QUEUED_TEXT_BYTES
             || self.payment_count < max_count + max_count.min(MAX_SUBMIT_PAYMENTS)
                 && self.text_bytes < MAX_QUEUED_TEXT_BYTES + RESERVED_TEXT_BYTES
-                && funds.reserve_amount(context, request);
+                && funds.reserve_amount(step, request);
         if is_admitted {
             self.payment_count += 1;
             self.text_bytes += request.count_text_bytes();
@@ -54,14 +54,14 @@ impl QueueSize {
 impl ReservedFunds {
     /// Returns whether `request` has expired, or else is due and funded, and counts its amount. A rollback may
     /// still hold it for a confirmation, which a client can give only once it is queued.
-    fn reserve_amount(&mut self, context: &Context, request: &PaymentRequest) -> bool {
-        let state = context.state();
+    fn reserve_amount(&mut self, step: &Step, request: &PaymentRequest) -> bool {
+        let state = step.state();
         let header_index =
-            state.cut().get_index(context.member) + u64::from(state.outbox().pending().is_some());
+            state.cut().get_index(step.member) + u64::from(state.outbox().pending().is_some());
         if header_index != self.header_index {
             *self = Self { header_index, amount: 0 };
         }
-        let now_ms = context.clock.get_bounds(context.now).earliest_ms;
+        let now_ms = step.clock.get_bounds(step.now).earliest_ms;
         // It needs no funds and leaves the queue at once. The console dismisses an id in this way.
         if request.options.expires_at_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
             return true;
@@ -87,21 +87,21 @@ mod tests {
 
     #[test]
     fn full_queue_admits_expired_payments_up_to_the_reserve() {
-        let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-        context.tuning.max_queued_payments = 1;
-        let (mut size, mut funds) = (QueueSize::new(&context), ReservedFunds::default());
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+        step.tuning.max_queued_payments = 1;
+        let (mut size, mut funds) = (QueueSize::new(&step), ReservedFunds::default());
         let remittance = Remittance::new("id".to_owned(), String::new());
         let options = PaymentOptions { expires_at_ms: Some(0), ..PaymentOptions::default() }.into();
         let request = PaymentRequest { remittance, payee: MemberId(1), amount: 1, options };
-        let results = [(); 3].map(|()| size.admit_payment(&context, &mut funds, &request));
+        let results = [(); 3].map(|()| size.admit_payment(&step, &mut funds, &request));
         assert_eq!(results, [true, true, false]);
     }
 
     #[test]
     fn full_queue_admits_only_due_payments_up_to_the_balance_and_the_reserve() {
-        let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
-        context.tuning.max_queued_payments = 2;
-        let (mut size, mut funds) = (QueueSize::new(&context), ReservedFunds::default());
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
+        step.tuning.max_queued_payments = 2;
+        let (mut size, mut funds) = (QueueSize::new(&step), ReservedFunds::default());
         for (amount, process_after_ms, expected) in [
             (101, None, true),
             (101, None, true),
@@ -115,7 +115,7 @@ mod tests {
             let remittance = Remittance::new("id".to_owned(), String::new());
             let options = PaymentOptions { process_after_ms, ..PaymentOptions::default() }.into();
             let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
-            assert_eq!(size.admit_payment(&context, &mut funds, &request), expected, "{request:?}");
+            assert_eq!(size.admit_payment(&step, &mut funds, &request), expected, "{request:?}");
         }
     }
 }

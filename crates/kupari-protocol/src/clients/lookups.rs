@@ -12,7 +12,7 @@ use super::Call;
 use crate::api::RequestError;
 use crate::history::query::PaymentSearch;
 use crate::history::{HistoryEntry, HistoryPosition, HistoryStore, catch_damage};
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// A step reads no further entry once it has decoded this many payments.
 const MAX_STEP_COST: usize = 8_192;
@@ -37,14 +37,14 @@ impl Lookups {
     /// Returns the calls whose lookups have ended, each with its error if it has failed.
     pub fn advance(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
         history: &mut dyn HistoryStore,
     ) -> io::Result<Vec<(Call, Option<RequestError>)>> {
-        let (now_ms, mut finished) = (context.now_ms(), Vec::new());
+        let (now_ms, mut finished) = (step.now_ms(), Vec::new());
         if let Some(step_ms) = self.full_step_ms.take() {
             self.resume_ms = now_ms + MAX_PAUSE_MS.min((now_ms - step_ms) / 2);
         }
-        if self.calls.is_empty() || !context.poll_deadline(self.resume_ms) {
+        if self.calls.is_empty() || !step.poll_deadline(self.resume_ms) {
             return Ok(finished);
         }
         let mut reader = StepReader::default();
@@ -64,7 +64,7 @@ impl Lookups {
         }
         if reader.cost >= MAX_STEP_COST {
             self.full_step_ms = Some(now_ms);
-            context.wake_at(0);
+            step.wake_at(0);
         }
         Ok(finished)
     }

@@ -8,35 +8,36 @@ use crate::api::{Failure, PaymentStatus};
 use crate::feed::backfill::refuse_possible_duplicates;
 use crate::history::IdState;
 use crate::history::query::find_payments;
-use crate::leader::Committed;
+use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::failures::decide_failure;
 use crate::payments::id_registry::MAX_NORMALIZED_ID_BYTES;
 use crate::payments::record::PaymentsRecord;
+use crate::state::Committed;
 use crate::state::Stage;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// Cancels a queued payment, unless the chain may contain it after a restore.
 ///
 /// An unused id is cancelled too. A submission that got no definite answer may still be in a socket,
 /// a proxy or a sibling, and nothing but a record can keep it from being paid when it arrives.
 pub(super) fn cancel_payment(
-    context: &mut Context,
+    step: &mut Step,
     committed: &mut Committed<'_>,
     id: &mut String,
     may_cancel_withdrawal: bool,
 ) -> io::Result<()> {
-    let (state, id_state) = (context.state(), context.ids.resolve_id(committed.history, id)?);
+    let (state, id_state) = (step.state(), step.working.ids.resolve_id(committed.history, id)?);
     if id_state == IdState::Unused && id.len() <= MAX_NORMALIZED_ID_BYTES {
-        context.record(PaymentsRecord::CancelId(id.to_owned()));
+        step.record(PaymentsRecord::CancelId(id.to_owned()));
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && !state.is_failure_deferred(&payment.request)
-        && (may_cancel_withdrawal || payment.request.payee != context.committee.ledger_payee())
+        && (may_cancel_withdrawal || payment.request.payee != step.committee.ledger_payee())
     {
-        decide_failure(context, queue_index, Failure::Cancelled);
+        decide_failure(step, queue_index, Failure::Cancelled);
     } else if id_state == IdState::Cancelled
         || id_state == IdState::Used && has_cancelled_payment(committed, id)?
     {
-        log_repeated_cancellation(context, id);
+        log_repeated_cancellation(step, id);
     }
     Ok(())
 }
@@ -49,31 +50,31 @@ fn has_cancelled_payment(committed: &mut Committed<'_>, id: &str) -> io::Result<
 
 /// Adds the cancelled `id` to the log of failed ids unless that has it, because the answer implies that
 /// a quorum does. The log lacks a cancellation by an earlier version, and one that it has evicted.
-fn log_repeated_cancellation(context: &mut Context, id: &str) {
-    let failed_id = context.failure_key.compute_failed_id(id, Failure::Cancelled);
-    if !context.state().get_failure_log(context.member).ids.contains(&failed_id) {
-        context.record(PaymentsRecord::LogFailedId(failed_id));
+fn log_repeated_cancellation(step: &mut Step, id: &str) {
+    let failed_id = step.working.failure_key.compute_failed_id(id, Failure::Cancelled);
+    if !step.state().get_failure_log(step.member).ids.contains(&failed_id) {
+        step.record(PaymentsRecord::LogFailedId(failed_id));
     }
 }
 
 /// Confirms a held payment. One that is held for recovery stays so, and needs no second confirmation.
-pub(super) fn confirm_payment(context: &mut Context, id: &str) {
-    let state = context.state();
+pub(super) fn confirm_payment(step: &mut Step, batch_builder: &mut BatchBuilder, id: &str) {
+    let state = step.state();
     if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && state.get_holds().find_reason(queue_index, &payment.request).is_some()
     {
-        context.record(PaymentsRecord::ConfirmPayment(queue_index));
-        context.is_queue_unblocked = true;
+        step.record(PaymentsRecord::ConfirmPayment(queue_index));
+        batch_builder.reset();
     }
 }
 
 /// Refuses the retries that are queued already, because nothing identifies them afterwards.
-pub(super) fn reconcile_payee(context: &mut Context, payee: MemberId) {
-    if context.state().get_reconciliation_index(payee).is_none() {
-        context.record(PaymentsRecord::SetReconciliationIndex(payee));
+pub(super) fn reconcile_payee(step: &mut Step, batch_builder: &mut BatchBuilder, payee: MemberId) {
+    if step.state().get_reconciliation_index(payee).is_none() {
+        step.record(PaymentsRecord::SetReconciliationIndex(payee));
     }
-    refuse_possible_duplicates(context, payee);
-    context.record(PaymentsRecord::ReconcilePayee(payee));
+    refuse_possible_duplicates(step, batch_builder, payee);
+    step.record(PaymentsRecord::ReconcilePayee(payee));
 }
 
 #[cfg(test)]
@@ -96,16 +97,16 @@ mod tests {
             (HistoryBody::Failed(payment.clone(), Failure::Cancelled), 1),
             (HistoryBody::Failed(payment, Failure::PossibleDuplicate), 0),
         ] {
-            let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-            let (state, mut history) = (context.state().clone(), MemoryHistory::default());
+            let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+            let (state, mut history) = (step.state().clone(), MemoryHistory::default());
             history.append(HistoryEntry { time_ms: 0, body }.into()).unwrap();
             let mut committed =
                 Committed { state: &state, applied_index: 0, history: &mut history };
             for _ in 0..2 {
-                cancel_payment(&mut context, &mut committed, &mut "id".to_owned(), false).unwrap();
+                cancel_payment(&mut step, &mut committed, &mut "id".to_owned(), false).unwrap();
             }
-            let expected = context.failure_key.compute_failed_id("id", Failure::Cancelled);
-            let log = context.state().get_failure_log(context.member);
+            let expected = step.working.failure_key.compute_failed_id("id", Failure::Cancelled);
+            let log = step.state().get_failure_log(step.member);
             assert_eq!(log.ids, vec![expected; expected_count]);
         }
     }

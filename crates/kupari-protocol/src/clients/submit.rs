@@ -10,11 +10,11 @@ use super::views::PaymentLookup;
 use crate::api::{Failure, PaymentError, PaymentRequest, Response, is_path_safe};
 use crate::history::query::OwnPayment;
 use crate::history::{AcceptedPayment, IdState};
-use crate::leader::Committed;
 use crate::payments::failures::decide_failure;
 use crate::payments::record::PaymentsRecord;
+use crate::state::Committed;
 use crate::state::MemberState;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// This many payments are worth a sync of their own. They would otherwise lengthen the one that
 /// the next endorsement or batch waits for.
@@ -31,58 +31,59 @@ pub(super) struct Submit {
 impl Submit {
     /// Records the payments whose ids are new. A repeat changes nothing, because it may be arbitrarily old.
     pub fn accept(
-        context: &mut Context,
+        step: &mut Step,
         committed: &mut Committed<'_>,
         reserved_funds: &mut ReservedFunds,
         payments: Vec<PaymentRequest>,
     ) -> io::Result<Self> {
-        Self::accept_with(context, committed, reserved_funds, payments, PaymentsRecord::Accept)
+        Self::accept_with(step, committed, reserved_funds, payments, PaymentsRecord::Accept)
     }
 
     /// Like [`Self::accept`], with the record that `create_record` returns for the new payments.
     pub fn accept_with(
-        context: &mut Context,
+        step: &mut Step,
         committed: &mut Committed<'_>,
         reserved_funds: &mut ReservedFunds,
         payments: Vec<PaymentRequest>,
         create_record: fn(Vec<Arc<AcceptedPayment>>) -> PaymentsRecord,
     ) -> io::Result<Self> {
-        let accepted_at_ms = context.get_timestamp_ms();
-        let mut queue_size = QueueSize::new(context);
+        let accepted_at_ms = step.get_timestamp_ms();
+        let mut queue_size = QueueSize::new(step);
         let mut accepted = Vec::new();
         let mut rows = Vec::with_capacity(payments.len());
         for mut request in payments {
-            if let Err(error) = request.validate(&context.committee, context.member) {
+            if let Err(error) = request.validate(&step.committee, step.member) {
                 rows.push(Err(error));
                 continue;
             }
-            let id_state = context.ids.resolve_id(committed.history, &mut request.remittance.id)?;
+            let id_state =
+                step.working.ids.resolve_id(committed.history, &mut request.remittance.id)?;
             let payment = Arc::new(AcceptedPayment { request, accepted_at_ms });
             let outcome = match id_state {
                 IdState::Used => Ok(true),
                 IdState::Cancelled => {
-                    accept_as_failed(context, &payment, Failure::Cancelled);
+                    accept_as_failed(step, &payment, Failure::Cancelled);
                     Ok(false)
                 }
                 IdState::Unused
                     if let Some(failure) =
-                        context.failure_key.find_failure(context.state(), payment.id()) =>
+                        step.working.failure_key.find_failure(step.state(), payment.id()) =>
                 {
-                    accept_as_failed(context, &payment, failure);
+                    accept_as_failed(step, &payment, failure);
                     Ok(true)
                 }
                 IdState::Unused if !is_path_safe(payment.id()) => Err(PaymentError::InvalidId),
-                IdState::Unused if has_cancelled_alias(context, committed, payment.id())? => {
-                    accept_as_failed(context, &payment, Failure::Cancelled);
+                IdState::Unused if has_cancelled_alias(step, committed, payment.id())? => {
+                    accept_as_failed(step, &payment, Failure::Cancelled);
                     Ok(false)
                 }
                 IdState::Unused
-                    if !queue_size.admit_payment(context, reserved_funds, &payment.request) =>
+                    if !queue_size.admit_payment(step, reserved_funds, &payment.request) =>
                 {
                     Err(PaymentError::QueueFull)
                 }
                 IdState::Unused => {
-                    context.ids.note_accepted(payment.id());
+                    step.working.ids.note_accepted(payment.id());
                     accepted.push(payment.clone());
                     Ok(false)
                 }
@@ -91,8 +92,8 @@ impl Submit {
         }
         match accepted.len() {
             0 => {}
-            1..MIN_EAGER_PAYMENT_COUNT => context.record_lazily(create_record(accepted)),
-            _ => context.record(create_record(accepted)),
+            1..MIN_EAGER_PAYMENT_COUNT => step.record_lazily(create_record(accepted)),
+            _ => step.record(create_record(accepted)),
         }
         Ok(Self { rows, finished_count: 0 })
     }
@@ -124,11 +125,11 @@ impl Submit {
     /// that are read already.
     pub fn create_response(
         &self,
-        context: &Context,
+        step: &Step,
         committed: &mut Committed<'_>,
         finished: HashMap<String, OwnPayment>,
     ) -> io::Result<Response> {
-        let lookup = PaymentLookup::new(context, committed, self.iter_ids(), finished)?;
+        let lookup = PaymentLookup::new(step, committed, self.iter_ids(), finished)?;
         let results = self.rows.iter().map(|row| match row {
             Ok((payment, is_replay)) => lookup.create_submission(&payment.request, *is_replay),
             Err(error) => Some(Err(error.clone())),
@@ -140,10 +141,10 @@ impl Submit {
 }
 
 /// Records `payment`, whose id has already failed.
-fn accept_as_failed(context: &mut Context, payment: &Arc<AcceptedPayment>, failure: Failure) {
-    context.ids.note_accepted(payment.id());
-    context.record(PaymentsRecord::Accept(vec![payment.clone()]));
-    let state = context.state();
+fn accept_as_failed(step: &mut Step, payment: &Arc<AcceptedPayment>, failure: Failure) {
+    step.working.ids.note_accepted(payment.id());
+    step.record(PaymentsRecord::Accept(vec![payment.clone()]));
+    let state = step.state();
     let (&queue_index, _) = state.outbox().queue().last_key_value().expect("it was just accepted");
-    decide_failure(context, queue_index, failure);
+    decide_failure(step, queue_index, failure);
 }

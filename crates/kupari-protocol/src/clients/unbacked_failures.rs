@@ -8,7 +8,7 @@ use kupari_types::ledger::AccountStatus;
 use crate::api::{Event, EventBody, Failure, PaymentStatus, PaymentView};
 use crate::message::FailedId;
 use crate::state::MemberState;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// The failures after which a forgotten id could be paid.
 const FAILURES: [Failure; 5] = [
@@ -21,27 +21,27 @@ const FAILURES: [Failure; 5] = [
 
 /// Returns whether the member can pay nothing even after a rollback of `state`. That does not hold for
 /// `AccountStatus::Closing`, which the other members may not have observed.
-pub(super) fn is_account_closed(context: &Context, state: &MemberState) -> bool {
-    state.ledger().get_account(context.member).status == AccountStatus::Closed
+pub(super) fn is_account_closed(step: &Step, state: &MemberState) -> bool {
+    state.ledger().get_account(step.member).status == AccountStatus::Closed
 }
 
 pub(super) struct UnbackedFailures<'a> {
-    context: &'a Context,
+    step: &'a Step,
     /// Collected at the first use, because most answers have no failure.
     ids: OnceCell<HashSet<FailedId>>,
 }
 
 impl<'a> UnbackedFailures<'a> {
-    pub fn new(context: &'a Context) -> Self {
-        Self { context, ids: OnceCell::new() }
+    pub fn new(step: &'a Step) -> Self {
+        Self { step, ids: OnceCell::new() }
     }
 
     /// Returns whether the payment `id` may have such a failure. Any may if the log has evicted one.
     pub fn contains_id(&self, id: &str) -> bool {
         let (state, member, key) =
-            (self.context.state(), self.context.member, &self.context.failure_key);
+            (self.step.state(), self.step.member, &self.step.working.failure_key);
         let (log, count) = (state.get_failure_log(member), state.backed_up_failure_count());
-        if count >= log.end.count || is_account_closed(self.context, state) {
+        if count >= log.end.count || is_account_closed(self.step, state) {
             return false;
         }
         let ids = self.ids.get_or_init(|| log.iter_ids_after(count).collect());

@@ -15,20 +15,20 @@ use crate::feed::backfill::Backfill;
 use crate::feed::statements::sum_unreported_changes;
 use crate::history::query::{OwnPayment, find_payments, find_receipt, find_statement};
 use crate::history::{AcceptedPayment, IdState};
-use crate::leader::Committed;
 use crate::message::Direction;
+use crate::state::Committed;
 use crate::state::{Holds, MemberState, QueueIndex, Stage};
-use crate::step::context::Context;
+use crate::step::Step;
 
 pub(super) fn get_balance(
-    context: &Context,
+    step: &Step,
     committed: &Committed<'_>,
     alert_version: AlertVersion,
 ) -> Balance {
     let (state, ledger) = (committed.state, committed.state.ledger());
     let (account, settled_view) =
-        (ledger.get_account(context.member), &state.statements().settled_view);
-    let settled_account = settled_view.get_account(context.member);
+        (ledger.get_account(step.member), &state.statements().settled_view);
+    let settled_account = settled_view.get_account(step.member);
     let (settled, bond, ledger_height) = match state.statements().get_settlement_after_view() {
         Some(latest) => {
             (latest.account.compute_balance(), latest.account.bond, latest.block.height)
@@ -51,10 +51,10 @@ pub(super) fn get_balance(
         withdrawable: if can_withdraw { available.saturating_sub(queued) } else { 0 },
         unreported: state.sum_uncovered(Direction::Incoming)
             - state.sum_uncovered(Direction::Outgoing)
-            + sum_unreported_changes(context, state),
+            + sum_unreported_changes(step, state),
         ledger_height,
         cursor: Cursor { position: committed.history.get_end(), ..Cursor::default() },
-        time_ms: context.get_timestamp_ms(),
+        time_ms: step.get_timestamp_ms(),
         alert: state.balance_alert(),
         alert_version,
     }
@@ -62,16 +62,16 @@ pub(super) fn get_balance(
 
 /// Returns, for each of `ids` that has no payment, how a payment with it would fail at once.
 pub(super) fn find_id_failures(
-    context: &Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     ids: Vec<String>,
 ) -> io::Result<Vec<Option<Failure>>> {
     let find_failure = |mut id| {
-        Ok(match context.ids.resolve_id(committed.history, &mut id)? {
+        Ok(match step.working.ids.resolve_id(committed.history, &mut id)? {
             IdState::Used => None,
             IdState::Cancelled => Some(Failure::Cancelled),
-            IdState::Unused => (context.failure_key.find_failure(context.state(), &id))
-                .or(has_cancelled_alias(context, committed, &id)?.then_some(Failure::Cancelled)),
+            IdState::Unused => (step.working.failure_key.find_failure(step.state(), &id))
+                .or(has_cancelled_alias(step, committed, &id)?.then_some(Failure::Cancelled)),
         })
     };
     ids.into_iter().map(find_failure).collect()
@@ -79,12 +79,12 @@ pub(super) fn find_id_failures(
 
 /// `finished` has the payments that are read already.
 pub(super) fn get_payment(
-    context: &Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     id: &str,
     finished: HashMap<String, OwnPayment>,
 ) -> io::Result<Result<PaymentView, RequestError>> {
-    let lookup = PaymentLookup::new(context, committed, [id].into_iter(), finished)?;
+    let lookup = PaymentLookup::new(step, committed, [id].into_iter(), finished)?;
     Ok(match lookup.find(id) {
         Some(payment) => Ok(payment.view),
         None if lookup.holds.has_forgotten_ids => Err(RequestError::create_forgotten_payments()),
@@ -93,18 +93,18 @@ pub(super) fn get_payment(
 }
 
 pub(super) fn get_receipt(
-    context: &Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     payer: MemberId,
     sequence: u64,
 ) -> io::Result<Result<Box<Receipt>, RequestError>> {
     let state = committed.state;
-    let is_fetching = || match payer == context.member {
+    let is_fetching = || match payer == step.member {
         true => state.sum_uncovered(Direction::Outgoing) > 0,
         false => state.get_uncovered_amount(Direction::Incoming, payer) > 0,
     };
     let is_certified =
-        context.committee.contains(payer) && sequence < state.cut().get_next_sequence(payer);
+        step.committee.contains(payer) && sequence < state.cut().get_next_sequence(payer);
     Ok(match find_receipt(committed.history, payer, sequence)? {
         Some(receipt) => Ok(Box::new(receipt)),
         None if is_certified && is_fetching() => {
@@ -115,24 +115,24 @@ pub(super) fn get_receipt(
 }
 
 pub(super) fn create_listing(
-    context: &Context,
+    step: &Step,
     committed: &Committed<'_>,
     backfill: &Backfill,
     query: ListQuery,
     check_version: CheckVersion,
 ) -> Listing {
     let (state, statements) = (committed.state, committed.state.statements());
-    let (ledger, member_count) = (state.ledger(), context.committee.member_count());
+    let (ledger, member_count) = (state.ledger(), step.committee.member_count());
     // A migrated view does not count its settlements, and any checkpoint may have caused one.
     let has_uncounted_settlement = ledger.is_migrated() && ledger.checkpoint_height > 0;
-    let lookup = PaymentLookup::from_parts(context, state, HashMap::new());
+    let lookup = PaymentLookup::from_parts(step, state, HashMap::new());
     let limit = query.limit.min(MAX_LIST_LIMIT) as usize;
     let payments =
         state.outbox().list_payments(query.boundary_queue_index, query.is_descending, limit);
     let unfinished = payments
         .into_iter()
         .filter_map(|(queue_index, payment)| Some((queue_index, lookup.find(payment.id())?.view)));
-    let silent_counterparties = backfill.list_silent_counterparties(context);
+    let silent_counterparties = backfill.list_silent_counterparties(step);
     let list_totals = |direction, count| {
         let counterparties = (0..).map(MemberId).take(count);
         let get_total = |counterparty| match silent_counterparties.contains(counterparty) {
@@ -144,7 +144,7 @@ pub(super) fn create_listing(
     Listing {
         unfinished: unfinished.collect(),
         history_end: committed.history.get_end(),
-        settled_next_sequences: (context.committee.members())
+        settled_next_sequences: (step.committee.members())
             .map(|payer| statements.get_settled_next_sequence(payer))
             .collect(),
         settled_time_ms: statements.get_settled_time_ms(),
@@ -159,11 +159,11 @@ pub(super) fn create_listing(
 
 /// Changes the status of the saved `payments` that have settled. Reads each statement once.
 fn mark_settled<'a>(
-    context: &Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     payments: impl Iterator<Item = &'a mut OwnPayment>,
 ) -> io::Result<()> {
-    let settled_end = committed.state.statements().get_settled_next_sequence(context.member);
+    let settled_end = committed.state.statements().get_settled_next_sequence(step.member);
     let mut settled = Vec::from_iter(payments.filter_map(|payment| match payment.view.status {
         PaymentStatus::Saved { sequence } if sequence < settled_end => Some((sequence, payment)),
         _ => None,
@@ -192,7 +192,7 @@ pub(super) struct PaymentLookup<'a> {
 impl<'a> PaymentLookup<'a> {
     /// Reads the payments of `ids` that are neither in the outbox nor in `finished`.
     pub fn new<'b>(
-        context: &Context,
+        step: &Step,
         committed: &mut Committed<'a>,
         ids: impl Iterator<Item = &'b str>,
         mut finished: HashMap<String, OwnPayment>,
@@ -200,18 +200,18 @@ impl<'a> PaymentLookup<'a> {
         let state = committed.state;
         let ids = ids.filter(|id| !state.outbox().contains(id) && !finished.contains_key(*id));
         finished.extend(find_payments(committed.history, ids)?);
-        mark_settled(context, committed, finished.values_mut())?;
-        Ok(Self::from_parts(context, state, finished))
+        mark_settled(step, committed, finished.values_mut())?;
+        Ok(Self::from_parts(step, state, finished))
     }
 
     fn from_parts(
-        context: &Context,
+        step: &Step,
         state: &'a MemberState,
         finished: HashMap<String, OwnPayment>,
     ) -> Self {
         // Without other clocks the lower bound is near 0, and would call every overdue payment scheduled.
-        let earliest_ms = context.clock.get_bounds(context.now).earliest_ms;
-        let unix_ms = earliest_ms.max(context.get_timestamp_ms());
+        let earliest_ms = step.clock.get_bounds(step.now).earliest_ms;
+        let unix_ms = earliest_ms.max(step.get_timestamp_ms());
         Self { state, holds: state.get_holds(), unix_ms, finished }
     }
 
@@ -276,7 +276,7 @@ mod tests {
 
     #[test]
     fn request_that_a_recovered_payment_replaces_is_a_replay() {
-        let context = Context::from_test_network(&TestNetwork::new(4, 100));
+        let step = Step::from_test_network(&TestNetwork::new(4, 100));
         let remittance = Remittance::new("id".to_owned(), String::new());
         let request =
             PaymentRequest { remittance, payee: MemberId(1), amount: 1, options: <_>::default() };
@@ -284,11 +284,8 @@ mod tests {
         for is_recovered in [false, true] {
             let mut payment = OwnPayment::new(&accepted, PaymentStatus::Saved { sequence: 1 });
             payment.are_options_known = !is_recovered;
-            let lookup = PaymentLookup::from_parts(
-                &context,
-                context.state(),
-                [("id".to_owned(), payment)].into(),
-            );
+            let lookup =
+                PaymentLookup::from_parts(&step, step.state(), [("id".to_owned(), payment)].into());
             let submission = lookup.create_submission(&accepted.request, false).unwrap().unwrap();
             assert_eq!(submission.is_replay, is_recovered);
         }

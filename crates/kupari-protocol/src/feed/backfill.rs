@@ -17,9 +17,7 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, MemberSet};
 
 use self::forgotten_batch::keep_forgotten_head;
-pub(crate) use self::forgotten_batch::{
-    complete_receipt, keep_stored_remittances, send_forgotten_head,
-};
+pub(crate) use self::forgotten_batch::{complete_receipt, send_forgotten_head};
 use self::late_details::deliver_late_details;
 pub(crate) use self::late_details::import_late_details;
 pub(crate) use self::lost_payments::refuse_possible_duplicates;
@@ -28,12 +26,14 @@ pub(crate) use self::pages::create_receipt_page;
 use self::pages::trim_page;
 use self::progress::Progress;
 use super::page_check::VerifiedPage;
+use crate::chain::fetch_queue::FetchQueue;
 use crate::feed::record::FeedRecord;
 use crate::history::catch_damage;
-use crate::leader::Committed;
 use crate::message::Direction::{self, Incoming, Outgoing};
 use crate::message::{FeedMessage, ReceiptGap, ReceiptPage, ReceiptQuery};
-use crate::step::context::Context;
+use crate::payments::batch_builder::BatchBuilder;
+use crate::state::Committed;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// A remittance that is merely slower than its certificate arrives within this time.
@@ -85,17 +85,17 @@ pub(crate) struct Backfill {
 
 impl Backfill {
     /// Keeps fetching from `payer` until its feed is complete. Returns since when that has stalled.
-    pub fn require_incoming(&mut self, context: &mut Context, payer: MemberId) -> u64 {
-        let progress = &mut self.get_fetch(context, Incoming, payer).progress;
-        let covered_total = context.state().get_coverage(Incoming, payer).total;
-        let uncovered_amount = context.state().get_uncovered_amount(Incoming, payer);
-        progress.update_target(context.now_ms(), covered_total, uncovered_amount);
+    pub fn require_incoming(&mut self, step: &mut Step, payer: MemberId) -> u64 {
+        let progress = &mut self.get_fetch(step, Incoming, payer).progress;
+        let covered_total = step.state().get_coverage(Incoming, payer).total;
+        let uncovered_amount = step.state().get_uncovered_amount(Incoming, payer);
+        progress.update_target(step.now_ms(), covered_total, uncovered_amount);
         progress.start_ms()
     }
 
     /// Notes that the feed has reported payments of `payer` as a sum.
-    pub fn handle_reported_gap(&mut self, context: &mut Context, payer: MemberId) {
-        self.get_fetch(context, Incoming, payer).progress.handle_reported_gap(context.now_ms());
+    pub fn handle_reported_gap(&mut self, step: &mut Step, payer: MemberId) {
+        self.get_fetch(step, Incoming, payer).progress.handle_reported_gap(step.now_ms());
     }
 
     /// Returns when the pages of `payer` last advanced, unless they have passed `sequence`.
@@ -110,65 +110,62 @@ impl Backfill {
     }
 
     /// Returns the counterparties from which the member has waited in vain for `details_timeout_ms`.
-    pub fn list_silent_counterparties(&self, context: &Context) -> MemberSet {
+    pub fn list_silent_counterparties(&self, step: &Step) -> MemberSet {
         let is_silent = |fetch: &Fetch| {
-            fetch.progress.start_ms() + context.tuning.details_timeout_ms <= context.now_ms()
+            fetch.progress.start_ms() + step.tuning.details_timeout_ms <= step.now_ms()
         };
         self.fetches.iter().filter(|(_, fetch)| is_silent(fetch)).map(|(key, _)| key.1).collect()
     }
 
-    fn get_fetch(
-        &mut self,
-        context: &mut Context,
-        direction: Direction,
-        peer: MemberId,
-    ) -> &mut Fetch {
+    fn get_fetch(&mut self, step: &mut Step, direction: Direction, peer: MemberId) -> &mut Fetch {
         let complete_sequence =
             self.complete_sequences.get(&peer).filter(|_| direction == Incoming);
-        let [payer, payee] = context.state().get_pair(direction, peer);
+        let [payer, payee] = step.state().get_pair(direction, peer);
         self.fetches.entry((direction, peer)).or_insert_with(|| Fetch {
             scanned_sequence: complete_sequence.copied().unwrap_or(0),
-            lost_until_sequence: context.state().cut().get_next_sequence(context.member),
+            lost_until_sequence: step.state().cut().get_next_sequence(step.member),
             gap: None,
             outstanding: None,
-            query_ms: context.schedule(FIRST_QUERY_DELAY_MS),
+            query_ms: step.schedule(FIRST_QUERY_DELAY_MS),
             active_until_ms: 0,
             empty_page_count: 0,
-            progress: Progress::new(
-                context.now_ms(),
-                context.state().cut().get_totals(payer).get(payee),
-            ),
+            progress: Progress::new(step.now_ms(), step.state().cut().get_totals(payer).get(payee)),
         })
     }
 
     /// Makes the queries to `peer` due, but behind the older ones: peers that keep reconnecting
     /// could otherwise occupy all of `MAX_ACTIVE_QUERIES`.
-    pub fn handle_connected(&mut self, context: &mut Context, peer: MemberId) {
+    pub fn handle_connected(&mut self, step: &mut Step, peer: MemberId) {
         for direction in [Incoming, Outgoing] {
             let fetch = self.fetches.entry((direction, peer));
-            fetch.and_modify(|fetch| fetch.query_ms = fetch.query_ms.min(context.now_ms()));
+            fetch.and_modify(|fetch| fetch.query_ms = fetch.query_ms.min(step.now_ms()));
         }
-        self.query_hole(context, peer);
+        self.query_hole(step, peer);
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
-        let index = context.state().cut().get_index(context.member);
-        if context.state().recovery().is_some()
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        batch_builder: &mut BatchBuilder,
+        is_overloaded: bool,
+    ) {
+        let index = step.state().cut().get_index(step.member);
+        if step.state().recovery().is_some()
             && std::mem::replace(&mut self.recovered_index, index) != index
         {
-            keep_forgotten_head(context);
+            keep_forgotten_head(step);
         }
-        self.find_lost_payments(context);
-        let state = context.state();
+        self.find_lost_payments(step, batch_builder);
+        let state = step.state();
         self.fetches
             .retain(|&(direction, peer), _| state.get_uncovered_amount(direction, peer) > 0);
-        self.send_queries(context);
-        if context.poll_deadline(self.next_hole_scan_ms) {
-            self.next_hole_scan_ms = context.schedule(context.tuning.details_timeout_ms / 4);
-            for payer in context.committee.members() {
-                self.query_hole(context, payer);
-                if context.state().get_uncovered_amount(Incoming, payer) == 0
-                    && let sequence @ 2.. = context.state().cut().get_next_sequence(payer)
+        self.send_queries(step, is_overloaded);
+        if step.poll_deadline(self.next_hole_scan_ms) {
+            self.next_hole_scan_ms = step.schedule(step.tuning.details_timeout_ms / 4);
+            for payer in step.committee.members() {
+                self.query_hole(step, payer);
+                if step.state().get_uncovered_amount(Incoming, payer) == 0
+                    && let sequence @ 2.. = step.state().cut().get_next_sequence(payer)
                 {
                     self.complete_sequences.insert(payer, sequence);
                 }
@@ -177,77 +174,78 @@ impl Backfill {
     }
 
     /// Sends the queries that have been due for longest, up to `MAX_ACTIVE_QUERIES`.
-    fn send_queries(&mut self, context: &mut Context) {
+    fn send_queries(&mut self, step: &mut Step, is_overloaded: bool) {
         let (mut due, mut active_count) = (Vec::new(), 0);
         for (&key, fetch) in &mut self.fetches {
-            if context.poll_deadline(fetch.query_ms) {
+            if step.poll_deadline(fetch.query_ms) {
                 due.push((key, fetch));
-            } else if !context.poll_deadline(fetch.active_until_ms) {
+            } else if !step.poll_deadline(fetch.active_until_ms) {
                 active_count += 1;
             }
         }
         due.sort_by_key(|(_, fetch)| fetch.query_ms);
-        let (max_count, active_ms) = match context.cadence.is_overloaded() {
+        let (max_count, active_ms) = match is_overloaded {
             true => (MAX_OVERLOADED_QUERIES, QUERY_TIMEOUT_MS),
             false => (MAX_ACTIVE_QUERIES, ACTIVE_QUERY_MS),
         };
         due.truncate(max_count.saturating_sub(active_count));
         for ((direction, peer), fetch) in due {
-            let covered_sequence = context.state().get_coverage(direction, peer).next_sequence;
+            let covered_sequence = step.state().get_coverage(direction, peer).next_sequence;
             let from_sequence = fetch.scanned_sequence.max(covered_sequence);
             let query = *fetch.outstanding.insert(ReceiptQuery { direction, from_sequence });
-            fetch.query_ms = context.schedule(QUERY_TIMEOUT_MS);
-            fetch.active_until_ms = context.schedule(active_ms);
-            context.send(peer, FeedMessage::ReceiptQuery(query));
+            fetch.query_ms = step.schedule(QUERY_TIMEOUT_MS);
+            fetch.active_until_ms = step.schedule(active_ms);
+            step.send(peer, FeedMessage::ReceiptQuery(query));
         }
     }
 
     /// Starts a fetch for each payee that the member's chain pays more than its history shows.
-    fn find_lost_payments(&mut self, context: &mut Context) {
-        let index = Some(context.state().cut().get_index(context.member));
-        if context.state().recovery().is_some()
+    fn find_lost_payments(&mut self, step: &mut Step, batch_builder: &mut BatchBuilder) {
+        let index = Some(step.state().cut().get_index(step.member));
+        if step.state().recovery().is_some()
             || std::mem::replace(&mut self.checked_index, index) == index
         {
             return;
         }
-        for payee in context.committee.members() {
-            if context.state().get_uncovered_amount(Outgoing, payee) > 0 {
-                self.get_fetch(context, Outgoing, payee);
+        for payee in step.committee.members() {
+            if step.state().get_uncovered_amount(Outgoing, payee) > 0 {
+                self.get_fetch(step, Outgoing, payee);
             }
         }
         // The ledger sees only the sum of the withdrawals.
-        let ledger = context.committee.ledger_payee();
-        if context.state().get_uncovered_amount(Outgoing, ledger) > 0 {
+        let ledger = step.committee.ledger_payee();
+        if step.state().get_uncovered_amount(Outgoing, ledger) > 0 {
             finish_outgoing(
-                context,
+                step,
+                batch_builder,
                 ledger,
-                0..context.state().cut().get_next_sequence(context.member),
+                0..step.state().cut().get_next_sequence(step.member),
             );
         }
     }
 
-    fn query_hole(&mut self, context: &mut Context, payer: MemberId) {
-        if let Some((start, _)) = context.state().get_coverage(Incoming, payer).hole {
+    fn query_hole(&mut self, step: &mut Step, payer: MemberId) {
+        if let Some((start, _)) = step.state().get_coverage(Incoming, payer).hole {
             let from_sequence = start.max(self.hole_queries.get(&payer).copied().unwrap_or(0));
             self.hole_queries.insert(payer, from_sequence);
             let query = ReceiptQuery { direction: Incoming, from_sequence };
-            context.send(payer, FeedMessage::ReceiptQuery(query));
+            step.send(payer, FeedMessage::ReceiptQuery(query));
         }
     }
 
     /// Returns whether an arriving page is of use. If so, its query stays active while it waits.
-    pub fn admit_page(&mut self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
+    pub fn admit_page(&mut self, step: &Step, peer: MemberId, query: ReceiptQuery) -> bool {
         if let Some(fetch) = self.fetches.get_mut(&(query.direction, peer))
             && fetch.outstanding == Some(query)
         {
             fetch.active_until_ms = fetch.query_ms;
         }
-        self.is_expected(context, peer, query)
+        self.is_expected(step, peer, query)
     }
 
     /// Returns whether a page that answers `query` from `peer` is of use.
-    pub fn is_expected(&self, context: &Context, peer: MemberId, query: ReceiptQuery) -> bool {
-        let hole = context.state().get_coverage(Incoming, peer).hole;
+    pub fn is_expected(&self, step: &Step, peer: MemberId, query: ReceiptQuery) -> bool {
+        let hole = step.state().get_coverage(Incoming, peer).hole;
         self.fetches
             .get(&(query.direction, peer))
             .is_some_and(|fetch| fetch.outstanding == Some(query))
@@ -258,30 +256,32 @@ impl Backfill {
 
     pub fn handle_page(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        batch_builder: &mut BatchBuilder,
         committed: &mut Committed<'_>,
         peer: MemberId,
         page: VerifiedPage,
     ) -> io::Result<Result<(), InvalidData>> {
         let mut page = page.into_page();
-        if !self.is_expected(context, peer, page.query) {
+        if !self.is_expected(step, peer, page.query) {
             return Ok(Ok(()));
         }
-        if let Err(invalid) = trim_page(context, peer, &mut page) {
+        if let Err(invalid) = trim_page(step, fetch_queue, peer, &mut page) {
             return Ok(Err(invalid));
         }
         let key = (page.query.direction, peer);
         match self.fetches.get_mut(&key).filter(|fetch| fetch.outstanding == Some(page.query)) {
             Some(fetch) => {
-                if fetch.apply_page(context, peer, page) {
+                if fetch.apply_page(step, batch_builder, peer, page) {
                     self.fetches.remove(&key);
                 }
             }
             None => {
-                let result = deliver_late_details(context, committed, peer, page);
+                let result = deliver_late_details(step, committed, peer, page);
                 if let Ok(Some(next_sequence)) = catch_damage(result)? {
                     self.hole_queries.insert(peer, next_sequence);
-                    self.query_hole(context, peer);
+                    self.query_hole(step, peer);
                 }
             }
         }
@@ -291,10 +291,16 @@ impl Backfill {
 
 impl Fetch {
     /// Delivers the answer to the outstanding query. Returns whether that ends a recovery of ids.
-    fn apply_page(&mut self, context: &mut Context, peer: MemberId, page: ReceiptPage) -> bool {
+    fn apply_page(
+        &mut self,
+        step: &mut Step,
+        batch_builder: &mut BatchBuilder,
+        peer: MemberId,
+        page: ReceiptPage,
+    ) -> bool {
         let ReceiptPage { query, mut receipts, mut next_sequence, gap } = page;
         let direction = query.direction;
-        let coverage = context.state().get_coverage(direction, peer);
+        let coverage = step.state().get_coverage(direction, peer);
         let covered_total = coverage.total;
         self.gap = gap;
         // The feed reports the sum of a gap before any later payment.
@@ -306,43 +312,42 @@ impl Fetch {
             next_sequence = next_sequence.min(gap.first_sequence);
         }
         for receipt in receipts {
-            let state = context.state();
+            let state = step.state();
             if receipt.certified.header.first_sequence
                 >= state.get_coverage(direction, peer).next_sequence
                 && receipt.compute_amount() <= state.get_uncovered_amount(direction, peer).into()
             {
-                self.progress.credit_receipt(context.now_ms(), get_encoded_size(&receipt));
+                self.progress.credit_receipt(step.now_ms(), get_encoded_size(&receipt));
                 match direction {
-                    Incoming => context.record(FeedRecord::Deliver(receipt)),
-                    Outgoing => recover_payments(context, receipt),
+                    Incoming => step.record(FeedRecord::Deliver(receipt)),
+                    Outgoing => recover_payments(step, receipt),
                 }
             }
         }
         (self.outstanding, self.active_until_ms) = (None, 0);
-        let is_repeated = context.state().may_repeat_next_event(peer);
+        let is_repeated = step.state().may_repeat_next_event(peer);
         let factor = if is_repeated { ROLLBACK_GRACE_FACTOR } else { 1 };
         // Nobody can verify a page without receipts. It earns 1 ms for each sequence number.
-        let credit_ms = match context.state().get_coverage(direction, peer).total > covered_total {
+        let credit_ms = match step.state().get_coverage(direction, peer).total > covered_total {
             true => u64::MAX,
             false => next_sequence.saturating_sub(query.from_sequence),
         };
-        let grace_ms = factor * context.tuning.details_timeout_ms;
-        self.progress.credit_grace(context.now_ms(), credit_ms, grace_ms);
+        let grace_ms = factor * step.tuning.details_timeout_ms;
+        self.progress.credit_grace(step.now_ms(), credit_ms, grace_ms);
         self.scanned_sequence = self.scanned_sequence.max(next_sequence);
         self.query_ms = if next_sequence > query.from_sequence {
             self.empty_page_count = 0;
-            context.now_ms()
+            step.now_ms()
         } else {
             self.empty_page_count = (self.empty_page_count + 1).min(8);
-            context
-                .schedule(QUERY_TIMEOUT_MS.min(EMPTY_PAGE_DELAY_MS << (self.empty_page_count - 1)))
+            step.schedule(QUERY_TIMEOUT_MS.min(EMPTY_PAGE_DELAY_MS << (self.empty_page_count - 1)))
         };
         let is_finished = direction == Outgoing
-            && (context.state().get_uncovered_amount(Outgoing, peer) == 0
+            && (step.state().get_uncovered_amount(Outgoing, peer) == 0
                 || next_sequence >= self.lost_until_sequence);
         if is_finished {
             let first_sequence = self.gap.map_or(0, |gap| gap.first_sequence);
-            finish_outgoing(context, peer, first_sequence..self.lost_until_sequence);
+            finish_outgoing(step, batch_builder, peer, first_sequence..self.lost_until_sequence);
         }
         is_finished
     }
@@ -356,19 +361,19 @@ mod tests {
 
     #[test]
     fn reconnecting_peers_do_not_starve_a_query() {
-        let mut context = Context::from_test_network(&TestNetwork::new(MAX_ACTIVE_QUERIES + 2, 0));
+        let mut step = Step::from_test_network(&TestNetwork::new(MAX_ACTIVE_QUERIES + 2, 0));
         let (mut backfill, payers) =
-            (Backfill::default(), Vec::from_iter(context.committee.members()));
+            (Backfill::default(), Vec::from_iter(step.committee.members()));
         let [_, reconnecting_payers @ .., last_payer] = &payers[..] else { unreachable!() };
         for &payer in &payers[1..] {
-            backfill.require_incoming(&mut context, payer);
+            backfill.require_incoming(&mut step, payer);
         }
         for is_expected in [false, true] {
-            context.now.monotonic_ms += FIRST_QUERY_DELAY_MS;
+            step.now.monotonic_ms += FIRST_QUERY_DELAY_MS;
             reconnecting_payers
                 .iter()
-                .for_each(|&payer| backfill.handle_connected(&mut context, payer));
-            backfill.send_queries(&mut context);
+                .for_each(|&payer| backfill.handle_connected(&mut step, payer));
+            backfill.send_queries(&mut step, false);
             let is_queried = backfill.fetches[&(Incoming, *last_payer)].outstanding.is_some();
             assert_eq!(is_queried, is_expected);
         }

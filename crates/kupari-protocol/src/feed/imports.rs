@@ -11,20 +11,19 @@ use std::io;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{HeaderBody, MemberId, Receipt, get_generation};
+use kupari_types::{CertificateVerifier, HeaderBody, MemberId, Receipt, get_generation};
 
 use super::backfill::import_late_details;
 use super::incoming::Feed;
 use crate::api::RequestError;
-use crate::catch_up::audit::audit_receipt;
 use crate::feed::record::FeedRecord;
 use crate::history::catch_damage;
 use crate::history::query::contradicts_remittances;
-use crate::leader::Committed;
 use crate::message::ChainMessage;
 use crate::message::Direction::Incoming;
+use crate::state::Committed;
 use crate::state::MemberState;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// The number and the encoded size of the kept receipts, beyond which an import is turned away.
 const MAX_RECEIPT_COUNT: usize = 4_096;
@@ -50,13 +49,14 @@ pub(crate) struct Importer {
     next_scan_ms: u64,
 }
 
-/// Verifies a client's `receipt`, and records it unless its payments and details are in the feed.
-pub(crate) fn import_receipt(
-    context: &mut Context,
+/// Verifies a client's `receipt`, and compares it with the history.
+pub(crate) fn check_receipt(
+    step: &mut Step,
+    verifier: &mut CertificateVerifier,
     committed: &mut Committed<'_>,
     receipt: &Receipt,
 ) -> io::Result<Result<(), RequestError>> {
-    if let Err(reason) = verify_receipt(context, receipt) {
+    if let Err(reason) = verify_receipt(step, verifier, receipt) {
         return Ok(Err(RequestError::InvalidReceipt(reason)));
     }
     // A dishonest payer could give a batch of an earlier release two sets of remittances.
@@ -64,14 +64,20 @@ pub(crate) fn import_receipt(
         let reason = "the member has received this payment with another id or other texts";
         return Ok(Err(RequestError::InvalidReceipt(reason.to_owned())));
     }
+    Ok(Ok(()))
+}
+
+/// Records a `receipt` that passed [`check_receipt`], unless its payments and details are in the feed.
+pub(crate) fn keep_receipt(
+    step: &mut Step,
+    committed: &mut Committed<'_>,
+    receipt: &Receipt,
+) -> io::Result<Result<(), RequestError>> {
     let header = &receipt.certified.header;
-    audit_receipt(context, committed, receipt)?;
-    if context.state().has_reported_batch(header)
-        && import_late_details(context, committed, receipt)?
-    {
+    if step.state().has_reported_batch(header) && import_late_details(step, committed, receipt)? {
         return Ok(Ok(()));
     }
-    let receipts = context.state().imported_receipts();
+    let receipts = step.state().imported_receipts();
     let kept = receipts.get(&(header.payer, header.index));
     if kept.is_none_or(|kept| kept.remittances.is_none() && receipt.remittances.is_some()) {
         if receipts.len() >= MAX_RECEIPT_COUNT
@@ -79,16 +85,20 @@ pub(crate) fn import_receipt(
         {
             return Ok(Err(RequestError::Overloaded));
         }
-        context.record(FeedRecord::KeepReceipt(Arc::new(receipt.clone())));
+        step.record(FeedRecord::KeepReceipt(Arc::new(receipt.clone())));
     }
     Ok(Ok(()))
 }
 
-fn verify_receipt(context: &mut Context, receipt: &Receipt) -> Result<(), String> {
-    receipt.verify(&mut context.verifier).map_err(|error| error.to_string())?;
-    if receipt.payee != context.member || !context.committee.contains(receipt.payer()) {
+fn verify_receipt(
+    step: &mut Step,
+    verifier: &mut CertificateVerifier,
+    receipt: &Receipt,
+) -> Result<(), String> {
+    receipt.verify(verifier).map_err(|error| error.to_string())?;
+    if receipt.payee != step.member || !step.committee.contains(receipt.payer()) {
         Err("the payee is another member".to_owned())
-    } else if is_omitted_by_seal(context.state(), receipt) {
+    } else if is_omitted_by_seal(step.state(), receipt) {
         Err("the ledger has sealed the payer's chain without this payment".to_owned())
     } else {
         Ok(())
@@ -115,48 +125,46 @@ fn is_omitted_by_seal(state: &MemberState, receipt: &Receipt) -> bool {
 impl Importer {
     pub fn advance(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
         committed: &mut Committed<'_>,
         feed: &mut Feed,
     ) -> io::Result<()> {
-        if context.state().imported_receipts().is_empty()
-            || !context.poll_deadline(self.next_scan_ms)
-        {
+        if step.state().imported_receipts().is_empty() || !step.poll_deadline(self.next_scan_ms) {
             return Ok(());
         }
-        self.next_scan_ms = context.schedule(SCAN_INTERVAL_MS);
-        let keys = context.state().imported_receipts().keys();
+        self.next_scan_ms = step.schedule(SCAN_INTERVAL_MS);
+        let keys = step.state().imported_receipts().keys();
         let payers = BTreeSet::from_iter(keys.map(|&(payer, _)| payer));
-        self.broadcast_certificate(context, &payers);
-        payers.iter().for_each(|&payer| self.deliver_receipts(context, feed, payer));
-        self.drop_finished_receipts(context, committed)
+        self.broadcast_certificate(step, &payers);
+        payers.iter().for_each(|&payer| self.deliver_receipts(step, feed, payer));
+        self.drop_finished_receipts(step, committed)
     }
 
     /// Shows everybody the certificate that has been due for longest. Its endorsers hold the batch and
     /// its ancestors, apply them and announce that.
-    fn broadcast_certificate(&mut self, context: &mut Context, payers: &BTreeSet<MemberId>) {
+    fn broadcast_certificate(&mut self, step: &mut Step, payers: &BTreeSet<MemberId>) {
         let get_key = |receipt: &Receipt| (receipt.payer(), receipt.certified.header.index);
         let unapplied =
-            payers.iter().filter_map(|&payer| context.state().find_unapplied_receipt(payer));
+            payers.iter().filter_map(|&payer| step.state().find_unapplied_receipt(payer));
         let earliest = unapplied.min_by_key(|receipt| {
             self.progress.get(&get_key(receipt)).map(|progress| progress.next_broadcast_ms)
         });
         let Some(receipt) = earliest else { return };
         let progress = self.progress.entry(get_key(receipt)).or_default();
-        if progress.next_broadcast_ms <= context.now_ms() {
+        if progress.next_broadcast_ms <= step.now_ms() {
             progress.next_broadcast_ms =
-                context.now_ms() + (context.tuning.gossip_ms << progress.backoff_exponent);
-            if context.has_quorum_connected() {
+                step.now_ms() + (step.tuning.gossip_ms << progress.backoff_exponent);
+            if step.has_quorum_connected() {
                 progress.backoff_exponent = MAX_BACKOFF_EXPONENT.min(progress.backoff_exponent + 1);
             }
-            context.broadcast(ChainMessage::Certified(Box::new(receipt.certified.clone())));
+            step.broadcast(ChainMessage::Certified(Box::new(receipt.certified.clone())));
         }
     }
 
     /// Delivers the applied receipts of `payer` if they are all that its feed lacks. Otherwise only
     /// the `feed` knows whether an earlier payment is missing, so it gets their remittances.
-    fn deliver_receipts(&mut self, context: &mut Context, feed: &mut Feed, payer: MemberId) {
-        let state = context.state();
+    fn deliver_receipts(&mut self, step: &mut Step, feed: &mut Feed, payer: MemberId) {
+        let state = step.state();
         let last_index = get_last_signed_index(state, payer);
         let (mut deliverable, mut amount) = (Vec::new(), 0);
         for receipt in state.iter_imported_receipts(payer) {
@@ -165,7 +173,7 @@ impl Importer {
             let Some(proof) = receipt.remittances.as_ref().filter(|_| is_due) else { continue };
             let progress = self.progress.entry((payer, header.index)).or_default();
             if !std::mem::replace(&mut progress.has_passed_remittances, true) {
-                feed.handle_remittances(context, payer, header.index, proof.clone(), 0);
+                feed.handle_remittances(step, payer, header.index, proof.clone(), 0);
             }
             // The cut does not show whether an earlier seal has omitted a batch.
             if header.generation() == get_generation(last_index) {
@@ -175,7 +183,7 @@ impl Importer {
         }
         if amount == u128::from(state.get_uncovered_amount(Incoming, payer)) {
             for receipt in deliverable {
-                context.record(FeedRecord::Deliver(Receipt::clone(&receipt)));
+                step.record(FeedRecord::Deliver(Receipt::clone(&receipt)));
             }
         }
     }
@@ -183,25 +191,25 @@ impl Importer {
     /// Drops the receipts that have nothing left to add, after adding any details that the feed lacks.
     fn drop_finished_receipts(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
-        let state = context.state();
+        let state = step.state();
         let finished = state.imported_receipts().values().filter(|receipt| {
             let header = &receipt.certified.header;
             state.has_reported_batch(header) || is_omitted_by_seal(state, receipt)
         });
         for receipt in Vec::from_iter(finished.take(MAX_LOOKUPS_PER_SCAN).cloned()) {
             let (payer, index) = (receipt.payer(), receipt.certified.header.index);
-            if is_omitted_by_seal(context.state(), &receipt) {
-                let payer = context.committee.get_name(payer);
+            if is_omitted_by_seal(step.state(), &receipt) {
+                let payer = step.committee.get_name(payer);
                 tracing::error!(
                     payer,
                     index,
                     "a seal has omitted the batch of an imported receipt"
                 );
             } else {
-                match catch_damage(import_late_details(context, committed, &receipt))? {
+                match catch_damage(import_late_details(step, committed, &receipt))? {
                     Ok(true) => {}
                     Ok(false) => break,
                     // A scan after the repair finishes this receipt.
@@ -209,7 +217,7 @@ impl Importer {
                 }
             }
             self.progress.remove(&(payer, index));
-            context.record_lazily(FeedRecord::DropReceipt(payer, index));
+            step.record_lazily(FeedRecord::DropReceipt(payer, index));
         }
         Ok(())
     }

@@ -10,23 +10,18 @@ use std::collections::{BTreeMap, VecDeque};
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, Receipt, RemittanceProof};
 
-use self::early::{EarlyRemittances, estimate_memory_bytes, limit_fetch_delay_ms};
+pub(crate) use self::early::limit_fetch_delay_ms;
+use self::early::{EarlyRemittances, estimate_memory_bytes};
 use super::backfill::Backfill;
 use crate::api::MissingRange;
-use crate::chain::recent::AppliedBatch;
+use crate::chain::apply::{CutChange, IncomingBatch};
+use crate::chain::fetch_queue::FetchQueue;
 use crate::feed::record::FeedRecord;
 use crate::message::Direction::Incoming;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// The memory for payments that wait for earlier ones, or for their remittances.
 const MAX_UNDELIVERED_BYTES: usize = 32 << 20;
-
-/// An applied batch that pays the member.
-pub(crate) struct IncomingBatch {
-    pub applied: AppliedBatch,
-    /// The payer's total for the member before this batch.
-    pub total_before: u64,
-}
 
 struct Undelivered {
     receipt: Receipt,
@@ -55,49 +50,37 @@ pub(crate) struct Feed {
 }
 
 impl Feed {
-    pub fn new(context: &Context) -> Self {
+    pub fn new(step: &Step) -> Self {
         Self {
-            inboxes: context.committee.members().map(|payer| (payer, Inbox::default())).collect(),
-            early: EarlyRemittances::new(context),
+            inboxes: step.committee.members().map(|payer| (payer, Inbox::default())).collect(),
+            early: EarlyRemittances::new(step),
             idle: None,
         }
     }
 
     pub fn handle_remittances(
         &mut self,
-        context: &Context,
+        step: &Step,
         payer: MemberId,
         index: u64,
         proof: RemittanceProof,
         certificate_timeout_ms: u64,
     ) {
-        let fetch_ms =
-            context.now_ms() + limit_fetch_delay_ms(context, payer, certificate_timeout_ms);
-        self.early.insert_proof(context, (payer, index), proof, fetch_ms);
-        let idle = self.idle.filter(|_| index > context.state().cut().get_index(payer));
+        let fetch_ms = step.now_ms() + certificate_timeout_ms;
+        self.early.insert_proof(step, (payer, index), proof, fetch_ms);
+        let idle = self.idle.filter(|_| index > step.state().cut().get_index(payer));
         self.idle = idle.map(|(version, deadline_ms)| (version, deadline_ms.min(fetch_ms)));
     }
 
-    pub fn advance(&mut self, context: &mut Context, backfill: &mut Backfill) {
-        self.early.store_proofs(context);
-        if context.state().needs_repeatable_totals() {
-            context.record(FeedRecord::LimitRepeatableEvents);
-        }
-        if let Some((version, deadline_ms)) = self.idle
-            && version == context.cut_version()
-            && !context.poll_deadline(deadline_ms)
-        {
-            return;
-        }
-        for payer in context.merged_payers.drain(..) {
+    pub fn handle_cut_change(&mut self, step: &Step, change: CutChange) {
+        for payer in change.merged_payers {
             self.inboxes.entry(payer).or_default();
         }
-        for IncomingBatch { applied, total_before } in std::mem::take(&mut context.incoming_batches)
-        {
+        for IncomingBatch { applied, total_before } in change.incoming_batches {
             let head = applied.head.as_ref().clone();
-            let receipt = Receipt::new(head, applied.batch.payments(), context.member);
+            let receipt = Receipt::new(head, applied.batch.payments(), step.member);
             let (payer, byte_count) = (receipt.payer(), get_encoded_size(&receipt));
-            let (inbox, applied_ms) = (self.inboxes.entry(payer).or_default(), context.now_ms());
+            let (inbox, applied_ms) = (self.inboxes.entry(payer).or_default(), step.now_ms());
             inbox.undelivered_bytes += byte_count;
             inbox.undelivered.push_back(Undelivered {
                 receipt,
@@ -106,13 +89,31 @@ impl Feed {
                 applied_ms,
             });
         }
-        self.early.attach_proofs(context, |(payer, index), proof| {
+    }
+
+    pub fn advance(
+        &mut self,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        backfill: &mut Backfill,
+    ) {
+        self.early.store_proofs(step);
+        if step.state().needs_repeatable_totals() {
+            step.record(FeedRecord::LimitRepeatableEvents);
+        }
+        if let Some((version, deadline_ms)) = self.idle
+            && version == step.cut_version()
+            && !step.poll_deadline(deadline_ms)
+        {
+            return;
+        }
+        self.early.attach_proofs(step, |(payer, index), proof| {
             self.inboxes.get_mut(&payer).is_some_and(|inbox| inbox.attach_remittances(index, proof))
         });
-        self.inboxes.retain(|&payer, inbox| inbox.advance(context, backfill, payer));
+        self.inboxes.retain(|&payer, inbox| inbox.advance(step, backfill, payer));
         self.limit_memory();
-        let deadline_ms = self.early.advance(context);
-        self.idle = self.inboxes.is_empty().then_some((context.cut_version(), deadline_ms));
+        let deadline_ms = self.early.advance(step, fetch_queue);
+        self.idle = self.inboxes.is_empty().then_some((step.cut_version(), deadline_ms));
     }
 
     /// Shortens the longest inbox. Payments that need not wait have left already, so a payer that
@@ -131,23 +132,23 @@ impl Feed {
 
 impl Inbox {
     /// Returns whether anything is still outstanding.
-    fn advance(&mut self, context: &mut Context, backfill: &mut Backfill, payer: MemberId) -> bool {
-        self.deliver_ready(context, backfill, payer);
-        if context.state().get_uncovered_amount(Incoming, payer) == 0 {
+    fn advance(&mut self, step: &mut Step, backfill: &mut Backfill, payer: MemberId) -> bool {
+        self.deliver_ready(step, backfill, payer);
+        if step.state().get_uncovered_amount(Incoming, payer) == 0 {
             return false;
         }
-        let stalled_since_ms = backfill.require_incoming(context, payer);
+        let stalled_since_ms = backfill.require_incoming(step, payer);
         if self.is_suspended {
-            self.resumed_ms = context.now_ms();
+            self.resumed_ms = step.now_ms();
         }
         // A client may have seen these payments before a rollback, and would not recognize their sum
         // by its event id. While no later payment waits behind them, nothing is gained by giving up.
-        self.is_suspended = context.state().may_repeat_all_events(payer)
+        self.is_suspended = step.state().may_repeat_all_events(payer)
             && self.undelivered.is_empty()
-            && !context.peers.is_reachable(payer, context.now_ms());
-        let deadline_ms = stalled_since_ms.max(self.resumed_ms) + context.tuning.details_timeout_ms;
-        if !self.is_suspended && context.poll_deadline(deadline_ms) {
-            self.report_gap(context, backfill, payer);
+            && !step.peers.is_reachable(payer, step.now_ms());
+        let deadline_ms = stalled_since_ms.max(self.resumed_ms) + step.tuning.details_timeout_ms;
+        if !self.is_suspended && step.poll_deadline(deadline_ms) {
+            self.report_gap(step, backfill, payer);
         }
         true
     }
@@ -166,9 +167,9 @@ impl Inbox {
         true
     }
 
-    fn deliver_ready(&mut self, context: &mut Context, backfill: &Backfill, payer: MemberId) {
+    fn deliver_ready(&mut self, step: &mut Step, backfill: &Backfill, payer: MemberId) {
         while let Some(next) = self.undelivered.front() {
-            let coverage = *context.state().get_coverage(Incoming, payer);
+            let coverage = *step.state().get_coverage(Incoming, payer);
             let header = &next.receipt.certified.header;
             // The coverage exceeds `total_before` if the payer overstated the sum of a gap.
             let is_covered = header.next_sequence() <= coverage.next_sequence
@@ -179,12 +180,11 @@ impl Inbox {
             let is_ready = is_covered
                 || next.total_before == coverage.total
                     && (next.receipt.remittances.is_some()
-                        || context
-                            .poll_deadline(waiting_since_ms + context.tuning.details_timeout_ms));
+                        || step.poll_deadline(waiting_since_ms + step.tuning.details_timeout_ms));
             let Some(next) = self.undelivered.pop_front_if(|_| is_ready) else { return };
             self.undelivered_bytes -= next.byte_count;
             if !is_covered {
-                context.record(FeedRecord::Deliver(next.receipt));
+                step.record(FeedRecord::Deliver(next.receipt));
             }
         }
     }
@@ -192,12 +192,11 @@ impl Inbox {
     /// Gives up on the payments up to the end of the payer's gap, the first undelivered batch or the
     /// head. A payer that lies about its gap moves amounts between its own events, whose sum never
     /// exceeds its certified total.
-    fn report_gap(&mut self, context: &mut Context, backfill: &mut Backfill, payer: MemberId) {
-        let (cut, coverage) =
-            (context.state().cut(), context.state().get_coverage(Incoming, payer));
+    fn report_gap(&mut self, step: &mut Step, backfill: &mut Backfill, payer: MemberId) {
+        let (cut, coverage) = (step.state().cut(), step.state().get_coverage(Incoming, payer));
         let (end_sequence, total) = match self.undelivered.front() {
             Some(next) => (next.receipt.certified.header.first_sequence, next.total_before),
-            None => (cut.get_next_sequence(payer), cut.get_totals(payer).get(context.member)),
+            None => (cut.get_next_sequence(payer), cut.get_totals(payer).get(step.member)),
         };
         let gap = backfill.get_gap(payer).filter(|gap| {
             coverage.is_before_end(gap) && gap.next_sequence < end_sequence && gap.total <= total
@@ -219,9 +218,9 @@ impl Inbox {
                 last_sequence: end_sequence - 1,
                 amount: total - coverage.total,
             };
-            context.record(FeedRecord::ReportRange(Incoming, range));
-            backfill.handle_reported_gap(context, payer);
-            context.wake_at(0);
+            step.record(FeedRecord::ReportRange(Incoming, range));
+            backfill.handle_reported_gap(step, payer);
+            step.wake_at(0);
         }
     }
 }

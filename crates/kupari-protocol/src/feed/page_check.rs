@@ -12,7 +12,7 @@ use kupari_types::{CertificateVerifier, MemberId, Receipt};
 
 use crate::Effect;
 use crate::message::ReceiptPage;
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// The new certificates that one page may bring. Payers share certificates, so most pages bring none.
@@ -47,15 +47,16 @@ pub(crate) struct PageChecker {
 }
 
 impl PageChecker {
-    pub fn new(context: &Context) -> Self {
-        let verifier = CertificateVerifier::new(context.committee.clone(), CERTIFICATE_CAPACITY);
+    pub fn new(step: &Step) -> Self {
+        let verifier = CertificateVerifier::new(step.committee.clone(), CERTIFICATE_CAPACITY);
         Self { verifier: Arc::new(Mutex::new(verifier)) }
     }
 
     /// Returns the result if the check is cheap. Otherwise it arrives as an input.
     pub fn start_check(
         &self,
-        context: &mut Context,
+        step: &mut Step,
+        verifier: &mut CertificateVerifier,
         peer: MemberId,
         page: ReceiptPage,
     ) -> Option<CheckedPage> {
@@ -63,16 +64,13 @@ impl PageChecker {
         if !page.receipts.is_sorted_by(|left, right| get_index(left) < get_index(right)) {
             return Some(CheckedPage { peer, result: Err(InvalidData("malformed receipt page")) });
         }
-        if page
-            .receipts
-            .iter()
-            .all(|receipt| context.verifier.is_known(&receipt.certified.certificate))
+        if page.receipts.iter().all(|receipt| verifier.is_known(&receipt.certified.certificate))
             && get_encoded_size(&page) <= MAX_INLINE_BYTES
         {
-            return Some(CheckedPage { peer, result: verify_page(page, &mut context.verifier) });
+            return Some(CheckedPage { peer, result: verify_page(page, verifier) });
         }
         let check = PageCheck { peer, page, verifier: self.verifier.clone() };
-        context.effects.push(Effect::CheckPage(check));
+        step.effects.push(Effect::CheckPage(check));
         None
     }
 }
@@ -139,53 +137,58 @@ mod tests {
     use kupari_types::{Cut, Head};
 
     use super::*;
+    use crate::chain::Chain;
     use crate::message::{Direction, ReceiptQuery};
 
     const PAYER: MemberId = MemberId(1);
 
     /// Returns member 0, and a page with `receipt_count` of its receipts in different bundles.
-    fn create_page(receipt_count: usize) -> (Context, PageChecker, ReceiptPage) {
+    fn create_page(receipt_count: usize) -> (Step, PageChecker, ReceiptPage) {
         let network = TestNetwork::new(4, 1_000);
-        let (context, mut cut) =
-            (Context::from_test_network(&network), Cut::new(&network.committee));
+        let (step, mut cut) = (Step::from_test_network(&network), Cut::new(&network.committee));
         let create_receipt = |_| {
-            let batch = network.pay(&mut cut, PAYER, &[(context.member, 1)]);
+            let batch = network.pay(&mut cut, PAYER, &[(step.member, 1)]);
             let head = Head::clone(cut.get_head(PAYER).unwrap());
-            Receipt::new(head, batch.payments(), context.member)
+            Receipt::new(head, batch.payments(), step.member)
         };
         let receipts = (0..receipt_count).map(create_receipt).collect();
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let page =
             ReceiptPage { query, receipts, next_sequence: cut.get_next_sequence(PAYER), gap: None };
-        let checker = PageChecker::new(&context);
-        (context, checker, page)
+        let checker = PageChecker::new(&step);
+        (step, checker, page)
     }
 
     fn run_check(
-        context: &mut Context,
+        step: &mut Step,
+        chain: &mut Chain,
         checker: &PageChecker,
         page: &ReceiptPage,
     ) -> Option<ReceiptPage> {
-        let checked = checker.start_check(context, PAYER, page.clone()).unwrap_or_else(|| {
-            let Some(Effect::CheckPage(check)) = context.effects.pop() else { panic!("no check") };
-            check.run()
-        });
+        let checked = checker
+            .start_check(step, &mut chain.verifier, PAYER, page.clone())
+            .unwrap_or_else(|| {
+                let Some(Effect::CheckPage(check)) = step.effects.pop() else { panic!("no check") };
+                check.run()
+            });
         checked.result.ok().map(VerifiedPage::into_page)
     }
 
     #[test]
     fn page_ends_at_the_pairing_limit_and_later_checks_reuse_its_certificates() {
-        let (mut context, checker, page) = create_page(PAGE_PAIRING_LIMIT + 4);
-        let trimmed = run_check(&mut context, &checker, &page).unwrap();
+        let (mut step, checker, page) = create_page(PAGE_PAIRING_LIMIT + 4);
+        let chain = &mut Chain::from_test_step(&step);
+        let trimmed = run_check(&mut step, chain, &checker, &page).unwrap();
         let (kept, dropped) = page.receipts.split_at(PAGE_PAIRING_LIMIT);
         assert_eq!(trimmed.receipts, kept);
         assert_eq!(trimmed.next_sequence, dropped[0].certified.header.first_sequence);
-        assert_eq!(run_check(&mut context, &checker, &page), Some(page));
+        assert_eq!(run_check(&mut step, chain, &checker, &page), Some(page));
     }
 
     #[test]
     fn altered_page_is_rejected_before_and_after_its_certificates_are_known() {
-        let (mut context, checker, page) = create_page(3);
+        let (mut step, checker, page) = create_page(3);
+        let chain = &mut Chain::from_test_step(&step);
         let alterations: [fn(&mut [Receipt]); 5] = [
             |receipts| receipts[1].signature = receipts[0].signature,
             |receipts| receipts[1].certified.header.outflow += 1,
@@ -199,17 +202,21 @@ mod tests {
         // The certificates are known to nobody, then to the checker, then to the leader as well.
         for pass in 0..3 {
             if pass == 2 {
-                Receipt::verify_all(&page.receipts, &mut context.verifier).unwrap();
-                assert!(checker.start_check(&mut context, PAYER, page.clone()).is_some());
+                Receipt::verify_all(&page.receipts, &mut chain.verifier).unwrap();
+                assert!(
+                    checker
+                        .start_check(&mut step, &mut chain.verifier, PAYER, page.clone())
+                        .is_some()
+                );
             }
             for alter_receipts in alterations {
                 let mut altered = page.clone();
                 alter_receipts(&mut altered.receipts);
-                let new_checker = PageChecker::new(&context);
+                let new_checker = PageChecker::new(&step);
                 let checker = if pass == 0 { &new_checker } else { &checker };
-                assert_eq!(run_check(&mut context, checker, &altered), None);
+                assert_eq!(run_check(&mut step, chain, checker, &altered), None);
             }
-            assert_eq!(run_check(&mut context, &checker, &page).as_ref(), Some(&page));
+            assert_eq!(run_check(&mut step, chain, &checker, &page).as_ref(), Some(&page));
         }
     }
 }

@@ -10,42 +10,42 @@ use crate::message::AggregationMessage;
 impl Leader {
     /// Takes the transport's measurements, and publishes this member's report if it is due.
     pub fn handle_round_trips(&mut self, round_trips_ms: &[(MemberId, u32)]) {
-        let context = &mut self.context;
-        context.topology.expire_base_round_trips(context.now.monotonic_ms);
+        let step = &mut self.step;
+        self.ranking.topology.expire_base_round_trips(step.now.monotonic_ms);
         for &(peer, round_trip_ms) in round_trips_ms {
-            context.topology.set_round_trip(peer, round_trip_ms);
+            self.ranking.topology.set_round_trip(peer, round_trip_ms);
         }
         // A comparison with a few peers says little. And if an overloaded link has caused a failover,
         // the new leader's first report must not bring the shards back.
         let requests = &self.catch_up.requests;
-        let is_untested = context.topology.get_report(context.member).is_none()
-            && requests.is_slow(context.now_ms());
-        if !requests.is_overloaded() && (is_untested || !context.has_quorum_connected()) {
+        let is_untested = self.ranking.topology.get_report(step.member).is_none()
+            && requests.is_slow(step.now_ms());
+        if !requests.is_overloaded() && (is_untested || !step.has_quorum_connected()) {
             return;
         }
         let conditions = LocalConditions {
-            connected_peer_count: context.peers.connected_count() - 1,
+            connected_peer_count: step.peers.connected_count() - 1,
             is_overloaded: requests.is_overloaded(),
             is_turn_near: self
                 .ranking
-                .iter_usable(context)
+                .iter_usable(step)
                 .skip(1)
                 .take(2)
-                .any(|next| next == context.member),
+                .any(|next| next == step.member),
         };
-        let (now_ms, nonce) = (context.now_ms(), context.rng.random());
+        let (now_ms, nonce) = (step.now_ms(), step.rng.random());
         if let Some(report) =
-            self.link_reporter.poll_report(now_ms, &mut context.topology, conditions, nonce)
+            self.link_reporter.poll_report(now_ms, &mut self.ranking.topology, conditions, nonce)
         {
             tracing::debug!(quality = ?report.quality, report.broadcast_delay_ms, "reporting the links");
-            context.broadcast(AggregationMessage::LinkReport { report, nonce: Some(nonce) });
+            step.broadcast(AggregationMessage::LinkReport { report, nonce: Some(nonce) });
         }
     }
 
     /// Gives a newly connected `peer` the report that it has missed.
     pub(super) fn resend_link_report(&mut self, peer: MemberId) {
-        if let Some(report) = self.context.topology.get_report(self.context.member).cloned() {
-            self.context.send(peer, AggregationMessage::LinkReport { report, nonce: None });
+        if let Some(report) = self.ranking.topology.get_report(self.step.member).cloned() {
+            self.step.send(peer, AggregationMessage::LinkReport { report, nonce: None });
         }
     }
 }

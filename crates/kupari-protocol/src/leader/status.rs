@@ -1,32 +1,33 @@
 //! Whether the member can pay, and if not, why.
 
 use kupari_types::ledger::AccountStatus;
-use kupari_types::{Committee, MemberId};
 
+use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::ranking::Ranking;
 use crate::api::{MemberStatus, MissingRange};
-use crate::catch_up::abstention::{
-    Abstainer, find_blocking_abstainers, is_abstention_ending, iter_awaited_payers,
-};
+use crate::catch_up::abstention::{Abstainer, is_abstention_ending, iter_awaited_payers};
+use crate::chain::Chain;
+use crate::chain::named_blocks::find_blocking_abstainers;
 use crate::chain::seals::is_chain_sealed;
 use crate::message::Direction::{Incoming, Outgoing};
 use crate::message::LinkQuality;
 use crate::payer::Payer;
-use crate::step::context::Context;
+use crate::payments::batch_builder::BatchBuilder;
+use crate::step::Step;
+use crate::step::peers::join_names;
 use crate::watcher::SettlementStall;
 
-/// The most member names in one reason.
-const MAX_NAME_COUNT: usize = 8;
-
 pub(super) fn get_member_status(
-    context: &Context,
-    payer: &Payer,
-    abstainer: &Abstainer,
+    step: &Step,
+    chain: &Chain,
+    pacemaker: &Pacemaker,
+    batch_builder: &BatchBuilder,
     ranking: &Ranking,
+    waiting_on: Option<String>,
     settlement_stall: Option<&SettlementStall>,
 ) -> MemberStatus {
-    let (state, members) = (context.state(), || context.committee.members());
-    let next_sequence = state.cut().get_next_sequence(context.member);
+    let (state, members) = (step.state(), || step.committee.members());
+    let next_sequence = state.cut().get_next_sequence(step.member);
     let unanswered = members().map(|payee| MissingRange {
         counterparty: payee,
         first_sequence: state.get_coverage(Outgoing, payee).get_first_unaccounted_sequence(),
@@ -43,21 +44,21 @@ pub(super) fn get_member_status(
         .flat_map(|batch| batch.payments.iter().map(|(_, payment)| payment))
         .chain(omitted.keys().map(|queue_index| &queue[queue_index]));
     MemberStatus {
-        waiting_on: find_payment_blocker(context, payer, abstainer),
+        waiting_on,
         settlement_stall: settlement_stall.map(SettlementStall::to_string),
         is_accepting: state.recovery().is_none(),
-        is_endorsing: context.get_endorsement_blocker().is_none(),
-        abstained_payer_count: iter_awaited_payers(context).count() as u16,
+        is_endorsing: chain.get_endorsement_blocker(step).is_none(),
+        abstained_payer_count: iter_awaited_payers(step).count() as u16,
         offline_abstained_payer_count: (state.iter_abstained_payers())
-            .filter(|&payer| !context.peers.is_connected(payer))
+            .filter(|&payer| !step.peers.is_connected(payer))
             .count() as u16,
-        connected_member_count: context.peers.connected_count() as u16,
-        absent_members: members().filter(|&member| !context.peers.is_connected(member)).collect(),
-        link_quality: match context.cadence.is_overloaded() {
+        connected_member_count: step.peers.connected_count() as u16,
+        absent_members: members().filter(|&member| !step.peers.is_connected(member)).collect(),
+        link_quality: match pacemaker.is_overloaded() {
             true => LinkQuality::Overloaded,
-            false => context.topology.get_quality(context.member),
+            false => ranking.topology.get_quality(step.member),
         },
-        aggregator: ranking.select_aggregator(context),
+        aggregator: ranking.select_aggregator(step),
         next_sequence,
         queued_count: (queue.len() - omitted.len()) as u32,
         pending_count: pending_payments.clone().count() as u32,
@@ -67,66 +68,61 @@ pub(super) fn get_member_status(
         oldest_pending_ms: pending_payments.map(|payment| payment.accepted_at_ms).min(),
         incomplete_feed_count: incomplete_feeds.count() as u16,
         unrecovered: state.unrecovered().iter().copied().chain(unanswered).collect(),
-        is_waiting_for_funds: payer.batch_builder.has_unfunded_payment(state.outbox()),
+        is_waiting_for_funds: batch_builder.has_unfunded_payment(state.outbox()),
         has_forgotten_ids: state.has_forgotten_ids(),
         has_forgotten_failures: state.has_forgotten_failures(),
-        clock_error_ms: context.now.unix_ms.wrapping_sub(context.get_timestamp_ms()).cast_signed(),
+        clock_error_ms: step.now.unix_ms.wrapping_sub(step.get_timestamp_ms()).cast_signed(),
     }
 }
 
-fn find_payment_blocker(context: &Context, payer: &Payer, abstainer: &Abstainer) -> Option<String> {
-    let state = context.state();
-    let needs_skip = !payer.has_open_session(context) || state.recovery().is_some();
-    let account = state.ledger().get_account(context.member);
+pub(super) fn find_payment_blocker(
+    step: &Step,
+    chain: &Chain,
+    pacemaker: &Pacemaker,
+    payer: &Payer,
+    abstainer: &Abstainer,
+) -> Option<String> {
+    let state = step.state();
+    let needs_skip = !payer.has_open_session(step) || state.recovery().is_some();
+    let account = state.ledger().get_account(step.member);
     Some(if account.is_slashed {
         "nothing: the account is slashed after a fraud proof, and makes no further payment"
             .to_owned()
     } else if account.status != AccountStatus::Active {
         "nothing: the account is closing or closed, and makes no further payment".to_owned()
-    } else if let Some(seal) = account.seal.as_ref().filter(|_| is_chain_sealed(context)) {
-        let (reported, needed) = (seal.reporters.len(), context.committee.quorum_size());
-        let missing = context.committee.members().filter(|&it| !seal.reporters.contains(it));
+    } else if let Some(seal) = account.seal.as_ref().filter(|_| is_chain_sealed(step)) {
+        let (reported, needed) = (seal.reporters.len(), step.committee.quorum_size());
+        let missing = step.committee.members().filter(|&it| !seal.reporters.contains(it));
         let cause = if reported < needed {
             format!("{reported} members have reported, and {needed} are needed")
-        } else if reported < context.committee.member_count() {
-            let names = join_names(&context.committee, &Vec::from_iter(missing));
+        } else if reported < step.committee.member_count() {
+            let names = join_names(&step.committee, &Vec::from_iter(missing));
             format!("after a restore of the ledger it can need every report, and lacks: {names}")
         } else {
             "all members have reported, but the restored ledger lacks settled payments".to_owned()
         };
         format!("the ledger's seal of its chain: {cause}")
-    } else if !context.has_quorum_connected() {
-        let (connected, needed) =
-            (context.peers.connected_count(), context.committee.quorum_size());
+    } else if !step.has_quorum_connected() {
+        let (connected, needed) = (step.peers.connected_count(), step.committee.quorum_size());
         format!("a quorum: {connected} members are connected, and {needed} are needed")
-    } else if let Some(blocker) = context.get_endorsement_blocker() {
+    } else if let Some(blocker) = chain.get_endorsement_blocker(step) {
         blocker.to_owned()
     } else if (needs_skip || payer.is_stalled())
-        && let Some(abstainers) = find_blocking_abstainers(context)
+        && let Some(abstainers) = find_blocking_abstainers(step, chain)
     {
-        let names = join_names(&context.committee, &abstainers);
+        let names = join_names(&step.committee, &abstainers);
         format!("a quorum without the members that abstain on this one after a rollback: {names}")
     } else if needs_skip {
-        let abstains = state.iter_abstained_payers().any(|payer| payer == context.member);
+        let abstains = state.iter_abstained_payers().any(|payer| payer == step.member);
         let suffix = if abstains { "; this member abstains after a rollback" } else { "" };
         format!("a quorum to certify the skip that follows a change of leader{suffix}")
-    } else if payer.is_stalled() && !context.cadence.is_overloaded() {
+    } else if payer.is_stalled() && !pacemaker.is_overloaded() {
         "a quorum to certify the pending batch".to_owned()
-    } else if is_abstention_ending(context) {
+    } else if is_abstention_ending(step) {
         let cause = abstainer.find_height_blocker();
         let suffix = cause.map_or_else(String::new, |cause| format!(", which needs {cause}"));
         format!("the end of its abstention after a rollback{suffix}")
     } else {
         return None;
     })
-}
-
-/// Returns the first [`MAX_NAME_COUNT`] names of `members`, and the number of the others.
-pub(crate) fn join_names(committee: &Committee, members: &[MemberId]) -> String {
-    let names = members.iter().take(MAX_NAME_COUNT).map(|&member| committee.get_name(member));
-    let names = Vec::from_iter(names).join(", ");
-    match members.len().saturating_sub(MAX_NAME_COUNT) {
-        0 => names,
-        omitted_count => format!("{names} and {omitted_count} more"),
-    }
 }

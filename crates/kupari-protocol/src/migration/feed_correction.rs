@@ -17,10 +17,10 @@ use crate::feed::record::FeedRecord;
 use crate::feed::statements::{CHANGE_KINDS, list_history_totals};
 use crate::history::query::iter_events;
 use crate::history::{HistoryPosition, HistoryStore, catch_damage};
-use crate::leader::Committed;
 use crate::message::Direction::Outgoing;
+use crate::state::Committed;
 use crate::state::MemberState;
-use crate::step::context::Context;
+use crate::step::Step;
 
 const PAGE_EVENT_LIMIT: usize = 2_000;
 const PAGE_INTERVAL_MS: u64 = 10;
@@ -36,26 +36,20 @@ pub(crate) struct FeedCorrector {
 }
 
 impl FeedCorrector {
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-        committed: &mut Committed<'_>,
-    ) -> io::Result<()> {
-        let lineage = &context.state().ledger().lineage;
+    pub fn advance(&mut self, step: &mut Step, committed: &mut Committed<'_>) -> io::Result<()> {
+        let lineage = &step.state().ledger().lineage;
         // Only the blocks of 0.1.0 have the run id 0.
-        if context.state().is_feed_corrected()
+        if step.state().is_feed_corrected()
             || *lineage == Lineage::default()
             || lineage.get_block_id(1).run_id != 0
-            || !context.poll_deadline(self.next_page_ms)
+            || !step.poll_deadline(self.next_page_ms)
         {
             return Ok(());
         }
         let result = catch_damage(self.sum_page(committed.history))?;
-        self.next_page_ms =
-            context.schedule(if result.is_ok() { PAGE_INTERVAL_MS } else { RETRY_MS });
+        self.next_page_ms = step.schedule(if result.is_ok() { PAGE_INTERVAL_MS } else { RETRY_MS });
         if self.position == committed.history.get_end() {
-            context
-                .record(FeedRecord::CorrectFeed(self.list_corrections(context, committed.state)));
+            step.record(FeedRecord::CorrectFeed(self.list_corrections(step, committed.state)));
         }
         Ok(())
     }
@@ -77,13 +71,13 @@ impl FeedCorrector {
     }
 
     /// Compares `sums` with the `committed` state, whose history ends at `position`.
-    fn list_corrections(&self, context: &Context, committed: &MemberState) -> Vec<FeedCorrection> {
-        let payees = context.committee.members().chain([context.committee.ledger_payee()]);
+    fn list_corrections(&self, step: &Step, committed: &MemberState) -> Vec<FeedCorrection> {
+        let payees = step.committee.members().chain([step.committee.ledger_payee()]);
         let outgoing_totals = payees.map(|payee| {
             (FeedSum::Outgoing(payee), committed.get_coverage(Outgoing, payee).total.into())
         });
         let account_totals = (CHANGE_KINDS.iter().map(|&(kind, _)| FeedSum::Account(kind)))
-            .zip(list_history_totals(context, committed, committed.ledger()));
+            .zip(list_history_totals(step, committed, committed.ledger()));
         let find_correction = |(sum, total): (FeedSum, u128)| {
             let amount = total.cast_signed() - self.sums.get(&sum).unwrap_or(&0);
             (amount > 0).then_some(FeedCorrection { sum, amount: amount.unsigned_abs() })
@@ -126,7 +120,7 @@ mod tests {
     /// The member deposited 700 under 0.1.0, and later deposits were reported with one reversal.
     #[test]
     fn only_amounts_without_an_event_are_corrected() {
-        let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
+        let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
         let (payee, deposit_count) = (MemberId(1), 2 * PAGE_EVENT_LIMIT);
         let create_range = |amount| MissingRange {
             counterparty: payee,
@@ -134,12 +128,12 @@ mod tests {
             last_sequence: 1,
             amount,
         };
-        context.record(FeedRecord::ReportMissing(Outgoing, create_range(500)));
-        context.record(FeedRecord::ReportRange(Outgoing, create_range(7)));
-        let mut view = LedgerView { height: 9, ..LedgerView::from_genesis(&context.committee) };
+        step.record(FeedRecord::ReportMissing(Outgoing, create_range(500)));
+        step.record(FeedRecord::ReportRange(Outgoing, create_range(7)));
+        let mut view = LedgerView { height: 9, ..LedgerView::from_genesis(&step.committee) };
         view.lineage.start_run(BlockId { run_id: 1, height: 5 });
         view.accounts[0].deposited += 700 + deposit_count as u128 - 1;
-        context.record(ChainRecord::ObserveView(view.into()));
+        step.record(ChainRecord::ObserveView(view.into()));
         let changes = [vec![Deposit; deposit_count], vec![DepositReversal]].concat().into_iter();
         let changes =
             changes.map(|kind| AccountChange { kind, amount: 1, total: 0, ledger_height: 5 });
@@ -150,15 +144,15 @@ mod tests {
             history.append(HistoryEntry { time_ms: 0, body }.into()).unwrap();
         }
 
-        let (state, mut corrector) = (context.state().clone(), FeedCorrector::default());
+        let (state, mut corrector) = (step.state().clone(), FeedCorrector::default());
         let mut committed = Committed { state: &state, applied_index: 0, history: &mut history };
         for is_expected in [false, false, true] {
-            corrector.advance(&mut context, &mut committed).unwrap();
-            assert_eq!(context.state().is_feed_corrected(), is_expected);
-            context.now.monotonic_ms += PAGE_INTERVAL_MS;
+            corrector.advance(&mut step, &mut committed).unwrap();
+            assert_eq!(step.state().is_feed_corrected(), is_expected);
+            step.now.monotonic_ms += PAGE_INTERVAL_MS;
         }
         let expected = [(FeedSum::Outgoing(payee), 500), (FeedSum::Account(Deposit), 700)]
             .map(|(sum, amount)| FeedCorrection { sum, amount });
-        assert_eq!(corrector.list_corrections(&context, &state), expected);
+        assert_eq!(corrector.list_corrections(&step, &state), expected);
     }
 }

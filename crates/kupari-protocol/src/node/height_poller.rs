@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::Effect;
-use crate::leader::HeightBound;
+use crate::chain::view_age::HeightBound;
 
 const RETRY_MS: u64 = 1_000;
 /// At most one per block. The time since the latest one counts as part of a ledger outage.

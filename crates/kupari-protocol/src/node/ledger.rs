@@ -5,8 +5,9 @@ use std::sync::Arc;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, LedgerView, ObservedView};
 
 use super::{Effect, Node, Result};
+use crate::chain::view_age::HeightBound;
 use crate::history::HistoryStore;
-use crate::leader::{HeightBound, Leader};
+use crate::leader::Leader;
 use crate::state::{HistorySink, MemberState};
 use crate::watcher::{
     LedgerLinkEvent, STALL_BLOCK_COUNT, SettlementStall, create_whole_checkpoints,

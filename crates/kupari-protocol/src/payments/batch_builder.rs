@@ -15,10 +15,11 @@ use self::funds_check::FundsCheck;
 pub(crate) use self::funds_check::answer_funds_query;
 use super::failures::{decide_failure, get_decision_capacity};
 use crate::api::{Failure, FundsPolicy, Priority};
+use crate::chain::named_blocks::NamedBlocks;
 use crate::history::{AcceptedPayment, split_payments};
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Claim, MemberState, Outbox, PendingBatch, QueueIndex};
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
 const EXPIRY_CHECK_INTERVAL_MS: u64 = 500;
@@ -93,13 +94,14 @@ impl Timers {
 
 /// Makes `header` the pending one, with the block that it must name, and returns the result.
 pub(crate) fn record_batch(
-    context: &mut Context,
+    step: &mut Step,
+    named_blocks: &NamedBlocks,
     mut header: Header,
     salt_seed: [u8; 16],
     queue_indexes: Vec<QueueIndex>,
 ) -> Header {
-    header.block_height = header.block_height.max(context.named_blocks.get_target_height());
-    context.record(PaymentsRecord::BuildBatch { header: header.clone(), salt_seed, queue_indexes });
+    header.block_height = header.block_height.max(named_blocks.get_target_height());
+    step.record(PaymentsRecord::BuildBatch { header: header.clone(), salt_seed, queue_indexes });
     header
 }
 
@@ -127,17 +129,17 @@ impl BatchBuilder {
     }
 
     /// Replicates the claims that the latest scan has changed.
-    fn record_claims(&self, context: &mut Context) {
+    fn record_claims(&self, step: &mut Step) {
         let claims =
             self.ready.iter().filter_map(|it| Some((it.queue_index, (it.claim?, it.ready_ms))));
-        let (claims, recorded_claims) = (BTreeMap::from_iter(claims), context.state().claims());
+        let (claims, recorded_claims) = (BTreeMap::from_iter(claims), step.state().claims());
         let removals = recorded_claims.keys().filter(|index| !claims.contains_key(index));
         let updates =
             claims.iter().filter(|&(index, claim)| recorded_claims.get(index) != Some(claim));
         let mut changes = Vec::from_iter(removals.map(|&index| (index, None)));
         changes.extend(updates.map(|(&index, &claim)| (index, Some(claim))));
         if !changes.is_empty() {
-            context.record(PaymentsRecord::UpdateClaims(changes));
+            step.record(PaymentsRecord::UpdateClaims(changes));
         }
     }
 
@@ -160,36 +162,39 @@ impl BatchBuilder {
     /// Returns whether there were any.
     ///
     /// A payment gets its sequence number only here, so an unfunded one never blocks the chain.
-    pub fn build_batch(&mut self, context: &mut Context) -> bool {
-        let (mut queue_indexes, failures) = match self.list_omitted_payments(context) {
+    pub fn build_batch(&mut self, step: &mut Step, named_blocks: &NamedBlocks) -> bool {
+        let (mut queue_indexes, failures) = match self.list_omitted_payments(step) {
             Some(queue_indexes) => (queue_indexes, Vec::new()),
-            None if context.poll_deadline(self.next_scan_ms) => self.scan_queue(context),
+            None if step.poll_deadline(self.next_scan_ms) => self.scan_queue(step),
             None => return false,
         };
         self.undecided_failures.extend(failures);
-        self.record_claims(context);
+        self.record_claims(step);
         if queue_indexes.is_empty() {
             return false;
         }
         // A batch is certified as a whole, so the order within it has no effect.
         queue_indexes.sort_unstable();
-        let salt_seed = context.rng.random();
-        let state = context.state();
+        let salt_seed = step.rng.random();
+        let state = step.state();
         let payments =
             queue_indexes.iter().map(|queue_index| state.outbox().queue()[queue_index].as_ref());
         let (list, remittances) = split_payments(None, &salt_seed, payments);
-        let header = state.cut().create_payment_header(context.member, &list, remittances.root());
+        let header = state.cut().create_payment_header(step.member, &list, remittances.root());
         let header = header.expect("the scan checked every total");
-        self.built =
-            Some((record_batch(context, header, salt_seed, queue_indexes), list, remittances));
+        self.built = Some((
+            record_batch(step, named_blocks, header, salt_seed, queue_indexes),
+            list,
+            remittances,
+        ));
         true
     }
 
     /// Returns the payments that a seal has omitted, if they are the next batch. They are requeued if
     /// a restore of the ledger has reverted their funds, or the closing that refused one of them.
-    fn list_omitted_payments(&mut self, context: &mut Context) -> Option<Vec<QueueIndex>> {
-        let (state, omitted) = (context.state(), context.state().omitted_payments());
-        if omitted.sequences.is_empty() || !is_account_active(context) {
+    fn list_omitted_payments(&mut self, step: &mut Step) -> Option<Vec<QueueIndex>> {
+        let (state, omitted) = (step.state(), step.state().omitted_payments());
+        if omitted.sequences.is_empty() || !is_account_active(step) {
             return None;
         }
         let queue_indexes = Vec::from_iter(omitted.sequences.keys().copied());
@@ -198,7 +203,7 @@ impl BatchBuilder {
         {
             return Some(queue_indexes);
         }
-        context.record(PaymentsRecord::RequeueOmittedPayments);
+        step.record(PaymentsRecord::RequeueOmittedPayments);
         self.reset();
         None
     }
@@ -274,11 +279,11 @@ impl BatchBuilder {
         reserved
     }
 
-    fn scan_queue(&mut self, context: &Context) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
-        let (state, time) = (context.state(), context.clock.get_bounds(context.now));
+    fn scan_queue(&mut self, step: &Step) -> (Vec<QueueIndex>, Vec<(QueueIndex, Failure)>) {
+        let (state, time) = (step.state(), step.clock.get_bounds(step.now));
         let (holds, mut available) = (state.get_holds(), state.get_saved_balance());
         self.had_forgotten_ids |= holds.has_forgotten_ids;
-        let ready_ms = context.now_ms().saturating_add(self.ready_offset_ms);
+        let ready_ms = step.now_ms().saturating_add(self.ready_offset_ms);
         self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available);
         let mut reserved = self.renew_reservations(state, available);
         let reservations = self.ready.iter().filter(|entry| entry.claim == Some(Claim::Reserved));
@@ -303,14 +308,14 @@ impl BatchBuilder {
             let (request, payee, amount) =
                 (&payment.request, payment.request.payee, payment.request.amount);
             let new_remittance_bytes = remittance_bytes + request.remittance.count_bytes();
-            if queue_indexes.len() == context.tuning.max_batch_payments
+            if queue_indexes.len() == step.tuning.max_batch_payments
                 || new_remittance_bytes > MAX_BATCH_REMITTANCE_BYTES
             {
                 examined_count = index;
                 break;
             }
             let total =
-                totals.entry(payee).or_insert(state.cut().get_totals(context.member).get(payee));
+                totals.entry(payee).or_insert(state.cut().get_totals(step.member).get(payee));
             let block_deadline_ms = payment.get_expiry_ms().saturating_sub(EXPIRY_MARGIN_MS);
             let is_refusable = request.options.on_insufficient_funds == FundsPolicy::Refuse;
             let mut keep_waiting =
@@ -322,11 +327,12 @@ impl BatchBuilder {
                 || self.undecided_failures.contains_key(&queue_index)
             {
                 continue;
-            } else if let Some(failure) = find_failure(context, time.earliest_ms, payment) {
+            } else if let Some(failure) = find_failure(step, time.earliest_ms, payment) {
                 failures.push((queue_index, failure));
             } else if holds.find_reason(queue_index, request).is_some() {
                 continue;
-            } else if let Some(failure) = context.failure_key.find_failure(state, payment.id()) {
+            } else if let Some(failure) = step.working.failure_key.find_failure(state, payment.id())
+            {
                 // No confirmation overrides a failure from before a rollback.
                 failures.push((queue_index, failure));
             } else if payment.get_expiry_ms() <= time.latest_ms {
@@ -369,56 +375,56 @@ impl BatchBuilder {
             }
         }
         let delay_ms = waiting.len() as u64 / RESCANNED_PAYMENTS_PER_MS;
-        self.next_scan_ms = context.now_ms() + delay_ms.min(EXPIRY_CHECK_INTERVAL_MS);
+        self.next_scan_ms = step.now_ms() + delay_ms.min(EXPIRY_CHECK_INTERVAL_MS);
         self.ready.splice(..examined_count, waiting);
         (queue_indexes, failures)
     }
 
     /// Fails the queued payments that can never be paid, even while no batch can be built.
-    pub fn fail_payments(&mut self, context: &mut Context) {
-        self.collect_failures(context);
-        if let Some(unfunded_indexes) = self.funds_check.advance(context) {
+    pub fn fail_payments(&mut self, step: &mut Step) {
+        self.collect_failures(step);
+        if let Some(unfunded_indexes) = self.funds_check.advance(step) {
             for queue_index in unfunded_indexes {
                 self.undecided_failures.entry(queue_index).or_insert(Failure::InsufficientFunds);
             }
             self.next_scan_ms = 0;
-            context.wake_at(0);
+            step.wake_at(0);
         }
         if self.undecided_failures.is_empty() {
             return;
         }
-        let mut capacity = get_decision_capacity(context.state());
+        let mut capacity = get_decision_capacity(step.state());
         while capacity > 0
             && let Some((queue_index, failure)) = self.undecided_failures.pop_first()
         {
-            if context.state().outbox().queue().contains_key(&queue_index) {
-                decide_failure(context, queue_index, failure);
+            if step.state().outbox().queue().contains_key(&queue_index) {
+                decide_failure(step, queue_index, failure);
                 capacity -= 1;
             }
         }
         if capacity == 0 {
-            context.schedule(EXPIRY_CHECK_INTERVAL_MS);
+            step.schedule(EXPIRY_CHECK_INTERVAL_MS);
         }
     }
 
-    fn collect_failures(&mut self, context: &mut Context) {
-        if context.state().outbox().queue().is_empty()
-            || !context.poll_deadline(self.next_expiry_check_ms)
+    fn collect_failures(&mut self, step: &mut Step) {
+        if step.state().outbox().queue().is_empty()
+            || !step.poll_deadline(self.next_expiry_check_ms)
         {
             return;
         }
-        let (state, now_ms) = (context.state(), context.clock.get_bounds(context.now).earliest_ms);
+        let (state, now_ms) = (step.state(), step.clock.get_bounds(step.now).earliest_ms);
         let (queue, holds) = (state.outbox().queue(), state.get_holds());
-        if !is_account_active(context) || self.had_forgotten_ids && !holds.has_forgotten_ids {
+        if !is_account_active(step) || self.had_forgotten_ids && !holds.has_forgotten_ids {
             self.reset();
         }
         self.had_forgotten_ids |= holds.has_forgotten_ids;
         self.remove_stale_entries(state.outbox());
         let find_failure = |queue_index| {
             let payment = queue.get(&queue_index)?;
-            let failure = find_failure(context, now_ms, payment).or_else(|| {
+            let failure = find_failure(step, now_ms, payment).or_else(|| {
                 let is_released = holds.find_reason(queue_index, &payment.request).is_none();
-                is_released.then(|| context.failure_key.find_failure(state, payment.id()))?
+                is_released.then(|| step.working.failure_key.find_failure(state, payment.id()))?
             })?;
             Some((queue_index, failure))
         };
@@ -433,7 +439,7 @@ impl BatchBuilder {
         failures
             .extend(std::iter::from_fn(|| self.expiries.pop_due(now_ms)).filter_map(find_failure));
         self.undecided_failures.extend(failures);
-        self.next_expiry_check_ms = context.schedule(EXPIRY_CHECK_INTERVAL_MS);
+        self.next_expiry_check_ms = step.schedule(EXPIRY_CHECK_INTERVAL_MS);
     }
 
     /// Keeps each collection within twice the length of the queue, in amortized constant time.
@@ -450,16 +456,16 @@ impl BatchBuilder {
     }
 }
 
-fn is_account_active(context: &Context) -> bool {
-    context.state().ledger().get_account(context.member).status == AccountStatus::Active
+fn is_account_active(step: &Step) -> bool {
+    step.state().ledger().get_account(step.member).status == AccountStatus::Active
 }
 
 /// Returns why the queued `payment` fails at the Unix time `now_ms`, whatever the member's funds are.
-fn find_failure(context: &Context, now_ms: u64, payment: &AcceptedPayment) -> Option<Failure> {
-    let (state, request) = (context.state(), &payment.request);
+fn find_failure(step: &Step, now_ms: u64, payment: &AcceptedPayment) -> Option<Failure> {
+    let (state, request) = (step.state(), &payment.request);
     let failure = if state.is_possible_duplicate(request) && !state.is_held_for_recovery(request) {
         Failure::PossibleDuplicate
-    } else if !is_account_active(context) {
+    } else if !is_account_active(step) {
         Failure::AccountClosed
     } else if payment.get_expiry_ms() <= now_ms {
         Failure::Expired

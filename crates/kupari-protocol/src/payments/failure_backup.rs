@@ -30,7 +30,7 @@ pub(crate) use self::key::FailureKey;
 use crate::message::{FailureLog, FailurePosition, PaymentsMessage};
 use crate::payments::record::PaymentsRecord;
 use crate::state::{MemberState, Recovery};
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// The successors of a member are this many members after it.
@@ -73,7 +73,7 @@ pub(crate) struct FailureBackup {
 impl FailureBackup {
     /// An earlier leader may have left any entry of the member's `log` unsent.
     pub fn new(committee: &Committee, log: &FailureLog) -> Self {
-        let mut backup = Self {
+        let mut failure_backup = Self {
             progress: vec![Progress::default(); committee.member_count()],
             required_count: log.end.count,
             replicated_count: 0,
@@ -83,8 +83,8 @@ impl FailureBackup {
             next_scan_ms: 0,
             pending_acks: BTreeMap::new(),
         };
-        backup.update_replicated_count(committee);
-        backup
+        failure_backup.update_replicated_count(committee);
+        failure_backup
     }
 
     /// `peer` may have lost its copy while the link was down.
@@ -117,107 +117,109 @@ fn is_successor(committee: &Committee, custodian: MemberId, owner: MemberId) -> 
 }
 
 /// Sends only what is `committed`, and so final.
-pub(crate) fn advance(context: &mut Context, committed: &MemberState) {
-    custodian::send_acks(context, committed);
-    let (log, now_ms) = (committed.get_failure_log(context.member), context.now_ms());
-    let FailureBackup { scanned_end, next_scan_ms, required_count, .. } = context.failure_backup;
+pub(crate) fn advance(
+    step: &mut Step,
+    failure_backup: &mut FailureBackup,
+    committed: &MemberState,
+) {
+    custodian::send_acks(step, failure_backup, committed);
+    let (log, now_ms) = (committed.get_failure_log(step.member), step.now_ms());
+    let FailureBackup { scanned_end, next_scan_ms, required_count, .. } = *failure_backup;
     // A restored log must not replace a copy before the recovery has read it.
     if committed.recovery() == Some(Recovery::Locks)
-        || context.state().recovery() == Some(Recovery::Locks)
-        || scanned_end == log.end && !context.poll_deadline(next_scan_ms)
+        || step.state().recovery() == Some(Recovery::Locks)
+        || scanned_end == log.end && !step.poll_deadline(next_scan_ms)
     {
         return;
     }
     // After a rollback, a successor that the recovery did not hear may have the only copy.
     let may_have_failures = log.end.count > 0 || committed.may_repeat_events();
     let mut next_scan_ms = u64::MAX;
-    for peer in (0..).map(MemberId).take(context.committee.member_count()) {
-        let mut progress = context.failure_backup.progress[peer.index()];
+    for peer in (0..).map(MemberId).take(step.committee.member_count()) {
+        let mut progress = failure_backup.progress[peer.index()];
         let is_urgent = progress.stored_count < required_count.min(log.end.count);
         let is_due = is_urgent
             || may_have_failures
                 && progress.end != Some(log.end)
-                && is_successor(&context.committee, peer, context.member);
-        if !is_due || peer == context.member || !context.peers.is_connected(peer) {
+                && is_successor(&step.committee, peer, step.member);
+        if !is_due || peer == step.member || !step.peers.is_connected(peer) {
             continue;
         }
         if progress.next_send_ms <= now_ms {
-            let suffix = create_suffix(context, log, progress.end);
-            context.send(peer, PaymentsMessage::FailedIds { suffix, is_urgent });
+            let suffix = create_suffix(step, failure_backup, log, progress.end);
+            step.send(peer, PaymentsMessage::FailedIds { suffix, is_urgent });
             progress.sent_count = Some(log.end.count);
             progress.next_send_ms = now_ms + (ACK_TIMEOUT_MS << progress.attempt_count);
             progress.attempt_count = MAX_BACKOFF_EXPONENT.min(progress.attempt_count + 1);
-            context.failure_backup.progress[peer.index()] = progress;
+            failure_backup.progress[peer.index()] = progress;
         }
         next_scan_ms = next_scan_ms.min(progress.next_send_ms);
     }
-    let backup = &mut context.failure_backup;
-    (backup.scanned_end, backup.next_scan_ms) = (log.end, next_scan_ms);
-    context.wake_at(next_scan_ms);
+    (failure_backup.scanned_end, failure_backup.next_scan_ms) = (log.end, next_scan_ms);
+    step.wake_at(next_scan_ms);
 }
 
 /// Returns what a copy that ends at `copy_end` lacks of `log`.
 fn create_suffix(
-    context: &mut Context,
+    step: &mut Step,
+    failure_backup: &mut FailureBackup,
     log: &FailureLog,
     copy_end: Option<FailurePosition>,
 ) -> FailureLog {
     let copy_end = copy_end.unwrap_or(log.end);
     let shared_count = if log.contains(copy_end) { copy_end.count } else { 0 };
-    let cached_tag = &mut context.failure_backup.cached_tag;
+    let cached_tag = &mut failure_backup.cached_tag;
     cached_tag.take_if(|(end, _)| *end != log.end);
     let (end, tag) =
-        *cached_tag.get_or_insert_with(|| (log.end, context.failure_key.compute_tag(log)));
+        *cached_tag.get_or_insert_with(|| (log.end, step.working.failure_key.compute_tag(log)));
     FailureLog { end, ids: log.iter_ids_after(shared_count).collect(), tag }
 }
 
 pub(crate) fn handle_ack(
-    context: &mut Context,
+    step: &mut Step,
+    failure_backup: &mut FailureBackup,
     custodian: MemberId,
     end: FailurePosition,
     copy: Option<FailureLog>,
 ) -> Result<(), InvalidData> {
-    let Some(sent_count) = context.failure_backup.progress[custodian.index()].sent_count.take()
-    else {
+    let Some(sent_count) = failure_backup.progress[custodian.index()].sent_count.take() else {
         return Ok(());
     };
-    copy.map_or(Ok(()), |copy| recover_failed_ids(context, copy))?;
-    let is_prefix = context.state().get_failure_log(context.member).contains(end);
-    let backup = &mut context.failure_backup;
-    let progress = &mut backup.progress[custodian.index()];
+    copy.map_or(Ok(()), |copy| recover_failed_ids(step, failure_backup, copy))?;
+    let is_prefix = step.state().get_failure_log(step.member).contains(end);
+    let progress = &mut failure_backup.progress[custodian.index()];
     progress.stored_count = if is_prefix { end.count } else { 0 };
     // A custodian that stores less than it got is not sent the same entries again before the timeout.
     if progress.end.replace(end).is_none() || progress.stored_count >= sent_count.max(1) {
-        (progress.attempt_count, progress.next_send_ms, backup.next_scan_ms) = (0, 0, 0);
+        (progress.attempt_count, progress.next_send_ms, failure_backup.next_scan_ms) = (0, 0, 0);
     }
-    backup.update_replicated_count(&context.committee);
+    failure_backup.update_replicated_count(&step.committee);
     let count =
-        backup.replicated_count.min(context.state().get_failure_log(context.member).end.count);
-    if context.failure_backup.is_replicated(count)
-        && count > context.state().backed_up_failure_count()
-    {
-        context.record_lazily(PaymentsRecord::SetBackedUpFailureCount(count));
+        failure_backup.replicated_count.min(step.state().get_failure_log(step.member).end.count);
+    if failure_backup.is_replicated(count) && count > step.state().backed_up_failure_count() {
+        step.record_lazily(PaymentsRecord::SetBackedUpFailureCount(count));
     }
     Ok(())
 }
 
 /// Adds what the member has forgotten of a custodian's `copy` to its state.
 pub(crate) fn recover_failed_ids(
-    context: &mut Context,
+    step: &mut Step,
+    failure_backup: &mut FailureBackup,
     copy: FailureLog,
 ) -> Result<(), InvalidData> {
-    let state = context.state();
-    let (log, capacity) = (state.get_failure_log(context.member), state.get_failure_capacity());
+    let state = step.state();
+    let (log, capacity) = (state.get_failure_log(step.member), state.get_failure_capacity());
     if copy.end.count == 0 || log.contains(copy.end) {
         return Ok(());
-    } else if copy.tag != context.failure_key.compute_tag(&copy) {
+    } else if copy.tag != step.working.failure_key.compute_tag(&copy) {
         return Err(InvalidData("returned failed ids have an invalid tag"));
     }
     if log.compute_union(&copy, capacity).is_some() {
-        context.record(PaymentsRecord::RecoverFailedIds(copy));
-        let count = context.state().get_failure_log(context.member).end.count;
-        context.failure_backup.union_count = count;
-        context.failure_backup.request_replication(count);
+        step.record(PaymentsRecord::RecoverFailedIds(copy));
+        let count = step.state().get_failure_log(step.member).end.count;
+        failure_backup.union_count = count;
+        failure_backup.request_replication(count);
     }
     Ok(())
 }

@@ -9,7 +9,7 @@
 use crate::api::Failure;
 use crate::payments::record::PaymentsRecord;
 use crate::state::{MemberState, QueueIndex, Stage};
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// The most failures that wait for their second commit, and so the most in one log entry.
 const MAX_UNCOMMITTED_FAILURES: usize = 1_024;
@@ -30,19 +30,19 @@ pub(crate) fn get_decision_capacity(state: &MemberState) -> usize {
 
 /// Decides that the queued payment at `queue_index` fails, unless that is decided already.
 /// One that a seal has omitted is pending, and fails only if the account closes.
-pub(crate) fn decide_failure(context: &mut Context, queue_index: QueueIndex, failure: Failure) {
-    let is_omitted = context.state().omitted_payments().sequences.contains_key(&queue_index);
+pub(crate) fn decide_failure(step: &mut Step, queue_index: QueueIndex, failure: Failure) {
+    let is_omitted = step.state().omitted_payments().sequences.contains_key(&queue_index);
     if (!is_omitted || failure == Failure::AccountClosed)
-        && !context.state().decided_failures().contains_key(&queue_index)
+        && !step.state().decided_failures().contains_key(&queue_index)
     {
-        context.record(PaymentsRecord::DecideFailure(queue_index, failure));
+        step.record(PaymentsRecord::DecideFailure(queue_index, failure));
     }
 }
 
 /// Records the failures whose decisions are `committed`. Until a recovery ends, the member cannot
 /// know whether it has forgotten payments. A payment that may be one of them waits for its payee.
-pub(crate) fn finish_failures(context: &mut Context, committed: &MemberState) {
-    let state = context.state();
+pub(crate) fn finish_failures(step: &mut Step, committed: &MemberState) {
+    let state = step.state();
     if state.recovery().is_some() || state.decided_failures().is_empty() {
         return;
     }
@@ -55,17 +55,13 @@ pub(crate) fn finish_failures(context: &mut Context, committed: &MemberState) {
             })
         })
         .collect();
-    records.into_iter().for_each(|record| context.record(record));
+    records.into_iter().for_each(|record| step.record(record));
 }
 
 /// Returns whether the failure of the payment `id` has its first commit, and waits only for its second.
-pub(crate) fn has_uncommitted_failure(
-    context: &Context,
-    committed: &MemberState,
-    id: &str,
-) -> bool {
+pub(crate) fn has_uncommitted_failure(step: &Step, committed: &MemberState, id: &str) -> bool {
     !committed.decided_failures().is_empty()
         && matches!(committed.outbox().find(id), Some((payment, Stage::Queued(queue_index)))
             if committed.decided_failures().contains_key(&queue_index)
-                && !context.state().is_failure_deferred(&payment.request))
+                && !step.state().is_failure_deferred(&payment.request))
 }

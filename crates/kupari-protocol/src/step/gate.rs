@@ -15,9 +15,10 @@ use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
 use kupari_types::{Certificate, Committee, Digest, MemberId, SignedHeader};
 
-use crate::clients::CallId;
 use crate::safety::{EndorsementPermit, HeaderPermit, ReportPermit};
 use crate::state::Record;
+
+pub(crate) type CallId = u64;
 
 /// Something that must not happen before the records that precede it are committed.
 pub(crate) enum Action {

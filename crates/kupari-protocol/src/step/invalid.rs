@@ -2,7 +2,7 @@
 
 use kupari_types::{Batch, MemberId};
 
-use super::context::Context;
+use super::Step;
 
 /// What is wrong with a peer's message.
 #[derive(Clone, Copy, Debug)]
@@ -10,16 +10,16 @@ pub(crate) struct InvalidData(pub &'static str);
 
 /// Checks that `payers` are members, in increasing order.
 pub(crate) fn check_payer_order(
-    context: &Context,
+    step: &Step,
     payers: impl Iterator<Item = MemberId> + Clone,
 ) -> Result<(), InvalidData> {
-    let is_valid = context.committee.are_ordered_members(payers);
+    let is_valid = step.committee.are_ordered_members(payers);
     is_valid.then_some(()).ok_or(InvalidData("payers are not members in increasing order"))
 }
 
 /// Checks that `items` has one item per member.
-pub(crate) fn check_member_list<T>(context: &Context, items: &[T]) -> Result<(), InvalidData> {
-    let is_valid = items.len() == context.committee.member_count();
+pub(crate) fn check_member_list<T>(step: &Step, items: &[T]) -> Result<(), InvalidData> {
+    let is_valid = items.len() == step.committee.member_count();
     is_valid.then_some(()).ok_or(InvalidData("list does not have one item per member"))
 }
 

@@ -74,3 +74,16 @@ impl Peers {
         self.peers[member.index()].is_connected && !self.is_banned(member, now_ms)
     }
 }
+
+/// The most member names in one reason.
+const MAX_NAME_COUNT: usize = 8;
+
+/// Returns the first [`MAX_NAME_COUNT`] names of `members`, and the number of the others.
+pub(crate) fn join_names(committee: &Committee, members: &[MemberId]) -> String {
+    let names = members.iter().take(MAX_NAME_COUNT).map(|&member| committee.get_name(member));
+    let names = Vec::from_iter(names).join(", ");
+    match members.len().saturating_sub(MAX_NAME_COUNT) {
+        0 => names,
+        omitted_count => format!("{names} and {omitted_count} more"),
+    }
+}

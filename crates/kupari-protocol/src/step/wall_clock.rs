@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 
 use kupari_types::{Committee, MemberId, Time};
 
-use crate::leader::LedgerClock;
 use crate::message::{ClockMessage, PeerMessage};
+use crate::step::ledger_clock::LedgerClock;
 
 /// The time between a member's broadcasts of its clock.
 const BROADCAST_INTERVAL_MS: u64 = 60_000;

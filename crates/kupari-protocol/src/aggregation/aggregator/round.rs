@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use kupari_types::{Digest, MemberId, MemberSet};
 
+use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::shares::ShareCollector;
+use crate::chain::Chain;
 use crate::chain::fetch_queue::FetchReason;
 use crate::message::{Bundle, Objection};
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payer_order};
 
 /// How long a payer whose batch aborted a bundle is bundled apart.
@@ -33,7 +35,7 @@ pub(super) struct Round {
 
 impl Round {
     pub fn new(
-        context: &Context,
+        step: &Step,
         bundle: Arc<Bundle>,
         root: Digest,
         blocks_until_ms: Option<u64>,
@@ -42,7 +44,7 @@ impl Round {
         Self {
             bundle,
             root,
-            started_ms: context.now_ms(),
+            started_ms: step.now_ms(),
             blocks_until_ms,
             shares,
             refusers: MemberSet::default(),
@@ -69,12 +71,14 @@ impl Round {
     /// `isolated_until_ms`, which is indexed by payer.
     pub fn handle_refusal(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
+        chain: &mut Chain,
+        pacemaker: &Pacemaker,
         from: MemberId,
         objections: Vec<Objection>,
         isolated_until_ms: &mut [u64],
     ) -> Result<(), InvalidData> {
-        check_payer_order(context, objections.iter().map(|objection| objection.payer))?;
+        check_payer_order(step, objections.iter().map(|objection| objection.payer))?;
         if !self.refusers.insert(from) {
             return Ok(());
         }
@@ -85,47 +89,47 @@ impl Round {
             let count = self.objection_counts.entry(payer).or_default();
             *count += 1;
             let until_ms = &mut isolated_until_ms[payer.index()];
-            if context.is_applied(batch) || context.now_ms() < *until_ms {
+            if step.is_applied(batch) || step.now_ms() < *until_ms {
                 self.is_refused = true;
                 continue;
             }
             if let Some(conflict) = &conflict {
                 if !conflict.header.conflicts_with(batch.header())
-                    || !conflict.verify(&context.committee)
+                    || !conflict.verify(&step.committee)
                 {
                     return Err(InvalidData("false conflict"));
                 }
-                context.check_double_spend(batch.signed(), conflict);
+                chain.check_double_spend(step, batch.signed(), conflict);
             } else {
-                context
+                chain
                     .fetch_queue
                     .push(from, FetchReason::Heads(vec![(payer, batch.header().index)]));
             }
             // Without evidence, an objection counts once an honest member must have made it, or if
             // the payer has failed to end an abstention.
-            let block_height = context.state().cut().get_block_height(payer);
+            let block_height = step.state().cut().get_block_height(payer);
             if conflict.is_some()
-                || context.named_blocks.is_outdated(block_height)
-                || *count > context.committee.fault_tolerance()
+                || chain.named_blocks.is_outdated(block_height)
+                || *count > step.committee.fault_tolerance()
             {
                 tracing::debug!(
                     payer = payer.0,
                     is_conflict = conflict.is_some(),
                     "isolating a payer"
                 );
-                *until_ms = context.now_ms() + ISOLATION_MS;
+                *until_ms = step.now_ms() + ISOLATION_MS;
                 self.is_refused = true;
             }
         }
         // While a quorum is still possible, the round gets its usual time: otherwise one Byzantine member
         // could double the number of bundles with evidence against an accomplice.
-        let committee = &context.committee;
+        let committee = &step.committee;
         let may_endorse = |&member: &MemberId| {
-            !self.refusers.contains(member) && context.peers.is_reachable(member, context.now_ms())
+            !self.refusers.contains(member) && step.peers.is_reachable(member, step.now_ms())
         };
         let is_hopeless = committee.members().filter(may_endorse).count() < committee.quorum_size();
         if let Some(blocks_until_ms) = self.blocks_until_ms.as_mut().filter(|_| self.is_refused) {
-            let grace_ms = if is_hopeless { 0 } else { 2 * context.cadence.get_round_ms() };
+            let grace_ms = if is_hopeless { 0 } else { 2 * pacemaker.get_round_ms() };
             *blocks_until_ms = (*blocks_until_ms).min(self.started_ms + grace_ms);
         }
         Ok(())

@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use kupari_types::{MemberId, MemberSet};
 
 use super::round::ISOLATION_MS;
-use crate::step::context::Context;
+use crate::aggregation::pacemaker::Pacemaker;
+use crate::step::Step;
 
 /// Each further failed round multiplies the time for which a payer is bundled apart.
 const ESCALATION_FACTOR: u64 = 8;
@@ -38,16 +39,17 @@ impl Suspects {
     /// limit, so false objections cannot keep a true one from being followed.
     pub fn isolate_payers(
         &mut self,
-        context: &Context,
+        step: &Step,
+        pacemaker: &Pacemaker,
         mut objections: Vec<(MemberId, &MemberSet)>,
     ) -> MemberSet {
         objections.sort_by_key(|(member, payers)| {
             (self.followed_counts.get(member).copied(), payers.len())
         });
-        let (mut isolated, now_ms) = (MemberSet::default(), context.now_ms());
+        let (mut isolated, now_ms) = (MemberSet::default(), step.now_ms());
         for (member, payers) in objections {
             let union = MemberSet::from_iter(isolated.iter().chain(payers.iter()));
-            if union.len() <= context.committee.fault_tolerance() {
+            if union.len() <= step.committee.fault_tolerance() {
                 isolated = union;
                 *self.followed_counts.entry(member).or_default() += 1;
             }
@@ -57,7 +59,7 @@ impl Suspects {
             let Isolation { duration_ms, until_ms } = self.isolations.entry(payer).or_default();
             *duration_ms = (ESCALATION_FACTOR * *duration_ms)
                 .min(ISOLATION_MS)
-                .max(context.cadence.get_timeout_ms());
+                .max(pacemaker.get_timeout_ms());
             *until_ms = now_ms + *duration_ms;
         }
         isolated

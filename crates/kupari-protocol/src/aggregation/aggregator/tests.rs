@@ -8,27 +8,31 @@ use crate::chain::apply::apply_certified;
 #[test]
 fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
     let (network, honest_payer) = (TestNetwork::new(300, 1 << 20), MemberId(100));
-    let mut context = Context::from_test_network(&network);
-    let mut aggregator = Aggregator::new(&context);
+    let mut step = Step::from_test_network(&network);
+    let chain = &mut Chain::from_test_step(&step);
+    let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+    let mut aggregator = Aggregator::new(&step);
     for payer in (1..=honest_payer.0).map(MemberId) {
-        let skip = Arc::new(network.create_batch(context.state().cut(), payer, &[]));
+        let skip = Arc::new(network.create_batch(step.state().cut(), payer, &[]));
         let head = network.certify(&skip, &[payer]);
-        apply_certified(&mut context, Vec::new(), vec![(skip, head)]).unwrap();
+        _ = apply_certified(&mut step, chain, Vec::new(), vec![(skip, head)]).unwrap();
         let payment_count = if payer == honest_payer { 100 } else { MAX_BATCH_PAYMENTS };
         let batch = network.create_batch(
-            context.state().cut(),
+            step.state().cut(),
             payer,
             &vec![(MemberId(299), 1); payment_count],
         );
-        aggregator.enqueue_batch(&mut context, payer, batch.into());
+        aggregator.enqueue_batch(&mut step, chain, payer, batch.into());
     }
     let max_bytes = BUNDLE_BYTE_LIMITS.spare_per_second as usize * 11 / 10;
     for second in 0..3 {
-        context.now.monotonic_ms = 1_000 * second;
-        let bundle = Bundle { batches: aggregator.take_batches(&mut context, false, usize::MAX) };
+        step.now.monotonic_ms = 1_000 * second;
+        let bundle = Bundle {
+            batches: aggregator.take_batches(&mut step, chain, pacemaker, false, usize::MAX),
+        };
         assert!((max_bytes / 2..max_bytes).contains(&bundle.estimate_size()));
         assert_eq!(bundle.find_batch(honest_payer).is_some(), second == 0);
-        assert!(aggregator.take_batches(&mut context, false, usize::MAX).is_empty());
+        assert!(aggregator.take_batches(&mut step, chain, pacemaker, false, usize::MAX).is_empty());
         assert_eq!(aggregator.stalled_at_version, None);
     }
 }
@@ -36,16 +40,18 @@ fn payers_that_fill_batches_get_a_fixed_rate_and_do_not_delay_another() {
 #[test]
 fn batch_with_a_self_payment_is_invalid() {
     let (network, payer) = (TestNetwork::new(4, 10), MemberId(1));
-    let mut context = Context::from_test_network(&network);
+    let mut step = Step::from_test_network(&network);
+    let chain = &mut Chain::from_test_step(&step);
+    let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
     let batch = Arc::new(network.pay(
-        &mut context.state().cut().clone(),
+        &mut step.state().cut().clone(),
         payer,
         &[(MemberId(2), 1), (payer, 1)],
     ));
-    assert!(Aggregator::new(&context).handle_submit(&mut context, payer, batch.clone()).is_err());
+    assert!(Aggregator::new(&step).handle_submit(&mut step, chain, payer, batch.clone()).is_err());
     let (mut endorser, bundle) =
         (crate::aggregation::endorser::Endorser::new(4), Bundle { batches: vec![batch] });
-    assert!(endorser.handle_bundle(&context, payer, bundle.into(), 0).is_err());
+    assert!(endorser.handle_bundle(&step, pacemaker, payer, bundle.into(), 0).is_err());
 }
 
 #[test]
@@ -55,32 +61,33 @@ fn certified_round_between_two_failed_rounds_does_not_prevent_isolation() {
     let (ranking, relay) = (Ranking::new(&network.committee), Relay::default());
     // The certified round is an isolated one, or a shared one.
     for blocks_until_ms in [None, Some(0)] {
-        let mut context = Context::from_test_network(&network);
-        let mut aggregator = Aggregator::new(&context);
-        let create_skip = |payer| Arc::new(network.create_batch(context.state().cut(), payer, &[]));
+        let mut step = Step::from_test_network(&network);
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+        let mut aggregator = Aggregator::new(&step);
+        let create_skip = |payer| Arc::new(network.create_batch(step.state().cut(), payer, &[]));
         let failing_batches = Vec::from([own_payer, blocking_payer].map(create_skip));
         let certified_batches = vec![create_skip(certified_payer)];
-        let fail_round = |aggregator: &mut Aggregator, context: &mut Context| {
-            aggregator.start_round(context, failing_batches.clone(), Some(0));
+        let fail_round = |aggregator: &mut Aggregator, step: &mut Step| {
+            aggregator.start_round(step, failing_batches.clone(), Some(0));
             let root = aggregator.rounds.last().unwrap().root;
             aggregator.handle_deferral(objector, &root, &MemberSet::from_iter([blocking_payer]));
-            aggregator.expire_rounds(context, &relay);
+            aggregator.expire_rounds(step, pacemaker, &relay);
         };
-        fail_round(&mut aggregator, &mut context);
+        fail_round(&mut aggregator, &mut step);
         assert_eq!(aggregator.isolated_own_digest, None);
 
-        aggregator.start_round(&mut context, certified_batches, blocks_until_ms);
+        aggregator.start_round(&mut step, certified_batches, blocks_until_ms);
         let root = aggregator.rounds.last().unwrap().root;
         let message = Certificate::get_endorsed_message(&network.committee, &root);
         for signer in [own_payer, blocking_payer, certified_payer] {
             let endorsement = network.keys[signer.index()].endorse(&message);
             aggregator.handle_endorsement(signer, &root, endorsement);
         }
-        aggregator.collect_shares(&mut context, &ranking, &relay);
+        aggregator.collect_shares(&mut step, &ranking, &relay);
         assert!(aggregator.rounds.iter().all(|round| round.root != root));
 
-        fail_round(&mut aggregator, &mut context);
+        fail_round(&mut aggregator, &mut step);
         assert_eq!(aggregator.isolated_own_digest, Some(*failing_batches[0].digest()));
-        assert!(aggregator.suspects.is_isolated(blocking_payer, context.now_ms()));
+        assert!(aggregator.suspects.is_isolated(blocking_payer, step.now_ms()));
     }
 }

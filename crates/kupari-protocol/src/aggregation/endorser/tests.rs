@@ -13,7 +13,9 @@ const DEPOSIT: u64 = 100_000;
 /// The endorser of member 0, which is connected to no other member and so expects none.
 struct Fixture {
     network: TestNetwork,
-    context: Context,
+    step: Step,
+    chain: Chain,
+    pacemaker: Pacemaker,
     ranking: Ranking,
     endorser: Endorser,
 }
@@ -21,13 +23,15 @@ struct Fixture {
 impl Fixture {
     fn new(member_count: usize) -> Self {
         let network = TestNetwork::new(member_count, DEPOSIT);
-        let context = Context::from_test_network(&network);
+        let step = Step::from_test_network(&network);
         let (ranking, endorser) = (Ranking::new(&network.committee), Endorser::new(member_count));
-        Self { network, context, ranking, endorser }
+        let chain = Chain::from_test_step(&step);
+        let pacemaker = Pacemaker::new(&step.tuning, step.committee.member_count());
+        Self { network, step, chain, pacemaker, ranking, endorser }
     }
 
     fn create_batch(&self, payer: u16, payments: &[(MemberId, u64)]) -> Arc<Batch> {
-        self.network.create_batch(self.context.state().cut(), MemberId(payer), payments).into()
+        self.network.create_batch(self.step.state().cut(), MemberId(payer), payments).into()
     }
 
     /// Certifies and applies the next batch of `payer`.
@@ -35,16 +39,27 @@ impl Fixture {
         let batch = self.create_batch(payer, payments);
         let head = self.network.certify(&batch, &[MemberId(0)]);
         assert!(
-            apply_certified(&mut self.context, Vec::new(), vec![(batch.clone(), head)]).is_ok()
+            apply_certified(
+                &mut self.step,
+                &mut self.chain,
+                Vec::new(),
+                vec![(batch.clone(), head)]
+            )
+            .is_ok()
         );
-        assert!(self.context.is_applied(&batch));
+        assert!(self.step.is_applied(&batch));
         batch
     }
 
     fn receive_bundle(&mut self, aggregator: u16, batches: Vec<Arc<Batch>>) {
-        let (bundle, now_ms) = (Arc::new(Bundle { batches }), self.context.now_ms());
-        let result =
-            self.endorser.handle_bundle(&self.context, MemberId(aggregator), bundle, now_ms);
+        let (bundle, now_ms) = (Arc::new(Bundle { batches }), self.step.now_ms());
+        let result = self.endorser.handle_bundle(
+            &self.step,
+            &self.pacemaker,
+            MemberId(aggregator),
+            bundle,
+            now_ms,
+        );
         assert!(result.is_ok());
     }
 
@@ -52,8 +67,13 @@ impl Fixture {
     fn count_validated_batches(&mut self, duration_ms: u64) -> usize {
         VALIDATED_COUNT.set(0);
         for _ in 0..duration_ms {
-            self.context.now.monotonic_ms += 1;
-            self.endorser.advance(&mut self.context, &self.ranking);
+            self.step.now.monotonic_ms += 1;
+            self.endorser.advance(
+                &mut self.step,
+                &mut self.chain,
+                &mut self.pacemaker,
+                &self.ranking,
+            );
         }
         VALIDATED_COUNT.get()
     }
@@ -62,14 +82,16 @@ impl Fixture {
 #[test]
 fn unverified_certificate_of_applied_batches_is_ignored() {
     let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
-    let (mut context, mut endorser) = (Context::from_test_network(&network), Endorser::new(4));
+    let (mut step, mut endorser) = (Step::from_test_network(&network), Endorser::new(4));
+    let chain = &mut Chain::from_test_step(&step);
+    let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
     let mut cut = Cut::new(&network.committee);
     let bundle = Arc::new(Bundle { batches: vec![network.pay(&mut cut, payer, &[]).into()] });
     let valid = cut.get_head(payer).unwrap().certified.certificate.clone();
     let forged = Arc::new(Certificate { signers: MemberSet::default(), ..*valid });
     for (certificate, is_expected) in [(valid, true), (forged, false)] {
-        assert!(endorser.handle_bundle(&context, payer, bundle.clone(), 0).is_ok());
-        let result = endorser.handle_certificate(&mut context, payer, &certificate);
+        assert!(endorser.handle_bundle(&step, pacemaker, payer, bundle.clone(), 0).is_ok());
+        let result = endorser.handle_certificate(&mut step, chain, payer, &certificate);
         assert!(result.is_ok_and(|certified| certified.is_some() == is_expected));
     }
 }
@@ -81,7 +103,7 @@ fn bundles_ahead_of_the_cut_are_validated_once_and_paced() {
         fixture.apply_batch(payer, &[]);
     }
     // The last batch of each bundle lacks its predecessor or its funds.
-    let mut later_cut = fixture.context.state().cut().clone();
+    let mut later_cut = fixture.step.state().cut().clone();
     fixture.network.pay(&mut later_cut, MemberId(21), &[]);
     let second_skip = Arc::new(fixture.network.create_batch(&later_cut, MemberId(21), &[]));
     let overdraft = fixture.create_batch(20, &[(MemberId(1), DEPOSIT + 1)]);
@@ -95,10 +117,10 @@ fn bundles_ahead_of_the_cut_are_validated_once_and_paced() {
     }
     fixture.apply_batch(21, &[]);
     fixture.apply_batch(2, &[(MemberId(20), 1)]);
-    let turn_ms = fixture.context.cadence.get_interval_ms() / 3;
+    let turn_ms = fixture.pacemaker.get_interval_ms() / 3;
     assert_eq!(fixture.count_validated_batches(turn_ms), 10);
     assert_eq!(fixture.count_validated_batches(1_000), 90);
-    assert!(fixture.context.state().get_lock(MemberId(20)).is_some());
+    assert!(fixture.step.state().get_lock(MemberId(20)).is_some());
 }
 
 #[test]
@@ -109,19 +131,19 @@ fn unexpected_bundle_of_applied_batches_is_answered_with_their_heads() {
     fixture.receive_bundle(21, vec![applied, fresh]);
     fixture.count_validated_batches(100);
     assert!(matches!(
-        fixture.context.effects.as_slice(),
+        fixture.step.effects.as_slice(),
         [Effect::SendPeer { to: MemberId(20), message: PeerMessage::Chain(ChainMessage::Announce(heads)) }]
             if *heads == [(MemberId(1), 1)]
     ));
-    assert!(fixture.context.state().get_lock(MemberId(2)).is_some());
+    assert!(fixture.step.state().get_lock(MemberId(2)).is_some());
 }
 
 /// Returns an endorser that is connected to 300 members, and 100 of them that it does not expect.
 fn create_connected_fixture() -> (Fixture, Vec<u16>) {
     let mut fixture = Fixture::new(300);
-    (1..300).for_each(|member| fixture.context.peers.set_connected(MemberId(member), true));
+    (1..300).for_each(|member| fixture.step.peers.set_connected(MemberId(member), true));
     let is_unexpected =
-        |&member: &u16| !fixture.ranking.is_expected(&fixture.context, MemberId(member));
+        |&member: &u16| !fixture.ranking.is_expected(&fixture.step, MemberId(member));
     let members = (1..299).filter(is_unexpected).take(100).collect();
     (fixture, members)
 }
@@ -130,7 +152,7 @@ fn create_connected_fixture() -> (Fixture, Vec<u16>) {
 fn bundles_that_wait_ahead_of_the_cut_evict_no_bundle_of_an_honest_aggregator() {
     let (mut fixture, members) = create_connected_fixture();
     let (&unexpected, flooders) = members.split_last().unwrap();
-    let selected = fixture.ranking.select_aggregator(&fixture.context).0;
+    let selected = fixture.ranking.select_aggregator(&fixture.step).0;
     let mut batches = Vec::from_iter((1..=20).map(|payer| {
         fixture.apply_batch(payer, &[]);
         fixture.create_batch(payer, &[(MemberId(299), 1); MAX_BATCH_PAYMENTS])
@@ -144,7 +166,7 @@ fn bundles_that_wait_ahead_of_the_cut_evict_no_bundle_of_an_honest_aggregator() 
     fixture.receive_bundle(unexpected, batches.split_off(19));
     fixture.receive_bundle(selected, batches);
     assert_eq!(fixture.count_validated_batches(100), 20);
-    assert!((1..=20).all(|payer| fixture.context.state().get_lock(MemberId(payer)).is_some()));
+    assert!((1..=20).all(|payer| fixture.step.state().get_lock(MemberId(payer)).is_some()));
     assert!(
         fixture.endorser.bundles.iter().map(|held| held.byte_count).sum::<usize>()
             <= MAX_HELD_BYTES
@@ -171,6 +193,6 @@ fn flooders_get_a_fixed_rate_and_a_payer_that_collects_its_own_quorum_passes_the
         assert!(validated_bytes < 5 * BUNDLE_BYTE_LIMITS.spare_per_second, "{validated_bytes}");
         fixture.receive_bundle(payer, vec![fixture.create_batch(payer, &[])]);
         fixture.count_validated_batches(1_000);
-        assert!(fixture.context.state().get_lock(MemberId(payer)).is_some(), "{payment_count}");
+        assert!(fixture.step.state().get_lock(MemberId(payer)).is_some(), "{payment_count}");
     }
 }

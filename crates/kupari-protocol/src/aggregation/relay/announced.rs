@@ -10,10 +10,12 @@ use rand::seq::IndexedRandom;
 
 use super::shards::{ReceivedShard, ShardCollector};
 use crate::aggregation::endorser::FETCH_GRACE_MS;
-use crate::catch_up::cut_sync::URGENT_SPACING_MS;
-use crate::chain::fetch_queue::FetchReason;
+use crate::aggregation::pacemaker::Pacemaker;
+use crate::aggregation::topology::Topology;
+use crate::chain::fetch_queue::{FetchQueue, FetchReason, URGENT_SPACING_MS};
+use crate::chain::recent::RecentBatches;
 use crate::message::{AggregationMessage, Bundle, BundleNotice};
-use crate::step::context::Context;
+use crate::step::Step;
 
 const MIN_ROUND_MS: u64 = 25;
 /// 100 Mbit/s. The aggregator is asked only once such links would have delivered, because a fetch
@@ -72,8 +74,8 @@ pub(super) fn encode_payload(bundle: &Bundle) -> Vec<u8> {
 
 /// Returns the payer and the index of each predecessor of `batches` that the cut lacks, or `None` if
 /// no valid bundle has these payers.
-fn list_missing_heads(context: &Context, batches: &CompactBundle) -> Option<Vec<(MemberId, u64)>> {
-    let (cut, committee) = (context.state().cut(), &context.committee);
+fn list_missing_heads(step: &Step, batches: &CompactBundle) -> Option<Vec<(MemberId, u64)>> {
+    let (cut, committee) = (step.state().cut(), &step.committee);
     let is_valid = batches.len() <= committee.member_count()
         && batches.iter().all(|(_, batch)| committee.contains(batch.payer()));
     let heads = batches.iter().map(|(index, batch)| (batch.payer(), index.saturating_sub(1)));
@@ -81,15 +83,15 @@ fn list_missing_heads(context: &Context, batches: &CompactBundle) -> Option<Vec<
 }
 
 /// Restores `batches`, whose predecessors the cut must have. A wrong result matches no notice.
-fn expand_bundle(context: &Context, batches: &CompactBundle) -> Option<Bundle> {
-    let cut = context.state().cut();
+fn expand_bundle(step: &Step, recent: &RecentBatches, batches: &CompactBundle) -> Option<Bundle> {
+    let cut = step.state().cut();
     let expand_batch = |(index, batch): &(u64, CompactBatch)| {
         if *index > cut.get_index(batch.payer()) {
             return Some(Arc::new(batch.expand(cut)));
         }
         // Another aggregator may have had the batch certified meanwhile. The comparison keeps a
         // short message from standing for a large bundle, which would then be hashed.
-        let applied = &context.recent.get(batch.payer(), *index)?.batch;
+        let applied = &recent.get(batch.payer(), *index)?.batch;
         (CompactBatch::new(applied) == *batch).then(|| applied.clone())
     };
     Some(Bundle { batches: batches.iter().map(expand_batch).collect::<Option<_>>()? })
@@ -102,20 +104,21 @@ fn get_slow_path_ms(notice: &BundleNotice) -> u64 {
 
 /// Returns the unit of the delays before repair, which adds to the congestion that may have delayed
 /// the shards. The round time alone would not do: relays that withhold shards lengthen it.
-fn get_repair_delay_ms(context: &Context, notice: &BundleNotice) -> u64 {
-    context.cadence.get_round_ms().clamp(MIN_ROUND_MS, get_slow_path_ms(notice))
+fn get_repair_delay_ms(pacemaker: &Pacemaker, notice: &BundleNotice) -> u64 {
+    pacemaker.get_round_ms().clamp(MIN_ROUND_MS, get_slow_path_ms(notice))
 }
 
 impl Announced {
     /// Without a `collector`, the bundle is only fetched.
     pub(super) fn new(
-        context: &Context,
+        step: &Step,
+        pacemaker: &Pacemaker,
         aggregator: MemberId,
         is_expected: bool,
         notice: Arc<BundleNotice>,
         collector: Option<ShardCollector>,
     ) -> Self {
-        let notice_ms = context.now_ms();
+        let notice_ms = step.now_ms();
         Self {
             aggregator,
             notice_ms,
@@ -123,11 +126,11 @@ impl Announced {
             progress: collector.map_or(Progress::Fetching, Progress::Collecting),
             is_expected,
             fetch_count: 0,
-            next_fetch_ms: notice_ms + 2 * get_repair_delay_ms(context, &notice),
+            next_fetch_ms: notice_ms + 2 * get_repair_delay_ms(pacemaker, &notice),
             claim_times_ms: None,
-            complaint_ms: Some(notice_ms + context.cadence.get_timeout_ms()),
+            complaint_ms: Some(notice_ms + pacemaker.get_timeout_ms()),
             has_complained: false,
-            deferral_ms: Some(notice_ms + context.cadence.get_deferral_delay_ms()),
+            deferral_ms: Some(notice_ms + pacemaker.get_deferral_delay_ms()),
             notice,
         }
     }
@@ -149,79 +152,91 @@ impl Announced {
 
     /// Returns the decoded bundle once the cut has reached it. It has not been compared with the
     /// notice yet.
-    pub(super) fn take_decoded(&mut self, context: &Context) -> Option<Bundle> {
+    pub(super) fn take_decoded(&mut self, step: &Step, recent: &RecentBatches) -> Option<Bundle> {
         let Progress::Compact { batches, cut_version, .. } = &mut self.progress else {
             return None;
         };
-        if cut_version.replace(context.cut_version()) == Some(context.cut_version())
-            || !list_missing_heads(context, batches)?.is_empty()
+        if cut_version.replace(step.cut_version()) == Some(step.cut_version())
+            || !list_missing_heads(step, batches)?.is_empty()
         {
             return None;
         }
         // Expansion hashes every payment and the notice is charged for it once, so it is not retried.
-        let bundle = expand_bundle(context, batches);
+        let bundle = expand_bundle(step, recent, batches);
         self.progress = Progress::Fetching;
         bundle
     }
 
     /// Repairs the bundle as far as that is due. Returns whether it is still of use. `decoded_ms` is
     /// when the member last decoded an expected aggregator's bundle.
-    pub(super) fn advance(&mut self, context: &mut Context, decoded_ms: u64) -> bool {
+    pub(super) fn advance(
+        &mut self,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        pacemaker: &Pacemaker,
+        topology: &Topology,
+        decoded_ms: u64,
+    ) -> bool {
         // On a congested link, shards are late but keep coming. Other relays would do no better.
         if let Progress::Collecting(collector) = &self.progress
-            && self.complaint_ms.take_if(|due_ms| context.poll_deadline(*due_ms)).is_some()
+            && self.complaint_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some()
             && decoded_ms < self.notice_ms
-            && !context.cadence.is_overloaded()
+            && !pacemaker.is_overloaded()
         {
             let (digest, mask) = (self.notice.digest, collector.get_missing_mask());
-            context.send(self.aggregator, AggregationMessage::MissingShards { digest, mask });
+            step.send(self.aggregator, AggregationMessage::MissingShards { digest, mask });
             self.has_complained = true;
         }
         if let Progress::Compact { batches, .. } = &self.progress
             && self.certificate.is_none()
-            && self.deferral_ms.take_if(|due_ms| context.poll_deadline(*due_ms)).is_some()
-            && let Some(heads) = list_missing_heads(context, batches)
+            && self.deferral_ms.take_if(|due_ms| step.poll_deadline(*due_ms)).is_some()
+            && let Some(heads) = list_missing_heads(step, batches)
         {
             let payers = heads.into_iter().map(|(payer, _)| payer).collect();
-            context.send(
+            step.send(
                 self.aggregator,
                 AggregationMessage::Defer { root: self.notice.root, payers },
             );
         }
         if self.certificate.is_some() || matches!(self.progress, Progress::Compact { .. }) {
             // Late shards may yet show that the complaint was wrong.
-            return self.claim_cut_if_due(context) || self.has_complained;
+            return self.claim_cut_if_due(step, fetch_queue, pacemaker) || self.has_complained;
         }
         if self.fetch_count < FETCH_ATTEMPT_COUNT
-            && !context.cadence.is_overloaded()
-            && context.poll_deadline(self.next_fetch_ms)
+            && !pacemaker.is_overloaded()
+            && step.poll_deadline(self.next_fetch_ms)
         {
-            self.fetch_copy(context);
+            self.fetch_copy(step, pacemaker, topology);
         }
         true
     }
 
     /// Asks for a cut that has the certified bundle, or the predecessors of the decoded one. Returns
     /// false once the cut has the bundle.
-    fn claim_cut_if_due(&mut self, context: &mut Context) -> bool {
+    fn claim_cut_if_due(
+        &mut self,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        pacemaker: &Pacemaker,
+    ) -> bool {
         let times_ms = self.claim_times_ms.get_or_insert_with(|| {
             // A Byzantine member can show the certificate of its previous batch to the aggregator
             // alone, and the round then waits for this repair. A member that lacks most
             // predecessors is probably still receiving the previous bundle.
             let lacks_few = matches!(&self.progress, Progress::Compact { batches, .. }
-                if list_missing_heads(context, batches).is_some_and(|heads| 2 * heads.len() <= batches.len()));
+                if list_missing_heads(step, batches).is_some_and(|heads| 2 * heads.len() <= batches.len()));
             let delay_ms =
-                if lacks_few { FETCH_GRACE_MS } else { get_repair_delay_ms(context, &self.notice) };
-            context.now_ms() + delay_ms..context.now_ms() + delay_ms + CLAIM_DURATION_MS
+                if lacks_few { FETCH_GRACE_MS } else { get_repair_delay_ms( pacemaker, &self.notice) };
+            step.now_ms() + delay_ms..step.now_ms() + delay_ms + CLAIM_DURATION_MS
         });
-        if times_ms.is_empty() || !context.poll_deadline(times_ms.start) {
+        if times_ms.is_empty() || !step.poll_deadline(times_ms.start) {
             return true;
         }
-        let cut = context.state().cut();
-        let mut heads = context.committee.members().filter_map(|payer| cut.get_head(payer));
+        let cut = step.state().cut();
+        let mut heads = step.committee.members().filter_map(|payer| cut.get_head(payer));
         let reason = match &self.progress {
             Progress::Compact { batches, .. } => {
-                FetchReason::Heads(list_missing_heads(context, batches).unwrap_or_default())
+                FetchReason::Heads(list_missing_heads(step, batches).unwrap_or_default())
             }
             _ if heads.any(|head| head.certified.certificate.root == self.notice.root) => {
                 return false;
@@ -229,30 +244,30 @@ impl Announced {
             _ => FetchReason::Unknown,
         };
         if self.is_expected {
-            times_ms.start = context.schedule(URGENT_SPACING_MS);
-            context.fetch_queue.push_front(self.aggregator, reason);
+            times_ms.start = step.schedule(URGENT_SPACING_MS);
+            fetch_queue.push_front(self.aggregator, reason);
         } else {
             times_ms.start = times_ms.end;
-            context.fetch_queue.push(self.aggregator, reason);
+            fetch_queue.push(self.aggregator, reason);
         }
         true
     }
 
     /// The quorum may be waiting for this member. The first two attempts go to near peers, except for
     /// a small share. The third goes to a far peer, and only the last to the aggregator.
-    fn fetch_copy(&mut self, context: &mut Context) {
+    fn fetch_copy(&mut self, step: &mut Step, pacemaker: &Pacemaker, topology: &Topology) {
         self.fetch_count += 1;
-        let sources = context.topology.list_repair_sources(context.list_reachable_peers());
+        let sources = topology.list_repair_sources(step.list_reachable_peers());
         let is_far = self.fetch_count == FETCH_ATTEMPT_COUNT - 1
-            || context.rng.random_range(0..sources.near.len() + FAR_FETCH_COUNT) < FAR_FETCH_COUNT;
+            || step.rng.random_range(0..sources.near.len() + FAR_FETCH_COUNT) < FAR_FETCH_COUNT;
         let mut peers = if is_far { sources.list_far_peers() } else { sources.near };
         peers.retain(|&peer| peer != self.aggregator && self.fetch_count < FETCH_ATTEMPT_COUNT);
-        let source = peers.choose(&mut context.rng).copied().unwrap_or(self.aggregator);
+        let source = peers.choose(&mut step.rng).copied().unwrap_or(self.aggregator);
         tracing::debug!(attempt = self.fetch_count, "fetching a late bundle");
-        context.send(source, AggregationMessage::FetchBundle(self.notice.digest));
-        self.next_fetch_ms = context.schedule(match self.fetch_count + 1 {
+        step.send(source, AggregationMessage::FetchBundle(self.notice.digest));
+        self.next_fetch_ms = step.schedule(match self.fetch_count + 1 {
             FETCH_ATTEMPT_COUNT => get_slow_path_ms(&self.notice),
-            _ => get_repair_delay_ms(context, &self.notice),
+            _ => get_repair_delay_ms(pacemaker, &self.notice),
         });
     }
 }
@@ -264,20 +279,23 @@ mod tests {
 
     use super::super::shards::create_shards;
     use super::*;
+    use crate::chain::Chain;
 
     #[test]
     fn expansion_waits_for_the_cut_and_is_attempted_once() {
         let (network, payer) = (TestNetwork::new(4, 0), MemberId(1));
-        let context = Context::from_test_network(&network);
-        let batch = CompactBatch::new(&network.create_batch(context.state().cut(), payer, &[]));
+        let step = Step::from_test_network(&network);
+        let chain = &mut Chain::from_test_step(&step);
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+        let batch = CompactBatch::new(&network.create_batch(step.state().cut(), payer, &[]));
         // The head has index 0, and no batch with that index is ever retained.
         for (index, expected) in [(0, (false, false)), (1, (true, false)), (2, (false, true))] {
             let (layout, shards) = create_shards(&encode(&vec![(index as u64, &batch)]), 1, 2);
             let (collector, digest) = (ShardCollector::new(&layout), Digest::default());
             let notice = Arc::new(BundleNotice { root: digest, digest, layout });
-            let mut announced = Announced::new(&context, payer, true, notice, collector);
+            let mut announced = Announced::new(&step, pacemaker, payer, true, notice, collector);
             announced.add_shard(&shards[0].clone().into());
-            let is_decoded = announced.take_decoded(&context).is_some();
+            let is_decoded = announced.take_decoded(&step, &chain.recent).is_some();
             let is_waiting = matches!(announced.progress, Progress::Compact { .. });
             assert_eq!((is_decoded, is_waiting), expected, "index {index}");
         }

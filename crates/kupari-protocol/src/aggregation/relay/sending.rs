@@ -9,8 +9,9 @@ use super::plan::Plan;
 use super::routes::{count_remote_recipients, list_omitted_peers};
 use super::shards::{create_empty_layout, create_shards};
 use crate::aggregation::ranking::Ranking;
+use crate::aggregation::topology::Topology;
 use crate::message::{AggregationMessage, Bundle, BundleNotice, PeerMessage, RelayTask};
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// Toward `max_direct_bytes`, a copy that a relay would keep off a long link counts as this many.
 const REMOTE_COPY_WEIGHT: usize = 8;
@@ -18,59 +19,59 @@ const REMOTE_COPY_WEIGHT: usize = 8;
 impl Relay {
     /// Sends `bundle` directly. An overloaded member gets a notice, which tells it the load and lets
     /// it fetch the bundle if it has recovered.
-    pub(super) fn send_copies(&mut self, context: &mut Context, bundle: Arc<Bundle>) {
-        let omitted = list_omitted_peers(
-            &context.committee,
-            &context.topology,
-            &context.list_reachable_peers(),
-        );
+    pub(super) fn send_copies(
+        &mut self,
+        step: &mut Step,
+        topology: &Topology,
+        bundle: Arc<Bundle>,
+    ) {
+        let omitted = list_omitted_peers(&step.committee, topology, &step.list_reachable_peers());
         if omitted.is_empty() {
-            return context.broadcast(AggregationMessage::Bundle(bundle));
+            return step.broadcast(AggregationMessage::Bundle(bundle));
         }
         let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
         let layout = create_empty_layout(bundle.estimate_size());
         let notice = Arc::new(BundleNotice { root, digest, layout });
-        for member in context.committee.clone().members() {
+        for member in step.committee.clone().members() {
             let message = match omitted.contains(member) {
                 true => {
                     PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice.clone(), None))
                 }
                 false => PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
             };
-            context.send(member, message);
+            step.send(member, message);
         }
-        self.serve_bundle(context, digest, bundle, Arc::default());
+        self.serve_bundle(step, digest, bundle, Arc::default());
     }
 
     /// Returns `None`, and sends nothing, if direct copies cost little or too few members are
     /// reachable to be relays.
     pub(super) fn send_shards(
         &mut self,
-        context: &mut Context,
+        step: &mut Step,
         ranking: &Ranking,
         bundle: &Arc<Bundle>,
     ) -> Option<()> {
         // Flooders can use up the relays' work limit for unexpected aggregators.
         let remote_weight =
-            if ranking.is_expected(context, context.member) { REMOTE_COPY_WEIGHT } else { 1 };
-        let peer_count = context.committee.member_count() - 1;
-        let max_copy_count = context.tuning.max_direct_bytes / bundle.estimate_size().max(1);
+            if ranking.is_expected(step, step.member) { REMOTE_COPY_WEIGHT } else { 1 };
+        let peer_count = step.committee.member_count() - 1;
+        let max_copy_count = step.tuning.max_direct_bytes / bundle.estimate_size().max(1);
         if remote_weight * peer_count <= max_copy_count {
             return None;
         }
         let payload = encode_payload(bundle);
-        let plan = Plan::new(context.committee.member_count(), payload.len());
-        let peers = context.list_reachable_peers();
-        let groups =
-            self.routes.get_groups(context.now, &context.committee, &context.topology, plan, peers);
-        let remote_count = count_remote_recipients(&context.topology, context.member, &groups);
+        let plan = Plan::new(step.committee.member_count(), payload.len());
+        let (peers, topology) = (step.list_reachable_peers(), &ranking.topology);
+        let groups = self.routes.get_groups(step.now, &step.committee, topology, plan, peers);
+        let remote_count = count_remote_recipients(topology, step.member, &groups);
         if groups.is_empty() || peer_count + (remote_weight - 1) * remote_count <= max_copy_count {
             return None;
         }
         let (layout, shards) = create_shards(&payload, plan.data_count, plan.total_count);
         let (root, digest) = (bundle.build_tree().root(), bundle.compute_digest());
         let notice = Arc::new(BundleNotice { root, digest, layout });
-        let mut tasks: Vec<_> = context.committee.members().map(|member| (member, None)).collect();
+        let mut tasks: Vec<_> = step.committee.members().map(|member| (member, None)).collect();
         for Group { relays, recipients, .. } in groups.iter() {
             for (relay, shard) in relays.iter().zip(&shards) {
                 let create_task =
@@ -86,15 +87,15 @@ impl Relay {
             None => (last_data_index, true),
         });
         for (member, task) in tasks {
-            let message = match member == context.member {
+            let message = match member == step.member {
                 true => PeerMessage::Aggregation(AggregationMessage::Bundle(bundle.clone())),
                 false => {
                     PeerMessage::Aggregation(AggregationMessage::BundleNotice(notice.clone(), task))
                 }
             };
-            context.send(member, message);
+            step.send(member, message);
         }
-        self.serve_bundle(context, digest, bundle.clone(), groups);
+        self.serve_bundle(step, digest, bundle.clone(), groups);
         Some(())
     }
 }

@@ -75,9 +75,10 @@ mod tests {
     use super::super::Relay;
     use super::super::shards::create_shards;
     use super::*;
+    use crate::aggregation::pacemaker::Pacemaker;
     use crate::aggregation::ranking::Ranking;
     use crate::message::{BundleNotice, Shard};
-    use crate::step::context::Context;
+    use crate::step::Step;
 
     /// Has member 3 of 4 send member 0 a task `notice_count` times at once. Returns the number of
     /// forwarded shards, or `None` if the task is invalid.
@@ -87,17 +88,18 @@ mod tests {
         notice_count: usize,
     ) -> Option<usize> {
         let network = TestNetwork::new(4, 0);
-        let (mut context, mut relay) = (Context::from_test_network(&network), Relay::default());
-        network.committee.members().for_each(|member| context.peers.set_connected(member, true));
+        let (mut step, mut relay) = (Step::from_test_network(&network), Relay::default());
+        let pacemaker = &mut Pacemaker::new(&step.tuning, step.committee.member_count());
+        network.committee.members().for_each(|member| step.peers.set_connected(member, true));
         let (ranking, digest) = (Ranking::new(&network.committee), Digest::default());
         let is_valid = (0..notice_count).all(|_| {
             let notice = BundleNotice { root: digest, digest, layout: layout.clone() }.into();
             let recipients = [MemberId(1)].into_iter().collect();
             let task = Some(RelayTask { shards: shards.to_vec(), recipients }.into());
-            relay.handle_notice(&mut context, &ranking, MemberId(3), notice, task).is_ok()
+            relay.handle_notice(&mut step, pacemaker, &ranking, MemberId(3), notice, task).is_ok()
         });
-        assert!(is_valid || context.effects.is_empty());
-        is_valid.then_some(context.effects.len())
+        assert!(is_valid || step.effects.is_empty());
+        is_valid.then_some(step.effects.len())
     }
 
     #[test]

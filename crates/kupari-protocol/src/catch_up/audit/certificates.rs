@@ -13,9 +13,12 @@ use kupari_types::{Head, MemberId};
 use rand::seq::IndexedRandom;
 
 use super::comparison::compare_header;
-use crate::leader::Committed;
+use crate::chain::Chain;
+use crate::chain::apply::CutChange;
+use crate::chain::evidence::record_evidence;
 use crate::message::ChainMessage;
-use crate::step::context::Context;
+use crate::state::Committed;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// The gossip intervals between two broadcasts.
@@ -24,39 +27,43 @@ const BROADCAST_INTERVAL_COUNT: u64 = 5;
 #[derive(Default)]
 pub(crate) struct HeadGossip {
     payer_index: usize,
+    /// A payer whose head is broadcast next.
+    diverged_payer: Option<MemberId>,
     next_send_ms: u64,
     next_broadcast_ms: u64,
 }
 
 impl HeadGossip {
-    pub fn advance(&mut self, context: &mut Context) {
-        if !context.poll_deadline(self.next_send_ms) {
+    pub fn handle_cut_change(&mut self, change: &CutChange) {
+        self.diverged_payer = change.diverged_payer.or(self.diverged_payer);
+    }
+
+    pub fn advance(&mut self, step: &mut Step) {
+        if !step.poll_deadline(self.next_send_ms) {
             return;
         }
-        self.next_send_ms = context.schedule(context.tuning.gossip_ms);
-        self.payer_index = (self.payer_index + 1) % context.committee.member_count();
-        if let Some(head) =
-            context.state().cut().get_head(MemberId(self.payer_index as u16)).cloned()
-            && let Some(&peer) = context.list_reachable_peers().choose(&mut context.rng)
+        self.next_send_ms = step.schedule(step.tuning.gossip_ms);
+        self.payer_index = (self.payer_index + 1) % step.committee.member_count();
+        if let Some(head) = step.state().cut().get_head(MemberId(self.payer_index as u16)).cloned()
+            && let Some(&peer) = step.list_reachable_peers().choose(&mut step.rng)
         {
-            context.send(peer, ChainMessage::AuditHead(head));
+            step.send(peer, ChainMessage::AuditHead(head));
         }
-        if self.next_broadcast_ms <= context.now_ms()
-            && let Some(payer) =
-                context.diverged_payer.take().or_else(|| find_ledger_mismatch(context))
-            && let Some(head) = context.state().cut().get_head(payer).cloned()
+        if self.next_broadcast_ms <= step.now_ms()
+            && let Some(payer) = self.diverged_payer.take().or_else(|| find_ledger_mismatch(step))
+            && let Some(head) = step.state().cut().get_head(payer).cloned()
         {
             self.next_broadcast_ms =
-                context.now_ms() + BROADCAST_INTERVAL_COUNT * context.tuning.gossip_ms;
-            context.broadcast(ChainMessage::AuditHead(head));
+                step.now_ms() + BROADCAST_INTERVAL_COUNT * step.tuning.gossip_ms;
+            step.broadcast(ChainMessage::AuditHead(head));
         }
     }
 }
 
 /// Returns a payer whose head in the ledger's accepted cut cannot be on the chain of the member's own.
-fn find_ledger_mismatch(context: &Context) -> Option<MemberId> {
-    let (cut, view) = (context.state().cut(), context.state().ledger());
-    context.committee.members().find(|&payer| {
+fn find_ledger_mismatch(step: &Step) -> Option<MemberId> {
+    let (cut, view) = (step.state().cut(), step.state().ledger());
+    step.committee.members().find(|&payer| {
         let account = view.get_account(payer);
         account.accepted_index == cut.get_index(payer)
             && account.accepted_outflow != cut.get_outflow(payer)
@@ -65,7 +72,8 @@ fn find_ledger_mismatch(context: &Context) -> Option<MemberId> {
 
 /// Records any fraud that the unverified `head` from `peer` proves. Its payer is a member.
 pub(crate) fn compare_head(
-    context: &mut Context,
+    step: &mut Step,
+    chain: &mut Chain,
     committed: &mut Committed<'_>,
     peer: MemberId,
     head: Arc<Head>,
@@ -73,20 +81,20 @@ pub(crate) fn compare_head(
     if head.is_from_ledger() {
         return Ok(Ok(()));
     }
-    let Some(own_head) = compare_header(context, committed, &head.to_signed())? else {
+    let Some(own_head) = compare_header(step, chain, committed, &head.to_signed())? else {
         return Ok(Ok(()));
     };
-    if context.verifier.verify_head(&head).is_err() {
+    if chain.verifier.verify_head(&head).is_err() {
         return Ok(Err(InvalidData("invalid certificate")));
     }
     let (header, own_header) = (head.header(), own_head.header());
     // The index falls with every answer, so the exchange ends.
     let lower_index = own_header.index.min(header.index.saturating_sub(1));
     if header.previous != own_header.previous
-        && let Some(applied) = context.recent.get(header.payer, lower_index)
+        && let Some(applied) = chain.recent.get(header.payer, lower_index)
     {
-        context.send(peer, ChainMessage::AuditHead(applied.head.clone()));
+        step.send(peer, ChainMessage::AuditHead(applied.head.clone()));
     }
-    context.record_evidence(FraudProof::ConflictingCertificates([own_head, head]));
+    record_evidence(step, FraudProof::ConflictingCertificates([own_head, head]));
     Ok(Ok(()))
 }

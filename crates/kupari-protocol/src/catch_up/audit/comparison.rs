@@ -5,22 +5,24 @@ use std::sync::Arc;
 
 use kupari_types::{Head, Header, MemberId, SignedHeader};
 
+use crate::chain::Chain;
 use crate::history::evicted::find_evicted_conflict;
 use crate::history::query::{find_certified_header, find_released_lock};
-use crate::leader::Committed;
 use crate::message::ChainMessage;
-use crate::step::context::Context;
+use crate::state::Committed;
+use crate::step::Step;
 
 /// Returns the headers with a quorum's certificate that the member holds and that conflict with
 /// `header`, whose payer is a member.
 fn list_conflicting_heads(
-    context: &Context,
+    step: &Step,
+    chain: &Chain,
     committed: &mut Committed<'_>,
     header: &Header,
 ) -> io::Result<Vec<Arc<Head>>> {
-    let (state, Header { payer, index, first_sequence, .. }) = (context.state(), header.clone());
+    let (state, Header { payer, index, first_sequence, .. }) = (step.state(), header.clone());
     let mut heads =
-        Vec::from_iter(context.recent.get(payer, index).map(|applied| applied.head.clone()));
+        Vec::from_iter(chain.recent.get(payer, index).map(|applied| applied.head.clone()));
     heads.extend(state.cut().get_head(payer).cloned());
     if heads.iter().all(|head| head.header() != header) {
         heads
@@ -36,14 +38,15 @@ fn list_conflicting_heads(
 /// Records the double spends that the unverified `headers` from `peer` prove. Their payers are members.
 /// Answers with each certified header that conflicts with one, because `peer` may hold its certificate.
 pub(crate) fn compare_headers(
-    context: &mut Context,
+    step: &mut Step,
+    chain: &mut Chain,
     committed: &mut Committed<'_>,
     peer: MemberId,
     headers: &[SignedHeader],
 ) -> io::Result<()> {
     for signed in headers {
-        if let Some(head) = compare_header(context, committed, signed)? {
-            context.send(peer, ChainMessage::AuditHead(head));
+        if let Some(head) = compare_header(step, chain, committed, signed)? {
+            step.send(peer, ChainMessage::AuditHead(head));
         }
     }
     Ok(())
@@ -51,22 +54,23 @@ pub(crate) fn compare_headers(
 
 /// Records any double spend that `signed` proves, and returns a certified header that conflicts with it.
 pub(super) fn compare_header(
-    context: &mut Context,
+    step: &mut Step,
+    chain: &mut Chain,
     committed: &mut Committed<'_>,
     signed: &SignedHeader,
 ) -> io::Result<Option<Arc<Head>>> {
-    let (state, header) = (context.state(), &signed.header);
-    let heads = list_conflicting_heads(context, committed, header)?;
+    let (state, header) = (step.state(), &signed.header);
+    let heads = list_conflicting_heads(step, chain, committed, header)?;
     let certified = Vec::from_iter(heads.iter().map(|head| head.to_signed()));
     let stored = find_released_lock(committed.history, header.payer, header.first_sequence)?;
     let evicted = find_evicted_conflict(committed.history, header)?;
-    let chain = state.get_locked_chain(header.payer);
-    let other = (certified.iter().chain(&stored).chain(&evicted).chain(&chain.voided))
-        .chain(chain.batches.iter().map(|lock| lock.signed()))
+    let locked = state.get_locked_chain(header.payer);
+    let other = (certified.iter().chain(&stored).chain(&evicted).chain(&locked.voided))
+        .chain(locked.batches.iter().map(|lock| lock.signed()))
         .chain(state.released_headers().iter_headers(header.payer))
         .find(|other| other.header.is_double_spend_with(header));
     if let Some(other) = other.or(certified.first()).cloned() {
-        context.check_double_spend(&other, signed);
+        chain.check_double_spend(step, &other, signed);
     }
     Ok(heads.into_iter().next())
 }

@@ -4,11 +4,12 @@ use kupari_types::{Cut, CutEntry, Head};
 
 use super::*;
 use crate::Effect;
+use crate::chain::Chain;
 use crate::chain::apply::apply_certified;
 use crate::chain::rules::endorse_bundle;
-use crate::history::{HistoryEntry, HistoryRecord, HistoryStore, MemoryHistory};
-use crate::leader::Committed;
+use crate::history::{HistoryBody, HistoryEntry, HistoryRecord, HistoryStore, MemoryHistory};
 use crate::message::{CatchUpMessage, ChainMessage, PeerMessage};
+use crate::state::Committed;
 use crate::state::Record;
 
 const PAYER: MemberId = MemberId(3);
@@ -17,7 +18,9 @@ const PEER: MemberId = MemberId(1);
 /// A member that is connected to everybody, and has applied the opening skip of [`PAYER`].
 struct Fixture {
     network: TestNetwork,
-    context: Context,
+    step: Step,
+    chain: Chain,
+    pacemaker: Pacemaker,
     auditor: Auditor,
     history: MemoryHistory,
     /// The payer's chain, as far as it is shown to this member.
@@ -27,25 +30,35 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let network = TestNetwork::new(4, 1_000);
-        let mut context = Context::from_test_network(&network);
-        network.committee.members().for_each(|peer| context.peers.set_connected(peer, true));
-        let (auditor, payer_cut) = (Auditor::new(&mut context), Cut::new(&network.committee));
-        let mut fixture =
-            Self { network, context, auditor, history: Default::default(), payer_cut };
+        let mut step = Step::from_test_network(&network);
+        network.committee.members().for_each(|peer| step.peers.set_connected(peer, true));
+        let (auditor, payer_cut) = (Auditor::new(&mut step), Cut::new(&network.committee));
+        let chain = Chain::from_test_step(&step);
+        let pacemaker = Pacemaker::new(&step.tuning, step.committee.member_count());
+        let mut fixture = Self {
+            network,
+            step,
+            chain,
+            pacemaker,
+            auditor,
+            history: Default::default(),
+            payer_cut,
+        };
         fixture.merge_skip();
         fixture
     }
 
     fn lock_payment(&mut self, amount: u64) -> Option<SignedHeader> {
         let batch = Arc::new(self.network.pay(&mut self.payer_cut, PAYER, &[(PEER, amount)]));
-        let result = endorse_bundle(&mut self.context, PAYER, std::slice::from_ref(&batch));
+        let result =
+            endorse_bundle(&mut self.step, &self.chain, PAYER, std::slice::from_ref(&batch));
         result.ok().map(|()| batch.signed().clone())
     }
 
     fn merge_skip(&mut self) {
         self.network.pay(&mut self.payer_cut, PAYER, &[]);
         let entries = Vec::from_iter(self.payer_cut.get_entry(PAYER));
-        apply_certified(&mut self.context, entries, Vec::new()).unwrap();
+        _ = apply_certified(&mut self.step, &mut self.chain, entries, Vec::new()).unwrap();
     }
 
     fn merge_seal(&mut self) {
@@ -53,24 +66,24 @@ impl Fixture {
         let header = tip.create_seal_header(1, 0);
         let head = Head::sign_seal(&network.committee, &*network.ledger_keys, header).into();
         let entry = CutEntry { head, totals: tip.totals().clone().into() };
-        apply_certified(&mut self.context, vec![entry], Vec::new()).unwrap();
+        _ = apply_certified(&mut self.step, &mut self.chain, vec![entry], Vec::new()).unwrap();
     }
 
     /// Merges a skip at the index of the first lock.
     fn void_locks(&mut self) {
-        self.payer_cut = self.context.state().cut().clone();
+        self.payer_cut = self.step.state().cut().clone();
         self.merge_skip();
     }
 
     /// Runs the auditor for five minutes, and returns the headers that it shows to [`PEER`].
     fn run_audit(&mut self) -> Vec<SignedHeader> {
-        let (state, history) = (&self.context.state().clone(), &mut self.history);
+        let (state, history) = (&self.step.state().clone(), &mut self.history);
         let mut committed = Committed { state, applied_index: 0, history };
         for _ in 0..3_000 {
-            self.context.now.monotonic_ms += PEER_SPACING_MS;
-            self.auditor.advance(&mut self.context, &mut committed).unwrap();
+            self.step.now.monotonic_ms += PEER_SPACING_MS;
+            self.auditor.advance(&mut self.step, &self.pacemaker, &mut committed).unwrap();
         }
-        let pages = self.context.effects.drain(..).filter_map(|effect| match effect {
+        let pages = self.step.effects.drain(..).filter_map(|effect| match effect {
             Effect::SendPeer {
                 to: PEER,
                 message: PeerMessage::CatchUp(CatchUpMessage::Audit(page)),
@@ -82,13 +95,14 @@ impl Fixture {
 
     /// Compares `headers`, and returns whether the member then holds a valid proof of a double spend.
     fn finds_double_spend(&mut self, headers: &[SignedHeader]) -> bool {
-        let (state, history) = (&self.context.state().clone(), &mut self.history);
-        let (context, mut committed) =
-            (&mut self.context, Committed { state, applied_index: 0, history });
-        compare_headers(context, &mut committed, PEER, headers).unwrap();
-        let proof = context.state().iter_evidence().next().cloned();
+        let (state, history) = (&self.step.state().clone(), &mut self.history);
+        let (step, mut committed) =
+            (&mut self.step, Committed { state, applied_index: 0, history });
+        let chain = &mut Chain::from_test_step(step);
+        compare_headers(step, chain, &mut committed, PEER, headers).unwrap();
+        let proof = step.state().iter_evidence().next().cloned();
         let proof =
-            proof.inspect(|proof| proof.verify(&context.committee, &mut context.verifier).unwrap());
+            proof.inspect(|proof| proof.verify(&step.committee, &mut chain.verifier).unwrap());
         matches!(proof, Some(FraudProof::DoubleSpend(_)))
     }
 }
@@ -123,26 +137,24 @@ fn released_lock_is_kept_until_an_absent_peer_has_been_shown_it_twice() {
     let lock = fixture.lock_payment(1).unwrap();
     fixture.merge_skip();
     for (is_connected, expected) in [(false, vec![]), (true, vec![lock; 2])] {
-        fixture.context.peers.set_connected(PEER, is_connected);
-        fixture.auditor = Auditor::new(&mut fixture.context);
+        fixture.step.peers.set_connected(PEER, is_connected);
+        fixture.auditor = Auditor::new(&mut fixture.step);
         assert_eq!(fixture.run_audit(), expected);
-        assert_eq!(fixture.context.state().released_headers().is_empty(), is_connected);
+        assert_eq!(fixture.step.state().released_headers().is_empty(), is_connected);
     }
 }
 
 #[test]
 fn payer_cannot_evict_a_released_lock_during_a_partition() {
     let mut fixture = Fixture::new();
-    [PEER, MemberId(2)]
-        .into_iter()
-        .for_each(|peer| fixture.context.peers.set_connected(peer, false));
+    [PEER, MemberId(2)].into_iter().for_each(|peer| fixture.step.peers.set_connected(peer, false));
     let lock = fixture.lock_payment(1).unwrap();
     for _ in 0..300 {
         fixture.merge_skip();
         fixture.lock_payment(1);
     }
     fixture.merge_skip();
-    fixture.context.peers.set_connected(PEER, true);
+    fixture.step.peers.set_connected(PEER, true);
     assert!(fixture.lock_payment(1).is_some() && fixture.run_audit().contains(&lock));
 }
 
@@ -154,12 +166,12 @@ fn evicted_lock_is_shown_and_compared() {
         locks.push(fixture.lock_payment(1).unwrap());
         fixture.merge_skip();
     }
-    for record in fixture.context.gate.iter_queued_records() {
+    for record in fixture.step.gate.iter_queued_records() {
         if let Record::History(HistoryRecord::AppendHistory(body)) = record {
             fixture.history.append(HistoryEntry { time_ms: 0, body: body.clone() }.into()).unwrap();
         }
     }
-    assert_eq!(fixture.context.state().released_headers().iter_headers(PAYER).count(), 256);
+    assert_eq!(fixture.step.state().released_headers().iter_headers(PAYER).count(), 256);
     assert_eq!(fixture.run_audit(), [&locks[..], &locks[..]].concat());
     assert!(!fixture.finds_double_spend(&locks));
     assert!(fixture.finds_double_spend(&[Fixture::new().lock_payment(2).unwrap()]));
@@ -178,26 +190,27 @@ fn released_lock_in_the_history_is_evidence() {
 fn members_on_different_branches_find_the_first_conflicting_certificates() {
     for lengths in [[1, 1], [3, 3], [1, 4], [4, 2]] {
         let mut fixtures = [Fixture::new(), Fixture::new()];
-        for (branch, Fixture { network, context, payer_cut, .. }) in fixtures.iter_mut().enumerate()
+        for (branch, Fixture { network, step, chain, payer_cut, .. }) in
+            fixtures.iter_mut().enumerate()
         {
             for position in 0..lengths[branch] {
                 let payment_count = usize::from(branch == 0 || position > 0);
                 let batch = network.pay(payer_cut, PAYER, &[(PEER, 1)][..payment_count]).into();
                 let head = payer_cut.get_head(PAYER).unwrap().clone();
-                apply_certified(context, Vec::new(), vec![(batch, head)]).unwrap();
+                _ = apply_certified(step, chain, Vec::new(), vec![(batch, head)]).unwrap();
             }
         }
         let (mut gossips, mut heads) = (<[HeadGossip; 2]>::default(), Vec::new());
         for branch in [0, 1].repeat(8) {
-            let Fixture { context, history, .. } = &mut fixtures[branch];
+            let Fixture { step, chain, history, .. } = &mut fixtures[branch];
             let mut committed =
-                Committed { state: &context.state().clone(), applied_index: 0, history };
+                Committed { state: &step.state().clone(), applied_index: 0, history };
             for head in heads.drain(..) {
-                compare_head(context, &mut committed, PEER, head).unwrap().unwrap();
+                compare_head(step, chain, &mut committed, PEER, head).unwrap().unwrap();
             }
-            context.now.monotonic_ms += context.tuning.gossip_ms;
-            gossips[branch].advance(context);
-            heads.extend(context.effects.drain(..).filter_map(|effect| match effect {
+            step.now.monotonic_ms += step.tuning.gossip_ms;
+            gossips[branch].advance(step);
+            heads.extend(step.effects.drain(..).filter_map(|effect| match effect {
                 Effect::SendPeer {
                     message: PeerMessage::Chain(ChainMessage::AuditHead(head)),
                     ..
@@ -205,8 +218,7 @@ fn members_on_different_branches_find_the_first_conflicting_certificates() {
                 _ => None,
             }));
         }
-        let mut proofs =
-            fixtures.iter().flat_map(|fixture| fixture.context.state().iter_evidence());
+        let mut proofs = fixtures.iter().flat_map(|fixture| fixture.step.state().iter_evidence());
         assert!(proofs.any(|proof| proof.get_offenders().contains(PEER)), "lengths {lengths:?}");
     }
 }

@@ -26,13 +26,11 @@ use rand::{Rng, RngExt};
 use self::backoff::{Backoff, IDLE_RESET_MS, QUICK_ANSWER_MS};
 use self::overload::{OVERLOAD_DELAY_MS, OverloadDetector, Transfer};
 use crate::aggregation::topology::RepairSources;
-use crate::chain::fetch_queue::FetchQueue;
+use crate::chain::fetch_queue::{FetchQueue, URGENT_SPACING_MS};
 use crate::message::CutScope;
 
 /// A transfer on an idle TCP connection takes this many round trips.
 const ROUND_TRIPS_PER_UPDATE: u64 = 4;
-/// The least time between unlimited requests while a bundle waits for the update.
-pub(crate) const URGENT_SPACING_MS: u64 = 100;
 /// The least time between other unlimited requests, and between unanswered small ones.
 const SPACING_MS: u64 = 250;
 /// How long a claimant is not asked, because a near peer may answer first.

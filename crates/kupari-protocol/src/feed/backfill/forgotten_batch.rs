@@ -7,48 +7,29 @@
 use std::io;
 use std::sync::Arc;
 
-use kupari_types::{CutEntry, Head, HeaderBody, MemberId, Receipt};
+use kupari_types::{Head, HeaderBody, MemberId, Receipt};
 
-use crate::feed::imports::import_receipt;
-use crate::history::forgotten::{
-    UncertifiedReceipt, find_forgotten_head, find_uncertified_receipt,
-};
+use crate::history::forgotten::{find_forgotten_head, find_uncertified_receipt};
 use crate::history::{HistoryBody, HistoryRecord};
-use crate::leader::Committed;
 use crate::message::Direction::{Incoming, Outgoing};
 use crate::message::{ChainMessage, ReceiptQuery};
-use crate::step::context::Context;
-
-/// Keeps the stored remittances that merging `entries` is about to drop, with their locked payments.
-pub(crate) fn keep_stored_remittances(context: &mut Context, entries: &[CutEntry]) {
-    for payer in entries.iter().map(CutEntry::payer) {
-        let state = context.state();
-        if let Some((lock, proof)) =
-            state.get_lock(payer).zip(state.stored_remittances().get(&payer))
-            && let chunks = lock.payments().select_chunks(context.member)
-            && !chunks.is_empty()
-        {
-            let (header, remittances) = (lock.header().clone(), proof.clone());
-            let receipt = Box::new(UncertifiedReceipt { header, chunks, remittances });
-            context.record(HistoryRecord::AppendHistory(HistoryBody::UncertifiedReceipt(receipt)));
-        }
-    }
-}
+use crate::state::Committed;
+use crate::step::Step;
 
 /// Keeps the member's own head, if it may certify payments that the history lacks.
-pub(super) fn keep_forgotten_head(context: &mut Context) {
-    let state = context.state();
-    if let Some(head) = state.cut().get_head(context.member)
+pub(super) fn keep_forgotten_head(step: &mut Step) {
+    let state = step.state();
+    if let Some(head) = state.cut().get_head(step.member)
         && (head.header().has_payments() || head.header().is_seal())
         && state.sum_uncovered(Outgoing) > 0
     {
-        context.record(HistoryRecord::AppendHistory(HistoryBody::ForgottenHead(head.clone())));
+        step.record(HistoryRecord::AppendHistory(HistoryBody::ForgottenHead(head.clone())));
     }
 }
 
 /// Shows `payee` the first forgotten head that its `query` may be about.
 pub(crate) fn send_forgotten_head(
-    context: &mut Context,
+    step: &mut Step,
     committed: &mut Committed<'_>,
     payee: MemberId,
     query: ReceiptQuery,
@@ -59,23 +40,23 @@ pub(crate) fn send_forgotten_head(
         && has_lost_receipts
         && let Some(head) = find_forgotten_head(committed.history, query.from_sequence)?
     {
-        context.send(payee, ChainMessage::AuditHead(Arc::new(head)));
+        step.send(payee, ChainMessage::AuditHead(Arc::new(head)));
     }
     Ok(())
 }
 
-/// Imports the receipt that the unverified `head` completes, if there is one. Its payer is a member.
+/// Returns the receipt that the unverified `head` completes, if there is one. Its payer is a member.
 pub(crate) fn complete_receipt(
-    context: &mut Context,
+    step: &Step,
     committed: &mut Committed<'_>,
     head: &Head,
-) -> io::Result<()> {
-    let (payer, payee) = (head.header().payer, context.member);
+) -> io::Result<Option<Receipt>> {
+    let (payer, payee) = (head.header().payer, step.member);
     let index = match head.header().body {
         HeaderBody::Seal { previous_index } => previous_index,
         _ => head.header().index,
     };
-    let state = context.state();
+    let state = step.state();
     let is_complete = state.get_uncovered_amount(Incoming, payer) == 0
         && state.get_coverage(Incoming, payer).hole.is_none();
     if !is_complete
@@ -86,10 +67,7 @@ pub(crate) fn complete_receipt(
         && certified.header == kept.header
     {
         let (chunks, remittances) = (kept.chunks, Some(kept.remittances));
-        let receipt = Receipt { certified, signature, payee, chunks, remittances };
-        if let Err(error) = import_receipt(context, committed, &receipt)? {
-            tracing::debug!(?error, index, "the stored remittances yield no receipt");
-        }
+        return Ok(Some(Receipt { certified, signature, payee, chunks, remittances }));
     }
-    Ok(())
+    Ok(None)
 }

@@ -7,10 +7,10 @@ use kupari_types::{MemberId, Receipt};
 use crate::feed::record::FeedRecord;
 use crate::history::query::has_remittances;
 use crate::history::{HistoryBody, HistoryRecord};
-use crate::leader::Committed;
 use crate::message::Direction::Incoming;
 use crate::message::ReceiptPage;
-use crate::step::context::Context;
+use crate::state::Committed;
+use crate::step::Step;
 
 /// Fills the oldest part of the hole in the feed of `payer` from `page`. Returns the sequence number
 /// to continue from, if the page made progress.
@@ -18,17 +18,17 @@ use crate::step::context::Context;
 /// A batch is recorded at most once: only in the step that moves the hole past it, and only if the
 /// history lacks its remittances. The history can show that only for its committed part.
 pub(super) fn deliver_late_details(
-    context: &mut Context,
+    step: &mut Step,
     committed: &mut Committed<'_>,
     payer: MemberId,
     page: ReceiptPage,
 ) -> io::Result<Option<u64>> {
-    if context.state().import_count() != committed.state.import_count() {
+    if step.state().import_count() != committed.state.import_count() {
         return Ok(None);
     }
     let committed_sequence = committed.state.get_coverage(Incoming, payer).next_sequence;
     let next_sequence = page.next_sequence.min(committed_sequence);
-    let hole = context.state().get_coverage(Incoming, payer).hole;
+    let hole = step.state().get_coverage(Incoming, payer).hole;
     let Some((start, end)) =
         hole.filter(|&(start, _)| next_sequence > start.max(page.query.from_sequence))
     else {
@@ -48,14 +48,10 @@ pub(super) fn deliver_late_details(
     // A payer must not be able to cause a write with each empty page.
     let needs_record = next_sequence >= end || !late_receipts.is_empty();
     for receipt in late_receipts {
-        context.record_lazily(HistoryRecord::AppendHistory(HistoryBody::DetailsReceived(receipt)));
+        step.record_lazily(HistoryRecord::AppendHistory(HistoryBody::DetailsReceived(receipt)));
     }
     if needs_record {
-        context.record_lazily(FeedRecord::DeliverLate {
-            payer,
-            receipts: Vec::new(),
-            next_sequence,
-        });
+        step.record_lazily(FeedRecord::DeliverLate { payer, receipts: Vec::new(), next_sequence });
     }
     Ok(Some(next_sequence))
 }
@@ -63,11 +59,11 @@ pub(super) fn deliver_late_details(
 /// Records the details in a client's verified `receipt`, if the feed has passed its batch without them.
 /// Returns false if that is unknown, because a record that may have them is not committed.
 pub(crate) fn import_late_details(
-    context: &mut Context,
+    step: &mut Step,
     committed: &mut Committed<'_>,
     receipt: &Receipt,
 ) -> io::Result<bool> {
-    let (state, header) = (context.state(), &receipt.certified.header);
+    let (state, header) = (step.state(), &receipt.certified.header);
     let [coverage, committed_coverage] =
         [state, committed.state].map(|state| state.get_coverage(Incoming, header.payer));
     if receipt.remittances.is_none()
@@ -80,7 +76,7 @@ pub(crate) fn import_late_details(
         && (coverage.hole, state.import_count())
             == (committed_coverage.hole, committed.state.import_count());
     if is_committed {
-        context.record(FeedRecord::ImportDetails(receipt.clone()));
+        step.record(FeedRecord::ImportDetails(receipt.clone()));
     }
     Ok(is_committed)
 }

@@ -8,60 +8,70 @@ use crate::api::{Failure, MissingRange};
 use crate::feed::record::FeedRecord;
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::Direction::Outgoing;
+use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::record::PaymentsRecord;
 use crate::state::{QueueIndex, Stage};
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// Records the verified `receipt`. Its payments replace their queued retries, and a queued payment
 /// that has one of their ids with other fields, or in another spelling, is refused.
-pub(super) fn recover_payments(context: &mut Context, receipt: Receipt) {
+pub(super) fn recover_payments(step: &mut Step, receipt: Receipt) {
     for transfer in receipt.iter_transfers() {
         if let Some(remittance) = transfer.remittance
             && let Some((payment, Stage::Queued(queue_index))) =
-                context.state().outbox().find(&context.ids.get_queued_spelling(&remittance.id))
+                step.state().outbox().find(&step.working.ids.get_queued_spelling(&remittance.id))
             && (payment.request.payee, payment.request.amount, &payment.request.remittance)
                 != (receipt.payee, transfer.amount, remittance)
         {
-            context.record(PaymentsRecord::Fail(queue_index, Failure::PossibleDuplicate));
+            step.record(PaymentsRecord::Fail(queue_index, Failure::PossibleDuplicate));
         }
     }
     let unrecovered = receipt.remittances.is_none().then(|| MissingRange::from_sent(&receipt));
-    context.record(FeedRecord::Deliver(receipt));
+    step.record(FeedRecord::Deliver(receipt));
     if let Some(range) = unrecovered {
-        context.record(HistoryRecord::AppendHistory(HistoryBody::Unrecovered(range)));
+        step.record(HistoryRecord::AppendHistory(HistoryBody::Unrecovered(range)));
     }
 }
 
 /// Ends the recovery of the payments to `payee`. Those that remain without a receipt are among `sequences`.
-pub(super) fn finish_outgoing(context: &mut Context, payee: MemberId, sequences: Range<u64>) {
-    let amount = context.state().get_uncovered_amount(Outgoing, payee);
+pub(super) fn finish_outgoing(
+    step: &mut Step,
+    batch_builder: &mut BatchBuilder,
+    payee: MemberId,
+    sequences: Range<u64>,
+) {
+    let amount = step.state().get_uncovered_amount(Outgoing, payee);
     if amount > 0 {
-        let coverage = context.state().get_coverage(Outgoing, payee);
+        let coverage = step.state().get_coverage(Outgoing, payee);
         let last_sequence = sequences.end.max(coverage.next_sequence) - 1;
         let first_sequence =
             coverage.get_first_unaccounted_sequence().max(sequences.start.min(last_sequence));
         let range = MissingRange { counterparty: payee, first_sequence, last_sequence, amount };
-        context.record(FeedRecord::ReportRange(Outgoing, range));
+        step.record(FeedRecord::ReportRange(Outgoing, range));
     }
-    refuse_possible_duplicates(context, payee);
+    refuse_possible_duplicates(step, batch_builder, payee);
     // A reconciliation that preceded the answer covers the range that the answer leaves.
-    if context.state().get_reconciliation_index(payee).is_some() {
-        context.record(PaymentsRecord::ReconcilePayee(payee));
+    if step.state().get_reconciliation_index(payee).is_some() {
+        step.record(PaymentsRecord::ReconcilePayee(payee));
     }
 }
 
 /// Refuses the queued payments to `payee` that may repeat an unrecovered one, unless they follow its
 /// reconciliation, and has the batch builder examine the others again.
-pub(crate) fn refuse_possible_duplicates(context: &mut Context, payee: MemberId) {
-    let state = context.state();
+pub(crate) fn refuse_possible_duplicates(
+    step: &mut Step,
+    batch_builder: &mut BatchBuilder,
+    payee: MemberId,
+) {
+    let state = step.state();
     let end_index = state.get_reconciliation_index(payee).unwrap_or(QueueIndex::MAX);
     let duplicates = state.outbox().queue().range(..end_index).filter(|(_, payment)| {
         payment.request.payee == payee && state.is_possible_duplicate(&payment.request)
     });
     for queue_index in Vec::from_iter(duplicates.map(|(&queue_index, _)| queue_index)) {
         // This replaces an earlier decision, which would call the id unpaid.
-        context.record(PaymentsRecord::DecideFailure(queue_index, Failure::PossibleDuplicate));
+        step.record(PaymentsRecord::DecideFailure(queue_index, Failure::PossibleDuplicate));
     }
-    context.is_queue_unblocked = true;
-    context.wake_at(0);
+    batch_builder.reset();
+    step.wake_at(0);
 }

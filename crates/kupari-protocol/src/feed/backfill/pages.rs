@@ -4,32 +4,33 @@ use std::io;
 
 use kupari_types::{MemberId, Receipt};
 
-use crate::chain::fetch_queue::FetchReason;
+use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::history::query::read_receipts;
-use crate::leader::Committed;
 use crate::message::Direction::{Incoming, Outgoing};
 use crate::message::{ReceiptPage, ReceiptQuery};
-use crate::step::context::Context;
+use crate::state::Committed;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// Checks that `page` is about the right pair, and trims it to the part that the cut covers.
 pub(super) fn trim_page(
-    context: &mut Context,
+    step: &mut Step,
+    fetch_queue: &mut FetchQueue,
     peer: MemberId,
     page: &mut ReceiptPage,
 ) -> Result<(), InvalidData> {
-    let [payer, payee] = context.state().get_pair(page.query.direction, peer);
+    let [payer, payee] = step.state().get_pair(page.query.direction, peer);
     if page.receipts.iter().any(|receipt| [receipt.payer(), receipt.payee] != [payer, payee]) {
         return Err(InvalidData("receipt of another pair of members"));
     }
-    let cut = context.state().cut();
+    let cut = step.state().cut();
     page.next_sequence = page.next_sequence.min(cut.get_next_sequence(payer));
     let (head_index, get_index) =
         (cut.get_index(payer), |receipt: &Receipt| receipt.certified.header.index);
     if let Some(later) =
         page.receipts.extract_if(.., |receipt| get_index(receipt) > head_index).last()
     {
-        context.fetch_queue.push(peer, FetchReason::Heads(vec![(payer, get_index(&later))]));
+        fetch_queue.push(peer, FetchReason::Heads(vec![(payer, get_index(&later))]));
     }
     Ok(())
 }

@@ -4,6 +4,8 @@ use kupari_types::{Batch, Cut, CutEntry, Head, PaymentList, Remittance, Remittan
 use super::*;
 use crate::Effect;
 use crate::api::MissingRange;
+use crate::catch_up::audit::import_receipt;
+use crate::chain::Chain;
 use crate::chain::apply::apply_certified;
 use crate::feed::record::FeedRecord;
 use crate::history::MemoryHistory;
@@ -13,7 +15,8 @@ const PAYER: MemberId = MemberId(1);
 
 struct Fixture {
     network: TestNetwork,
-    context: Context,
+    step: Step,
+    chain: Chain,
     importer: Importer,
     /// The payer's cut, which the member gets only by [`Fixture::merge_cut`].
     payer_cut: Cut,
@@ -24,12 +27,13 @@ impl Fixture {
         let network = TestNetwork::new(4, 100);
         let mut payer_cut = Cut::new(&network.committee);
         network.pay(&mut payer_cut, PAYER, &[]);
-        let context = Context::from_test_network(&network);
-        Self { network, context, importer: Importer::default(), payer_cut }
+        let step = Step::from_test_network(&network);
+        let chain = Chain::from_test_step(&step);
+        Self { network, step, chain, importer: Importer::default(), payer_cut }
     }
 
     fn create_receipt(&mut self, amount: u64) -> Receipt {
-        let (payee, remittance) = (self.context.member, Remittance::new("id".into(), "".into()));
+        let (payee, remittance) = (self.step.member, Remittance::new("id".into(), "".into()));
         let list = PaymentList::new([(payee, amount)]);
         let remittances = RemittanceSet::new(&[0; 16], [(payee, &remittance)]);
         let header = self.payer_cut.create_payment_header(PAYER, &list, remittances.root());
@@ -42,24 +46,24 @@ impl Fixture {
 
     fn merge_cut(&mut self) {
         let entries = Vec::from_iter(self.payer_cut.get_entry(PAYER));
-        apply_certified(&mut self.context, entries, Vec::new()).unwrap();
+        _ = apply_certified(&mut self.step, &mut self.chain, entries, Vec::new()).unwrap();
     }
 
     fn import_receipt(&mut self, receipt: &Receipt) -> Result<(), RequestError> {
-        let (state, history) = (&self.context.state().clone(), &mut MemoryHistory::default());
+        let (state, history) = (&self.step.state().clone(), &mut MemoryHistory::default());
         let mut committed = Committed { state, applied_index: 0, history };
-        import_receipt(&mut self.context, &mut committed, receipt).unwrap()
+        import_receipt(&mut self.step, &mut self.chain, &mut committed, receipt).unwrap()
     }
 
     /// Advances the importer a minute later. Returns whether it broadcast a certificate.
     fn run_scan(&mut self) -> bool {
-        let context = &mut self.context;
-        context.now.monotonic_ms += 60_000;
-        let (state, history) = (&context.state().clone(), &mut MemoryHistory::default());
+        let step = &mut self.step;
+        step.now.monotonic_ms += 60_000;
+        let (state, history) = (&step.state().clone(), &mut MemoryHistory::default());
         let (mut committed, mut feed) =
-            (Committed { state, applied_index: 0, history }, Feed::new(context));
-        self.importer.advance(context, &mut committed, &mut feed).unwrap();
-        let mut effects = context.effects.drain(..);
+            (Committed { state, applied_index: 0, history }, Feed::new(step));
+        self.importer.advance(step, &mut committed, &mut feed).unwrap();
+        let mut effects = step.effects.drain(..);
         effects.any(|effect| {
             matches!(effect, Effect::Broadcast(PeerMessage::Chain(ChainMessage::Certified(_))))
         })
@@ -67,7 +71,7 @@ impl Fixture {
 
     /// Returns the sum that the feed has reported, and the number of kept receipts.
     fn get_progress(&self) -> (u64, usize) {
-        let state = self.context.state();
+        let state = self.step.state();
         (state.get_coverage(Incoming, PAYER).total, state.imported_receipts().len())
     }
 }
@@ -96,9 +100,9 @@ fn receipt_behind_a_missing_payment_adds_its_details_after_the_range() {
     assert_eq!(fixture.get_progress(), (0, 1));
     let range =
         MissingRange { counterparty: PAYER, first_sequence: 1, last_sequence: 2, amount: 8 };
-    fixture.context.record(FeedRecord::ReportRange(Incoming, range));
+    fixture.step.record(FeedRecord::ReportRange(Incoming, range));
     fixture.run_scan();
-    assert_eq!((fixture.get_progress(), fixture.context.state().import_count()), ((8, 0), 1));
+    assert_eq!((fixture.get_progress(), fixture.step.state().import_count()), ((8, 0), 1));
 }
 
 #[test]
@@ -108,7 +112,7 @@ fn receipt_that_a_seal_has_omitted_is_refused() {
     let head =
         Head::sign_seal(&network.committee, &*network.ledger_keys, tip.create_seal_header(1, 0));
     let seal = CutEntry { head: head.into(), totals: tip.totals().clone().into() };
-    apply_certified(&mut fixture.context, vec![seal], Vec::new()).unwrap();
+    _ = apply_certified(&mut fixture.step, &mut fixture.chain, vec![seal], Vec::new()).unwrap();
     let receipt = fixture.create_receipt(5);
     assert!(matches!(fixture.import_receipt(&receipt), Err(RequestError::InvalidReceipt(_))));
 }

@@ -16,9 +16,9 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{Batch, MAX_BATCH_PAYMENTS, MemberId, Remittance, RemittanceProof, Usage};
 use rand::seq::IndexedRandom;
 
-use crate::chain::fetch_queue::FetchReason;
+use crate::chain::fetch_queue::{FetchQueue, FetchReason};
 use crate::chain::record::ChainRecord;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// How many batches beyond its head a payer's remittances are kept for.
 const INDEX_WINDOW: u64 = 32;
@@ -54,32 +54,32 @@ pub(super) struct EarlyRemittances {
 }
 
 impl EarlyRemittances {
-    pub fn new(context: &Context) -> Self {
+    pub fn new(step: &Step) -> Self {
         let mut early = Self {
             entries: BTreeMap::new(),
             memory_bytes: 0,
-            unverified_bytes: Usage::new(context.committee.member_count()),
+            unverified_bytes: Usage::new(step.committee.member_count()),
             unstored_payers: BTreeSet::new(),
-            stored_bytes: vec![0; context.committee.member_count()],
+            stored_bytes: vec![0; step.committee.member_count()],
         };
-        for (&payer, proof) in context.state().stored_remittances() {
-            let index = context.state().cut().get_index(payer) + 1;
+        for (&payer, proof) in step.state().stored_remittances() {
+            let index = step.state().cut().get_index(payer) + 1;
             early.stored_bytes[payer.index()] = get_encoded_size(proof);
-            early.insert_proof(context, (payer, index), proof.clone(), u64::MAX);
+            early.insert_proof(step, (payer, index), proof.clone(), u64::MAX);
         }
         early
     }
 
     pub fn insert_proof(
         &mut self,
-        context: &Context,
+        step: &Step,
         key: (MemberId, u64),
         proof: RemittanceProof,
         fetch_ms: u64,
     ) {
-        let ((payer, index), now_ms) = (key, context.now_ms());
+        let ((payer, index), now_ms) = (key, step.now_ms());
         let memory_bytes = estimate_memory_bytes(&proof);
-        if index > context.state().cut().get_index(payer) + INDEX_WINDOW
+        if index > step.state().cut().get_index(payer) + INDEX_WINDOW
             || proof.group.remittances.len() > MAX_BATCH_PAYMENTS
         {
             return;
@@ -104,63 +104,59 @@ impl EarlyRemittances {
     /// Passes the proofs of applied batches to `attach`, which returns whether a proof is genuine.
     pub fn attach_proofs(
         &mut self,
-        context: &Context,
+        step: &Step,
         mut attach: impl FnMut((MemberId, u64), RemittanceProof) -> bool,
     ) {
-        let cut = context.state().cut();
+        let cut = step.state().cut();
         for (key, entry) in
             self.entries.extract_if(.., |&(payer, index), _| index <= cut.get_index(payer))
         {
             self.memory_bytes -= entry.memory_bytes;
             if attach(key, entry.proof) {
-                self.unverified_bytes.add_units(
-                    context.now_ms(),
-                    key.0,
-                    -(entry.memory_bytes as i64),
-                );
+                self.unverified_bytes.add_units(step.now_ms(), key.0, -(entry.memory_bytes as i64));
             }
         }
     }
 
     /// Stores the proof of each payer's next batch. It runs in the step that locks a batch, so the
     /// record is durable before the endorsement is sent.
-    pub fn store_proofs(&mut self, context: &mut Context) {
+    pub fn store_proofs(&mut self, step: &mut Step) {
         self.unstored_payers.retain(|&payer| {
-            let index = context.state().cut().get_index(payer) + 1;
-            let stored_payers = context.state().stored_remittances().keys();
+            let index = step.state().cut().get_index(payer) + 1;
+            let stored_payers = step.state().stored_remittances().keys();
             let sum_stored_bytes =
                 || stored_payers.map(|other| self.stored_bytes[other.index()]).sum();
             if let Some(entry) = self.entries.get(&(payer, index))
-                && entry.can_store_proof(context, payer, sum_stored_bytes)
+                && entry.can_store_proof(step, payer, sum_stored_bytes)
             {
                 self.stored_bytes[payer.index()] = entry.encoded_bytes;
-                context.record_lazily(ChainRecord::StoreRemittances(payer, entry.proof.clone()));
+                step.record_lazily(ChainRecord::StoreRemittances(payer, entry.proof.clone()));
             }
-            let is_stored = context.state().stored_remittances().contains_key(&payer);
+            let is_stored = step.state().stored_remittances().contains_key(&payer);
             let unstored_keys = (payer, index + u64::from(is_stored))..=(payer, u64::MAX);
             self.entries.range(unstored_keys).next().is_some()
         });
     }
 
     /// Asks for the certificates that are overdue, and drops expired proofs. Returns the next deadline.
-    pub fn advance(&mut self, context: &mut Context) -> u64 {
+    pub fn advance(&mut self, step: &mut Step, fetch_queue: &mut FetchQueue) -> u64 {
         let mut deadline_ms = u64::MAX;
         self.entries.retain(|&(payer, index), entry| {
-            if context.state().get_lock(payer).is_some_and(|lock| lock.header().index == index) {
-                entry.received_ms = context.now_ms();
+            if step.state().get_lock(payer).is_some_and(|lock| lock.header().index == index) {
+                entry.received_ms = step.now_ms();
             }
             let expires_at_ms = entry.received_ms + LIFETIME_MS;
-            if expires_at_ms <= context.now_ms() {
+            if expires_at_ms <= step.now_ms() {
                 self.memory_bytes -= entry.memory_bytes;
                 return false;
             }
-            if entry.fetch_ms <= context.now_ms() {
-                entry.fetch_certificate(context, payer, index);
+            if entry.fetch_ms <= step.now_ms() {
+                entry.fetch_certificate(step, fetch_queue, payer, index);
             }
             deadline_ms = deadline_ms.min(entry.fetch_ms).min(expires_at_ms);
             true
         });
-        context.wake_at(deadline_ms);
+        step.wake_at(deadline_ms);
         deadline_ms
     }
 
@@ -170,21 +166,26 @@ impl EarlyRemittances {
 }
 
 /// Returns how long a member waits for the certificate that follows the remittances of `payer`.
-pub(super) fn limit_fetch_delay_ms(context: &Context, payer: MemberId, timeout_ms: u64) -> u64 {
-    if context.peers.is_reachable(payer, context.now_ms()) {
+pub(crate) fn limit_fetch_delay_ms(
+    step: &Step,
+    payer: MemberId,
+    timeout_ms: u64,
+    round_ms: u64,
+) -> u64 {
+    if step.peers.is_reachable(payer, step.now_ms()) {
         return timeout_ms;
     }
-    timeout_ms.min(MIN_POLL_DELAY_MS.max(3 * context.cadence.get_round_ms()))
+    timeout_ms.min(MIN_POLL_DELAY_MS.max(3 * round_ms))
 }
 
 impl Entry {
     fn can_store_proof(
         &self,
-        context: &Context,
+        step: &Step,
         payer: MemberId,
         sum_stored_bytes: impl FnOnce() -> usize,
     ) -> bool {
-        let stored = context.state().stored_remittances();
+        let stored = step.state().stored_remittances();
         let fits_with_lock = |lock: &Arc<Batch>| {
             self.encoded_bytes
                 <= lock.header().sequence_count as usize * MAX_STORED_BYTES_PER_PAYMENT
@@ -192,19 +193,25 @@ impl Entry {
         };
         !stored.contains_key(&payer)
             && (self.encoded_bytes <= MAX_STORED_BYTES
-                || context.state().get_lock(payer).is_some_and(fits_with_lock))
+                || step.state().get_lock(payer).is_some_and(fits_with_lock))
     }
 
     /// A member without a link to the payer may lack one to the aggregator too. It polls other
     /// members, at doubling intervals.
-    fn fetch_certificate(&mut self, context: &mut Context, payer: MemberId, index: u64) {
-        let (now_ms, reason) = (context.now_ms(), FetchReason::Heads(vec![(payer, index)]));
+    fn fetch_certificate(
+        &mut self,
+        step: &mut Step,
+        fetch_queue: &mut FetchQueue,
+        payer: MemberId,
+        index: u64,
+    ) {
+        let (now_ms, reason) = (step.now_ms(), FetchReason::Heads(vec![(payer, index)]));
         self.fetch_ms = u64::MAX;
-        if context.peers.is_reachable(payer, now_ms) {
-            context.fetch_queue.push(payer, reason);
-        } else if let Some(&peer) = context.list_reachable_peers().choose(&mut context.rng) {
+        if step.peers.is_reachable(payer, now_ms) {
+            fetch_queue.push(payer, reason);
+        } else if let Some(&peer) = step.list_reachable_peers().choose(&mut step.rng) {
             self.fetch_ms = now_ms + MIN_POLL_DELAY_MS.max(now_ms - self.received_ms);
-            context.fetch_queue.push(peer, reason);
+            fetch_queue.push(peer, reason);
         }
     }
 }
@@ -231,65 +238,65 @@ mod tests {
     #[test]
     fn small_proof_is_stored_on_arrival_and_large_one_with_its_lock() {
         let network = TestNetwork::new(4, 0);
-        let mut context = Context::from_test_network(&network);
-        let (mut early, mut cut) = (EarlyRemittances::new(&context), context.state().cut().clone());
+        let mut step = Step::from_test_network(&network);
+        let (mut early, mut cut) = (EarlyRemittances::new(&step), step.state().cut().clone());
         let [small_payer, large_payer, oversized_payer] = [1, 2, 3].map(MemberId);
         for (payer, count) in [
             (small_payer, 1),
             (large_payer, MAX_BATCH_PAYMENTS),
             (oversized_payer, MAX_BATCH_PAYMENTS),
         ] {
-            early.insert_proof(&context, (payer, 1), create_proof(count), u64::MAX);
+            early.insert_proof(&step, (payer, 1), create_proof(count), u64::MAX);
         }
-        let mut list_stored_payers = |context: &mut Context| {
-            early.store_proofs(context);
-            Vec::from_iter(context.state().stored_remittances().keys().copied())
+        let mut list_stored_payers = |step: &mut Step| {
+            early.store_proofs(step);
+            Vec::from_iter(step.state().stored_remittances().keys().copied())
         };
-        assert_eq!(list_stored_payers(&mut context), [small_payer]);
+        assert_eq!(list_stored_payers(&mut step), [small_payer]);
         let locks =
             [(large_payer, MAX_BATCH_PAYMENTS), (oversized_payer, 1)].map(|(payer, count)| {
                 network.pay(&mut cut, payer, &vec![(MemberId(0), 1); count]).into()
             });
-        context.record(ChainRecord::create_lock(locks));
-        assert_eq!(list_stored_payers(&mut context), [small_payer, large_payer]);
+        step.record(ChainRecord::create_lock(locks));
+        assert_eq!(list_stored_payers(&mut step), [small_payer, large_payer]);
         let entries = Vec::from_iter(cut.get_entry(large_payer));
-        context.record(ChainRecord::Advance { entries, batches: Vec::new() });
-        assert_eq!(list_stored_payers(&mut context), [small_payer]);
+        step.record(ChainRecord::Advance { entries, batches: Vec::new() });
+        assert_eq!(list_stored_payers(&mut step), [small_payer]);
     }
 
     #[test]
     fn unverified_remittances_are_bounded_expire_and_do_not_displace_another_payers() {
-        let mut context = Context::from_test_network(&TestNetwork::new(300, 0));
-        let (mut early, honest_key) = (EarlyRemittances::new(&context), (MemberId(299), 1));
+        let mut step = Step::from_test_network(&TestNetwork::new(300, 0));
+        let (mut early, honest_key) = (EarlyRemittances::new(&step), (MemberId(299), 1));
         let filler = create_proof(75);
-        let fill_memory = |early: &mut EarlyRemittances, context: &Context| {
+        let fill_memory = |early: &mut EarlyRemittances, step: &Step| {
             for key in (1..100)
                 .flat_map(|payer| (1..=2 * INDEX_WINDOW).map(move |index| (MemberId(payer), index)))
             {
-                early.insert_proof(context, key, filler.clone(), u64::MAX);
+                early.insert_proof(step, key, filler.clone(), u64::MAX);
                 assert!(early.memory_bytes <= MAX_MEMORY_BYTES);
             }
             assert!(early.memory_bytes > MAX_MEMORY_BYTES * 99 / 100);
         };
         for _ in 0..5 {
-            fill_memory(&mut early, &context);
-            context.now.monotonic_ms += LIFETIME_MS / 2;
+            fill_memory(&mut early, &step);
+            step.now.monotonic_ms += LIFETIME_MS / 2;
         }
-        early.insert_proof(&context, honest_key, create_proof(10_000), u64::MAX);
+        early.insert_proof(&step, honest_key, create_proof(10_000), u64::MAX);
         early.insert_proof(
-            &context,
+            &step,
             (MemberId(100), 1),
             create_proof(MAX_BATCH_PAYMENTS + 1),
             u64::MAX,
         );
-        fill_memory(&mut early, &context);
+        fill_memory(&mut early, &step);
         assert!(
             early.entries.contains_key(&honest_key)
                 && !early.entries.contains_key(&(MemberId(100), 1))
         );
 
-        context.now.monotonic_ms += LIFETIME_MS;
-        assert_eq!(early.advance(&mut context), u64::MAX);
+        step.now.monotonic_ms += LIFETIME_MS;
+        assert_eq!(early.advance(&mut step, &mut FetchQueue::default()), u64::MAX);
         assert_eq!((early.entries.len(), early.memory_bytes), (0, 0));
     }
 }

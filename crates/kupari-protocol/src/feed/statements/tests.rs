@@ -31,21 +31,21 @@ fn create_statements_record(settlements: &[(u64, u64)]) -> Record {
 }
 
 /// Returns a member at block 35 of run 1, with a deposit of 70 and three statements.
-fn create_context() -> Context {
-    let mut context = Context::from_test_network(&TestNetwork::new(4, 100));
-    let genesis_view = LedgerView::from_genesis(&context.committee);
+fn create_step() -> Step {
+    let mut step = Step::from_test_network(&TestNetwork::new(4, 100));
+    let genesis_view = LedgerView::from_genesis(&step.committee);
     let mut view = LedgerView { height: 35, settlement_count: 3, ..genesis_view };
     view.lineage.start_run(BlockId { run_id: 1, height: 1 });
     view.accounts[0].deposited += 70;
-    context.record(ChainRecord::ObserveView(view.into()));
-    context.record(create_statements_record(&[(1, 2), (2, 4), (3, 6)]));
-    context
+    step.record(ChainRecord::ObserveView(view.into()));
+    step.record(create_statements_record(&[(1, 2), (2, 4), (3, 6)]));
+    step
 }
 
 #[test]
 fn deposit_events_do_not_depend_on_the_observed_blocks() {
-    let context = create_context();
-    let mut views = vec![LedgerView::clone(context.state().ledger())];
+    let step = create_step();
+    let mut views = vec![LedgerView::clone(step.state().ledger())];
     for (member, kind, amount) in [
         (0, TransferKind::Deposit, 1_000),
         (1, TransferKind::Deposit, 5),
@@ -63,29 +63,29 @@ fn deposit_events_do_not_depend_on_the_observed_blocks() {
         views.push(view);
     }
     let expected = Vec::from_iter(
-        views.windows(2).flat_map(|pair| list_account_changes(&context, &pair[0], &pair[1])),
+        views.windows(2).flat_map(|pair| list_account_changes(&step, &pair[0], &pair[1])),
     );
     assert_eq!(expected.len(), 2);
-    assert_eq!(list_account_changes(&context, &views[0], &views[4]), expected);
+    assert_eq!(list_account_changes(&step, &views[0], &views[4]), expected);
 
     // The deposit of 70 is not in `recent_transfers`.
-    let genesis_view = LedgerView::from_genesis(&context.committee);
-    let changes = list_account_changes(&context, &genesis_view, &views[4]);
+    let genesis_view = LedgerView::from_genesis(&step.committee);
+    let changes = list_account_changes(&step, &genesis_view, &views[4]);
     assert_eq!((changes[0].amount, changes[0].total, &changes[1..]), (70, 70, &expected[..]));
 }
 
 #[test]
 fn settlement_with_a_smaller_sum_discards_the_latest_statement() {
-    let mut context = create_context();
+    let mut step = create_step();
     let query = SettlementQuery { last: 4, limit: 1, ..Default::default() };
     let list = SettlementList { query, settlements: vec![create_settlement(4, 5)] };
-    StatementKeeper::new(&context).handle_settlements(&mut context, list);
-    assert_eq!(get_latest_number(&context), 2);
+    StatementKeeper::new(&step).handle_settlements(&mut step, list);
+    assert_eq!(get_latest_number(&step), 2);
 }
 
 #[test]
 fn payment_is_not_found_in_a_discarded_statement() {
-    let mut state = Context::from_test_network(&TestNetwork::new(4, 100)).state().clone();
+    let mut state = Step::from_test_network(&TestNetwork::new(4, 100)).state().clone();
     let (mut entries, mut history) = (Vec::new(), MemoryHistory::default());
     for record in [
         create_statements_record(&[(1, 2), (2, 4), (3, 6)]),
@@ -102,49 +102,44 @@ fn payment_is_not_found_in_a_discarded_statement() {
 
 #[test]
 fn unlisted_deposits_are_fetched_in_pages_before_any_statement() {
-    let mut context = create_context();
-    let (mut keeper, page_size) = (StatementKeeper::new(&context), MAX_DEPOSIT_LIMIT as u128);
-    let mut view = LedgerView {
-        height: 50,
-        settlement_count: 4,
-        ..LedgerView::clone(context.state().ledger())
-    };
+    let mut step = create_step();
+    let (mut keeper, page_size) = (StatementKeeper::new(&step), MAX_DEPOSIT_LIMIT as u128);
+    let mut view =
+        LedgerView { height: 50, settlement_count: 4, ..LedgerView::clone(step.state().ledger()) };
     view.accounts[0].deposited += page_size + 5;
-    context.record(ChainRecord::ObserveView(view.into()));
+    step.record(ChainRecord::ObserveView(view.into()));
     // The last page lacks 3, which become one sum.
     for (after_total, deposit_count, expected_unreported) in
         [(70, page_size, 5), (70 + page_size, 2, 0)]
     {
-        context.effects.clear();
-        keeper.advance(&mut context);
-        let [Effect::FetchDeposits(query)] = context.effects[..] else {
+        step.effects.clear();
+        keeper.advance(&mut step);
+        let [Effect::FetchDeposits(query)] = step.effects[..] else {
             panic!("no query for deposits")
         };
         assert_eq!(query.after_total, after_total);
         let settlement_query = SettlementQuery { last: 4, limit: 1, ..Default::default() };
         let settlements = vec![create_settlement(4, 8)];
-        keeper.handle_settlements(
-            &mut context,
-            SettlementList { query: settlement_query, settlements },
-        );
-        assert_eq!(get_latest_number(&context), 3);
+        keeper
+            .handle_settlements(&mut step, SettlementList { query: settlement_query, settlements });
+        assert_eq!(get_latest_number(&step), 3);
         let create_deposit = |number| DepositTotal { total: after_total + number, height: 40 };
         let list =
             DepositList { query, deposits: (1..=deposit_count).map(create_deposit).collect() };
         for _ in 0..2 {
-            keeper.handle_deposits(&mut context, list.clone());
-            assert_eq!(sum_unreported_changes(&context, context.state()), expected_unreported);
+            keeper.handle_deposits(&mut step, list.clone());
+            assert_eq!(sum_unreported_changes(&step, step.state()), expected_unreported);
         }
     }
-    context.effects.clear();
-    keeper.advance(&mut context);
-    assert!(matches!(context.effects[..], [Effect::FetchSettlements(_)]));
+    step.effects.clear();
+    keeper.advance(&mut step);
+    assert!(matches!(step.effects[..], [Effect::FetchSettlements(_)]));
 }
 
 #[test]
 fn statement_after_a_gap_has_a_revision_that_depends_on_its_numbers() {
     let list_revisions = |numbers: &[u64]| {
-        let mut state = Context::from_test_network(&TestNetwork::new(4, 100)).state().clone();
+        let mut state = Step::from_test_network(&TestNetwork::new(4, 100)).state().clone();
         let settlements = numbers.iter().map(|&number| create_settlement(number, 1)).collect();
         let (record, mut entries) =
             (FeedRecord::CopySettlements { settlements, last_number: 4 }.into(), Vec::new());
@@ -164,22 +159,21 @@ fn statement_after_a_gap_has_a_revision_that_depends_on_its_numbers() {
 
 #[test]
 fn release_is_reported_by_its_settlement_or_by_a_halt() {
-    let mut context = create_context();
-    let mut keeper = StatementKeeper::new(&context);
-    let mut view = LedgerView::clone(context.state().ledger());
+    let mut step = create_step();
+    let mut keeper = StatementKeeper::new(&step);
+    let mut view = LedgerView::clone(step.state().ledger());
     view.settlement_count = 4;
     for (height, released, is_halted) in [(40, 100, false), (41, 105, true)] {
         (view.height, view.accounts[0].released, view.is_halted) = (height, released, is_halted);
-        context.record(ChainRecord::ObserveView(view.clone().into()));
-        keeper.advance(&mut context);
-        assert_eq!(sum_unreported_changes(&context, context.state()), -released.cast_signed());
+        step.record(ChainRecord::ObserveView(view.clone().into()));
+        keeper.advance(&mut step);
+        assert_eq!(sum_unreported_changes(&step, step.state()), -released.cast_signed());
     }
     let mut settlement = create_settlement(4, 6);
     settlement.account.released = 100;
     let query = SettlementQuery { last: 4, limit: 1, ..Default::default() };
-    keeper
-        .handle_settlements(&mut context, SettlementList { query, settlements: vec![settlement] });
-    assert_eq!(sum_unreported_changes(&context, context.state()), -5);
-    keeper.advance(&mut context);
-    assert_eq!(context.state().get_payout_backlog(), None);
+    keeper.handle_settlements(&mut step, SettlementList { query, settlements: vec![settlement] });
+    assert_eq!(sum_unreported_changes(&step, step.state()), -5);
+    keeper.advance(&mut step);
+    assert_eq!(step.state().get_payout_backlog(), None);
 }

@@ -10,15 +10,16 @@ use kupari_types::{Batch, Cut, Digest, Domain, Head, MerkleTree, Remittance, Rem
 
 use super::*;
 use crate::Effect;
+use crate::chain::Chain;
 use crate::chain::apply::apply_certified;
 use crate::chain::rules::VALIDATED_COUNT;
 use crate::history::MemoryHistory;
-use crate::leader::{Committed, LeaderOptions};
 use crate::message::*;
 use crate::message::{AggregationMessage, CatchUpMessage, ChainMessage, PaymentsMessage};
 use crate::payments::id_registry::IdRegistry;
-use crate::state::MemberState;
-use crate::step::context::Context;
+use crate::state::{Committed, MemberState};
+use crate::step::Step;
+use crate::step::StepOptions;
 use crate::step::peers::VERIFICATION_LIMITS;
 
 const MEMBER_COUNT: usize = 300;
@@ -47,17 +48,18 @@ impl Fixture {
 
     /// Returns member 0, the flooders and an honest member. It expects none of them to aggregate.
     fn start_leader(&self) -> (Leader, Vec<MemberId>, MemberId) {
-        let Context { committee, member, tuning, now, rng, view_age, .. } =
-            Context::from_test_network(&self.network);
+        let Step { committee, member, tuning, now, rng, .. } =
+            Step::from_test_network(&self.network);
         let state = MemberState::new(&committee, member);
         let ids = IdRegistry::new(state.outbox(), &[]);
-        let options = LeaderOptions { committee, member, tuning, state, ids, rng, now };
+        let options = StepOptions { committee, member, tuning, state, ids, rng, now };
         let mut leader = Leader::new(options, self.network.keys[0].clone(), Default::default(), 1);
-        leader.context.view_age = view_age;
+        leader.chain = Chain::from_test_step(&leader.step);
         let mut peers = Vec::from_iter(self.network.committee.members().skip(1));
-        peers.iter().for_each(|&peer| leader.context.peers.set_connected(peer, true));
-        apply_certified(&mut leader.context, Vec::new(), self.applied.clone()).unwrap();
-        peers.retain(|&peer| !leader.ranking.is_expected(&leader.context, peer));
+        peers.iter().for_each(|&peer| leader.step.peers.set_connected(peer, true));
+        _ = apply_certified(&mut leader.step, &mut leader.chain, Vec::new(), self.applied.clone())
+            .unwrap();
+        peers.retain(|&peer| !leader.ranking.is_expected(&leader.step, peer));
         (leader, peers[..FLOODER_COUNT].to_vec(), peers[peers.len() - 1])
     }
 
@@ -197,12 +199,12 @@ impl Fixture {
             }
             run_steps(&mut leader, 1_000 / REPEAT_COUNT);
         }
-        assert!(leader.context.state().get_lock(honest_peer).is_some(), "{name}");
+        assert!(leader.step.state().get_lock(honest_peer).is_some(), "{name}");
         leader.handle_peer_message(
             honest_peer,
             PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 }),
         );
-        assert_eq!(leader.context.state().cut().get_index(honest_peer), 1, "{name}");
+        assert_eq!(leader.step.state().cut().get_index(honest_peer), 1, "{name}");
 
         let (mut sent_bytes, mut is_answered) = (0, false);
         for effect in leader.drain_effects() {
@@ -213,7 +215,7 @@ impl Fixture {
             }
         }
         let (pairing_count, validated_count) =
-            (leader.context.verifier.pairing_count(), VALIDATED_COUNT.get());
+            (leader.chain.verifier.pairing_count(), VALIDATED_COUNT.get());
         println!(
             "{name}: {pairing_count} pairings, {validated_count} validations, {sent_bytes} bytes sent"
         );
@@ -229,18 +231,35 @@ impl Fixture {
 
 /// Runs the roles that do work for peers, once per 5 ms.
 fn run_steps(leader: &mut Leader, duration_ms: u64) {
-    let (state, mut history) = (leader.context.state().clone(), MemoryHistory::default());
+    let (state, mut history) = (leader.step.state().clone(), MemoryHistory::default());
     for _ in 0..duration_ms / 5 {
-        leader.context.now.monotonic_ms += 5;
+        leader.step.now.monotonic_ms += 5;
         leader
             .run_jobs(&mut Committed { state: &state, applied_index: 0, history: &mut history })
             .unwrap();
-        let context = &mut leader.context;
-        leader.aggregator.advance(context, &leader.ranking, &leader.relay);
-        leader.relay.advance(context, &leader.ranking);
-        leader.endorser.advance(context, &leader.ranking);
-        leader.feed.advance(context, &mut leader.backfill);
-        leader.catch_up.advance(context);
+        let step = &mut leader.step;
+        let bundles = leader.aggregator.advance(
+            step,
+            &mut leader.chain,
+            &leader.pacemaker,
+            &leader.ranking,
+            &leader.relay,
+        );
+        leader.relay.advance(
+            step,
+            &mut leader.chain.fetch_queue,
+            &leader.pacemaker,
+            &leader.ranking,
+            bundles,
+        );
+        leader.endorser.advance(step, &mut leader.chain, &mut leader.pacemaker, &leader.ranking);
+        leader.feed.advance(step, &mut leader.chain.fetch_queue, &mut leader.backfill);
+        leader.catch_up.advance(
+            step,
+            &mut leader.chain,
+            &mut leader.pacemaker,
+            &leader.ranking.topology,
+        );
     }
 }
 
@@ -288,5 +307,5 @@ fn forwarded_batches_do_not_use_up_the_allowance_of_their_sender() {
         honest_peer,
         PeerMessage::Aggregation(AggregationMessage::Certificate { certificate, time_ms: 0 }),
     );
-    assert_eq!(leader.context.state().cut().get_index(honest_peer), 1);
+    assert_eq!(leader.step.state().cut().get_index(honest_peer), 1);
 }

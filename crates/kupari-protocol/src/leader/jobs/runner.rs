@@ -1,20 +1,26 @@
 //! Executes the queued jobs, and charges each peer for its answers.
 
 use std::io;
+use std::ops::ControlFlow;
 
+use kupari_types::MemberId;
 use kupari_types::encoding::get_encoded_size;
 
 use super::meter::MeteredHistory;
 use super::{HISTORY_BYTES_PER_COST, Job, JobQueue, PendingUpdate, STEP_BUDGET};
-use crate::catch_up::audit::{AUDIT_BYTES_PER_HEADER, compare_head, compare_headers};
+use crate::catch_up::audit::{
+    AUDIT_BYTES_PER_HEADER, compare_head, compare_headers, import_receipt,
+};
 use crate::catch_up::cut_sync::create_update;
 use crate::catch_up::recovery::create_lock_report;
 use crate::feed::backfill::{complete_receipt, create_receipt_page, send_forgotten_head};
+use crate::feed::page_check::CheckedPage;
 use crate::history::catch_damage;
-use crate::leader::{CheckedPage, Committed, Leader};
+use crate::leader::Leader;
 use crate::message::{AggregationMessage, CatchUpMessage, FeedMessage};
 use crate::payments::failure_backup::store_suffix;
-use crate::step::context::Context;
+use crate::state::Committed;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// An audit continues in a later step once it has been charged this much.
@@ -24,69 +30,64 @@ impl Leader {
     /// Takes the result of a check, which an earlier leader on this node may have started.
     pub fn handle_checked_page(&mut self, checked: CheckedPage) {
         self.jobs.running_check_count = self.jobs.running_check_count.saturating_sub(1);
-        queue_page(&mut self.jobs, &mut self.context, checked);
+        queue_page(&mut self.jobs, &mut self.step, checked);
     }
 
     pub(in crate::leader) fn run_jobs(&mut self, committed: &mut Committed<'_>) -> io::Result<()> {
-        let context = &mut self.context;
-        if context.is_backlogged() {
+        if self.step.is_backlogged() {
             return Ok(());
         }
-        let (now_ms, mut cost) = (context.now_ms(), 0);
+        let (now_ms, mut cost) = (self.step.now_ms(), 0);
         while cost < STEP_BUDGET
             && let Some((peer, job)) = self.jobs.pop_job(now_ms)
         {
             cost += job.get_cost();
+            let step = &mut self.step;
             let result = match job {
                 Job::AnswerCutRequest(request) => {
-                    let update = create_update(context, &request);
+                    let update = create_update(step, &self.chain, &request);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
-                    context.send(peer, CatchUpMessage::CutReply(update));
+                    step.send(peer, CatchUpMessage::CutReply(update));
                     Ok(())
                 }
-                Job::ApplyUpdate(update) => PendingUpdate::new(context, update)
-                    .and_then(|update| update.advance(context, peer))
-                    .map(|rest| {
-                        if let Some(rest) = rest {
-                            self.catch_up.set_verifying(now_ms, true);
-                            self.jobs.push(peer, Job::ContinueUpdate(rest));
-                        }
-                    }),
-                Job::ContinueUpdate(update) => {
-                    update.advance(context, peer).map(|rest| match rest {
-                        Some(rest) => self.jobs.push(peer, Job::ContinueUpdate(rest)),
-                        None => self.catch_up.set_verifying(now_ms, false),
-                    })
-                }
+                Job::ApplyUpdate(update) => PendingUpdate::new(step, update)
+                    .and_then(|update| self.advance_update(peer, update, true)),
+                Job::ContinueUpdate(update) => self.advance_update(peer, update, false),
                 Job::SendBundle(bundle) => {
                     self.jobs.charge_answer(now_ms, peer, bundle.estimate_size());
-                    context.send(peer, AggregationMessage::RelayedBundle(bundle));
+                    step.send(peer, AggregationMessage::RelayedBundle(bundle));
                     Ok(())
                 }
                 Job::AnswerLockQuery { nonce, indexes, failure_end } => {
-                    let report = create_lock_report(context, peer, nonce, &indexes, failure_end);
+                    let report = create_lock_report(step, peer, nonce, &indexes, failure_end);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&report));
-                    context.send(peer, CatchUpMessage::LockReport(report));
+                    step.send(peer, CatchUpMessage::LockReport(report));
                     Ok(())
                 }
                 Job::ApplyLockReport(report) => match &mut self.lock_recovery {
-                    Some(recovery) => recovery.handle_report(context, peer, report),
+                    Some(recovery) => recovery.handle_report(
+                        step,
+                        &mut self.chain,
+                        &mut self.payments.failure_backup,
+                        peer,
+                        report,
+                    ),
                     None => Ok(()),
                 },
                 Job::AnswerReceiptQuery(query) => {
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
-                        send_forgotten_head(context, committed, peer, query)?;
+                        send_forgotten_head(step, committed, peer, query)?;
                         create_receipt_page(committed, peer, query)
                     });
                     let page = catch_damage(result)?.ok();
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(get_encoded_size(&page)));
                     if let Some(page) = page {
-                        context.send(peer, FeedMessage::ReceiptPage(page));
+                        step.send(peer, FeedMessage::ReceiptPage(page));
                     }
                     Ok(())
                 }
                 Job::StoreFailedIds { suffix, is_urgent } => {
-                    store_suffix(context, peer, suffix, is_urgent)
+                    store_suffix(step, &mut self.payments.failure_backup, peer, suffix, is_urgent)
                         .map(|byte_count| self.jobs.charge_answer(now_ms, peer, byte_count))
                 }
                 Job::Audit(headers) => {
@@ -95,7 +96,7 @@ impl Leader {
                         && let Some(header) = remaining.split_off(..1)
                     {
                         let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
-                            compare_headers(context, committed, peer, header)
+                            compare_headers(step, &mut self.chain, committed, peer, header)
                         });
                         byte_count += read_bytes.max(AUDIT_BYTES_PER_HEADER);
                         catch_damage(result)?.unwrap_or_default();
@@ -108,32 +109,60 @@ impl Leader {
                 }
                 Job::AuditHead(head) => {
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
-                        complete_receipt(context, committed, &head)?;
-                        compare_head(context, committed, peer, head)
+                        if let Some(receipt) = complete_receipt(step, committed, &head)?
+                            && let Err(error) =
+                                import_receipt(step, &mut self.chain, committed, &receipt)?
+                        {
+                            tracing::debug!(?error, "the stored remittances yield no receipt");
+                        }
+                        compare_head(step, &mut self.chain, committed, peer, head)
                     });
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(AUDIT_BYTES_PER_HEADER));
                     catch_damage(result)?.unwrap_or(Ok(()))
                 }
                 Job::CheckReceiptPage(page)
-                    if self.backfill.is_expected(context, peer, page.query) =>
+                    if self.backfill.is_expected(step, peer, page.query) =>
                 {
-                    let checked = self.page_checker.start_check(context, peer, page);
+                    let checked =
+                        self.page_checker.start_check(step, &mut self.chain.verifier, peer, page);
                     self.jobs.running_check_count += usize::from(checked.is_none());
                     checked
                         .into_iter()
-                        .for_each(|checked| queue_page(&mut self.jobs, context, checked));
+                        .for_each(|checked| queue_page(&mut self.jobs, step, checked));
                     Ok(())
                 }
                 Job::CheckReceiptPage(_) => Ok(()),
-                Job::ApplyReceiptPage(page) => {
-                    self.backfill.handle_page(context, committed, peer, page)?
-                }
+                Job::ApplyReceiptPage(page) => self.backfill.handle_page(
+                    step,
+                    &mut self.chain.fetch_queue,
+                    &mut self.payments.batch_builder,
+                    committed,
+                    peer,
+                    page,
+                )?,
             };
             if let Err(InvalidData(reason)) = result {
-                context.ban(peer, reason);
+                self.step.ban(peer, reason);
             }
         }
-        context.wake_at(self.jobs.get_deadline_ms());
+        self.step.wake_at(self.jobs.get_deadline_ms());
+        Ok(())
+    }
+
+    fn advance_update(
+        &mut self,
+        peer: MemberId,
+        update: PendingUpdate,
+        is_new: bool,
+    ) -> Result<(), InvalidData> {
+        let progress = update.advance(&mut self.step, &mut self.chain, peer)?;
+        if is_new == progress.is_continue() {
+            self.catch_up.set_verifying(self.step.now_ms(), is_new);
+        }
+        match progress {
+            ControlFlow::Continue(rest) => self.jobs.push(peer, Job::ContinueUpdate(rest)),
+            ControlFlow::Break(change) => self.handle_cut_change(change),
+        }
         Ok(())
     }
 }
@@ -151,9 +180,9 @@ fn meter_reads<T>(
     (result, history.byte_count())
 }
 
-fn queue_page(jobs: &mut JobQueue, context: &mut Context, checked: CheckedPage) {
+fn queue_page(jobs: &mut JobQueue, step: &mut Step, checked: CheckedPage) {
     match checked.into_parts() {
         (peer, Ok(page)) => jobs.push(peer, Job::ApplyReceiptPage(page)),
-        (peer, Err(InvalidData(reason))) => context.ban(peer, reason),
+        (peer, Err(InvalidData(reason))) => step.ban(peer, reason),
     }
 }

@@ -19,7 +19,7 @@ use rand::RngExt;
 use crate::Effect;
 use crate::message::{FundsReport, PaymentsMessage};
 use crate::state::QueueIndex;
-use crate::step::context::Context;
+use crate::step::Step;
 
 /// How long a round waits for the ledger and for locked batches.
 const ROUND_TIMEOUT_MS: u64 = 5_000;
@@ -76,9 +76,9 @@ impl FundsCheck {
         self.round.as_mut().filter(|round| round.nonce == nonce)
     }
 
-    fn finish_round(&mut self, context: &mut Context) -> Option<BTreeSet<QueueIndex>> {
-        let missing_funds = self.round.as_mut()?.poll_completion(context)?;
-        let (state, mut unfunded_indexes) = (context.state(), BTreeSet::new());
+    fn finish_round(&mut self, step: &mut Step) -> Option<BTreeSet<QueueIndex>> {
+        let missing_funds = self.round.as_mut()?.poll_completion(step)?;
+        let (state, mut unfunded_indexes) = (step.state(), BTreeSet::new());
         let available = state.get_available_balance();
         for queue_index in self.round.take()?.queue_indexes {
             let Some(payment) = state.outbox().queue().get(&queue_index) else { continue };
@@ -94,29 +94,28 @@ impl FundsCheck {
     }
 
     /// If a round ends now, returns its payments that all funds from before they were due do not cover.
-    pub(super) fn advance(&mut self, context: &mut Context) -> Option<BTreeSet<QueueIndex>> {
-        let unfunded_indexes = self.finish_round(context);
+    pub(super) fn advance(&mut self, step: &mut Step) -> Option<BTreeSet<QueueIndex>> {
+        let unfunded_indexes = self.finish_round(step);
         if self.round.is_none()
             && !self.requested_indexes.is_empty()
-            && context.poll_deadline(self.next_round_ms)
+            && step.poll_deadline(self.next_round_ms)
         {
             // A round costs about as many messages as a bundle.
-            let member_count = context.committee.member_count() as u64;
-            let interval_ms =
-                2 * context.tuning.bundle_interval_us_per_member * member_count / 1_000;
-            self.next_round_ms = context.now_ms() + interval_ms;
+            let member_count = step.committee.member_count() as u64;
+            let interval_ms = 2 * step.tuning.bundle_interval_us_per_member * member_count / 1_000;
+            self.next_round_ms = step.now_ms() + interval_ms;
             self.round = Some(Round {
-                nonce: context.rng.random(),
+                nonce: step.rng.random(),
                 queue_indexes: std::mem::take(&mut self.requested_indexes),
-                timeout_ms: context.now_ms() + ROUND_TIMEOUT_MS,
+                timeout_ms: step.now_ms() + ROUND_TIMEOUT_MS,
                 ..Round::default()
             });
         }
         if let Some(round) = &mut self.round
-            && context.poll_deadline(round.next_query_ms)
+            && step.poll_deadline(round.next_query_ms)
         {
-            round.send_queries(context);
-            let queue = context.state().outbox().queue();
+            round.send_queries(step);
+            let queue = step.state().outbox().queue();
             for queue_indexes in [&mut self.requested_indexes, &mut round.queue_indexes] {
                 queue_indexes.retain(|queue_index| queue.contains_key(queue_index));
             }
@@ -127,25 +126,25 @@ impl FundsCheck {
 
 impl Round {
     /// Also asks for an open report again, because the ledger may have discarded a deposit in it.
-    fn send_queries(&mut self, context: &mut Context) {
+    fn send_queries(&mut self, step: &mut Step) {
         let nonce = self.nonce;
-        self.next_query_ms = context.schedule(RETRY_MS);
+        self.next_query_ms = step.schedule(RETRY_MS);
         if self.ledger_height.is_none() {
-            context.effects.push(Effect::QueryLedgerHeight { nonce });
+            step.effects.push(Effect::QueryLedgerHeight { nonce });
         }
-        for member in context.committee.members() {
+        for member in step.committee.members() {
             if !self.covered_members.contains(member) {
-                context.send(member, PaymentsMessage::FundsQuery { nonce });
+                step.send(member, PaymentsMessage::FundsQuery { nonce });
             }
         }
     }
 
     /// If the round is complete, returns an upper bound of the funds that the state lacks.
-    fn poll_completion(&mut self, context: &mut Context) -> Option<u128> {
-        let is_overdue = context.poll_deadline(self.timeout_ms);
-        let (state, member) = (context.state(), context.member);
+    fn poll_completion(&mut self, step: &mut Step) -> Option<u128> {
+        let is_overdue = step.poll_deadline(self.timeout_ms);
+        let (state, member) = (step.state(), step.member);
         let is_covered = |&mut (payer, total): &mut (MemberId, u64)| {
-            context.committee.contains(payer) && total <= state.cut().get_totals(payer).get(member)
+            step.committee.contains(payer) && total <= state.cut().get_totals(payer).get(member)
         };
         let covered_reports = self.open_reports.extract_if(.., |_, report| {
             for totals in [&mut report.certified_totals, &mut report.locked_totals] {
@@ -157,33 +156,33 @@ impl Round {
         });
         covered_reports.for_each(|(peer, _)| _ = self.covered_members.insert(peer));
         let has_block = self.ledger_height.is_some_and(|height| height <= state.ledger().height);
-        let open_count = context.committee.quorum_size().saturating_sub(self.covered_members.len());
+        let open_count = step.committee.quorum_size().saturating_sub(self.covered_members.len());
         if self.queue_indexes.is_empty() || (has_block || is_overdue) && open_count == 0 {
             return Some(0);
         } else if !is_overdue || self.open_reports.len() < open_count {
             return None;
         }
         let reports = self.open_reports.values();
-        let mut amounts = Vec::from_iter(reports.map(|report| sum_missing_funds(context, report)));
+        let mut amounts = Vec::from_iter(reports.map(|report| sum_missing_funds(step, report)));
         Some(*amounts.select_nth_unstable(open_count - 1).1)
     }
 }
 
 /// Returns the sum of the deposits and certified payments in `report` that the state lacks.
-fn sum_missing_funds(context: &Context, report: &FundsReport) -> u128 {
-    let (state, member) = (context.state(), context.member);
+fn sum_missing_funds(step: &Step, report: &FundsReport) -> u128 {
+    let (state, member) = (step.state(), step.member);
     let deposits = report.deposited.saturating_sub(state.ledger().get_account(member).deposited);
     (report.certified_totals.iter())
-        .filter(|&&(payer, _)| context.committee.contains(payer))
+        .filter(|&&(payer, _)| step.committee.contains(payer))
         .map(|&(payer, total)| total.saturating_sub(state.cut().get_totals(payer).get(member)))
         .fold(deposits, |sum, amount| sum.saturating_add(amount.into()))
 }
 
-pub(crate) fn answer_funds_query(context: &mut Context, peer: MemberId, nonce: u64) {
-    let state = context.state();
+pub(crate) fn answer_funds_query(step: &mut Step, peer: MemberId, nonce: u64) {
+    let state = step.state();
     let deposited = state.ledger().get_account(peer).deposited;
     let mut report = FundsReport { deposited, ..FundsReport::default() };
-    for payer in context.committee.members() {
+    for payer in step.committee.members() {
         let certified_total = state.cut().get_totals(payer).get(peer);
         let locks = state.get_locked_chain(payer).batches.iter();
         let locked_total = (locks.flat_map(|batch| batch.payments().iter_payee(peer)))
@@ -193,7 +192,7 @@ pub(crate) fn answer_funds_query(context: &mut Context, peer: MemberId, nonce: u
             .locked_totals
             .extend((locked_total > certified_total).then_some((payer, locked_total)));
     }
-    context.send(peer, PaymentsMessage::FundsReport { nonce, report });
+    step.send(peer, PaymentsMessage::FundsReport { nonce, report });
 }
 
 #[cfg(test)]
@@ -219,11 +218,11 @@ mod tests {
             (&lock, 0, Some(1), [false, true]),
             (&lock, 0, None, [false, true]),
         ] {
-            let mut context = Context::from_test_network(&TestNetwork::new(4, 0));
-            accept_payment(&mut context, "id");
+            let mut step = Step::from_test_network(&TestNetwork::new(4, 0));
+            accept_payment(&mut step, "id");
             let mut check = FundsCheck::default();
             check.request_round(0);
-            assert!(check.advance(&mut context).is_none());
+            assert!(check.advance(&mut step).is_none());
             let nonce = check.round.as_ref().unwrap().nonce;
             if let Some(height) = ledger_height {
                 check.handle_height(&HeightAnswer { nonce, height });
@@ -234,8 +233,8 @@ mod tests {
                 check.handle_report(MemberId(index), !nonce, FundsReport::default());
             }
             let results = [0, ROUND_TIMEOUT_MS].map(|now_ms| {
-                context.now.monotonic_ms = now_ms;
-                check.advance(&mut context).is_some_and(|indexes| indexes.contains(&0))
+                step.now.monotonic_ms = now_ms;
+                check.advance(&mut step).is_some_and(|indexes| indexes.contains(&0))
             });
             assert_eq!(results, expected, "{report_count} of {report:?}, {ledger_height:?}");
         }

@@ -15,21 +15,21 @@ use crate::state::Record;
 
 const BALANCE: u64 = 100;
 
-fn create_builder() -> (BatchBuilder, Context) {
-    (BatchBuilder::default(), Context::from_test_network(&TestNetwork::new(4, BALANCE)))
+fn create_builder() -> (BatchBuilder, Step) {
+    (BatchBuilder::default(), Step::from_test_network(&TestNetwork::new(4, BALANCE)))
 }
 
-fn accept_payment(context: &mut Context, id: &str, amount: u64, priority: Priority) {
+fn accept_payment(step: &mut Step, id: &str, amount: u64, priority: Priority) {
     let on_insufficient_funds = FundsPolicy::Refuse;
     let options = PaymentOptions { on_insufficient_funds, priority, ..<_>::default() };
-    accept_with_options(context, id, amount, options);
+    accept_with_options(step, id, amount, options);
 }
 
-fn accept_with_options(context: &mut Context, id: &str, amount: u64, options: PaymentOptions) {
+fn accept_with_options(step: &mut Step, id: &str, amount: u64, options: PaymentOptions) {
     let (remittance, options) = (Remittance::new(id.to_owned(), String::new()), options.into());
     let request = PaymentRequest { remittance, payee: MemberId(1), amount, options };
-    let accepted_at_ms = context.get_timestamp_ms();
-    context.record(PaymentsRecord::Accept(vec![Arc::new(AcceptedPayment {
+    let accepted_at_ms = step.get_timestamp_ms();
+    step.record(PaymentsRecord::Accept(vec![Arc::new(AcceptedPayment {
         request,
         accepted_at_ms,
     })]));
@@ -38,21 +38,21 @@ fn accept_with_options(context: &mut Context, id: &str, amount: u64, options: Pa
 /// Accepts and scans each of `payments` in a millisecond of its own, and asserts that none is batched.
 fn accept_waiting_payments(
     builder: &mut BatchBuilder,
-    context: &mut Context,
+    step: &mut Step,
     payments: &[(&str, u64, Priority)],
 ) {
     for &(id, amount, priority) in payments {
-        accept_payment(context, id, amount, priority);
-        assert!(builder.scan_queue(context).0.is_empty(), "{id}");
-        context.now.monotonic_ms += 1;
-        context.now.unix_ms += 1;
+        accept_payment(step, id, amount, priority);
+        assert!(builder.scan_queue(step).0.is_empty(), "{id}");
+        step.now.monotonic_ms += 1;
+        step.now.unix_ms += 1;
     }
 }
 
 /// Runs a round to its timeout. Every member reports a payment of `missing_amount` that the state lacks.
-fn run_round(builder: &mut BatchBuilder, context: &mut Context, missing_amount: u64) {
-    builder.fail_payments(context);
-    let nonce = context.effects.iter().rev().find_map(|effect| match effect {
+fn run_round(builder: &mut BatchBuilder, step: &mut Step, missing_amount: u64) {
+    builder.fail_payments(step);
+    let nonce = step.effects.iter().rev().find_map(|effect| match effect {
         Effect::QueryLedgerHeight { nonce } => Some(*nonce),
         _ => None,
     });
@@ -61,96 +61,96 @@ fn run_round(builder: &mut BatchBuilder, context: &mut Context, missing_amount: 
         let report = FundsReport { certified_totals, ..FundsReport::default() };
         builder.funds_check.handle_report(member, nonce.unwrap(), report);
     }
-    context.now.monotonic_ms += 5_000;
-    builder.fail_payments(context);
+    step.now.monotonic_ms += 5_000;
+    builder.fail_payments(step);
 }
 
 #[test]
 fn payment_waits_only_for_the_refusals_that_were_due_before_it() {
-    let (mut builder, mut context) = create_builder();
-    accept_payment(&mut context, "fee", 1, Priority::Low);
-    accept_payment(&mut context, "rent", BALANCE + 1, Priority::High);
-    assert!(builder.scan_queue(&context).0.is_empty());
-    accept_payment(&mut context, "second fee", 1, Priority::Low);
-    assert!(builder.scan_queue(&context).0.is_empty());
-    run_round(&mut builder, &mut context, 0);
-    accept_payment(&mut context, "second rent", BALANCE + 1, Priority::High);
-    assert_eq!(builder.scan_queue(&context).0, [0, 2]);
+    let (mut builder, mut step) = create_builder();
+    accept_payment(&mut step, "fee", 1, Priority::Low);
+    accept_payment(&mut step, "rent", BALANCE + 1, Priority::High);
+    assert!(builder.scan_queue(&step).0.is_empty());
+    accept_payment(&mut step, "second fee", 1, Priority::Low);
+    assert!(builder.scan_queue(&step).0.is_empty());
+    run_round(&mut builder, &mut step, 0);
+    accept_payment(&mut step, "second rent", BALANCE + 1, Priority::High);
+    assert_eq!(builder.scan_queue(&step).0, [0, 2]);
 }
 
 #[test]
 fn blocked_payment_keeps_its_funds_from_later_ones() {
-    let (mut builder, mut context) = create_builder();
-    accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::High);
-    accept_payment(&mut context, "rent", BALANCE - 1, Priority::High);
-    let expires_at_ms = Some(context.now.unix_ms + EXPIRY_MARGIN_MS);
+    let (mut builder, mut step) = create_builder();
+    accept_payment(&mut step, "unfunded", BALANCE + 1, Priority::High);
+    accept_payment(&mut step, "rent", BALANCE - 1, Priority::High);
+    let expires_at_ms = Some(step.now.unix_ms + EXPIRY_MARGIN_MS);
     for (id, amount, expected) in [("a", 2, &[][..]), ("b", 2, &[]), ("c", 1, &[4])] {
         let options = PaymentOptions { expires_at_ms, ..<_>::default() };
-        accept_with_options(&mut context, id, amount, options);
-        assert_eq!(builder.scan_queue(&context).0, expected, "{id}");
+        accept_with_options(&mut step, id, amount, options);
+        assert_eq!(builder.scan_queue(&step).0, expected, "{id}");
     }
-    run_round(&mut builder, &mut context, 0);
-    assert_eq!(builder.scan_queue(&context).0, [1]);
+    run_round(&mut builder, &mut step, 0);
+    assert_eq!(builder.scan_queue(&step).0, [1]);
 }
 
 #[test]
 fn blocked_payment_is_released_before_its_expiry() {
-    let (mut builder, mut context) = create_builder();
-    accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::High);
-    let expires_at_ms = Some(context.now.unix_ms + EXPIRY_MARGIN_MS + 1_000);
-    accept_with_options(&mut context, "fee", 1, PaymentOptions { expires_at_ms, ..<_>::default() });
-    assert!(builder.scan_queue(&context).0.is_empty());
-    context.now.unix_ms += 1_000;
-    context.now.monotonic_ms += 1_000;
-    assert_eq!(builder.scan_queue(&context).0, [1]);
-    run_round(&mut builder, &mut context, 0);
-    assert!(builder.scan_queue(&context).0.is_empty());
+    let (mut builder, mut step) = create_builder();
+    accept_payment(&mut step, "unfunded", BALANCE + 1, Priority::High);
+    let expires_at_ms = Some(step.now.unix_ms + EXPIRY_MARGIN_MS + 1_000);
+    accept_with_options(&mut step, "fee", 1, PaymentOptions { expires_at_ms, ..<_>::default() });
+    assert!(builder.scan_queue(&step).0.is_empty());
+    step.now.unix_ms += 1_000;
+    step.now.monotonic_ms += 1_000;
+    assert_eq!(builder.scan_queue(&step).0, [1]);
+    run_round(&mut builder, &mut step, 0);
+    assert!(builder.scan_queue(&step).0.is_empty());
 }
 
 #[test]
 fn lagging_member_refuses_only_what_the_missing_funds_cannot_cover() {
-    let (mut builder, mut context) = create_builder();
-    accept_payment(&mut context, "covered", BALANCE + 10, Priority::Normal);
-    accept_payment(&mut context, "uncovered", BALANCE + 11, Priority::Normal);
-    builder.scan_queue(&context);
-    run_round(&mut builder, &mut context, 10);
-    assert_eq!(Vec::from_iter(context.state().decided_failures().keys()), [&1]);
+    let (mut builder, mut step) = create_builder();
+    accept_payment(&mut step, "covered", BALANCE + 10, Priority::Normal);
+    accept_payment(&mut step, "uncovered", BALANCE + 11, Priority::Normal);
+    builder.scan_queue(&step);
+    run_round(&mut builder, &mut step, 10);
+    assert_eq!(Vec::from_iter(step.state().decided_failures().keys()), [&1]);
     assert!(builder.funds_check.contains(0));
 }
 
 /// Returns a member whose batch, with one payment of all its funds at queue index 0, a seal has omitted.
-fn create_builder_after_seal() -> (BatchBuilder, Context) {
-    let ((mut builder, mut context), network) = (create_builder(), TestNetwork::new(4, BALANCE));
-    context.record(PaymentsRecord::EnableOmittedPayments);
-    accept_payment(&mut context, "omitted", BALANCE, Priority::Low);
-    assert!(builder.build_batch(&mut context));
-    let tip = context.state().cut().get_tip(context.member);
+fn create_builder_after_seal() -> (BatchBuilder, Step) {
+    let ((mut builder, mut step), network) = (create_builder(), TestNetwork::new(4, BALANCE));
+    step.record(PaymentsRecord::EnableOmittedPayments);
+    accept_payment(&mut step, "omitted", BALANCE, Priority::Low);
+    assert!(builder.build_batch(&mut step, &NamedBlocks::default()));
+    let tip = step.state().cut().get_tip(step.member);
     let head =
         Head::sign_seal(&network.committee, &*network.ledger_keys, tip.create_seal_header(1, 0));
     let entries = vec![CutEntry { head: head.into(), totals: tip.totals().clone().into() }];
-    context.record(ChainRecord::Advance { entries, batches: Vec::new() });
+    step.record(ChainRecord::Advance { entries, batches: Vec::new() });
     builder.reset();
-    assert!(context.state().outbox().pending().is_none());
-    assert_eq!(context.state().get_pending_amount(), BALANCE.into());
-    (builder, context)
+    assert!(step.state().outbox().pending().is_none());
+    assert_eq!(step.state().get_pending_amount(), BALANCE.into());
+    (builder, step)
 }
 
 #[test]
 fn omitted_payment_is_not_cancelled_or_expired_and_keeps_its_funds() {
-    let (mut builder, mut context) = create_builder_after_seal();
-    decide_failure(&mut context, 0, Failure::Cancelled);
-    decide_failure(&mut context, 0, Failure::Expired);
-    accept_payment(&mut context, "urgent", BALANCE, Priority::High);
-    assert!(builder.build_batch(&mut context));
-    let payments = &context.state().outbox().pending().unwrap().payments;
+    let (mut builder, mut step) = create_builder_after_seal();
+    decide_failure(&mut step, 0, Failure::Cancelled);
+    decide_failure(&mut step, 0, Failure::Expired);
+    accept_payment(&mut step, "urgent", BALANCE, Priority::High);
+    assert!(builder.build_batch(&mut step, &NamedBlocks::default()));
+    let payments = &step.state().outbox().pending().unwrap().payments;
     assert_eq!(Vec::from_iter(payments.iter().map(|(_, payment)| payment.id())), ["omitted"]);
-    assert_eq!(context.state().get_pending_amount(), BALANCE.into());
+    assert_eq!(step.state().get_pending_amount(), BALANCE.into());
 }
 
 #[test]
 fn omitted_payment_is_not_batched_after_a_rollback_a_closing_or_the_loss_of_its_funds() {
-    let (_, context) = create_builder_after_seal();
-    let mut view = context.state().ledger().as_ref().clone();
+    let (_, step) = create_builder_after_seal();
+    let mut view = step.state().ledger().as_ref().clone();
     view.accounts[0].deposited -= 1;
     for record in [
         Record::from(ChainRecord::ReportRollback),
@@ -158,84 +158,84 @@ fn omitted_payment_is_not_batched_after_a_rollback_a_closing_or_the_loss_of_its_
         PaymentsRecord::Fail(0, Failure::AccountClosed).into(),
         ChainRecord::ObserveView(view.into()).into(),
     ] {
-        let (mut builder, mut context) = create_builder_after_seal();
-        context.record(record);
-        assert!(!builder.build_batch(&mut context));
-        assert_eq!(context.state().get_pending_amount(), 0);
+        let (mut builder, mut step) = create_builder_after_seal();
+        step.record(record);
+        assert!(!builder.build_batch(&mut step, &NamedBlocks::default()));
+        assert_eq!(step.state().get_pending_amount(), 0);
     }
 }
 
 #[test]
 fn deposit_goes_to_a_refusable_payment_before_the_later_reservations() {
-    let (mut builder, mut context) = create_builder();
+    let (mut builder, mut step) = create_builder();
     for (id, amount) in [("unfunded", 10 * BALANCE), ("rent", 90), ("toll", 50), ("fee", 10)] {
-        accept_payment(&mut context, id, amount, Priority::Normal);
-        assert!(builder.scan_queue(&context).0.is_empty());
-        context.now.monotonic_ms += 1;
+        accept_payment(&mut step, id, amount, Priority::Normal);
+        assert!(builder.scan_queue(&step).0.is_empty());
+        step.now.monotonic_ms += 1;
     }
-    let mut view = context.state().ledger().as_ref().clone();
+    let mut view = step.state().ledger().as_ref().clone();
     view.accounts[0].deposited += 40;
-    context.record(ChainRecord::ObserveView(view.into()));
-    run_round(&mut builder, &mut context, 0);
-    assert_eq!(builder.scan_queue(&context).0, [1, 2]);
+    step.record(ChainRecord::ObserveView(view.into()));
+    run_round(&mut builder, &mut step, 0);
+    assert_eq!(builder.scan_queue(&step).0, [1, 2]);
 }
 
 #[test]
 fn reservation_survives_a_failover_and_a_reset() {
     for is_failover in [false, true] {
-        let (mut builder, mut context) = create_builder();
+        let (mut builder, mut step) = create_builder();
         let payments = [
             ("unfunded", BALANCE + 1, Priority::Normal),
             ("rent", BALANCE, Priority::Normal),
             ("fee", 1, Priority::High),
         ];
-        accept_waiting_payments(&mut builder, &mut context, &payments);
+        accept_waiting_payments(&mut builder, &mut step, &payments);
         if is_failover {
-            builder.record_claims(&mut context);
-            builder = BatchBuilder::new(context.state());
+            builder.record_claims(&mut step);
+            builder = BatchBuilder::new(step.state());
         }
         builder.reset();
-        assert!(builder.scan_queue(&context).0.is_empty());
-        run_round(&mut builder, &mut context, 0);
-        assert_eq!(builder.scan_queue(&context).0, [1]);
+        assert!(builder.scan_queue(&step).0.is_empty());
+        run_round(&mut builder, &mut step, 0);
+        assert_eq!(builder.scan_queue(&step).0, [1]);
     }
 }
 
 #[test]
 fn inherited_reservation_is_not_batched_before_two_clocks_show_it_due() {
-    let (_, mut context) = create_builder();
-    accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::Low);
-    context.now.unix_ms += 60_000;
-    let options = PaymentOptions { process_after_ms: Some(context.now.unix_ms), ..<_>::default() };
-    accept_with_options(&mut context, "rent", BALANCE, options);
-    context.record(PaymentsRecord::UpdateClaims(vec![
+    let (_, mut step) = create_builder();
+    accept_payment(&mut step, "unfunded", BALANCE + 1, Priority::Low);
+    step.now.unix_ms += 60_000;
+    let options = PaymentOptions { process_after_ms: Some(step.now.unix_ms), ..<_>::default() };
+    accept_with_options(&mut step, "rent", BALANCE, options);
+    step.record(PaymentsRecord::UpdateClaims(vec![
         (0, Some((Claim::Unfunded, 0))),
         (1, Some((Claim::Reserved, 1))),
     ]));
-    let mut builder = BatchBuilder::new(context.state());
-    accept_payment(&mut context, "fee", 1, Priority::High);
-    assert!(builder.scan_queue(&context).0.is_empty());
+    let mut builder = BatchBuilder::new(step.state());
+    accept_payment(&mut step, "fee", 1, Priority::High);
+    assert!(builder.scan_queue(&step).0.is_empty());
 }
 
 #[test]
 fn refusable_payment_that_lacks_only_reserved_funds_blocks_later_ones() {
-    let (mut builder, mut context) = create_builder();
+    let (mut builder, mut step) = create_builder();
     let payments = [
         ("unfunded", BALANCE + 1, Priority::Low),
         ("rent", 60, Priority::Low),
         ("tax", 50, Priority::High),
         ("fuel", 30, Priority::Normal),
     ];
-    accept_waiting_payments(&mut builder, &mut context, &payments);
-    run_round(&mut builder, &mut context, 0);
-    assert_eq!(builder.scan_queue(&context).0, [1]);
+    accept_waiting_payments(&mut builder, &mut step, &payments);
+    run_round(&mut builder, &mut step, 0);
+    assert_eq!(builder.scan_queue(&step).0, [1]);
 }
 
 #[test]
 fn snapshot_has_the_claims_and_one_without_that_field_is_decoded() {
-    let (mut builder, mut context) = create_builder();
-    let decode_snapshot = |context: &Context, version: Option<u32>, removed_length: usize| {
-        let mut bytes = context.state().encode_snapshot(<_>::default());
+    let (mut builder, mut step) = create_builder();
+    let decode_snapshot = |step: &Step, version: Option<u32>, removed_length: usize| {
+        let mut bytes = step.state().encode_snapshot(<_>::default());
         // The version follows a marker of 8 bytes.
         if let Some(version) = version {
             bytes[8..12].copy_from_slice(&version.to_le_bytes());
@@ -243,10 +243,10 @@ fn snapshot_has_the_claims_and_one_without_that_field_is_decoded() {
         bytes.truncate(bytes.len() - removed_length);
         let snapshot =
             kupari_replication::Snapshot { position: <_>::default(), state: bytes.into() };
-        MemberState::from_snapshot(&context.committee, context.member, Some(&snapshot)).unwrap().1
+        MemberState::from_snapshot(&step.committee, step.member, Some(&snapshot)).unwrap().1
     };
-    accept_payment(&mut context, "unfunded", BALANCE + 1, Priority::High);
-    assert_eq!(decode_snapshot(&context, Some(6), size_of::<u32>()), *context.state());
-    assert!(!builder.build_batch(&mut context));
-    assert_eq!(decode_snapshot(&context, None, 0).claims()[&0].0, Claim::Unfunded);
+    accept_payment(&mut step, "unfunded", BALANCE + 1, Priority::High);
+    assert_eq!(decode_snapshot(&step, Some(6), size_of::<u32>()), *step.state());
+    assert!(!builder.build_batch(&mut step, &NamedBlocks::default()));
+    assert_eq!(decode_snapshot(&step, None, 0).claims()[&0].0, Claim::Unfunded);
 }

@@ -5,9 +5,10 @@ use kupari_types::encoding::get_encoded_size;
 
 use super::is_successor;
 use crate::message::{FailureLog, FailurePosition, PaymentsMessage};
+use crate::payments::failure_backup::FailureBackup;
 use crate::payments::record::PaymentsRecord;
 use crate::state::MemberState;
-use crate::step::context::Context;
+use crate::step::Step;
 use crate::step::invalid::InvalidData;
 
 /// A byte for the log costs its sender as much as this many bytes of an answer.
@@ -15,12 +16,13 @@ const WRITE_COST_FACTOR: usize = 4;
 
 /// Returns the number of bytes to charge to `owner`.
 pub(crate) fn store_suffix(
-    context: &mut Context,
+    step: &mut Step,
+    failure_backup: &mut FailureBackup,
     owner: MemberId,
     suffix: FailureLog,
     is_urgent: bool,
 ) -> Result<usize, InvalidData> {
-    let state = context.state();
+    let state = step.state();
     let (stored, capacity) = (state.get_failure_log(owner), state.get_failure_capacity());
     if !suffix.is_valid(capacity) {
         return Err(InvalidData("too many failed ids"));
@@ -29,20 +31,24 @@ pub(crate) fn store_suffix(
     let byte_count = WRITE_COST_FACTOR * get_encoded_size(&suffix) + get_encoded_size(&copy);
     if stored.can_apply_suffix(&suffix, capacity) {
         let record = PaymentsRecord::StoreFailedIds(owner, suffix);
-        if is_urgent { context.record(record) } else { context.record_lazily(record) }
+        if is_urgent { step.record(record) } else { step.record_lazily(record) }
     }
-    context.failure_backup.pending_acks.insert(owner, copy);
+    failure_backup.pending_acks.insert(owner, copy);
     Ok(byte_count)
 }
 
 /// Acknowledges the copies that are committed.
-pub(super) fn send_acks(context: &mut Context, committed: &MemberState) {
-    for (owner, copy) in std::mem::take(&mut context.failure_backup.pending_acks) {
+pub(super) fn send_acks(
+    step: &mut Step,
+    failure_backup: &mut FailureBackup,
+    committed: &MemberState,
+) {
+    for (owner, copy) in std::mem::take(&mut failure_backup.pending_acks) {
         let end = committed.get_failure_log(owner).end;
-        if end == context.state().get_failure_log(owner).end {
-            context.send(owner, PaymentsMessage::FailedIdsAck { end, copy });
+        if end == step.state().get_failure_log(owner).end {
+            step.send(owner, PaymentsMessage::FailedIdsAck { end, copy });
         } else {
-            context.failure_backup.pending_acks.insert(owner, copy);
+            failure_backup.pending_acks.insert(owner, copy);
         }
     }
 }
@@ -50,12 +56,12 @@ pub(super) fn send_acks(context: &mut Context, committed: &MemberState) {
 /// Returns the copy for a recovering `owner` whose own log ends at `end`. A shorter copy is rarely
 /// more than a prefix, so only the few successors send one.
 pub(crate) fn find_copy_for_recovery(
-    context: &Context,
+    step: &Step,
     owner: MemberId,
     end: FailurePosition,
 ) -> Option<FailureLog> {
-    let stored = context.state().get_failure_log(owner);
-    let may_diverge = stored.end != end && is_successor(&context.committee, context.member, owner);
+    let stored = step.state().get_failure_log(owner);
+    let may_diverge = stored.end != end && is_successor(&step.committee, step.member, owner);
     (may_diverge || is_ahead(stored, end)).then(|| stored.clone())
 }
 

@@ -38,7 +38,7 @@ impl Model {
 
 struct Simulation {
     builder: BatchBuilder,
-    context: Context,
+    step: Step,
     model: Model,
     accepted_count: QueueIndex,
     paid_indexes: BTreeSet<QueueIndex>,
@@ -48,13 +48,13 @@ struct Simulation {
 
 impl Simulation {
     fn is_queued(&self, queue_index: QueueIndex) -> bool {
-        self.context.state().outbox().queue().contains_key(&queue_index)
+        self.step.state().outbox().queue().contains_key(&queue_index)
     }
 
     fn add_funds(&mut self, amount: i128) {
-        let mut view = self.context.state().ledger().as_ref().clone();
+        let mut view = self.step.state().ledger().as_ref().clone();
         view.accounts[0].deposited = view.accounts[0].deposited.strict_add_signed(amount);
-        self.context.record(ChainRecord::ObserveView(view.into()));
+        self.step.record(ChainRecord::ObserveView(view.into()));
     }
 
     fn accept_random_payment(&mut self, rng: &mut StdRng) {
@@ -62,14 +62,14 @@ impl Simulation {
         let policy = if rng.random_bool(0.4) { FundsPolicy::Refuse } else { FundsPolicy::Queue };
         let amount = if rng.random_bool(0.25) { UNPAYABLE_AMOUNT } else { rng.random_range(1..60) };
         let (queue_index, is_expiring) = (self.accepted_count, rng.random_bool(0.2));
-        let expires_at_ms = is_expiring.then_some(self.context.now.unix_ms + EXPIRY_MARGIN_MS);
+        let expires_at_ms = is_expiring.then_some(self.step.now.unix_ms + EXPIRY_MARGIN_MS);
         let options = PaymentOptions {
             on_insufficient_funds: policy,
             priority,
             expires_at_ms,
             ..<_>::default()
         };
-        accept_with_options(&mut self.context, &queue_index.to_string(), amount, options);
+        accept_with_options(&mut self.step, &queue_index.to_string(), amount, options);
         self.model.queue.insert((priority, queue_index), (amount, policy));
         self.expiring_indexes.extend(is_expiring.then_some(queue_index));
         self.accepted_count += 1;
@@ -77,7 +77,7 @@ impl Simulation {
 
     fn cancel_payment(&mut self, queue_index: QueueIndex) {
         if self.is_queued(queue_index) {
-            decide_failure(&mut self.context, queue_index, Failure::Cancelled);
+            decide_failure(&mut self.step, queue_index, Failure::Cancelled);
             self.model.queue.retain(|&(_, index), _| index != queue_index);
             self.model.balance += self.model.paid_amounts.remove(&queue_index).unwrap_or(0);
         }
@@ -86,11 +86,11 @@ impl Simulation {
     /// A batched payment leaves the queue, and its amount is subtracted from the deposits.
     fn scan_queues(&mut self, seed: u64) {
         self.model.scan_queue();
-        for queue_index in self.builder.scan_queue(&self.context).0 {
+        for queue_index in self.builder.scan_queue(&self.step).0 {
             let amount = self.model.paid_amounts.get(&queue_index);
             let amount = *amount.unwrap_or_else(|| panic!("seed {seed}: {queue_index} is paid"));
             self.add_funds(-i128::from(amount));
-            self.context.record(PaymentsRecord::Fail(queue_index, Failure::Cancelled));
+            self.step.record(PaymentsRecord::Fail(queue_index, Failure::Cancelled));
             self.paid_indexes.insert(queue_index);
         }
         for queue_index in std::mem::take(&mut self.expiring_indexes) {
@@ -98,12 +98,12 @@ impl Simulation {
             assert_eq!(self.paid_indexes.contains(&queue_index), is_funded, "seed {seed}");
             self.cancel_payment(queue_index);
         }
-        self.context.now.monotonic_ms += 1;
+        self.step.now.monotonic_ms += 1;
     }
 
     fn finish_round(&mut self) {
         if (0..self.accepted_count).any(|index| self.builder.funds_check.contains(index)) {
-            run_round(&mut self.builder, &mut self.context, 0);
+            run_round(&mut self.builder, &mut self.step, 0);
         }
     }
 
@@ -112,7 +112,7 @@ impl Simulation {
         self.model.refused_amounts.iter().any(|(index, &amount)| {
             amount < UNPAYABLE_AMOUNT
                 && self.is_queued(*index)
-                && !self.context.state().decided_failures().contains_key(index)
+                && !self.step.state().decided_failures().contains_key(index)
         })
     }
 }
@@ -129,26 +129,26 @@ fn reset_changes_no_outcome() {
 
 #[test]
 fn failover_changes_no_outcome() {
-    compare_with_model(|builder, context| {
-        builder.record_claims(context);
+    compare_with_model(|builder, step| {
+        builder.record_claims(step);
         let funds_check = std::mem::take(&mut builder.funds_check);
-        *builder = BatchBuilder { funds_check, ..BatchBuilder::new(context.state()) };
+        *builder = BatchBuilder { funds_check, ..BatchBuilder::new(step.state()) };
     });
 }
 
-fn compare_with_model(change_builder: fn(&mut BatchBuilder, &mut Context)) {
+fn compare_with_model(change_builder: fn(&mut BatchBuilder, &mut Step)) {
     for seed in 0..300 {
-        let (rng, (builder, context)) = (&mut StdRng::seed_from_u64(seed), create_builder());
+        let (rng, (builder, step)) = (&mut StdRng::seed_from_u64(seed), create_builder());
         let mut simulation = Simulation {
             builder,
-            context,
+            step,
             model: Model { balance: BALANCE, ..Model::default() },
             accepted_count: 0,
             paid_indexes: BTreeSet::new(),
             expiring_indexes: Vec::new(),
         };
         for _ in 0..40 {
-            change_builder(&mut simulation.builder, &mut simulation.context);
+            change_builder(&mut simulation.builder, &mut simulation.step);
             match rng.random_range(0..10) {
                 0 => simulation.finish_round(),
                 1..=3 if !simulation.has_open_refusal() => {
@@ -170,7 +170,7 @@ fn compare_with_model(change_builder: fn(&mut BatchBuilder, &mut Context)) {
             simulation.scan_queues(seed);
         }
         assert!(simulation.paid_indexes.iter().eq(simulation.model.paid_amounts.keys()), "{seed}");
-        let failures = simulation.context.state().decided_failures();
+        let failures = simulation.step.state().decided_failures();
         let refusals = &simulation.model.refused_amounts;
         assert!(refusals.keys().all(|index| failures.contains_key(index)), "seed {seed}");
         for (index, failure) in failures {

@@ -1,0 +1,76 @@
+//! Keeps what a new head replaces, for audits and for receipts that are completed later.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kupari_types::{Batch, CutEntry, Digest, SignedHeader};
+
+use crate::chain::record::ChainRecord;
+use crate::history::forgotten::UncertifiedReceipt;
+use crate::history::{HistoryBody, HistoryRecord};
+use crate::message::Direction::Incoming;
+use crate::step::Step;
+
+/// Keeps those of the `earlier_locks` that a step has released, unless it applied them as the batches
+/// with `applied_digests`. A skip is never evidence.
+pub(crate) fn keep_released_locks(
+    step: &mut Step,
+    mut earlier_locks: Vec<Arc<Batch>>,
+    applied_digests: &BTreeSet<Digest>,
+) {
+    earlier_locks.retain(|lock| {
+        let chain = step.state().get_locked_chain(lock.header().payer);
+        !lock.header().is_skip()
+            && !applied_digests.contains(lock.digest())
+            && chain.find_prefix(lock.digest()).is_none()
+    });
+    for lock in &earlier_locks {
+        if lock.payments().iter_payee(step.member).next().is_some() {
+            step.record(HistoryRecord::AppendHistory(HistoryBody::ReleasedLock(
+                lock.signed().clone(),
+            )));
+        }
+    }
+    keep_headers(step, earlier_locks.iter().map(|lock| lock.signed().clone()).collect());
+}
+
+/// Keeps the heads that pay the member and that `entries` are about to replace, unless an entry is the
+/// child of its head. Nothing else shows that the entry is on the same branch. Also keeps the remittances
+/// that are stored for the children of the replaced heads.
+pub(crate) fn keep_replaced_heads(step: &mut Step, entries: &[CutEntry]) {
+    let (state, cut) = (step.state(), step.state().cut());
+    let replaced = entries.iter().filter_map(|entry| {
+        let (payer, head) = (entry.payer(), cut.get_head(entry.payer())?);
+        let is_kept = head.header().has_payments()
+            && head.header().next_sequence() == state.get_coverage(Incoming, payer).next_sequence
+            && entry.head.header().previous != *cut.get_head_digest(payer);
+        is_kept.then(|| head.to_signed())
+    });
+    keep_headers(step, replaced.collect());
+    keep_stored_remittances(step, entries);
+}
+
+pub(crate) fn keep_headers(step: &mut Step, headers: Vec<SignedHeader>) {
+    for (serial, signed) in step.state().list_evictions(&headers) {
+        step.record(HistoryRecord::AppendHistory(HistoryBody::EvictedHeader(serial, signed)));
+    }
+    if !headers.is_empty() {
+        step.record(ChainRecord::KeepReleasedHeaders(headers));
+    }
+}
+
+/// Keeps the stored remittances that merging `entries` is about to drop, with their locked payments.
+fn keep_stored_remittances(step: &mut Step, entries: &[CutEntry]) {
+    for payer in entries.iter().map(CutEntry::payer) {
+        let state = step.state();
+        if let Some((lock, proof)) =
+            state.get_lock(payer).zip(state.stored_remittances().get(&payer))
+            && let chunks = lock.payments().select_chunks(step.member)
+            && !chunks.is_empty()
+        {
+            let (header, remittances) = (lock.header().clone(), proof.clone());
+            let receipt = Box::new(UncertifiedReceipt { header, chunks, remittances });
+            step.record(HistoryRecord::AppendHistory(HistoryBody::UncertifiedReceipt(receipt)));
+        }
+    }
+}
