@@ -98,3 +98,54 @@ pub(super) fn read_state(
     state.payments.claims = fields.claims;
     Ok(state)
 }
+
+#[cfg(test)]
+mod tests {
+    use kupari_replication::{Position, Snapshot};
+    use kupari_types::encoding::encode;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+    use crate::history::HistoryPosition;
+    use crate::state::Claim;
+
+    fn encode_version_4(
+        MemberState { member, time_ms, chain, payments, feed, .. }: &MemberState,
+    ) -> Vec<u8> {
+        [
+            encode(&(member, time_ms, &chain.cut, &chain.locks, &chain.stored_remittances)),
+            encode(&(chain.abstention, &payments.outbox, &chain.incoming, &chain.outgoing)),
+            encode(&(&payments.unrecovered, &feed.gaps, feed.import_count, &payments.confirmed)),
+            encode(&(&payments.reconciled_payees, &chain.ledger, &feed.statements)),
+            encode(&(&chain.evidence, chain.recovery, chain.is_rollback_due)),
+            encode(&(chain.is_rollback_reported, payments.balance_alert, &feed.imported_receipts)),
+            encode(&(&chain.released_headers, chain.is_rollback_interrupted, &payments.failures)),
+            encode(&(&feed.revisions, &payments.decided_failures)),
+        ]
+        .concat()
+    }
+
+    #[test]
+    fn snapshots_of_versions_4_to_8_are_decoded_and_have_the_claims_from_version_7() {
+        let (committee, member) = (TestNetwork::new(4, 0).committee, MemberId(2));
+        let decode_state = |bytes: Vec<u8>| {
+            let snapshot = Snapshot { position: Position::default(), state: bytes.into() };
+            MemberState::from_snapshot(&committee, member, Some(&snapshot)).unwrap().1
+        };
+        let mut state = MemberState::new(&committee, member);
+        state.payments.decided_failures.insert(3, Failure::Expired);
+        let (history_end, version_4_fields) =
+            (HistoryPosition::default(), encode_version_4(&state));
+        let create_snapshot = |version: u32, zero_count| {
+            let prefix = encode(&([0xff_u8; 8], version, history_end));
+            [prefix, version_4_fields.clone(), vec![0; zero_count]].concat()
+        };
+        for (version, zero_count) in [(4, 0), (5, 29), (6, 114)] {
+            assert_eq!(decode_state(create_snapshot(version, zero_count)), state);
+        }
+        state.payments.claims.insert(3, (Claim::Reserved, 9));
+        let version_7 = [create_snapshot(7, 114), encode(&state.payments.claims)].concat();
+        assert_eq!(decode_state(version_7), state);
+        assert_eq!(decode_state(state.encode_snapshot(history_end)), state);
+    }
+}

@@ -230,23 +230,3 @@ fn refusable_payment_that_lacks_only_reserved_funds_blocks_later_ones() {
     run_round(&mut builder, &mut step, 0);
     assert_eq!(builder.scan_queue(&step).0, [1]);
 }
-
-#[test]
-fn snapshot_has_the_claims_and_one_without_that_field_is_decoded() {
-    let (mut builder, mut step) = create_builder();
-    let decode_snapshot = |step: &Step, version: Option<u32>, removed_length: usize| {
-        let mut bytes = step.state().encode_snapshot(<_>::default());
-        // The version follows a marker of 8 bytes.
-        if let Some(version) = version {
-            bytes[8..12].copy_from_slice(&version.to_le_bytes());
-        }
-        bytes.truncate(bytes.len() - removed_length);
-        let snapshot =
-            kupari_replication::Snapshot { position: <_>::default(), state: bytes.into() };
-        MemberState::from_snapshot(&step.committee, step.member, Some(&snapshot)).unwrap().1
-    };
-    accept_payment(&mut step, "unfunded", BALANCE + 1, Priority::High);
-    assert_eq!(decode_snapshot(&step, Some(6), size_of::<u32>()), *step.state());
-    assert!(!builder.build_batch(&mut step, &NamedBlocks::default()));
-    assert_eq!(decode_snapshot(&step, None, 0).claims()[&0].0, Claim::Unfunded);
-}
