@@ -92,6 +92,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Idle requests outlived the revocation of their token](bugs/api-and-proxies/revoked-stream-stays-open.md)
 - [A revoked token still withdrew and read](bugs/api-and-proxies/revoked-token-acts.md)
 - [`kupari payments | head` exits with 1 (not a bug)](bugs/api-and-proxies/search-fails-on-closed-output.md)
+- [Connections ignored changes in the network](bugs/api-and-proxies/stale-connection-state.md)
 - [`kupari status` said that a paying member cannot pay](bugs/api-and-proxies/status-contradicts-itself.md)
 - [A slow but steady reader was cut off](bugs/api-and-proxies/steady-reader-disconnected.md)
 - [A removed token stayed valid](bugs/api-and-proxies/token-removal-not-applied.md)

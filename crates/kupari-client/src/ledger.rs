@@ -155,7 +155,10 @@ impl LedgerClient {
         let timeout = Duration::from_millis(query.wait_ms) + UPDATE_RESPONSE_TIME;
         match self.connection.send_request_within(request, timeout).await? {
             (StatusCode::NO_CONTENT, _) => Ok(None),
-            (status, body) => decode(&body).map(Some).map_err(|_| LedgerError::Malformed(status)),
+            (status, body) => decode(&body).map(Some).map_err(|_| {
+                self.connection.discard_connections();
+                LedgerError::Malformed(status)
+            }),
         }
     }
 

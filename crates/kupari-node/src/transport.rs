@@ -20,6 +20,7 @@
 mod admission;
 mod budget;
 mod connector;
+mod dual_stack;
 mod endpoint;
 mod forwarding;
 mod handshake;

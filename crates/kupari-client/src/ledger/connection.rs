@@ -1,6 +1,6 @@
 //! HTTP requests to the ledger, with TLS and credentials.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kupari_types::Committee;
@@ -23,7 +23,7 @@ const MAX_RESPONSE_BYTES: usize = 32 << 20;
 /// A connection pool. Clones share it.
 #[derive(Clone)]
 pub(super) struct Connection {
-    http: reqwest::Client,
+    pool: Arc<Mutex<reqwest::Client>>,
     base_url: String,
     committee: Arc<Committee>,
     keys: Option<Arc<SecretKeys>>,
@@ -33,25 +33,42 @@ pub(super) struct Connection {
 
 impl Connection {
     pub fn new(base_url: &str, committee: Arc<Committee>) -> Result<Self, LedgerError> {
-        let tls_config = create_tls_config(committee.genesis().ledger_key);
-        let http = create_client_builder().tls_backend_preconfigured(tls_config).build()?;
+        let http = create_pool(&committee)?;
         // An invalid URL fails here, so that every later request can be cloned.
         http.get(base_url).build()?;
         let tls_url = convert_to_tls_url(base_url).filter(|_| !committee.genesis().is_devnet());
         let base_url = tls_url.as_ref().map_or(base_url, Url::as_str).trim_end_matches('/').into();
-        Ok(Self { http, base_url, committee, keys: None, credential: Arc::default() })
+        Ok(Self {
+            pool: Arc::new(http.into()),
+            base_url,
+            committee,
+            keys: None,
+            credential: Arc::default(),
+        })
     }
 
     pub fn with_keys(self, keys: Arc<SecretKeys>) -> Self {
         Self { keys: Some(keys), credential: Arc::default(), ..self }
     }
 
+    fn lock_pool(&self) -> MutexGuard<'_, reqwest::Client> {
+        self.pool.lock().expect("no holder panics")
+    }
+
+    /// Makes the next request resolve the ledger's name again. Retries would otherwise keep a
+    /// connection to an address that the ledger has left alive for ever.
+    pub fn discard_connections(&self) {
+        if let Ok(pool) = create_pool(&self.committee) {
+            *self.lock_pool() = pool;
+        }
+    }
+
     pub fn create_get_request(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}/v1/{path}", self.base_url))
+        self.lock_pool().get(format!("{}/v1/{path}", self.base_url))
     }
 
     pub fn create_post_request(&self, path: &str, body: Vec<u8>) -> RequestBuilder {
-        self.http.post(format!("{}/v1/{path}", self.base_url)).body(body)
+        self.lock_pool().post(format!("{}/v1/{path}", self.base_url)).body(body)
     }
 
     /// Returns the status and body of a successful response. Answers a challenge on the way.
@@ -81,6 +98,9 @@ impl Connection {
             return Ok((status, body));
         }
         let problem = serde_json::from_slice(&body);
+        if problem.is_err() || status.is_server_error() {
+            self.discard_connections();
+        }
         Err(problem.map_or(LedgerError::UnexpectedStatus(status), LedgerError::Refused))
     }
 
@@ -88,6 +108,11 @@ impl Connection {
         let challenge = response.headers().get(WWW_AUTHENTICATE)?.to_str().ok()?;
         Credential::sign_challenge(&self.committee, self.keys.as_ref()?, challenge)
     }
+}
+
+fn create_pool(committee: &Committee) -> reqwest::Result<reqwest::Client> {
+    let tls_config = create_tls_config(committee.genesis().ledger_key);
+    create_client_builder().tls_backend_preconfigured(tls_config).build()
 }
 
 /// Returns the `https` URL with the same port, if `url` would leave this machine without TLS.
@@ -133,8 +158,39 @@ async fn read_body(mut response: Response) -> Result<Vec<u8>, LedgerError> {
 #[cfg(test)]
 mod tests {
     use kupari_types::testing::TestNetwork;
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
 
     use super::*;
+
+    #[tokio::test]
+    async fn request_after_an_error_of_a_proxy_uses_a_new_connection() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            for status in [502, 404, 200] {
+                let (reader, mut writer) = listener.accept().await.unwrap().0.into_split();
+                let response = format!("HTTP/1.1 {status} Status\r\ncontent-length: 0\r\n\r\n");
+                tokio::spawn(async move {
+                    let mut lines = BufReader::new(reader).lines();
+                    while let Ok(Some(line)) = lines.next_line().await {
+                        if line.is_empty() {
+                            writer.write_all(response.as_bytes()).await.unwrap();
+                        }
+                    }
+                });
+            }
+        });
+        let connection = Connection::new(&url, TestNetwork::new(1, 0).committee).unwrap();
+        for expected in [502, 404, 200] {
+            match connection.send_request(connection.create_get_request("view")).await {
+                Ok((status, _)) | Err(LedgerError::UnexpectedStatus(status)) => {
+                    assert_eq!(status, expected)
+                }
+                Err(error) => panic!("{error:?}"),
+            }
+        }
+    }
 
     #[test]
     fn url_of_another_machine_gets_tls_on_the_same_port() {

@@ -1,6 +1,6 @@
 //! Authenticates the ledger by its key in the genesis file, or a proxy by the system's roots.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use kupari_types::crypto::PublicKey;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -12,8 +12,7 @@ use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds without cmake")]
 pub(super) fn create_tls_config(ledger_key: PublicKey) -> ClientConfig {
     let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let verifier =
-        LedgerVerifier { ledger_key, provider: provider.clone(), system: OnceLock::new() };
+    let verifier = LedgerVerifier { ledger_key, provider: provider.clone() };
     ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")
@@ -26,8 +25,6 @@ pub(super) fn create_tls_config(ledger_key: PublicKey) -> ClientConfig {
 struct LedgerVerifier {
     ledger_key: PublicKey,
     provider: Arc<CryptoProvider>,
-    /// Loaded for the first certificate with another key.
-    system: OnceLock<Result<rustls_platform_verifier::Verifier, Error>>,
 }
 
 impl ServerCertVerifier for LedgerVerifier {
@@ -43,8 +40,8 @@ impl ServerCertVerifier for LedgerVerifier {
         if key.as_ref() == self.ledger_key.to_der() {
             return Ok(ServerCertVerified::assertion());
         }
-        let load_roots = || rustls_platform_verifier::Verifier::new(self.provider.clone());
-        let system = self.system.get_or_init(load_roots).as_ref().map_err(Error::clone)?;
+        // Loaded for each handshake, so that a new certificate authority needs no restart.
+        let system = rustls_platform_verifier::Verifier::new(self.provider.clone())?;
         system.verify_server_cert(certificate, intermediates, server_name, ocsp_response, now)
     }
 

@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::NodeId;
 use super::admission::Admission;
+use super::dual_stack::race_attempts;
 use super::hello::{HandshakeError, Hello, Process, Refusal, Welcome};
 use super::identity::Identities;
 use super::limits::{Limits, PEER_LIMITS, SIBLING_LIMITS};
@@ -145,23 +146,14 @@ impl Handshaker {
         }
     }
 
-    /// Tries each IP address of `address` in turn.
+    /// Connects to the first IP address of `address` that answers.
     async fn connect_tcp(&self, address: &Address) -> Result<TcpStream, HandshakeError> {
-        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-        for socket_address in kupari_client::resolve_address(address.as_str())
-            .await
-            .map_err(HandshakeError::Unresolved)?
-        {
-            match self
-                .limit_time(CONNECT_TIMEOUT, TcpStream::connect(socket_address))
-                .await
-                .flatten()
-            {
-                Ok(stream) => return Ok(stream),
-                Err(error) => last_error = error,
-            }
-        }
-        Err(HandshakeError::Io(last_error))
+        let resolved = kupari_client::resolve_address(address.as_str()).await;
+        let attempts =
+            (resolved.map_err(HandshakeError::Unresolved)?.into_iter()).map(|address| async move {
+                self.limit_time(CONNECT_TIMEOUT, TcpStream::connect(address)).await.flatten()
+            });
+        race_attempts(attempts).await.map_err(HandshakeError::Io)
     }
 
     /// Connects to node `remote` at `address`.
