@@ -56,15 +56,16 @@ const FIGURE_COLUMNS = [
  * @param {ApiClient} client
  * @param {string} collection
  * @param {string | number} key A date or a statement's number.
+ * @param {string} [suffix] Ends the names of the files.
  */
-function createActions(client, collection, key) {
+function createActions(client, collection, key, suffix = "") {
   const path = `${collection}/${key}`;
   return createElement(
     "span",
     "",
     createButton("Entries", "link", () => showEntries(client, path, `Statement ${key}`)),
     ...STATEMENT_FORMATS.map((format) =>
-      createDownloadButton(client, path, `statement-${key}`, format, "link"),
+      createDownloadButton(client, path, `statement-${key}${suffix}`, format, "link"),
     ),
   );
 }
@@ -93,7 +94,8 @@ function createDayTable(client, days) {
       {
         title: "",
         className: "action",
-        createCell: ({ date }) => createActions(client, "daily-statements", date),
+        createCell: ({ date, complete }) =>
+          createActions(client, "daily-statements", date, complete ? "" : "-incomplete"),
       },
     ],
     days,

@@ -188,7 +188,7 @@ impl StatementSummary {
 /// A statement in the `json` format.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Statement {
-    /// The figures.
+    /// The figures. Those of a day also have the other fields of `DailyStatement`.
     pub summary: StatementSummary,
     /// Every change from the opening balance to the closing balance.
     pub entries: Vec<StatementEntry<'static>>,
@@ -230,6 +230,14 @@ pub struct StatementEntry<'a> {
     /// When the member recorded the payment. Null unless the entry is one payment or withdrawal.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub saved_at: Option<Timestamp>,
+    /// Only in the export of a day: the number of the statement that has the entry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub statement: Option<u64>,
+    /// Only in the export of a day: the `settled_at` of that statement.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime, nullable = false)]
+    pub settled_at: Option<Timestamp>,
 }
 
 /// `deposit` and `release` are the sums of the period. `undetailed` is the certified sum of the

@@ -15,6 +15,7 @@ use kupari_client::api::{
     Statement,
 };
 use kupari_protocol::api::StatementId;
+use kupari_types::Committee;
 
 use super::ApiState;
 use super::authorization::Caller;
@@ -22,7 +23,7 @@ use super::error::ApiError;
 use super::extract::{Path, Query, check_limit};
 use super::statements::{read_catalog, stream_statement};
 use crate::clock::to_timestamp;
-use crate::reports::summarize_statement;
+use crate::reports::{Period, StatementCatalog, summarize_statement};
 
 const MAX_LIMIT: u32 = 31;
 
@@ -43,16 +44,7 @@ pub(super) async fn list_daily_statements(
     let page = read_catalog(&api, u64::MAX, query.cursor, move |catalog, listing| {
         let ids = catalog.ids.clone();
         let mut days = iter_days(&ids, query.cursor, listing.settled_time_ms);
-        let roll_up = |Day { date, is_complete, indexes }| {
-            let summary =
-                summarize_statement(&committee, &catalog.merge_statements(indexes.clone())?);
-            Ok(DailyStatement {
-                date,
-                complete: is_complete,
-                first_number: ids[indexes.start].number,
-                summary,
-            })
-        };
+        let roll_up = |day: Day| day.roll_up(&committee, catalog);
         let data = days.by_ref().take(limit as usize).map(roll_up).collect::<io::Result<_>>()?;
         Ok(DailyStatementPage { data, next_cursor: days.next().map(|day| day.date) })
     });
@@ -61,8 +53,8 @@ pub(super) async fn list_daily_statements(
 
 /// Export a day as one statement
 ///
-/// It has the entries of all of the day's statements, and the number and the time of the last. Until
-/// the day is `complete`, a later export may have more.
+/// It has the entries of all of the day's statements, each with the number and the time of its own.
+/// Until the day is `complete`, a later export may have more, and the file says that it is incomplete.
 #[utoipa::path(
     get, path = "/v1/daily-statements/{date}", tag = "statements",
     params(("date" = String, Path, description = "A UTC day.", format = Date), ExportQuery),
@@ -77,23 +69,21 @@ pub(super) async fn get_daily_statement(
     Path(date): Path<Date>,
     version: Version,
 ) -> Result<Response, ApiError> {
+    let committee = api.node.committee().clone();
     let found = read_catalog(&api, u64::MAX, Some(date), move |catalog, listing| {
-        let day = iter_days(&catalog.ids, Some(date), 0).next().filter(|day| day.date == date);
-        day.map(|day| Ok((catalog.merge_statements(day.indexes)?, listing))).transpose()
+        let day = iter_days(&catalog.ids, Some(date), listing.settled_time_ms).next();
+        let Some(day) = day.filter(|day| day.date == date) else { return Ok(None) };
+        let parts = day.indexes.clone().map(|index| catalog.read_statement(index).cloned());
+        let parts = parts.collect::<io::Result<_>>()?;
+        let roll_up = day.roll_up(&committee, catalog)?;
+        let period = Period::new(committee, catalog.merge_statements(day.indexes)?);
+        Ok(Some((period.with_day(roll_up, parts), listing)))
     });
-    let (statement, listing) = found.await?.ok_or_else(|| {
+    let (period, listing) = found.await?.ok_or_else(|| {
         let detail = format!("{date} has no statement; /v1/daily-statements lists the days");
         ApiError::new(ErrorCode::NotFound, "date", detail)
     })?;
-    stream_statement(
-        &api,
-        statement,
-        listing,
-        &date.to_string(),
-        format.unwrap_or_default(),
-        version,
-    )
-    .await
+    stream_statement(&api, period, listing, format.unwrap_or_default(), version).await
 }
 
 struct Day {
@@ -101,6 +91,24 @@ struct Day {
     is_complete: bool,
     /// Of the day's statements.
     indexes: Range<usize>,
+}
+
+impl Day {
+    fn roll_up(
+        &self,
+        committee: &Committee,
+        catalog: &mut StatementCatalog,
+    ) -> io::Result<DailyStatement> {
+        Ok(DailyStatement {
+            date: self.date,
+            complete: self.is_complete,
+            first_number: catalog.ids[self.indexes.start].number,
+            summary: summarize_statement(
+                committee,
+                &catalog.merge_statements(self.indexes.clone())?,
+            ),
+        })
+    }
 }
 
 pub(super) fn get_date(unix_ms: u64) -> Date {

@@ -105,24 +105,23 @@ pub(super) async fn get_statement(
         let detail = format!("there is no statement {number}; /v1/statements lists them");
         ApiError::new(ErrorCode::NotFound, "number", detail)
     })?;
-    stream_statement(&api, statement, listing, &number.to_string(), format, version).await
+    let period = Period::new(api.node.committee().clone(), statement);
+    stream_statement(&api, period, listing, format, version).await
 }
 
-/// Exports `statement` from the history of `listing`, as a file whose name ends with `label`.
+/// Exports `period` from the history of `listing`.
 pub(super) async fn stream_statement(
     api: &Api,
-    statement: kupari_protocol::api::Statement,
+    period: Period,
     listing: Listing,
-    label: &str,
     format: StatementFormat,
     version: Version,
 ) -> Result<Response, ApiError> {
     let thread = api.export_threads.clone().try_acquire_owned().ok();
     let permit = thread.and_then(|thread| Some((thread, try_acquire_lease(&api.exports, 1)?)));
     let permit = permit.ok_or(RequestError::Overloaded)?;
-    let (committee, member, number) =
-        (api.node.committee(), api.node.member(), statement.get_id().number);
-    let period = Period::new(committee.clone(), statement);
+    let (committee, member, label) =
+        (api.node.committee(), api.node.member(), period.format_label());
     if !can_export(&period, format) {
         let detail = "an amount of this statement exceeds the 18 digits of camt053";
         return Err(ApiError::new(ErrorCode::InvalidParameter, "format", detail));
@@ -152,7 +151,7 @@ pub(super) async fn stream_statement(
         if let Err(error) = export_statement(&period, &view, format, &mut output)
             && !sender.is_closed()
         {
-            tracing::error!(number, %error, "aborted the export of a statement");
+            tracing::error!(label, %error, "aborted the export of a statement");
             // An error means that the client is gone.
             let _ = sender.blocking_send(Err(error));
         }
@@ -207,7 +206,7 @@ pub(super) async fn read_catalog<T: Send + 'static>(
         (reports, listing) = fetch_listing(api, ListQuery::default()).await?;
     }
     let task = api.search_threads.acquire_permit().await?.run_blocking(move || {
-        let mut catalog = StatementCatalog::new(&reports.open_view(listing.history_end)?);
+        let mut catalog = StatementCatalog::new(&reports.open_view(listing.history_end)?)?;
         Ok::<_, ReportError>(read(&mut catalog, listing)?)
     });
     Ok(task.await??)

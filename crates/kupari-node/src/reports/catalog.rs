@@ -13,6 +13,8 @@ use crate::storage::HistoryReader;
 
 /// In place of a statement's offset in the index: the statements from its number on are discarded.
 pub(super) const DISCARD_OFFSET: u64 = u64::MAX;
+/// The same, after a statement that an earlier version opened with a settlement that the ledger had discarded.
+pub(super) const REOPEN_OFFSET: u64 = u64::MAX - 1;
 
 /// The statements of an [`IndexView`]. It reads each at most once.
 pub struct StatementCatalog {
@@ -24,19 +26,50 @@ pub struct StatementCatalog {
 }
 
 impl StatementCatalog {
-    /// Lists the statements of `view` that are not discarded, without reading any.
-    pub fn new(view: &IndexView) -> Self {
-        let (mut ids, mut offsets) = (Vec::<StatementId>::new(), Vec::new());
+    /// Lists the statements of `view` that are not discarded. Reads only those that it must reopen.
+    pub fn new(view: &IndexView) -> io::Result<Self> {
+        let (ids, offsets, cache) = Default::default();
+        let mut catalog = Self { ids, offsets, history: view.history.clone(), cache };
         for &(id, offset) in view.segments.iter().flat_map(|segment| &segment.summary.statements) {
-            if offset == DISCARD_OFFSET {
-                ids.truncate(ids.partition_point(|earlier| earlier.number < id.number));
-                offsets.truncate(ids.len());
-            } else {
-                ids.push(id);
-                offsets.push(offset);
+            match offset {
+                DISCARD_OFFSET => {
+                    catalog.truncate(catalog.ids.partition_point(|it| it.number < id.number))
+                }
+                REOPEN_OFFSET => catalog.reopen_last_statement()?,
+                _ => catalog.push(id, offset),
             }
         }
-        Self { ids, offsets, history: view.history.clone(), cache: HashMap::new() }
+        Ok(catalog)
+    }
+
+    fn push(&mut self, id: StatementId, offset: u64) {
+        self.ids.push(id);
+        self.offsets.push(offset);
+    }
+
+    fn truncate(&mut self, count: usize) {
+        self.ids.truncate(count);
+        self.offsets.truncate(count);
+        self.cache.retain(|&index, _| index < count);
+    }
+
+    /// Discards the statements that the last one cannot follow, and opens it with the one before them.
+    fn reopen_last_statement(&mut self) -> io::Result<()> {
+        let Some(mut index) = self.ids.len().checked_sub(1) else { return Ok(()) };
+        let offset = self.offsets[index];
+        let mut statement = Statement { opening: None, ..self.read_statement(index)?.clone() };
+        while index > 0 {
+            let earlier = &self.read_statement(index - 1)?.closing;
+            if statement.closing.may_follow(earlier) {
+                statement.opening = Some(earlier.clone());
+                break;
+            }
+            index -= 1;
+        }
+        self.truncate(index);
+        self.push(statement.get_id(), offset);
+        self.cache.insert(index, statement.into());
+        Ok(())
     }
 
     /// Returns the statement at `index` of [`StatementCatalog::ids`]. Blocks.

@@ -9,7 +9,7 @@ use kupari_client::amount::{format_decimal, format_signed_decimal};
 use kupari_client::api::{StatementFormat, StatementSummary};
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 
-use super::statement::EntryCounts;
+use super::statement::{EntryCounts, EntryId};
 use super::{IndexView, Period};
 
 const CSV_COLUMNS: [&str; 16] = [
@@ -52,20 +52,29 @@ pub fn export_statement(
     output.flush()
 }
 
-fn describe_closing(summary: &StatementSummary, counts: EntryCounts) -> String {
+fn describe_closing(period: &Period, counts: EntryCounts) -> String {
+    let summary = &period.summary;
+    let prefix = match period.day.as_ref().filter(|day| !day.complete) {
+        Some(day) => format!("incomplete day {}, up to statement {}: ", day.date, summary.number),
+        None => String::new(),
+    };
     let StatementSummary { ledger_height, block_digest, checkpoint_height, .. } = summary;
     let EntryCounts { incoming, outgoing } = counts;
     format!(
-        "ledger block {ledger_height} {block_digest} with the checkpoint of block \
+        "{prefix}ledger block {ledger_height} {block_digest} with the checkpoint of block \
          {checkpoint_height}: {incoming} incoming and {outgoing} outgoing entries; {}",
         summary.describe_bond()
     )
 }
 
 fn write_json(period: &Period, view: &IndexView, output: &mut impl Write) -> io::Result<()> {
-    write!(output, r#"{{"summary":{},"entries":["#, serde_json::to_string(&period.summary)?)?;
+    let summary = match &period.day {
+        Some(day) => serde_json::to_string(day)?,
+        None => serde_json::to_string(&period.summary)?,
+    };
+    write!(output, r#"{{"summary":{summary},"entries":["#)?;
     let mut entry_count = 0u64;
-    let EntryCounts { incoming, outgoing } = period.write_entries(view, |entry| {
+    let EntryCounts { incoming, outgoing } = period.write_entries(view, |entry, _| {
         output.write_all(if entry_count == 0 { b"\n" } else { b",\n" })?;
         entry_count += 1;
         Ok(serde_json::to_writer(&mut *output, entry)?)
@@ -79,8 +88,7 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
     let mut writer =
         csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
     let summary = &period.summary;
-    let (number, settled_at) = (summary.number, summary.settled_at.to_string());
-    let currency = summary.currency;
+    let (number, currency) = (summary.number, summary.currency);
     let create_balance_row = |kind, reference: String, balance: u128, time| {
         (
             number,
@@ -99,20 +107,20 @@ fn write_csv(period: &Period, view: &IndexView, output: &mut impl Write) -> io::
     let opening =
         create_balance_row("opening", String::new(), summary.opening_minor, summary.opened_at);
     writer.serialize(opening)?;
-    let counts = period.write_entries(view, |entry| {
+    let counts = period.write_entries(view, |entry, EntryId { statement, .. }| {
         Ok(writer.serialize((
-            (number, entry.kind, entry.direction, escape_formulas(&entry.counterparty)),
+            (statement.number, entry.kind, entry.direction, escape_formulas(&entry.counterparty)),
             entry.sequence,
             entry.id.as_deref().map(escape_formulas),
             entry.reference.as_deref().map(escape_formulas),
             format_signed_decimal(entry.direction.apply_sign(entry.amount_minor)),
             format_signed_decimal(entry.balance_minor),
-            (entry.saved_at, &settled_at),
+            (entry.saved_at, entry.settled_at.unwrap_or(summary.settled_at)),
             entry.details.list_fields().map(|(_, text)| escape_formulas(text)),
             currency,
         ))?)
     })?;
-    let (reference, time) = (describe_closing(summary, counts), Some(summary.settled_at));
+    let (reference, time) = (describe_closing(period, counts), Some(summary.settled_at));
     writer.serialize(create_balance_row("closing", reference, summary.closing_minor, time))?;
     writer.flush()
 }

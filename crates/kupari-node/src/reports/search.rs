@@ -199,7 +199,7 @@ impl Search {
         let view =
             reports.open_view(max_by_key(self.cursor.history_end, listed_end, |end| end.offset))?;
         let flow = self.scan_segments(&view, settled_next_sequences)?;
-        let mut catalog = StatementCatalog::new(&view);
+        let mut catalog = StatementCatalog::new(&view)?;
         self.rows.iter_mut().try_for_each(|row| catalog.fill_statement(row))?;
         Ok(flow)
     }

@@ -17,9 +17,9 @@ use std::io;
 use std::sync::Arc;
 
 use kupari_client::api::{
-    Direction, EntryKind, RemittanceDetails, StatementEntry, StatementSummary,
+    DailyStatement, Direction, EntryKind, RemittanceDetails, StatementEntry, StatementSummary,
 };
-use kupari_protocol::api::{Listing, Statement};
+use kupari_protocol::api::{Listing, Statement, StatementId};
 use kupari_types::ledger::{SettledAccount, SettledPair};
 use kupari_types::{Committee, MemberId};
 
@@ -34,6 +34,18 @@ pub struct Period {
     pub(super) committee: Arc<Committee>,
     pub(super) member: MemberId,
     statement: Statement,
+    /// The day that the period rolls up, if it does.
+    pub(super) day: Option<DailyStatement>,
+    /// The statements that the period consists of, oldest first.
+    parts: Vec<Statement>,
+}
+
+/// Identifies an entry in its own statement, also when a day's export has it.
+#[derive(Clone, Copy)]
+pub(super) struct EntryId {
+    pub statement: StatementId,
+    /// From 1.
+    pub entry_number: u64,
 }
 
 /// The number of a statement's entries in each direction.
@@ -87,22 +99,31 @@ impl Period {
             summary: summarize_statement(&committee, &statement),
             committee,
             member: statement.member,
+            day: None,
+            parts: vec![statement.clone()],
             statement,
         }
     }
 
-    /// Iterates over the opening and closing totals with each counterparty, the ledger last.
-    fn iter_pairs(&self) -> impl Iterator<Item = (SettledPair, &SettledPair)> {
-        let opening_pairs =
-            self.statement.opening.iter().flat_map(|opening| &opening.pairs).copied();
-        opening_pairs
-            .chain(std::iter::repeat(SettledPair::default()))
-            .zip(&self.statement.closing.pairs)
+    /// Makes this the period of `day`, whose statements are the non-empty `parts`.
+    pub fn with_day(self, day: DailyStatement, parts: Vec<Statement>) -> Self {
+        Self { day: Some(day), parts, ..self }
+    }
+
+    /// Returns the part of the export's file name that identifies the period.
+    pub fn format_label(&self) -> String {
+        match &self.day {
+            None => self.summary.number.to_string(),
+            Some(day) if day.complete => day.date.to_string(),
+            Some(day) => format!("{}-incomplete", day.date),
+        }
     }
 
     /// Succeeds unless `listing` shows that details of the period's own payments are on their way.
     pub fn check_complete(&self, listing: &Listing) -> Result<(), ReportError> {
-        for (counterparty, (opening, closing)) in (0..).map(MemberId).zip(self.iter_pairs()) {
+        for (counterparty, (opening, closing)) in
+            (0..).map(MemberId).zip(iter_pairs(&self.statement))
+        {
             let get_total = |totals: &[u64]| totals.get(counterparty.index()).copied().unwrap_or(0);
             if get_total(&listing.received_totals).max(opening.received) < closing.received
                 || get_total(&listing.sent_totals).max(opening.sent) < closing.sent
@@ -114,72 +135,90 @@ impl Period {
         Ok(())
     }
 
-    /// Passes each entry to `write_entry`, in one scan of the period's part of `view`.
+    /// Passes each entry to `write_entry`, in one scan of the period's part of `view`. The entries of
+    /// each of `parts` are those of its own export, in the same order.
     pub(super) fn write_entries(
         &self,
         view: &IndexView,
-        mut write_entry: impl FnMut(&StatementEntry<'_>) -> io::Result<()>,
+        mut write_entry: impl FnMut(&StatementEntry<'_>, EntryId) -> io::Result<()>,
     ) -> io::Result<EntryCounts> {
-        let mut counts = EntryCounts::default();
-        let write_entry = |entry: &StatementEntry<'_>| {
+        let (mut counts, mut entry_numbers) = (EntryCounts::default(), vec![0; self.parts.len()]);
+        let write_entry = |part_index: usize, mut entry: StatementEntry<'_>| {
             match entry.direction {
                 Direction::Incoming => counts.incoming += 1,
                 Direction::Outgoing => counts.outgoing += 1,
             }
-            write_entry(entry)
+            let statement = self.parts[part_index].get_id();
+            if self.day.is_some() {
+                entry.statement = Some(statement.number);
+                entry.settled_at = Some(to_timestamp(statement.time_ms));
+            }
+            entry_numbers[part_index] += 1;
+            write_entry(&entry, EntryId { statement, entry_number: entry_numbers[part_index] })
         };
         let balance = self.summary.opening_minor as i128;
         let mut writer = EntryWriter { committee: &self.committee, balance, write_entry };
-        let (ledger, summary) = (self.committee.ledger_payee(), &self.summary);
-        writer.write_sum(
-            EntryKind::Deposit,
-            Direction::Incoming,
-            ledger,
-            summary.deposited_minor,
-        )?;
+        let ledger = self.committee.ledger_payee();
+        let summaries = self.parts.iter().map(|part| summarize_statement(&self.committee, part));
+        for (part_index, summary) in summaries.clone().enumerate() {
+            let amount = summary.deposited_minor;
+            writer.write_sum(
+                part_index,
+                EntryKind::Deposit,
+                Direction::Incoming,
+                ledger,
+                amount,
+            )?;
+        }
 
         let remainders = self.write_payments(view, &mut writer)?;
-        for (counterparty, amounts) in (0..).map(MemberId).zip(remainders) {
-            for (direction, amount) in
-                [Direction::Incoming, Direction::Outgoing].into_iter().zip(amounts)
-            {
-                writer.write_sum(EntryKind::Undetailed, direction, counterparty, amount.into())?;
+        for (part_index, (summary, remainders)) in summaries.zip(remainders).enumerate() {
+            for (counterparty, amounts) in (0..).map(MemberId).zip(remainders) {
+                for (direction, amount) in
+                    [Direction::Incoming, Direction::Outgoing].into_iter().zip(amounts)
+                {
+                    let kind = EntryKind::Undetailed;
+                    writer.write_sum(part_index, kind, direction, counterparty, amount.into())?;
+                }
+            }
+            for (kind, direction, amount) in [
+                (EntryKind::Release, Direction::Outgoing, summary.released_minor),
+                (EntryKind::Bond, Direction::Incoming, summary.slashed_minor),
+                (EntryKind::Penalty, Direction::Outgoing, summary.slashed_minor),
+                (EntryKind::Reward, Direction::Incoming, summary.rewarded_minor),
+                (EntryKind::RewardLock, Direction::Outgoing, summary.rewarded_minor),
+            ] {
+                writer.write_sum(part_index, kind, direction, ledger, amount)?;
             }
         }
-        for (kind, direction, amount) in [
-            (EntryKind::Release, Direction::Outgoing, summary.released_minor),
-            (EntryKind::Bond, Direction::Incoming, summary.slashed_minor),
-            (EntryKind::Penalty, Direction::Outgoing, summary.slashed_minor),
-            (EntryKind::Reward, Direction::Incoming, summary.rewarded_minor),
-            (EntryKind::RewardLock, Direction::Outgoing, summary.rewarded_minor),
-        ] {
-            writer.write_sum(kind, direction, ledger, amount)?;
-        }
-        if writer.balance != summary.closing_minor as i128 {
+        if writer.balance != self.summary.closing_minor as i128 {
             return Err(io::Error::other("the entries do not add up to the closing balance"));
         }
         Ok(counts)
     }
 
-    /// Writes the period's payments whose details are in `view`. Returns, by counterparty, the
-    /// certified incoming and outgoing sums that they leave unexplained.
+    /// Writes the period's payments whose details are in `view`. Returns, by part and counterparty,
+    /// the certified incoming and outgoing sums that they leave unexplained.
     fn write_payments(
         &self,
         view: &IndexView,
-        writer: &mut EntryWriter<'_, impl FnMut(&StatementEntry<'_>) -> io::Result<()>>,
-    ) -> io::Result<Vec<[u64; 2]>> {
-        let mut remainders: Vec<_> = self
-            .iter_pairs()
-            .map(|(opening, closing)| {
-                [
-                    closing.received.saturating_sub(opening.received),
-                    closing.sent.saturating_sub(opening.sent),
-                ]
-            })
-            .collect();
+        writer: &mut EntryWriter<'_, impl FnMut(usize, StatementEntry<'_>) -> io::Result<()>>,
+    ) -> io::Result<Vec<Vec<[u64; 2]>>> {
+        let compute_sums = |(opening, closing): (SettledPair, &SettledPair)| {
+            [
+                closing.received.saturating_sub(opening.received),
+                closing.sent.saturating_sub(opening.sent),
+            ]
+        };
+        let list_sums = |part| Vec::from_iter(iter_pairs(part).map(compute_sums));
+        let mut remainders = Vec::from_iter(self.parts.iter().map(list_sums));
         self.scan_payments(view, |sequence, row| {
             let is_outgoing = row.direction == Direction::Outgoing;
-            let remainder = &mut remainders[row.counterparty.index()][usize::from(is_outgoing)];
+            let payer = if is_outgoing { self.member } else { row.counterparty };
+            let part_index = self.parts[..self.parts.len() - 1]
+                .partition_point(|part| part.get_sequences(payer).end <= sequence);
+            let remainder =
+                &mut remainders[part_index][row.counterparty.index()][usize::from(is_outgoing)];
             *remainder = remainder
                 .checked_sub(row.amount)
                 .ok_or_else(|| io::Error::other("the history's payments exceed a settled total"))?;
@@ -188,17 +227,26 @@ impl Period {
             let remittance = row.remittance.as_deref();
             let entry =
                 writer.create_entry(kind, row.direction, row.counterparty, row.amount.into());
-            (writer.write_entry)(&StatementEntry {
-                sequence: Some(sequence),
-                id: remittance.map(|texts| Cow::from(&texts.id)),
-                reference: remittance.map(|texts| Cow::from(&texts.reference)),
-                details: RemittanceDetails::new(remittance),
-                saved_at: Some(to_timestamp(row.time_ms)),
-                ..entry
-            })
+            (writer.write_entry)(
+                part_index,
+                StatementEntry {
+                    sequence: Some(sequence),
+                    id: remittance.map(|texts| Cow::from(&texts.id)),
+                    reference: remittance.map(|texts| Cow::from(&texts.reference)),
+                    details: RemittanceDetails::new(remittance),
+                    saved_at: Some(to_timestamp(row.time_ms)),
+                    ..entry
+                },
+            )
         })?;
         Ok(remainders)
     }
+}
+
+/// Iterates over the opening and closing totals with each counterparty, the ledger last.
+fn iter_pairs(statement: &Statement) -> impl Iterator<Item = (SettledPair, &SettledPair)> {
+    let opening_pairs = statement.opening.iter().flat_map(|opening| &opening.pairs).copied();
+    opening_pairs.chain(std::iter::repeat(SettledPair::default())).zip(&statement.closing.pairs)
 }
 
 /// Keeps the running balance.
@@ -208,7 +256,7 @@ struct EntryWriter<'a, F> {
     write_entry: F,
 }
 
-impl<'a, F: FnMut(&StatementEntry<'_>) -> io::Result<()>> EntryWriter<'a, F> {
+impl<'a, F: FnMut(usize, StatementEntry<'_>) -> io::Result<()>> EntryWriter<'a, F> {
     /// Adds the amount to the balance, and returns an entry without the details of a payment.
     fn create_entry(
         &mut self,
@@ -229,19 +277,22 @@ impl<'a, F: FnMut(&StatementEntry<'_>) -> io::Result<()>> EntryWriter<'a, F> {
             amount_minor,
             balance_minor: self.balance,
             saved_at: None,
+            statement: None,
+            settled_at: None,
         }
     }
 
     /// Writes an entry for `amount`, unless that is 0.
     fn write_sum(
         &mut self,
+        part_index: usize,
         kind: EntryKind,
         direction: Direction,
         counterparty: MemberId,
         amount: u128,
     ) -> io::Result<()> {
         let entry = self.create_entry(kind, direction, counterparty, amount);
-        if amount > 0 { (self.write_entry)(&entry) } else { Ok(()) }
+        if amount > 0 { (self.write_entry)(part_index, entry) } else { Ok(()) }
     }
 }
 

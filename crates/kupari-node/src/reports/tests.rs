@@ -9,6 +9,7 @@ use kupari_client::api::{self as json, Direction, EntryKind, Order, Statement};
 use kupari_protocol::api::Failure;
 use kupari_protocol::history::{HistoryBody, HistoryStore};
 use kupari_types::MemberId;
+use kupari_types::ledger::DAY_MS;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -213,4 +214,88 @@ fn statement_adds_up_and_does_not_change_as_the_history_grows() {
     for (period, statement) in &exports {
         assert_eq!(&export_json(&fixture, period), statement);
     }
+}
+
+fn export_text(fixture: &Fixture, period: &Period, format: json::StatementFormat) -> String {
+    let view = fixture.open_reports().open_view(fixture.storage.history.get_end()).unwrap();
+    let mut bytes = Vec::new();
+    export_statement(period, &view, format, &mut bytes).unwrap();
+    String::from_utf8(bytes).unwrap()
+}
+
+#[test]
+fn day_has_the_entries_of_its_statements_and_says_whether_it_is_complete() {
+    use json::StatementFormat::{Camt053, Csv, Json};
+    let mut fixture = Fixture::new(7);
+    let committee = fixture.network.committee.clone();
+    let mut parts = Vec::from_iter((1..=4).map(|number| {
+        fixture.append_entries(20);
+        fixture.settle(number)
+    }));
+    parts.remove(0);
+    parts.iter_mut().for_each(|part| part.closing.block.time_ms += 400 * DAY_MS);
+    let merged =
+        kupari_protocol::api::Statement { closing: parts[2].closing.clone(), ..parts[0].clone() };
+    let summary = summarize_statement(&committee, &merged);
+    let date = jiff::tz::Offset::UTC.to_datetime(summary.settled_at).date();
+    let create_day = |complete| {
+        let day =
+            json::DailyStatement { date, complete, first_number: 2, summary: summary.clone() };
+        Period::new(committee.clone(), merged.clone()).with_day(day, parts.clone())
+    };
+
+    // The CSV rows lack the running balance, which depends on the order.
+    let list_entries = |period: &Period| {
+        let [csv, xml] = [Csv, Camt053].map(|format| export_text(&fixture, period, format));
+        let rows = csv::Reader::from_reader(csv.as_bytes()).into_records().map(Result::unwrap);
+        let rows = rows.filter(|row| !row[2].is_empty()).map(|row| {
+            let cells = Vec::from_iter(&row);
+            [&cells[..8], &cells[9..]].concat().join(",")
+        });
+        let entries = xml.split("<Ntry>").filter_map(|text| text.split_once("</Ntry>"));
+        Vec::from_iter(rows.chain(entries.map(|(entry, _)| entry.to_owned())))
+    };
+    let periods = parts.iter().map(|part| Period::new(committee.clone(), part.clone()));
+    let mut expected = Vec::from_iter(periods.flat_map(|period| list_entries(&period)));
+    let mut entries = list_entries(&create_day(true));
+    expected.sort();
+    entries.sort();
+    assert_eq!(entries, expected);
+
+    for complete in [false, true] {
+        let period = create_day(complete);
+        assert_eq!(period.format_label().ends_with("-incomplete"), !complete);
+        for (format, marker) in
+            [(Json, r#""complete":false"#), (Csv, "incomplete day"), (Camt053, "<LastPgInd>false")]
+        {
+            assert_eq!(export_text(&fixture, &period, format).contains(marker), !complete);
+        }
+        let xml = export_text(&fixture, &period, Camt053);
+        let opening = xml.lines().find(|line| line.contains("OPBD")).unwrap();
+        assert!(opening.contains(&format!("<Dt>{date}</Dt>")), "{opening}");
+    }
+}
+
+#[test]
+fn statement_that_was_opened_with_a_discarded_settlement_replaces_the_discarded_ones() {
+    let mut fixture = Fixture::new(7);
+    fixture.append_entries(20);
+    let mut statement = fixture.settle(1);
+    let first = statement.clone();
+    // The ledger discarded settlements 2 and 3 with their deposits.
+    for (number, deposit) in [(2, 70), (3, 90), (4, 5)] {
+        statement.opening = Some(statement.closing.clone());
+        statement.closing.block.number = number;
+        statement.closing.account.deposited = first.closing.account.deposited + deposit;
+        fixture.append_entry(HistoryBody::Statement(statement.clone().into()), Vec::new());
+    }
+    let view = fixture.open_reports().open_view(fixture.storage.history.get_end()).unwrap();
+    let mut catalog = StatementCatalog::new(&view).unwrap();
+    assert_eq!(Vec::from_iter(catalog.ids.iter().map(|id| id.number)), [1, 4]);
+    let reopened = catalog.read_statement(1).unwrap().clone();
+    assert_eq!(reopened.opening, Some(first.closing));
+    let period = Period::new(fixture.network.committee.clone(), reopened);
+    let text = export_text(&fixture, &period, json::StatementFormat::Json);
+    let Statement { summary, entries, .. } = serde_json::from_str(&text).unwrap();
+    assert_eq!((entries.len(), summary.closing_minor - summary.opening_minor), (1, 5));
 }

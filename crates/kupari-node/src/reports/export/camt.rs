@@ -12,6 +12,7 @@ use kupari_client::api::{Direction, RemittanceDetails, StatementEntry, Statement
 use quick_xml::escape::escape;
 
 use super::describe_closing;
+use crate::reports::statement::EntryId;
 use crate::reports::{IndexView, Period};
 
 /// The schema gives amounts and sums 18 digits.
@@ -55,12 +56,17 @@ pub(super) fn write_document(
     if period.first_number != *number {
         id += &format!("-{number}");
     }
+    let pagination = match period.day.as_ref().is_some_and(|day| !day.complete) {
+        true => "<StmtPgntn><PgNb>1</PgNb><LastPgInd>false</LastPgInd></StmtPgntn>",
+        false => "",
+    };
     write!(
         output,
         "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n\
          <Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:camt.053.001.08\"><BkToCstmrStmt>\n\
          <GrpHdr><MsgId>{id}</MsgId><CreDtTm>{settled_at}</CreDtTm></GrpHdr>\n\
-         <Stmt><Id>{id}</Id><ElctrncSeqNb>{number}</ElctrncSeqNb><CreDtTm>{settled_at}</CreDtTm>\n"
+         <Stmt><Id>{id}</Id>{pagination}\
+         <ElctrncSeqNb>{number}</ElctrncSeqNb><CreDtTm>{settled_at}</CreDtTm>\n"
     )?;
     if let Some(opened_at) = summary.opened_at {
         writeln!(
@@ -75,16 +81,14 @@ pub(super) fn write_document(
          <Ownr><Nm>{member}</Nm></Ownr><Svcr><FinInstnId><Nm>Kupari</Nm>\
          <Othr><Id>kupari-{network_prefix}</Id></Othr></FinInstnId></Svcr></Acct>"
     )?;
-    for (code, amount, time) in [
-        ("OPBD", summary.opening_minor, summary.opened_at.unwrap_or(*settled_at)),
-        ("CLBD", summary.closing_minor, *settled_at),
-    ] {
+    // The date of the previous settlement would be that of `PRCD`, not of `OPBD`.
+    for (code, amount) in [("OPBD", summary.opening_minor), ("CLBD", summary.closing_minor)] {
         writeln!(
             output,
             "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy=\"{currency}\">{}</Amt>\
              <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>{}</Dt></Dt></Bal>",
             format_decimal(amount),
-            time.strftime("%F")
+            settled_at.strftime("%F")
         )?;
     }
     let [credit_sum, debit_sum, total_sum] = compute_sums(summary).map(format_decimal);
@@ -98,22 +102,19 @@ pub(super) fn write_document(
         "<BookgDt><Dt>{0}</Dt></BookgDt><ValDt><Dt>{0}</Dt></ValDt>",
         settled_at.strftime("%F")
     );
-    let mut entry_number = 0;
-    let counts = period.write_entries(view, |entry| {
-        entry_number += 1;
-        write_entry(period, entry, entry_number, &dates, output)
-    })?;
+    let counts =
+        period.write_entries(view, |entry, id| write_entry(period, entry, id, &dates, output))?;
     writeln!(
         output,
         "<AddtlStmtInf>{}</AddtlStmtInf></Stmt>\n</BkToCstmrStmt></Document>",
-        describe_closing(summary, counts)
+        describe_closing(period, counts)
     )
 }
 
 fn write_entry(
     period: &Period,
     entry: &StatementEntry<'_>,
-    entry_number: u64,
+    EntryId { statement, entry_number }: EntryId,
     dates: &str,
     output: &mut impl Write,
 ) -> io::Result<()> {
@@ -133,7 +134,7 @@ fn write_entry(
         write!(output, "<AcctSvcrRef>{}-{sequence}</AcctSvcrRef>", payer.0)?;
     } else {
         // OFX converters need a reference for every entry.
-        write!(output, "<AcctSvcrRef>S{}-{entry_number}</AcctSvcrRef>", period.summary.number)?;
+        write!(output, "<AcctSvcrRef>S{}-{entry_number}</AcctSvcrRef>", statement.number)?;
     }
     let id = entry.id.as_deref();
     let short_id = id.filter(|id| id.chars().count() <= MAX_IDENTIFIER_CHARS);

@@ -16,13 +16,13 @@ use kupari_types::encoding::{decode, encode};
 use kupari_types::text::iter_spellings;
 
 use super::{Class, Key};
-use crate::reports::catalog::DISCARD_OFFSET;
+use crate::reports::catalog::{DISCARD_OFFSET, REOPEN_OFFSET};
 use crate::reports::fingerprint::{INVOICE_INDEX, get_sole_reference};
 use crate::reports::invoice_list::list_invoices;
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 7;
+const FORMAT_VERSION: u32 = 8;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;
@@ -183,6 +183,9 @@ impl SegmentBuilder {
         }
         if let Some(statement) = entry.body.as_statement() {
             summary.statements.push((statement.get_id(), summary.end.offset));
+            if statement.opening.as_ref().is_some_and(|it| !statement.closing.may_follow(it)) {
+                summary.statements.push((statement.get_id(), REOPEN_OFFSET));
+            }
         } else if let HistoryBody::StatementsDiscarded(discarded) = &entry.body {
             let id = StatementId { number: discarded.first_number, time_ms: 0 };
             summary.statements.push((id, DISCARD_OFFSET));

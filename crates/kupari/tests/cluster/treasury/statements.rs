@@ -260,7 +260,14 @@ async fn daily_roll_ups_are_the_sums_of_their_statements_on_every_node() {
         let output = cluster.run_as_member(0, &format!("statement --json --day {date}")).await;
         let export: Statement = serde_json::from_str(&expect_success(output)).unwrap();
         let parts = &statements[day.first_number as usize - 1..expected.number as usize];
-        assert!(export.entries.iter().eq(parts.iter().flat_map(|part| &part.entries)));
+        let entries = parts.iter().flat_map(|Statement { summary, entries, .. }| {
+            entries.iter().cloned().map(|mut entry| {
+                (entry.statement, entry.settled_at) =
+                    (Some(summary.number), Some(summary.settled_at));
+                entry
+            })
+        });
+        assert_eq!(export.entries, Vec::from_iter(entries));
         assert_eq!(export.summary, expected);
     }
     assert!(remaining.is_empty() && statements.len() >= 3);
