@@ -61,6 +61,13 @@ def check_generated_client(directory: Path) -> int:
         cursor = page.next_cursor
     assert isinstance(events["payment.saved"], models.PaymentSavedEvent), events
     assert events["payment.saved"].data.reference == REFERENCE, events
+    assert events["payment.saved"].data.total_minor == "1250", events
+
+    # A later version adds a type, which must not make the generated client reject the page.
+    known_events = [event.to_dict() for event in events.values()]
+    later_event = known_events[0] | {"type": "invoice.disputed", "data": {"invoice": "88"}}
+    page = models.EventPage.from_dict({"data": [later_event, *known_events], "next_cursor": cursor})
+    assert [type(event) for event in page.data] == [models.UnknownEvent, *map(type, events.values())], page
     return number
 
 

@@ -1,6 +1,7 @@
 /** @file What the console keeps of the event feed. Its size does not depend on the event rate. */
 
 /** @import { FeedEvent, ListedPayment, Notice, PaymentEvent } from "./types.js" */
+import { isKnownNotice } from "./notices.js";
 
 export const RECENT_PAYMENT_COUNT = 14;
 const NOTICE_COUNT = 5;
@@ -87,6 +88,8 @@ export class Activity {
   notices = [];
   /** @type {Map<number, Bucket>} By Unix time in seconds. */
   buckets = new Map();
+  /** @type {Map<string, bigint>} The highest `total_minor`, by direction and counterparty. */
+  #totals = new Map();
 
   /** @param {string} member */
   constructor(member) {
@@ -97,12 +100,14 @@ export class Activity {
   addEvents(events) {
     const paymentEvents = events.filter(isPaymentEvent);
     for (const event of paymentEvents) {
-      this.#countEvent(event);
+      if (this.#updateTotal(event)) {
+        this.#countEvent(event);
+      }
     }
     const newest = paymentEvents.slice(-RECENT_PAYMENT_COUNT).reverse();
     this.addPayments(newest.map((event) => convertEvent(event, this.#member)));
     for (const event of events) {
-      if (!isPaymentEvent(event)) {
+      if (!isPaymentEvent(event) && isKnownNotice(event)) {
         this.#addNotice(event);
       }
     }
@@ -163,6 +168,21 @@ export class Activity {
     const keys = new Set(payments.map(createKey));
     const earlier = this.recentPayments.filter((payment) => !keys.has(createKey(payment)));
     this.recentPayments = [...payments, ...earlier].slice(0, RECENT_PAYMENT_COUNT);
+  }
+
+  /**
+   * Returns whether `event` reports new money. After a rollback, the feed repeats earlier payments.
+   * @param {PaymentEvent} event
+   */
+  #updateTotal(event) {
+    const key =
+      event.type === "payment.saved" ? `to ${event.data.payee}` : `from ${event.data.payer}`;
+    const total = BigInt(event.data.total_minor ?? 0);
+    const isNew = total > (this.#totals.get(key) ?? 0n);
+    if (isNew) {
+      this.#totals.set(key, total);
+    }
+    return isNew;
   }
 
   /** @param {PaymentEvent} event */

@@ -31,11 +31,18 @@ const DESCRIPTIONS = {
     `The balance is back at ${formatAmount(available_minor)}.`,
   "member.rolled_back": () =>
     "Your servers lost their latest records. Check the waiting payments: some may be on hold or missing.",
+  "member.restarted": () =>
+    "All of your servers restarted. If they were restored from a snapshot, enter your latest waiting payments again.",
   "statement.created": ({ number }) => `Statement ${number} is ready.`,
   "statement.discarded": () => "A restore of the ledger discarded your latest statements.",
 };
 
-/** @param {Notice[]} notices Those of unknown types are skipped. */
+/** @param {{type: string}} event Later versions add types. */
+export function isKnownNotice({ type }) {
+  return Object.hasOwn(DESCRIPTIONS, type);
+}
+
+/** @param {Notice[]} notices */
 export function createNoticeItems(notices) {
   return notices.flatMap(({ type, data, timestamp }) => {
     const text = DESCRIPTIONS[type]?.(data);

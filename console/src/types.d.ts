@@ -90,7 +90,7 @@ export interface Notice {
   };
 }
 
-export type PaymentEvent = { timestamp: string } & (
+export type PaymentEvent = { timestamp: string; data: { total_minor?: string } } & (
   | { type: "payment.received"; data: Omit<PaymentFields, "payee" | "status"> }
   | {
       type: "payment.missing_range";

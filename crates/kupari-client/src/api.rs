@@ -15,7 +15,7 @@ pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, Ne
 pub use check::{DuplicateQuery, PaymentCheck, PaymentCheckList};
 pub use event::{
     AccountChange, BalanceCrossing, DiscardedStatements, Event, EventData, EventPage,
-    FeedCorrection, LATEST_CURSOR, MissingRange, ReceivedPayment, Rollback,
+    FeedCorrection, LATEST_CURSOR, MissingRange, ReceivedPayment, Restart, Rollback, WithTotal,
 };
 pub use jiff::Timestamp;
 pub use jiff::civil::Date;

@@ -2,6 +2,7 @@
 
 pub mod amount;
 pub mod api;
+pub mod feed;
 mod http;
 mod ledger;
 mod member;

@@ -64,6 +64,10 @@ pub enum ViolationKind {
     MissingEvent,
     /// A rollback was not reported, or one was reported that did not happen.
     WrongRollbackReport,
+    /// An accepted payment is gone, and no `member.restarted` tells the client to submit it again.
+    UnreportedLoss,
+    /// A `total_minor` is not the sum of its events, or crediting its increases gives another amount.
+    WrongTotal,
     /// A balance is not the sum of the events before its cursor.
     BalanceDiffersFromFeed,
     /// A listing omits, repeats or invents a payment.

@@ -222,7 +222,7 @@ impl Demo<'_> {
         let page = client.call(|node| node.get_events(None, 10_000, Duration::ZERO)).await?;
         Ok(page.data.into_iter().find_map(|event| match event.data {
             EventData::Received(payment) if payment.payer == self.devnet.get_name(payer) => {
-                Some(payment.reference.unwrap_or_default())
+                Some(payment.subject.reference.unwrap_or_default())
             }
             _ => None,
         }))

@@ -107,6 +107,8 @@ pub(crate) struct Item {
     pub direction: Option<String>,
     #[serde(deserialize_with = "parse_string")]
     pub amount_minor: u64,
+    #[serde(deserialize_with = "parse_string")]
+    pub total_minor: u128,
     pub reference: Option<String>,
     pub status: Option<Status>,
     pub sequence: Option<u64>,

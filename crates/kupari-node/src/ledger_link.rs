@@ -12,9 +12,7 @@ use kupari_files::{HeightStore, read_uptime_ms};
 use kupari_protocol::Input;
 use kupari_protocol::watcher::LedgerLinkEvent;
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::ledger::api::{
-    DepositQuery, Outcome, Problem, SettlementQuery, TransactionStatus,
-};
+use kupari_types::ledger::api::{Outcome, Problem, SettlementQuery, TransactionStatus};
 use kupari_types::ledger::{HeightAnswer, ObservedView, SettlementList, Transaction};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -48,7 +46,6 @@ pub struct LedgerLink {
     /// By the kind of transaction and whether it is large, so that none displaces another.
     upload_permits: HashMap<(Discriminant<Transaction>, bool), Arc<Semaphore>>,
     settlement_fetch: Option<AbortOnDropHandle<()>>,
-    deposit_fetch: Option<AbortOnDropHandle<()>>,
     /// Counts the submitted checkpoints and fraud proofs.
     submission_count: watch::Sender<u64>,
     /// By nonce.
@@ -81,7 +78,6 @@ impl LedgerLink {
             submissions: JoinSet::new(),
             upload_permits: HashMap::new(),
             settlement_fetch: None,
-            deposit_fetch: None,
             submission_count: watch::Sender::default(),
             height_queries: HashMap::new(),
             height_store: height_store.into(),
@@ -138,19 +134,6 @@ impl LedgerLink {
                 Err(error) => warn!(query.last, %error, "cannot fetch settlements"),
             }
         })));
-    }
-
-    /// The same for deposits.
-    pub fn fetch_deposits(&mut self, query: DepositQuery) {
-        if self.deposit_fetch.as_ref().is_none_or(|task| task.is_finished()) {
-            let (client, inputs) = (self.client.clone(), self.input_sender.clone());
-            self.deposit_fetch = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-                match client.list_deposits(&query).await {
-                    Ok(list) => drop(inputs.send(Input::Deposits(list)).await),
-                    Err(error) => warn!(%error, "cannot fetch deposits"),
-                }
-            })));
-        }
     }
 
     /// Makes at most one attempt. The core repeats a transaction until a view shows its effect.

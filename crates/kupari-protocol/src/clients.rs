@@ -24,16 +24,6 @@ use std::io;
 use kupari_replication::Term;
 use kupari_types::text::may_have_equivalent;
 
-use aliases::{find_alias_payment, resolve_quoted_key};
-use anchoring::{Answer, HeldAnswers};
-use cancellations::{Cancellations, needs_backup};
-use capacity::ReservedFunds;
-use lookups::Lookups;
-use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
-use submit::Submit;
-use unbacked_failures::UnbackedFailures;
-use views::{create_listing, find_id_failures, get_balance, get_payment, get_receipt};
-
 use crate::api::{
     AccountRequest, AlertVersion, COMMIT_TIMEOUT_MS, CheckVersion, Cursor, EventStart, FeedRequest,
     MAX_EVENT_LIMIT, MemberStatus, QueueRequest, Request, RequestError, Response,
@@ -43,17 +33,26 @@ use crate::catch_up::audit::import_receipt;
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
 use crate::feed::backfill::Backfill;
-use crate::history::query::{PaymentSearch, contains_cursor, read_events};
+use crate::history::events::{EventReader, PageQuery, contains_cursor};
+use crate::history::query::PaymentSearch;
 use crate::history::{HistoryPosition, IdState, catch_damage};
 use crate::node_io::Origin;
 use crate::payments::Payments;
 use crate::payments::failure_backup::FailureBackup;
 use crate::payments::failures::has_uncommitted_failure;
 use crate::payments::record::PaymentsRecord;
-use crate::state::Committed;
-use crate::state::Recovery;
+use crate::state::{Committed, Recovery};
 use crate::step::Step;
 use crate::step::gate::{Action, CallId};
+use aliases::{find_alias_payment, resolve_quoted_key};
+use anchoring::{Answer, HeldAnswers};
+use cancellations::{Cancellations, needs_backup};
+use capacity::ReservedFunds;
+use lookups::Lookups;
+use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
+use submit::Submit;
+use unbacked_failures::UnbackedFailures;
+use views::{create_listing, find_id_failures, get_balance, get_payment, get_receipt};
 
 /// The number of calls, and of payments in them, beyond which submissions are turned away.
 const MAX_CALLS: usize = 20_000;
@@ -66,7 +65,7 @@ const RESERVED_CALLS: usize = 8_192;
 
 enum Work {
     Submit(Submit),
-    Events { after: EventStart, limit: u32 },
+    Events { after: EventStart, query: PageQuery },
     Answer { answer: Answer, needs_backup: bool },
     Other(Request),
 }
@@ -117,6 +116,7 @@ pub(crate) struct Clients {
     /// Calls that wait at the gate, oldest first, with the time at which each fails.
     gated: BTreeMap<CallId, (Call, u64)>,
     lookups: Lookups,
+    event_reader: EventReader,
     /// Calls that wait for the history to grow, or for their time to pass.
     waiting: Vec<Call>,
     /// The history's end when `waiting` was last examined.
@@ -287,9 +287,10 @@ impl Clients {
                 let funds = &mut self.reserved_funds;
                 Work::Submit(Submit::accept(step, committed, funds, vec![*payment])?)
             }
-            Request::Feed(FeedRequest::GetEvents { after, limit, .. }) => {
-                Work::Events { after, limit: limit.clamp(1, MAX_EVENT_LIMIT) }
-            }
+            Request::Feed(FeedRequest::GetEvents { after, limit, .. }) => Work::Events {
+                after,
+                query: PageQuery::new(limit.clamp(1, MAX_EVENT_LIMIT) as usize),
+            },
             Request::Queue(QueueRequest::Cancel { ref mut id, may_cancel_withdrawal }) => {
                 if let Err(error) =
                     catch_damage(cancel_payment(step, committed, id, may_cancel_withdrawal))?
@@ -524,15 +525,21 @@ impl Clients {
                     catch_damage(submit.create_response(step, committed, finished))
                 })
                 .transpose()?,
-            Work::Events { after, limit } => {
+            Work::Events { after, query } => {
                 let cursor = match *after {
                     EventStart::Cursor(cursor) => cursor,
                     EventStart::Latest => {
                         Cursor { position: committed.history.get_end(), ..Cursor::default() }
                     }
                 };
-                let page = read_events(committed.history, cursor, *limit as usize);
-                let (events, next_cursor) = match catch_damage(page)? {
+                let page = self.event_reader.read_page(
+                    committed.history,
+                    &step.committee,
+                    committed.state,
+                    cursor,
+                    query,
+                );
+                let (events, next_cursor) = match catch_damage(page)?.flatten() {
                     Ok(page) => page,
                     Err(error) => {
                         step.respond(call.origin, Err(error));

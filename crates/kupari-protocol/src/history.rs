@@ -4,12 +4,14 @@
 //! sequence, so a cursor is valid on every node, and idempotency is a lookup in its index.
 
 mod entry;
+pub(crate) mod events;
 pub(crate) mod evicted;
 pub(crate) mod forgotten;
 mod memory;
 pub(crate) mod query;
 mod record;
 mod sink;
+pub(crate) mod totals;
 
 use std::io;
 use std::sync::Arc;
@@ -26,6 +28,7 @@ pub use entry::{
 pub use memory::MemoryHistory;
 pub(crate) use record::HistoryRecord;
 pub(crate) use sink::HistorySink;
+pub use totals::FeedCheckpoint;
 
 /// A boundary between entries. The default value is the beginning.
 #[derive(

@@ -25,51 +25,50 @@ use std::sync::Arc;
 
 use kupari_replication::{Replica, Term};
 use kupari_types::crypto::Signer;
-use kupari_types::ledger::api::DepositList;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
 use kupari_types::{CutEntry, Digest, MemberId, Time};
 
+use crate::Effect;
 use crate::aggregation::aggregator::Aggregator;
 use crate::aggregation::endorser::Endorser;
 use crate::aggregation::lock_completer::LockCompleter;
+use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::ranking::Ranking;
 use crate::aggregation::relay::Relay;
 use crate::aggregation::topology::LinkReporter;
+use crate::api::Request;
 use crate::catch_up::abstention::Abstainer;
 use crate::catch_up::audit::{Auditor, HeadGossip};
 use crate::catch_up::cut_sync::CatchUp;
 use crate::catch_up::recovery::LockRecovery;
-use crate::chain::seals::Seals;
-use crate::chain::view_age::HeightBound;
-use crate::clients::Clients;
-use crate::feed::backfill::Backfill;
-use crate::feed::imports::Importer;
-use crate::feed::incoming::Feed;
-use crate::feed::page_check::PageChecker;
-use crate::feed::statements::StatementKeeper;
-use crate::migration::feed_correction::FeedCorrector;
-use crate::payer::Payer;
-use crate::step::Step;
-use crate::step::gate::{Gate, Released};
-use crate::step::ledger_clock::LedgerClock;
-use jobs::JobQueue;
-
-use crate::Effect;
-use crate::aggregation::pacemaker::Pacemaker;
-use crate::api::Request;
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
 use crate::chain::ledger_cut::observe_update;
 use crate::chain::named_blocks::sample_named_blocks;
+use crate::chain::seals::Seals;
+use crate::chain::view_age::HeightBound;
+use crate::clients::Clients;
 use crate::failover::SessionTag;
+use crate::feed::backfill::Backfill;
+use crate::feed::checkpoints::FeedCheckpointer;
+use crate::feed::imports::Importer;
+use crate::feed::incoming::Feed;
+use crate::feed::page_check::PageChecker;
+use crate::feed::stalls::FeedStalls;
+use crate::feed::statements::StatementKeeper;
 use crate::history::HistoryEntry;
 use crate::message::{AggregationMessage, Bundle};
+use crate::migration::feed_correction::FeedCorrector;
 use crate::node_io::Origin;
+use crate::payer::Payer;
 use crate::payments::Payments;
 use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, Record, Recovery};
-use crate::step::StepOptions;
+use crate::step::gate::{Gate, Released};
+use crate::step::ledger_clock::LedgerClock;
+use crate::step::{Step, StepOptions};
 use crate::watcher::SettlementStall;
+use jobs::JobQueue;
 
 pub(crate) struct Leader {
     term: Term,
@@ -86,6 +85,7 @@ pub(crate) struct Leader {
     lock_completer: LockCompleter,
     catch_up: CatchUp,
     feed: Feed,
+    feed_checkpointer: FeedCheckpointer,
     feed_corrector: FeedCorrector,
     backfill: Backfill,
     importer: Importer,
@@ -132,10 +132,11 @@ impl Leader {
             lock_completer: LockCompleter::new(member_count),
             catch_up: CatchUp::default(),
             feed: Feed::new(&step),
+            feed_checkpointer: FeedCheckpointer::default(),
             feed_corrector: FeedCorrector::default(),
             backfill: Backfill::default(),
             importer: Importer::default(),
-            statements: StatementKeeper::new(&step),
+            statements: StatementKeeper::new(&mut step),
             page_checker: PageChecker::new(&step),
             auditor: Auditor::new(&mut step),
             head_gossip: HeadGossip::default(),
@@ -231,8 +232,8 @@ impl Leader {
         self.settlement_stall = stall;
     }
 
-    pub fn handle_deposits(&mut self, list: DepositList) {
-        self.statements.handle_deposits(&mut self.step, list);
+    pub fn set_feed_stalls(&mut self, stalls: FeedStalls) {
+        self.backfill.inherited_stalls = stalls;
     }
 
     pub fn handle_settlements(&mut self, list: SettlementList) {
@@ -315,6 +316,7 @@ impl Leader {
             committed.state,
         );
         self.statements.advance(step);
+        self.feed_checkpointer.advance(step, committed)?;
         self.feed_corrector.advance(step, committed)?;
         self.payer.advance(
             step,

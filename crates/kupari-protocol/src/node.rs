@@ -26,6 +26,7 @@ use transfer::Transfer;
 use crate::Tuning;
 use crate::api::{Request, RequestError};
 use crate::failover::{SessionTag, UplinkMonitor, Witness, WitnessCaller};
+use crate::feed::stalls::FeedStalls;
 use crate::history::{HistoryPosition, HistoryStore};
 use crate::leader::Leader;
 use crate::message::{Bundle, NodeMessage, PeerMessage};
@@ -100,6 +101,7 @@ pub struct Node<H> {
     history: H,
     /// The log size at which the next snapshot is taken.
     snapshot_threshold: usize,
+    feed_stalls: FeedStalls,
     leader: Option<Leader>,
     is_standby: bool,
     witness: Witness,
@@ -162,6 +164,7 @@ impl<H: HistoryStore> Node<H> {
             watcher: Watcher::new(committee.clone(), options.member, options.replica),
             leaderless_state: None,
             snapshot_threshold: 0,
+            feed_stalls: FeedStalls::default(),
             leader: None,
             transfer: Transfer::default(),
             repair_request: None,
@@ -277,11 +280,6 @@ impl<H: HistoryStore> Node<H> {
                 self.handle_stored_height(height, age_ms)
             }
             Input::LedgerLink(event) => self.handle_ledger_link_event(event),
-            Input::Deposits(list) => {
-                if let Some(leader) = &mut self.leader {
-                    leader.handle_deposits(list);
-                }
-            }
             Input::Settlements(list) => {
                 if let Some(leader) = &mut self.leader {
                     leader.handle_settlements(list);
@@ -329,6 +327,7 @@ impl<H: HistoryStore> Node<H> {
         self.update_leadership()?;
         self.watch_ledger()?;
         self.take_snapshot_if_due();
+        self.feed_stalls.sample_state(&self.committee, &self.committed, self.now.monotonic_ms);
         self.advance_history_repair(now.monotonic_ms);
         self.forwarder.advance(now.monotonic_ms, &mut self.effects);
         self.drain_replica();
@@ -518,6 +517,7 @@ impl<H: HistoryStore> Node<H> {
         let leader =
             self.leader.insert(Leader::new(options, self.signer.clone(), term, last_index));
         leader.set_session_tag(SessionTag::new(&self.options));
+        leader.set_feed_stalls(self.feed_stalls.clone());
         leader.set_height_bound(self.height_poller.bound);
         if let Some(update) = &self.ledger_update {
             leader.handle_ledger_update(update, &self.ledger_clock);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kupari_replication::Write;
 use kupari_types::MemberId;
-use kupari_types::ledger::api::{DepositList, DepositQuery, SettlementQuery};
+use kupari_types::ledger::api::SettlementQuery;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, ReplicaId, SettlementList, Transaction};
 
 use crate::WitnessTable;
@@ -52,8 +52,6 @@ pub enum Input {
     WitnessTableStored,
     /// The verified answer to an [`Effect::FetchSettlements`].
     Settlements(SettlementList),
-    /// The verified answer to an [`Effect::FetchDeposits`].
-    Deposits(DepositList),
     /// The clients of these calls have disconnected, so nobody waits for the answers.
     RequestsAbandoned(Vec<RequestId>),
 }
@@ -88,8 +86,6 @@ pub enum Effect {
     CheckPage(PageCheck),
     /// Asks the ledger for settlements. The node repeats this until it gets [`Input::Settlements`].
     FetchSettlements(SettlementQuery),
-    /// Asks the ledger for deposits. The node repeats this until it gets [`Input::Deposits`].
-    FetchDeposits(DepositQuery),
 }
 
 /// A message between the nodes of one member, which trust each other.

@@ -12,6 +12,9 @@ pub struct Tuning {
     pub snapshot_log_bytes: usize,
     /// The amount of history in one message to a sibling that is catching up.
     pub history_page_bytes: u64,
+    /// The history between two checkpoints of the feed's totals, which a page of events may have to
+    /// scan. It must exceed a checkpoint, which takes at most 20 bytes per member.
+    pub feed_checkpoint_bytes: u64,
     /// The memory for other members' applied batches. A peer that is further behind gets a cut.
     pub recent_bytes: usize,
     /// The largest batch that this member builds, at most [`MAX_BATCH_PAYMENTS`].
@@ -46,6 +49,7 @@ impl Default for Tuning {
             replication: Timeouts::default(),
             snapshot_log_bytes: 2 << 20,
             history_page_bytes: 1 << 20,
+            feed_checkpoint_bytes: 256 << 10,
             recent_bytes: 4 << 20,
             max_batch_payments: MAX_BATCH_PAYMENTS,
             max_queued_payments: 250_000,

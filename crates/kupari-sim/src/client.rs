@@ -1,6 +1,7 @@
 //! A member's own systems: they pay, retry on any node, follow the feed, and check every answer.
 
 mod books;
+mod consumer;
 mod feed;
 mod payments;
 
@@ -13,6 +14,8 @@ use kupari_types::{CertificateVerifier, MemberId, Remittance};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use self::consumer::Consumer;
+pub(crate) use self::consumer::TotalKey;
 use self::feed::Feed;
 pub(crate) use self::payments::TrackedPayment;
 use crate::config::MAX_CLOCK_SKEW_MS;
@@ -33,6 +36,7 @@ pub(crate) struct Client {
     member: MemberId,
     pub payments: Vec<TrackedPayment>,
     pub feed: Feed,
+    pub consumer: Consumer,
     pub latest_balance: Option<Balance>,
     /// The `waiting_on` of the latest member status.
     pub waiting_reason: Option<String>,
@@ -44,6 +48,8 @@ pub(crate) struct Call {
     pub sent_ms: u64,
     /// The member's rollbacks before `sent_ms`.
     rollback_count: u32,
+    /// The restart events that the client had read by then.
+    restart_count: usize,
     kind: CallKind,
 }
 
@@ -79,6 +85,7 @@ impl Client {
             member,
             payments: Vec::new(),
             feed: Feed::default(),
+            consumer: Consumer::default(),
             latest_balance: None,
             waiting_reason: None,
         }
@@ -332,6 +339,7 @@ impl Simulation {
         let call = Call {
             sent_ms: self.queue.now_ms(),
             rollback_count: self.checker.get_rollback_count(self.groups[group].member),
+            restart_count: self.groups[group].client.consumer.get_restart_count(),
             kind,
         };
         for host in hosts {

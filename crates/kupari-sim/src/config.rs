@@ -74,6 +74,7 @@ fn choose_tuning(rng: &mut SimulationRng) -> Tuning {
     Tuning {
         snapshot_log_bytes: choose(rng, &[1, 20_000, default.snapshot_log_bytes]),
         history_page_bytes: choose(rng, &[1, 5_000, default.history_page_bytes]),
+        feed_checkpoint_bytes: 3_000,
         recent_bytes: choose(rng, &[0, 10_000, default.recent_bytes]),
         max_batch_payments: choose(rng, &[1, 4, default.max_batch_payments]),
         max_queued_payments: choose(rng, &[10, default.max_queued_payments]),

@@ -305,7 +305,6 @@ impl Simulation {
                 let peers = self.committee.members().filter(|&member| member != sender);
                 self.send_to_peers(id.host, peers, message)?;
             }
-            Effect::FetchDeposits(query) => self.send_deposits(id, query),
             Effect::FetchSettlements(query) => self.send_settlements(id, query),
             Effect::SendSibling { to, message } => self.send_to_sibling(id.host, to, &message),
             Effect::Write(write) => {

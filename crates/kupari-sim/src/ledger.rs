@@ -6,10 +6,9 @@ mod storage;
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use kupari_contract::{AdmissionError, Contract, DepositIndex, MemoryLedger};
+use kupari_contract::{AdmissionError, Contract, MemoryLedger};
 use kupari_protocol::Input;
 use kupari_types::crypto::{Signature, Signer};
-use kupari_types::ledger::api::DepositQuery;
 use kupari_types::ledger::api::Outcome as TransactionOutcome;
 use kupari_types::ledger::{
     AcceptedHeads, HeightAnswer, LedgerStatement, LedgerUpdate, LedgerView, SignedTransaction,
@@ -21,7 +20,7 @@ use rand::RngExt;
 use self::settlements::Settlements;
 use self::storage::Storage;
 use crate::crypto::{RecordingSigner, get_ledger_keys};
-use crate::host::{HostId, ProcessId};
+use crate::host::HostId;
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{Event, START_UNIX_MS, Simulation};
 
@@ -125,18 +124,6 @@ impl Simulation {
             let input =
                 Input::LedgerHeight(HeightAnswer { nonce, height: self.ledger.view().height });
             let event = Event::Deliver(process.id, input.into());
-            self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
-        }
-    }
-
-    pub fn send_deposits(&mut self, process: ProcessId, query: DepositQuery) {
-        let (mut index, transfers) =
-            (DepositIndex::default(), self.ledger.server.contract().transfers());
-        index.extend(&self.committee, self.ledger.view(), transfers);
-        if let Some(list) = index.list_deposits(query)
-            && self.ledger.is_reachable(process.host)
-        {
-            let event = Event::Deliver(process, Input::Deposits(list).into());
             self.queue.schedule(self.rng.random_range(1..=MAX_DELAY_MS), event);
         }
     }

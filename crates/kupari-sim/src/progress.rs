@@ -8,7 +8,7 @@ use kupari_protocol::history::HistoryStore;
 use kupari_types::ledger::{AccountStatus, Transaction};
 use kupari_types::{Digest, MemberId};
 
-use crate::client::{AMOUNT_UNIT, TrackedPayment};
+use crate::client::{AMOUNT_UNIT, TotalKey, TrackedPayment};
 use crate::report::{Outcome, require, violation};
 use crate::simulation::Simulation;
 
@@ -180,6 +180,15 @@ impl Simulation {
             Progress,
             "the feed of member {member} has {actual} of {expected} from {payer}"
         );
+        for (payer, payee) in [(payer, member), (member, payer)] {
+            let credited = group.client.consumer.get_credited_total(TotalKey::Pair(payer, payee));
+            let expected = cut.get_totals(payer).get(payee);
+            require!(
+                credited == expected.into(),
+                Progress,
+                "the client of member {member} has booked {credited} of {expected} from {payer} to {payee}"
+            );
+        }
         require!(
             group.client.feed.count_undetailed(payer) == 0 || !self.checker.is_intact(payer),
             Progress,

@@ -42,11 +42,13 @@ pub fn get_encoded_size<T: BorshSerialize + ?Sized>(value: &T) -> usize {
     borsh::object_length(value).expect("the length of a value in memory fits in usize")
 }
 
-pub(crate) fn create_decode_error(message: &'static str) -> io::Error {
+/// Returns the error of malformed input.
+pub fn create_decode_error(message: &'static str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
-pub(crate) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+/// Appends `value` in LEB128.
+pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         output.push(value as u8 | 0x80);
         value >>= 7;
@@ -56,7 +58,7 @@ pub(crate) fn write_varint(output: &mut Vec<u8>, mut value: u64) {
 
 /// Consumes one LEB128 integer. Returns `None` if it is truncated, overlong or above `u64::MAX`.
 #[inline]
-pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
+pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for (index, &byte) in input.iter().take(10).enumerate() {
         value |= u64::from(byte & 0x7f) << (7 * index);

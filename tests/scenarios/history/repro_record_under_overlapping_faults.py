@@ -3,7 +3,7 @@
 """Every answer that clients get under overlapping faults keeps the promises of the manual.
 
 Clients pay, withdraw, deposit, cancel and read, while nodes and the ledger are killed, paused and cut off, and nodes lose disks. The ledger
-is restored from the members, one member is restored from a backup, and one closes. `--control` injects no fault.
+loses its disk too, one member is restored from a backup, and one closes. `--control` injects no fault.
 With `--self-test`, the checker must also detect each corruption of the record in record_corruptions.py.
 """
 
@@ -41,7 +41,7 @@ def inject_faults(injector):
     for member, nodes in enumerate(members):
         injector.save_disks(member)
         injector.save_backup(generator.choice(nodes))
-    injector.restore_ledger()
+    injector.erase_ledger_disk()
     injector.inject_random_faults(2 * PHASE_SECONDS)
     if not injector.check_recovery():
         return False

@@ -1,5 +1,6 @@
 """One corrupt byte in an old history entry makes a one-node member drop its intact queue at the next read.
 
+The feed after that entry stays readable with its totals, and the whole feed is readable once the byte is back.
 `--control` leaves the byte unchanged.
 """
 
@@ -24,6 +25,8 @@ def reproduce_bug():
                 node.call_api("POST", "/v1/payments/bulk?wait=30s", rows, 40).status in (200, 201),
                 "the bulk request succeeds",
             )
+        cursor = require_value(node.call_api("GET", "/v1/balance").body.get("cursor"), "the balance has a cursor")
+        submit_saved_payment(node, "last", "member-1", 2)
         submit_saved_payment(node, "withdrawal", "ledger", 500)
         submit_saved_payment(node, "tagged", "member-2", 5, metadata={"account": "4711"})
         require_value(
@@ -50,6 +53,16 @@ def reproduce_bug():
         print_log(summary)
         if queued_minor != "700":
             return f"an acknowledged payment in the intact log is lost: {summary}"
+        page = node.call_api("GET", f"/v1/events?after={cursor}", timeout=10).body
+        totals = [event["data"]["total_minor"] for event in page.get("data", []) if event["type"] == "payment.saved"]
+        if totals != ["40002", "500", "5"]:
+            return f"the feed after the damaged entry is {page}"
+        if not IS_CONTROL:
+            invert_byte(os.path.join(node.data_directory, "history"), 5000)
+        if (saved_count := len(list_events(node, "payment.saved"))) != 40003:
+            return f"the feed has {saved_count} saved payments, expected 40003"
+        if rollbacks := list_events(node, "member.rolled_back"):
+            return f"the feed reports {rollbacks} for an intact log"
 
 
 run_reproduction(reproduce_bug)

@@ -1,11 +1,12 @@
 # fixed:
-# open: --lost-settlements
-"""After a restore, two releases of a closed account return as one event, whose id is that of the second.
+# fixed: --lost-settlements
+"""After a restore, two releases of a closed account are debited once, although they return as one event.
 
 The member is backed up and closes. It is then paid 5 while it is down, which the ledger releases too.
 `--control` keeps it running meanwhile. With `--lost-settlements`, the ledger loses its settlement files before the restore.
 """
 
+from support.feed_totals import credit_events
 from support.prelude import *
 
 
@@ -16,14 +17,13 @@ def reproduce_bug():
         def read_releases(expected_total):
             def list_releases():
                 events = [event for event in node.read_feed() or [] if event["type"] == "account.released"]
-                amounts = {event["id"]: int(event["data"]["amount_minor"]) for event in events}
-                return sum(amounts.values()) == expected_total and amounts
+                return sum(int(event["data"]["amount_minor"]) for event in events) == expected_total and events
 
             return require_value(wait_until(list_releases, 60, 0.5), f"the feed's releases sum to {expected_total}")
 
         backup_directory = create_backup(cluster, node)
         close_account(cluster, 0)
-        known_amounts = read_releases(DEPOSIT)
+        known_events = read_releases(DEPOSIT)
         if not IS_CONTROL:
             node.kill()
         submit_saved_payment(payer, "late", "member-0", 5)
@@ -34,16 +34,16 @@ def reproduce_bug():
             "the ledger releases the payment",
         )
         if IS_CONTROL:
-            known_amounts = read_releases(DEPOSIT + 5)
+            known_events = read_releases(DEPOSIT + 5)
         node.kill()
         if "--lost-settlements" in sys.argv:
             for path in pathlib.Path(cluster.ledger.data_directory).glob("settlements/*.settlement"):
                 path.unlink()
         restore_node(cluster, node, backup_directory)
         node.start()
-        total = sum({**read_releases(DEPOSIT + 5), **known_amounts}.values())
+        total = sum(credit_events(known_events + read_releases(DEPOSIT + 5)).values())
         if total != DEPOSIT + 5:
-            return f"a client that skips known event ids debits {total} for releases of {DEPOSIT + 5}"
+            return f"a client that follows total_minor debits {total} for releases of {DEPOSIT + 5}"
 
 
 run_reproduction(reproduce_bug)

@@ -1,6 +1,6 @@
-# open:
-# open: --power-loss
-"""A rollback that the node cannot notice loses an accepted payment, and the feed has no `member.rolled_back`.
+# fixed:
+# fixed: --power-loss
+"""A rollback that the node cannot notice loses an accepted payment, and no new event tells the client to submit it again.
 
 A member's only node accepts a payment without a quorum, so no header follows it. Its volume is then reverted to a snapshot.
 --power-loss reverts only `durable-end`, as a power loss can, and zeroes the log's later frames.
@@ -40,6 +40,7 @@ def reproduce_bug() -> str | None:
         submit_unfunded_payment(node, "earlier")
         snapshot_directory = cluster.copy_disks(0)[0]
         submit_unfunded_payment(node, "lost")
+        restart_count = len(list_events(node, "member.restarted"))
         if "--power-loss" in sys.argv:
             destroy_log_end(node, snapshot_directory)
         else:
@@ -47,8 +48,10 @@ def reproduce_bug() -> str | None:
         cluster.partition_members()
         node.start()
         require_value(cluster.wait_until_ready([node], 60), "member 0 is ready")
-        if node.get_payment_status("lost") == "not_found" and not list_events(node, "member.rolled_back"):
-            return "a payment that got 202 is not_found, and the feed has no member.rolled_back"
+        if len(list_events(node, "member.restarted")) != restart_count + 1:
+            return (
+                f"a payment that got 202 is {node.get_payment_status('lost')}, and the feed has no new member.restarted"
+            )
         return None
 
 

@@ -1,5 +1,4 @@
-# open:
-"""A `payment.missing_range` must contain the payments whose sum it reports.
+"""A client credits a dishonest payer's certified total, although a range's sequence numbers omit one of its payments.
 
 The dishonest member pays member-0 three times while that is down. The others restart, so member-0 gets only the total. The payer
 answers its queries with the second receipt alone. With --control, it answers with the first.
@@ -16,6 +15,7 @@ from support.dishonest_member import (
     run_reproduction,
     wait_until,
 )
+from support.feed_totals import credit_events
 
 AMOUNTS = [1, 20, 300]
 
@@ -40,14 +40,11 @@ def reproduce_fault():
         def list_ranges():
             return [event["data"] for event in payee.read_feed() or [] if event["type"] == "payment.missing_range"]
 
-        for reported in require_value(wait_until(list_ranges, 150, 1), "the feed reports a range"):
-            print_log([(event["type"], event["data"]) for event in payee.read_feed() or []])
-            first, last = int(reported["first_sequence"]), int(reported["last_sequence"])
-            expected = sum(AMOUNTS[first - 1 : last])
-            if int(reported["amount_minor"]) != expected:
-                return (
-                    f"the range from {first} to {last} has the amount {reported['amount_minor']}, expected {expected}"
-                )
+        require_value(wait_until(list_ranges, 150, 1), "the feed reports a range")
+        events = require_value(wait_until(payee.read_feed, 20), "the feed is readable")
+        print_log([(event["type"], event["data"]) for event in events])
+        if (credited := sum(credit_events(events).values())) != sum(AMOUNTS):
+            return f"the client credits {credited}, expected {sum(AMOUNTS)}"
 
 
 run_reproduction(reproduce_fault)

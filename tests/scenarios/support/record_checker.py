@@ -5,6 +5,8 @@ import collections
 import datetime
 import itertools
 
+from support.feed_totals import credit_events, find_total_key
+
 FAILED, PAID = ("refused", "cancelled", "expired"), ("saved", "settled")
 FINAL = FAILED + PAID
 RANKS = {
@@ -413,6 +415,49 @@ class Checker:
             if position < (expected := self.get_known_position(call["member"], call["start"])):
                 self.add_violation(kind, call["node"], format_clock(call["start"]), position, expected)
 
+    def check_totals(self):
+        """Each total is the sum of its events, and a client that credits the increases of every page gets the final sums."""
+        for member, (feed, *_) in enumerate(self.record["feeds"]):
+            sums = collections.Counter()
+            for event in feed:
+                if key := find_total_key(event):
+                    sums[key] += int(event["data"]["amount_minor"])
+                    if int(event["data"]["total_minor"]) != sums[key]:
+                        self.add_violation("total is not the sum of its events", member, event, sums[key])
+            pages = [page["events"] for page in self.record["pages"] if page["member"] == member]
+            if (credited := credit_events(itertools.chain(*pages, feed))) != sums:
+                self.add_violation("client credits another amount", member, credited - sums, sums - credited)
+
+    def check_restart_events(self):
+        """After an accepted payment is gone, the feed has a restart that no client had read while it existed."""
+        first_read_times = {}
+        for page in sorted(self.record["pages"], key=lambda page: page["end"]):
+            for event in page["events"]:
+                first_read_times.setdefault((page["member"], event["id"]), page["end"])
+        for payment_id, observations in self.observations.items():
+            member = self.record["payments"][payment_id]["member"]
+            for denial in observations:
+                is_created = denial["is_replayed"] is False and denial["status"] in RANKS
+                if denial["status"] != "not_found" and not is_created:
+                    continue
+                starts = [it["start"] for it in observations if RANKS.get(it["status"]) and it["end"] < denial["start"]]
+                if not starts:
+                    continue
+                feed_ends = [
+                    self.event_indexes[member].get(page["previous_id"], -1) + 1
+                    for page in self.record["pages"]
+                    if page["member"] == member
+                    and not page["events"]
+                    and page["start"] > denial["end"]
+                    and not self.has_rollback(member, page["start"])
+                ]
+                if not any(
+                    event["type"] == "member.restarted"
+                    and first_read_times.get((member, event["id"]), float("inf")) >= max(starts)
+                    for event in self.record["feeds"][member][0][: min(feed_ends, default=None)]
+                ):
+                    self.add_violation("payment is lost without a restart event", describe_observation(denial))
+
     def get_known_position(self, member, time):
         index = bisect.bisect(self.known_positions[member], (time, 0))
         return self.known_positions[member][index - 1][1] if index else 0
@@ -496,44 +541,8 @@ class Checker:
             if missing := expected - {row["id"] for row in search["rows"]}:
                 self.add_violation("search omits a payment", *detail, len(missing), sorted(missing)[:5])
 
-    def is_gap_allowed(self, member, previous_number, summary):
-        """Returns whether the ledger lost every settlement between `previous_number` and `summary`, and `member` had no copy."""
-        loss_time, omitted_numbers = self.record["ledger_loss_time"], range(previous_number + 1, summary["number"])
-        if not omitted_numbers or loss_time is None or parse_time(summary["settled_at"]) < loss_time:
-            return False
-        pages = self.record["pages"] + [
-            {"member": index, "start": self.record["final_time"], "events": feeds[0]}
-            for index, feeds in enumerate(self.record["feeds"])
-        ]
-        reads = [(export, export["body"]["summary"]) for export in self.record["statements"]] + [
-            (page, event["data"]) for page in pages for event in page["events"] if event["type"] == "statement.created"
-        ]
-        for call, other in reads:
-            if other["number"] < summary["number"] and parse_time(other["settled_at"]) > loss_time:
-                return False
-            is_durable_copy = call["member"] == member and not self.has_rollback(member, call["start"])
-            if other["number"] in omitted_numbers and is_durable_copy:
-                return False
-        return True
-
     def check_statements(self):
         summaries, numbers, digests = {}, {}, {}
-        # Maps a member and the number of a settlement that the ledger lost to the statement that covers it.
-        covering_numbers = {}
-
-        def is_same_statement(first, call, second, exports):
-            """Compares two pairs of a member and a statement number, which `call` and `exports` returned."""
-            if first[1] == second[1]:
-                return True
-            if first[0] == second[0] and not all(
-                self.has_rollback(first[0], min(call["start"], export["start"]), max(call["end"], export["end"]))
-                for export in exports
-            ):
-                return False
-            return any(
-                covering_numbers.get((own[0], other[1])) == own[1] for own, other in ((first, second), (second, first))
-            )
-
         for member, feeds in enumerate(self.record["feeds"]):
             closing, account = self.record["opening_deposit"], self.record["final_accounts"]["data"][member]
             previous_number = 0
@@ -547,10 +556,8 @@ class Checker:
                     - figures["withdrawn"]
                     - figures["released"]
                 )
-                if data["number"] != previous_number + 1 and not self.is_gap_allowed(member, previous_number, data):
+                if data["number"] != previous_number + 1:
                     self.add_violation("statement number is skipped or repeated", member, previous_number, data)
-                for number in range(previous_number + 1, data["number"]):
-                    covering_numbers[member, number] = data["number"]
                 if figures["opening"] != closing or closing + change != figures["closing"]:
                     self.add_violation("statements do not chain", member, previous_number, data)
                 previous_number, closing = data["number"], figures["closing"]
@@ -591,25 +598,18 @@ class Checker:
                         member if entry["direction"] == "outgoing" else get_index(entry["counterparty"]),
                         entry["sequence"],
                     )
-                    numbers.setdefault(key, {}).setdefault((member, number, entry["amount_minor"]), []).append(export)
-                    if not all(
-                        is_same_statement((member, number), export, other, exports)
-                        and other[2] == entry["amount_minor"]
-                        for other, exports in numbers[key].items()
-                    ):
+                    numbers.setdefault(key, set()).add((number, entry["amount_minor"]))
+                    if len(numbers[key]) > 1:
                         self.add_violation("payment is in two statements", export["node"], number, entry, *numbers[key])
             if balance != int(body["summary"]["closing_minor"]):
                 self.add_violation("entries do not sum to the closing", export["node"], number)
         for payment_id, observations in self.observations.items():
             for observation in observations:
                 key = (self.record["payments"][payment_id]["member"], observation["view"].get("sequence"))
-                statement = (key[0], observation["view"].get("statement"))
+                statement = observation["view"].get("statement")
                 if (
                     observation["status"] == "settled"
-                    and not all(
-                        is_same_statement(statement, observation, other, exports)
-                        for other, exports in numbers.get(key, {(None, None): []}).items()
-                    )
+                    and any(number != statement for number, _ in numbers.get(key, [(None, None)]))
                     and (key in numbers or not self.has_rollback(key[0], observation["start"]))
                 ):
                     self.add_violation(
@@ -685,4 +685,5 @@ def check_record(record):
     checker.index_feeds(), checker.check_payments(), checker.check_ledger()
     if "feeds" in record:
         checker.check_feeds(), checker.check_searches(), checker.check_statements()
+        checker.check_totals(), checker.check_restart_events()
     return checker.violations

@@ -97,6 +97,23 @@ def renumber_statement_after_rollback(record: Fields) -> None:
     record["rollbacks"].append((member, 1))
 
 
+def raise_total(record: Fields) -> None:
+    def raise_event_total(feed: list[Fields], event: Fields) -> None:
+        event["data"]["total_minor"] = str(10**30)
+
+    edit_payee_feeds(record, raise_event_total)
+
+
+def lose_payment_silently(record: Fields) -> None:
+    observation = find_paid_observation(record)
+    member = record["payments"][observation["id"]]["member"]
+    add_answer(record, observation, 0, status="queued", waiting_on=None)
+    record["rollbacks"].append((member, 1))
+    add_answer(record, observation, 2, status="not_found")
+    for feed in record["feeds"][member]:
+        feed[:] = [event for event in feed if event["type"] != "member.restarted"]
+
+
 def create_funds(record: Fields) -> None:
     record["accounts"][-1]["forfeited_minor"] = "1"
 
@@ -122,6 +139,8 @@ CORRUPTIONS = [
     (remove_search_row, "search omits a payment"),
     (remove_statement_entry, "entries do not sum to the closing"),
     (renumber_statement_after_rollback, "payment names another statement"),
+    (raise_total, "total is not the sum of its events", "client credits another amount"),
+    (lose_payment_silently, "payment is lost without a restart event"),
     (create_funds, "funds are not conserved"),
     (repeat_deposit, "wrong sum of deposits"),
     (expire_early, "expired early"),

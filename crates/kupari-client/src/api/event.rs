@@ -1,5 +1,7 @@
 //! The member's event feed.
 
+use std::ops::Deref;
+
 use jiff::Timestamp;
 use kupari_types::Currency;
 use serde::{Deserialize, Serialize};
@@ -23,7 +25,8 @@ pub struct EventPage {
 /// One element of the feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
-    /// Identifies the event, even after a restore has invalidated `cursor`. Deduplicate by it. Opaque.
+    /// Names the subject of the event. Opaque. After a rollback the same money can have other ids, so
+    /// credit the increase of `data.total_minor` instead of comparing them.
     pub id: String,
     /// Resumes the feed after the event on any node of the member. Opaque.
     pub cursor: String,
@@ -41,19 +44,19 @@ pub struct Event {
 pub enum EventData {
     /// An incoming payment is saved.
     #[serde(rename = "payment.received")]
-    Received(ReceivedPayment),
+    Received(WithTotal<ReceivedPayment>),
     /// Incoming payments are saved and credited, but only their sum is known.
     #[serde(rename = "payment.missing_range")]
-    MissingRange(MissingRange),
+    MissingRange(WithTotal<MissingRange>),
     /// The details of an incoming payment arrived late. An earlier event has reported its amount.
     #[serde(rename = "payment.details_received")]
     DetailsReceived(ReceivedPayment),
     /// Outgoing payments that the member forgot in a rollback are saved, but only their sum is known.
     #[serde(rename = "payment.unrecovered_range")]
-    UnrecoveredRange(MissingRange),
+    UnrecoveredRange(WithTotal<MissingRange>),
     /// An outgoing payment is saved.
     #[serde(rename = "payment.saved")]
-    Saved(Payment),
+    Saved(WithTotal<Payment>),
     /// An outgoing payment is refused.
     #[serde(rename = "payment.refused")]
     Refused(Payment),
@@ -72,6 +75,9 @@ pub enum EventData {
     /// The member continues from an older state. Submit and confirm every unfinished payment.
     #[serde(rename = "member.rolled_back")]
     RolledBack(Rollback),
+    /// The member continues from its disks, which may be old. Submit every unfinished payment again.
+    #[serde(rename = "member.restarted")]
+    Restarted(Restart),
     /// Deposits have added to the balance.
     #[serde(rename = "account.deposited")]
     Deposited(AccountChange),
@@ -133,8 +139,38 @@ impl EventData {
             Self::StatementsDiscarded(_) => "statement.discarded",
             Self::FeedCorrected(_) => "feed.corrected",
             Self::RolledBack(_) => "member.rolled_back",
+            Self::Restarted(_) => "member.restarted",
         }
     }
+}
+
+/// Saved payments, with the running total for their counterparty and direction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WithTotal<T> {
+    /// The payment or the range of payments.
+    #[serde(flatten)]
+    pub subject: T,
+    /// The sum of all saved payments from this payer to this payee, up to and including the event.
+    /// Credit the amount by which it exceeds the highest total that you have credited for them.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub total_minor: u64,
+}
+
+impl<T> Deref for WithTotal<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.subject
+    }
+}
+
+/// All of the member's nodes had stopped. If its disks are an older copy, it has forgotten the
+/// unfinished payments that it accepted since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Restart {
+    /// The number of queued and pending payments that the disks had.
+    pub unfinished_count: u32,
 }
 
 /// A saved incoming payment. `payer` and `sequence` identify it across the network.
@@ -237,6 +273,10 @@ pub struct FeedCorrection {
     pub omitted_type: String,
     /// The payee's name. Null unless the amount is that of payments.
     pub payee: Option<String>,
+    /// The same as `amount_minor`. The totals of all events of `omitted_type` include it.
+    #[serde(with = "minor_units")]
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]
+    pub total_minor: u128,
     /// Minor units.
     #[serde(with = "minor_units")]
     #[schema(value_type = String, pattern = "^(0|[1-9][0-9]*)$")]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use kupari_client::api::{EventData, ReceivedPayment};
+use kupari_client::api::{EventData, ReceivedPayment, WithTotal};
 
 use super::session::{GENERATED_ID_PREFIX, Session};
 use crate::history::{Arrival, MissingRange, Origin, hash_reference};
@@ -45,7 +45,7 @@ impl Reader<'_> {
     fn record_event(&self, event: EventData, time_us: u64) {
         let Self { session, member, .. } = *self;
         match event {
-            EventData::Received(payment) => {
+            EventData::Received(WithTotal { subject: payment, .. }) => {
                 let Some(payer) = self.find_payer(&payment.payer) else { return };
                 let origin = self.find_origin(payer, &payment);
                 let arrival = Arrival {
@@ -81,8 +81,9 @@ impl Reader<'_> {
             | EventData::FeedCorrected(_)
             | EventData::BalanceLow(_)
             | EventData::BalanceRestored(_)
+            | EventData::Restarted(_)
             | EventData::RolledBack(_) => {}
-            EventData::Saved(payment)
+            EventData::Saved(WithTotal { subject: payment, .. })
             | EventData::Refused(payment)
             | EventData::Cancelled(payment)
             | EventData::Expired(payment) => {

@@ -5,6 +5,7 @@
 //! applies only to a rollback that the test caused.
 
 mod calls;
+mod consumer;
 mod feeds;
 mod projection;
 mod reports;
@@ -32,6 +33,7 @@ pub(crate) fn check_transcript(transcript: &Transcript) -> Verdict {
     if transcript.recovery_failures.is_empty() {
         checker.check_deposits();
         checker.check_feeds();
+        checker.check_consumers();
         checker.check_reports();
     }
     checker.verdict

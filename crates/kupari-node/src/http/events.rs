@@ -98,7 +98,10 @@ async fn fetch_page(
 
 /// Read the event feed
 ///
-/// Oldest first, without gaps or repeats. A cursor is valid on every node of the member.
+/// Oldest first, without gaps or repeats. A cursor is valid on every node of the member. After 410,
+/// read again from the beginning. Every event that moves money has `data.total_minor`: credit the
+/// amount by which it exceeds what you have credited for that counterparty and direction, or for that
+/// type of account event.
 #[utoipa::path(
     get, path = "/v1/events", tag = "events", params(PageParameters),
     responses((status = 200, description = "The next events.", body = EventPage)),

@@ -88,30 +88,50 @@ impl Modify for SharedDefinitions {
 static DOCUMENT_JSON: LazyLock<String> = LazyLock::new(|| {
     let mut document = json!(Document::openapi());
     define_event_schemas(&mut document["components"]["schemas"]);
+    reference_total_subjects(&mut document["components"]["schemas"]);
     format!("{document:#}")
 });
 
-/// Makes `Event` a discriminated union of named objects, such as `PaymentSavedEvent`. It is derived
-/// as an `allOf` over the `oneOf` of `EventData`, which client generators cannot represent.
+/// Makes `Event` a union of named objects, such as `PaymentSavedEvent`. It is derived as an `allOf`
+/// over the `oneOf` of `EventData`, which client generators cannot represent.
+///
+/// The last variant takes the types of later versions. A discriminator would reject those, and a
+/// `oneOf` would match twice in a generator that ignores `not`.
 fn define_event_schemas(schemas: &mut Value) {
     const SHAPE: &str = "Event flattens EventData, which is tagged by type";
     let event = schemas["Event"].take();
     let data = schemas.as_object_mut().and_then(|map| map.remove("EventData")).expect(SHAPE);
-    let (mut variants, mut mapping) = (Vec::new(), json!({}));
+    let (mut variants, mut known_types) = (Vec::new(), Vec::new());
+    let mut define_variant = |name: &str, variant: &Value| {
+        variants.push(json!({"$ref": format!("#/components/schemas/{name}")}));
+        schemas[name] =
+            json!({"allOf": [event["allOf"][1], variant], "description": variant["description"]});
+    };
     for variant in data["oneOf"].as_array().expect(SHAPE) {
         let event_type = variant["properties"]["type"]["enum"][0].as_str().expect(SHAPE);
         let words = event_type.split(['.', '_']).chain(["event"]);
         let name: String = words.map(|word| word[..1].to_uppercase() + &word[1..]).collect();
-        mapping[event_type] = format!("#/components/schemas/{name}").into();
-        variants.push(json!({"$ref": mapping[event_type]}));
-        schemas[name] =
-            json!({"allOf": [event["allOf"][1], variant], "description": variant["description"]});
+        define_variant(&name, variant);
+        known_types.push(event_type);
     }
-    schemas["Event"] = json!({
-        "description": event["description"],
-        "oneOf": variants,
-        "discriminator": {"propertyName": "type", "mapping": mapping},
+    let unknown_variant = json!({
+        "description": "An event of a type that a later version has added. Skip it.",
+        "type": "object",
+        "required": ["type"],
+        "properties": {"type": {"type": "string", "not": {"enum": known_types}}, "data": {}},
     });
+    define_variant("UnknownEvent", &unknown_variant);
+    schemas["Event"] = json!({"description": event["description"], "anyOf": variants});
+}
+
+/// Makes each `WithTotal<T>` refer to `T`. It is derived with a copy of `T` in a nested `allOf`, whose
+/// fields client generators drop.
+fn reference_total_subjects(schemas: &mut Value) {
+    for (name, schema) in schemas.as_object_mut().into_iter().flatten() {
+        if let Some(subject) = name.strip_prefix("WithTotal_") {
+            schema["allOf"][0] = json!({"$ref": format!("#/components/schemas/{subject}")});
+        }
+    }
 }
 
 pub(super) async fn get_openapi() -> impl IntoResponse {

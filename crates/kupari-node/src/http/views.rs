@@ -1,6 +1,6 @@
 //! Conversions from the core's values to their JSON form.
 
-use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails};
+use kupari_client::api::{self as json, EventData, RefusalReason, RemittanceDetails, WithTotal};
 use kupari_protocol::api::{
     AccountChange, AccountChangeKind, BalanceCrossing, Cursor, Event, EventBody, Failure,
     FeedCorrection, FeedSum, HoldReason, MissingRange, PaymentStatus, PaymentView, Priority,
@@ -144,7 +144,13 @@ fn convert_correction(node: &NodeHandle, correction: FeedCorrection) -> json::Fe
         }
     };
     let (omitted_type, currency) = (omitted_type.to_owned(), node.committee().currency());
-    json::FeedCorrection { omitted_type, payee, amount_minor: amount, currency }
+    json::FeedCorrection {
+        omitted_type,
+        payee,
+        amount_minor: amount,
+        total_minor: amount,
+        currency,
+    }
 }
 
 pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
@@ -161,21 +167,22 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
         EventBody::StatementsDiscarded(discarded) => discarded.revision,
         _ => 0,
     };
+    let total_minor = event.total;
     let data = match event.body {
         EventBody::Received { payer, sequence, amount, remittance } => {
-            EventData::Received(convert_received(payer, sequence, amount, remittance))
+            let subject = convert_received(payer, sequence, amount, remittance);
+            EventData::Received(WithTotal { subject, total_minor })
         }
         EventBody::DetailsReceived { payer, sequence, amount, remittance } => {
             EventData::DetailsReceived(convert_received(payer, sequence, amount, Some(remittance)))
         }
-        EventBody::Unrecovered(range) => EventData::UnrecoveredRange(convert_range(
-            node,
-            node.member(),
-            range.counterparty,
-            &range,
-        )),
+        EventBody::Unrecovered(range) => {
+            let subject = convert_range(node, node.member(), range.counterparty, &range);
+            EventData::UnrecoveredRange(WithTotal { subject, total_minor })
+        }
         EventBody::Missing(range) => {
-            EventData::MissingRange(convert_range(node, range.counterparty, node.member(), &range))
+            let subject = convert_range(node, range.counterparty, node.member(), &range);
+            EventData::MissingRange(WithTotal { subject, total_minor })
         }
         EventBody::Balance(BalanceCrossing { is_low, available, alert }) => {
             let level_minor = if is_low { alert.low_below } else { alert.restored_at };
@@ -204,14 +211,17 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
         EventBody::RolledBack(rollback) => {
             EventData::RolledBack(json::Rollback { queued_count: rollback.queued_count })
         }
+        EventBody::Restarted(restart) => {
+            EventData::Restarted(json::Restart { unfinished_count: restart.unfinished_count })
+        }
         EventBody::Finished(view) => {
-            let create_data = match view.status {
-                PaymentStatus::Failed(Failure::Cancelled) => EventData::Cancelled,
-                PaymentStatus::Failed(Failure::Expired) => EventData::Expired,
-                PaymentStatus::Failed(_) => EventData::Refused,
-                _ => EventData::Saved,
-            };
-            create_data(convert_payment(node, view))
+            let (status, subject) = (view.status, convert_payment(node, view));
+            match status {
+                PaymentStatus::Failed(Failure::Cancelled) => EventData::Cancelled(subject),
+                PaymentStatus::Failed(Failure::Expired) => EventData::Expired(subject),
+                PaymentStatus::Failed(_) => EventData::Refused(subject),
+                _ => EventData::Saved(WithTotal { subject, total_minor }),
+            }
         }
     };
     let cursor = format_cursor(event.cursor);
@@ -228,14 +238,21 @@ pub(super) fn convert_event(node: &NodeHandle, event: Event) -> json::Event {
 fn format_event_id(data: &EventData, cursor: &str) -> String {
     let kind = data.get_type();
     match data {
-        EventData::Received(payment) | EventData::DetailsReceived(payment) => {
+        EventData::Received(WithTotal { subject: payment, .. })
+        | EventData::DetailsReceived(payment) => {
             format!("{kind}:{}:{}", payment.payer, payment.sequence)
         }
-        EventData::MissingRange(range @ json::MissingRange { payer: counterparty, .. })
-        | EventData::UnrecoveredRange(range @ json::MissingRange { payee: counterparty, .. }) => {
+        EventData::MissingRange(WithTotal {
+            subject: range @ json::MissingRange { payer: counterparty, .. },
+            ..
+        })
+        | EventData::UnrecoveredRange(WithTotal {
+            subject: range @ json::MissingRange { payee: counterparty, .. },
+            ..
+        }) => {
             format!("{kind}:{counterparty}:{}-{}", range.first_sequence, range.last_sequence)
         }
-        EventData::Saved(payment)
+        EventData::Saved(WithTotal { subject: payment, .. })
         | EventData::Refused(payment)
         | EventData::Cancelled(payment)
         | EventData::Expired(payment) => format!("{kind}:{}", payment.id),
@@ -253,7 +270,10 @@ fn format_event_id(data: &EventData, cursor: &str) -> String {
             format!("{kind}:{subject}:{}", correction.amount_minor)
         }
         EventData::StatementCreated(summary) => format!("{kind}:{}", summary.number),
-        EventData::BalanceLow(_) | EventData::BalanceRestored(_) | EventData::RolledBack(_) => {
+        EventData::BalanceLow(_)
+        | EventData::BalanceRestored(_)
+        | EventData::RolledBack(_)
+        | EventData::Restarted(_) => {
             format!("{kind}:{cursor}")
         }
     }

@@ -34,6 +34,9 @@ pub struct Event {
     pub cursor: Cursor,
     /// When the member recorded the event.
     pub time_ms: u64,
+    /// For saved payments, the sum of all with this counterparty in this direction, up to and
+    /// including the event. Otherwise 0.
+    pub total: u64,
     /// What happened.
     pub body: EventBody,
 }
@@ -42,7 +45,7 @@ impl Event {
     /// Returns an upper bound on the event's size, as a value and as JSON.
     pub fn estimate_bytes(&self) -> usize {
         /// Field names, numbers, times, the cursor and the members' names.
-        const FIXED_BYTES: usize = 768;
+        const FIXED_BYTES: usize = 808;
         const STATEMENT_FIGURE_BYTES: usize = 768;
         const METADATA_ENTRY_BYTES: usize = 64;
         let count_json_bytes = |text: &str| {
@@ -104,6 +107,15 @@ pub enum EventBody {
     StatementsDiscarded(DiscardedStatements),
     /// An amount from under release 0.1.0 has no other event.
     Correction(FeedCorrection),
+    /// The member continued from its disks, which may be old without any sign of that.
+    Restarted(Restart),
+}
+
+/// No running node had the member's state, so it was read from the disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Restart {
+    /// The number of queued and pending payments that the disks had.
+    pub unfinished_count: u32,
 }
 
 /// An amount that release 0.1.0 left without an event. Every balance since then includes it.

@@ -26,9 +26,11 @@ use kupari_types::{Batch, Digest, MemberId, MemberSet};
 use rand::RngExt;
 
 use super::cut_sync::handle_announcement;
+use crate::api::Restart;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
 use crate::chain::record::ChainRecord;
+use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::{CatchUpMessage, FailurePosition, LockReport};
 use crate::payments::failure_backup::{FailureBackup, find_copy_for_recovery, recover_failed_ids};
 use crate::payments::record::PaymentsRecord;
@@ -171,8 +173,22 @@ impl LockRecovery {
             let skip_index = state.cut().get_index(member) + lock_count + 1;
             step.record(ChainRecord::SetForgottenIndex(skip_index));
         }
+        self.report_restart(step);
         step.record(ChainRecord::FinishLockRecovery);
         true
+    }
+
+    /// Tells the clients that unfinished payments may be lost, because old disks need not reveal
+    /// themselves. A member accepts nothing before its first header is certified, so the first start
+    /// has no event. No client gets an answer about a payment before this record is committed.
+    fn report_restart(&self, step: &mut Step) {
+        let state = step.state();
+        if state.cut().get_index(step.member) > 0 || state.is_rollback_reported() {
+            let pending_count = state.outbox().pending().map_or(0, |batch| batch.payments.len());
+            let unfinished_count = (state.outbox().queue().len() + pending_count) as u32;
+            let (restart, nonce) = (Restart { unfinished_count }, self.nonce);
+            step.record(HistoryRecord::AppendHistory(HistoryBody::Restarted { restart, nonce }));
+        }
     }
 
     fn advance_pending_reports(&mut self, step: &mut Step, chain: &mut Chain) {
@@ -351,7 +367,7 @@ mod tests {
     }
 
     #[test]
-    fn restart_changes_neither_the_wait_for_repeatable_events_nor_its_limit() {
+    fn restart_changes_neither_the_grace_for_repeatable_events_nor_its_limit() {
         let network = TestNetwork::new(4, 100);
         let mut step = Step::from_test_network(&network);
         let chain = &mut Chain::from_test_step(&step);
@@ -359,11 +375,11 @@ mod tests {
             &mut FailureBackup::new(&step.committee, step.state().get_failure_log(step.member));
         let (mut cut, member) = (Cut::new(&network.committee), step.member);
         recover_locks(&mut step, chain, failure_backup, network.pay(&mut cut, member, &[]));
-        for is_repeatable in [true, false] {
-            network.pay(&mut cut, REPORTER, &[(member, 5)]);
-            merge_head(&mut step, chain, &cut, REPORTER);
+        for (payer, is_repeatable) in [(REPORTER, true), (MemberId(2), false)] {
+            network.pay(&mut cut, payer, &[(member, 5)]);
+            merge_head(&mut step, chain, &cut, payer);
             step.begin_test_recovery();
-            assert_eq!(step.state().may_repeat_all_events(REPORTER), is_repeatable);
+            assert_eq!(step.state().may_repeat_next_event(payer), is_repeatable);
             step.record(FeedRecord::LimitRepeatableEvents);
         }
     }

@@ -11,8 +11,8 @@ use crate::api::{
     AlertVersion, Balance, CheckVersion, Cursor, Failure, ListQuery, Listing, MAX_LIST_LIMIT,
     PaymentError, PaymentRequest, PaymentStatus, PaymentView, RequestError, Submission, WaitingOn,
 };
+use crate::feed::account_changes::sum_unreported_changes;
 use crate::feed::backfill::Backfill;
-use crate::feed::statements::sum_unreported_changes;
 use crate::history::query::{OwnPayment, find_payments, find_receipt, find_statement};
 use crate::history::{AcceptedPayment, IdState};
 use crate::message::Direction;

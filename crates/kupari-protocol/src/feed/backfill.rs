@@ -10,6 +10,10 @@ mod lost_payments;
 mod pages;
 mod progress;
 
+pub(crate) use self::forgotten_batch::{complete_receipt, send_forgotten_head};
+pub(crate) use self::late_details::import_late_details;
+pub(crate) use self::lost_payments::refuse_possible_duplicates;
+pub(crate) use self::pages::create_receipt_page;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -17,15 +21,12 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, MemberSet};
 
 use self::forgotten_batch::keep_forgotten_head;
-pub(crate) use self::forgotten_batch::{complete_receipt, send_forgotten_head};
 use self::late_details::deliver_late_details;
-pub(crate) use self::late_details::import_late_details;
-pub(crate) use self::lost_payments::refuse_possible_duplicates;
 use self::lost_payments::{finish_outgoing, recover_payments};
-pub(crate) use self::pages::create_receipt_page;
 use self::pages::trim_page;
 use self::progress::Progress;
 use super::page_check::VerifiedPage;
+use super::stalls::FeedStalls;
 use crate::chain::fetch_queue::FetchQueue;
 use crate::feed::record::FeedRecord;
 use crate::history::catch_damage;
@@ -81,6 +82,8 @@ pub(crate) struct Backfill {
     /// By payer, a recent sequence number below which the feed lacked nothing. A fetch starts there,
     /// because the latest receipt may be far back in the payer's history.
     complete_sequences: BTreeMap<MemberId, u64>,
+    /// What this node observed before it led.
+    pub inherited_stalls: FeedStalls,
 }
 
 impl Backfill {
@@ -121,6 +124,13 @@ impl Backfill {
         let complete_sequence =
             self.complete_sequences.get(&peer).filter(|_| direction == Incoming);
         let [payer, payee] = step.state().get_pair(direction, peer);
+        // A new leader continues a timeout, but leaves the payer a quarter of it to answer.
+        let min_start_ms = step.now_ms().saturating_sub(step.tuning.details_timeout_ms * 3 / 4);
+        let covered_total = step.state().get_coverage(direction, peer).total;
+        let start_ms = match self.inherited_stalls.find_start_ms(peer, covered_total) {
+            Some(start_ms) if direction == Incoming => start_ms.max(min_start_ms),
+            _ => step.now_ms(),
+        };
         self.fetches.entry((direction, peer)).or_insert_with(|| Fetch {
             scanned_sequence: complete_sequence.copied().unwrap_or(0),
             lost_until_sequence: step.state().cut().get_next_sequence(step.member),
@@ -129,7 +139,7 @@ impl Backfill {
             query_ms: step.schedule(FIRST_QUERY_DELAY_MS),
             active_until_ms: 0,
             empty_page_count: 0,
-            progress: Progress::new(step.now_ms(), step.state().cut().get_totals(payer).get(payee)),
+            progress: Progress::new(start_ms, step.state().cut().get_totals(payer).get(payee)),
         })
     }
 

@@ -5,12 +5,12 @@
 
 mod early;
 
+pub(crate) use self::early::limit_fetch_delay_ms;
 use std::collections::{BTreeMap, VecDeque};
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::{MemberId, Receipt, RemittanceProof};
 
-pub(crate) use self::early::limit_fetch_delay_ms;
 use self::early::{EarlyRemittances, estimate_memory_bytes};
 use super::backfill::Backfill;
 use crate::api::MissingRange;
@@ -36,9 +36,6 @@ struct Inbox {
     undelivered: VecDeque<Undelivered>,
     /// The sum of their sizes. The queue is long while the feed catches up.
     undelivered_bytes: usize,
-    /// Whether the timeout for the payer's receipts is stopped, and when it last started again.
-    is_suspended: bool,
-    resumed_ms: u64,
 }
 
 pub(crate) struct Feed {
@@ -138,16 +135,7 @@ impl Inbox {
             return false;
         }
         let stalled_since_ms = backfill.require_incoming(step, payer);
-        if self.is_suspended {
-            self.resumed_ms = step.now_ms();
-        }
-        // A client may have seen these payments before a rollback, and would not recognize their sum
-        // by its event id. While no later payment waits behind them, nothing is gained by giving up.
-        self.is_suspended = step.state().may_repeat_all_events(payer)
-            && self.undelivered.is_empty()
-            && !step.peers.is_reachable(payer, step.now_ms());
-        let deadline_ms = stalled_since_ms.max(self.resumed_ms) + step.tuning.details_timeout_ms;
-        if !self.is_suspended && step.poll_deadline(deadline_ms) {
+        if step.poll_deadline(stalled_since_ms + step.tuning.details_timeout_ms) {
             self.report_gap(step, backfill, payer);
         }
         true

@@ -15,9 +15,10 @@ use kupari_types::{
 use super::forgotten::{
     UncertifiedReceipt, create_forgotten_head_key, create_uncertified_receipt_key,
 };
+use super::totals::FeedCheckpoint;
 use crate::api::{
     AccountChange, BalanceCrossing, DEFAULT_EXPIRY_MS, DiscardedStatements, Failure,
-    FeedCorrection, MissingRange, PaymentRequest, Revision, Rollback, Statement,
+    FeedCorrection, MissingRange, PaymentRequest, Restart, Revision, Rollback, Statement,
 };
 
 /// One element of the history.
@@ -75,6 +76,15 @@ pub enum HistoryBody {
     EvictedHeader(u64, SignedHeader),
     /// An amount from under release 0.1.0 that has no other event.
     Correction(FeedCorrection),
+    /// The running totals at an earlier position. This entry has no event.
+    FeedCheckpoint(FeedCheckpoint),
+    /// The member continued from its disks.
+    Restarted {
+        /// What the event reports.
+        restart: Restart,
+        /// Distinguishes two starts from one copy of the disks, whatever the clock says.
+        nonce: u64,
+    },
 }
 
 impl HistoryBody {
@@ -313,6 +323,9 @@ impl HistoryEntry {
         }
         if let HistoryBody::StatementsDiscarded(discarded) = &self.body {
             return vec![create_discard_key(discarded.first_number)];
+        }
+        if let HistoryBody::FeedCheckpoint(checkpoint) = &self.body {
+            return checkpoint.list_keys();
         }
         if let HistoryBody::ForgottenHead(head) = &self.body {
             return vec![create_forgotten_head_key(head.header().next_sequence())];

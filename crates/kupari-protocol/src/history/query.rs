@@ -6,17 +6,14 @@ use std::ops::Range;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::text::is_equivalent;
-use kupari_types::{Head, Header, MemberId, Receipt, SignedHeader, Transfer};
+use kupari_types::{Head, Header, MemberId, Receipt, SignedHeader};
 
 use super::entry::{
     create_batch_key, create_cancelled_id_key, create_discard_key, create_id_key,
     create_released_lock_key, create_spelling_key, create_statement_key,
 };
 use super::{AcceptedPayment, HistoryBody, HistoryEntry, HistoryPosition, HistoryStore, IdState};
-use crate::api::{
-    Cursor, EVENT_BYTES, Event, EventBody, PaymentRequest, PaymentStatus, PaymentView,
-    SparseOptions, StatementId,
-};
+use crate::api::{PaymentRequest, PaymentStatus, PaymentView, SparseOptions, StatementId};
 
 /// The number of index entries that one receipt page examines.
 const PAGE_SCAN_LIMIT: usize = 256;
@@ -44,7 +41,7 @@ impl OwnPayment {
 }
 
 /// Returns the own payments of `entry` from index `skip_count` on whose ids satisfy `is_selected`.
-fn iter_own_payments<'a>(
+pub(super) fn iter_own_payments<'a>(
     entry: &'a HistoryEntry,
     skip_count: usize,
     is_selected: impl Fn(&str) -> bool + 'a,
@@ -80,55 +77,6 @@ fn iter_own_payments<'a>(
             }))
         }
         _ => Box::new(std::iter::empty()),
-    }
-}
-
-pub(crate) fn iter_events(
-    entry: &HistoryEntry,
-    skip_count: usize,
-) -> Box<dyn Iterator<Item = EventBody> + '_> {
-    let iter_single = |body| Box::new([body].into_iter().skip(skip_count));
-    match &entry.body {
-        HistoryBody::Received(group) => {
-            let transfers = group.as_slice().iter().flat_map(|receipt| {
-                receipt.iter_transfers().map(|transfer| (receipt.payer(), transfer))
-            });
-            Box::new(transfers.skip(skip_count).map(|(payer, transfer)| EventBody::Received {
-                payer,
-                sequence: transfer.sequence,
-                amount: transfer.amount,
-                remittance: transfer.remittance.cloned(),
-            }))
-        }
-        HistoryBody::Missing(range) => iter_single(EventBody::Missing(*range)),
-        HistoryBody::DetailsReceived(receipt) => {
-            Box::new(receipt.iter_transfers().skip(skip_count).filter_map(|transfer| {
-                let Transfer { sequence, amount, remittance } = transfer;
-                let (payer, remittance) = (receipt.payer(), remittance?.clone());
-                Some(EventBody::DetailsReceived { payer, sequence, amount, remittance })
-            }))
-        }
-        HistoryBody::Unrecovered(range) => iter_single(EventBody::Unrecovered(*range)),
-        HistoryBody::Account(change) => iter_single(EventBody::Account(*change)),
-        HistoryBody::Statement(statement) => {
-            iter_single(EventBody::Statement(Box::new(statement.strip_pairs())))
-        }
-        &HistoryBody::RevisedAccount(change, revision) => {
-            iter_single(EventBody::RevisedAccount(change, revision))
-        }
-        HistoryBody::RevisedStatement(statement, revision) => {
-            iter_single(EventBody::RevisedStatement(Box::new(statement.strip_pairs()), *revision))
-        }
-        HistoryBody::StatementsDiscarded(discarded) => {
-            iter_single(EventBody::StatementsDiscarded(*discarded))
-        }
-        HistoryBody::Correction(correction) => iter_single(EventBody::Correction(*correction)),
-        HistoryBody::RolledBack(rollback) => iter_single(EventBody::RolledBack(*rollback)),
-        HistoryBody::Balance(crossing) => iter_single(EventBody::Balance(*crossing)),
-        _ => {
-            let payments = iter_own_payments(entry, skip_count, |_| true);
-            Box::new(payments.map(|payment| EventBody::Finished(payment.view)))
-        }
     }
 }
 
@@ -221,45 +169,6 @@ pub(crate) fn find_statement(
         }
         min_sequence = sequences.end;
     }
-}
-
-/// Returns whether every event before `cursor`, which may be arbitrary, is in this history.
-pub(crate) fn contains_cursor(history: &mut dyn HistoryStore, cursor: Cursor) -> io::Result<bool> {
-    Ok(history.contains(cursor.position)?
-        && (cursor.event_count == 0
-            || cursor.position != history.get_end()
-                && history.read(cursor.position)?.1.checksum == cursor.entry_checksum))
-}
-
-/// Bounds the time of one [`read_events`], during which the leader does nothing else.
-const MAX_ENTRIES_WITHOUT_EVENTS: usize = 2_048;
-
-/// Returns up to `limit` events after the valid `cursor`, and the cursor to continue from.
-/// Their size is within [`EVENT_BYTES`] times `limit`, unless the first alone exceeds that.
-/// The page also ends, and may then be empty, after [`MAX_ENTRIES_WITHOUT_EVENTS`].
-pub(crate) fn read_events(
-    history: &mut dyn HistoryStore,
-    mut cursor: Cursor,
-    limit: usize,
-) -> io::Result<(Vec<Event>, Cursor)> {
-    let (mut events, mut byte_count, mut skipped_count) = (Vec::new(), 0, 0);
-    while cursor.position != history.get_end() && skipped_count < MAX_ENTRIES_WITHOUT_EVENTS {
-        let (entry, next_position) = history.read(cursor.position)?;
-        for body in iter_events(&entry, cursor.event_count.into()) {
-            let (event_count, entry_checksum) = (cursor.event_count + 1, next_position.checksum);
-            let next_cursor = Cursor { event_count, entry_checksum, ..cursor };
-            let event = Event { cursor: next_cursor, time_ms: entry.time_ms, body };
-            byte_count += event.estimate_bytes();
-            if events.len() == limit || (byte_count > limit * EVENT_BYTES && !events.is_empty()) {
-                return Ok((events, cursor));
-            }
-            cursor = next_cursor;
-            events.push(event);
-        }
-        skipped_count += usize::from(cursor.event_count == 0);
-        cursor = Cursor { position: next_position, ..Cursor::default() };
-    }
-    Ok((events, cursor))
 }
 
 fn find_batches(

@@ -13,13 +13,12 @@ use std::io;
 use kupari_types::ledger::Lineage;
 
 use crate::api::{EventBody, FeedCorrection, FeedSum, PaymentStatus};
+use crate::feed::account_changes::{CHANGE_KINDS, list_history_totals};
 use crate::feed::record::FeedRecord;
-use crate::feed::statements::{CHANGE_KINDS, list_history_totals};
-use crate::history::query::iter_events;
+use crate::history::events::iter_events;
 use crate::history::{HistoryPosition, HistoryStore, catch_damage};
 use crate::message::Direction::Outgoing;
-use crate::state::Committed;
-use crate::state::MemberState;
+use crate::state::{Committed, MemberState};
 use crate::step::Step;
 
 const PAGE_EVENT_LIMIT: usize = 2_000;
@@ -37,11 +36,9 @@ pub(crate) struct FeedCorrector {
 
 impl FeedCorrector {
     pub fn advance(&mut self, step: &mut Step, committed: &mut Committed<'_>) -> io::Result<()> {
-        let lineage = &step.state().ledger().lineage;
-        // Only the blocks of 0.1.0 have the run id 0.
         if step.state().is_feed_corrected()
-            || *lineage == Lineage::default()
-            || lineage.get_block_id(1).run_id != 0
+            || step.state().ledger().lineage == Lineage::default()
+            || !may_lack_events(step.state())
             || !step.poll_deadline(self.next_page_ms)
         {
             return Ok(());
@@ -84,6 +81,11 @@ impl FeedCorrector {
         };
         outgoing_totals.chain(account_totals).filter_map(find_correction).collect()
     }
+}
+
+/// Returns whether release 0.1.0 may have founded the network. Only its blocks have the run id 0.
+pub(crate) fn may_lack_events(state: &MemberState) -> bool {
+    state.ledger().lineage.get_block_id(1).run_id == 0
 }
 
 /// Returns the sum that `event` changes, and by how much.

@@ -39,13 +39,7 @@ impl Simulation {
             _ => 0,
         };
         if let EventBody::Account(change) = event {
-            let total = &mut books.change_totals[change.kind as usize];
-            *total += change.amount;
-            require!(
-                *total == change.total,
-                Feed,
-                "the events of member {member} add up to {total}, not to {change:?}"
-            );
+            books.change_totals[change.kind as usize] = change.total;
         }
         if let EventBody::Statement(statement) | EventBody::RevisedStatement(statement, _) = event {
             let (genesis, account) =

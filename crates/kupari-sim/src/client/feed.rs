@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::books::Books;
-use super::{AMOUNT_UNIT, Call, CallKind, create_id};
+use super::{AMOUNT_UNIT, Call, CallKind, TotalKey, create_id};
 use crate::report::{Outcome, require, violation};
 use crate::simulation::{GroupId, Simulation};
 
@@ -28,6 +28,8 @@ pub(crate) struct Feed {
     /// By the index of the client's payment.
     final_statuses: BTreeMap<usize, PaymentStatus>,
     is_balance_low: bool,
+    /// The sums of the amounts in `events`.
+    pub(super) sums: BTreeMap<TotalKey, u128>,
     pub(super) books: Books,
     /// When the latest call was sent that got an empty page, and the number of events before that page.
     end: Option<(u64, usize)>,
@@ -122,7 +124,7 @@ impl Simulation {
         );
         let feed = &mut self.groups[group].client.feed;
         feed.end = feed.end.max(Some((call.sent_ms, start_index)));
-        Ok(())
+        self.check_restart_events(group, call)
     }
 
     pub(super) fn check_feed_page(
@@ -176,12 +178,14 @@ impl Simulation {
                 "feed of member {member} ended after {event_count} events, later than {event:?}"
             );
         }
+        self.consume_event(group, &event)?;
         self.book_event(group, &event.body)?;
         match &event.body {
             EventBody::RevisedAccount(..) | EventBody::StatementsDiscarded(_) => {
                 panic!("the simulated ledger discards no block, but a feed has {event:?}")
             }
             EventBody::Correction(_) => panic!("no member ran 0.1.0, but a feed has {event:?}"),
+            EventBody::Restarted(_) => self.report.increment("restart reported"),
             EventBody::Account(_) => self.report.increment("account changed"),
             EventBody::RevisedStatement(..) if !self.ledger.view().lineage.has_restore() => {
                 panic!("the ledger was not restored, but a feed has {event:?}")

@@ -1,5 +1,7 @@
 //! The checks of what a payer's nodes say about its payments.
 
+use std::collections::BTreeMap;
+
 use kupari_protocol::api::{
     Failure, FundsPolicy, HoldReason, PaymentError, PaymentRequest, PaymentStatus, PaymentView,
     RequestError, Response, WaitingOn,
@@ -34,6 +36,8 @@ pub(crate) struct TrackedPayment {
     denied_ms: u64,
     /// When the client first saw the payment saved. No rollback excuses a denial after that.
     saved_ms: Option<u64>,
+    /// By the `restart_count` of its call, the time of the first answer that had the payment.
+    sightings: BTreeMap<usize, u64>,
     /// The latest answer was that the payee must first return the ids that the member has lost.
     pub is_awaiting_payee: bool,
 }
@@ -83,6 +87,7 @@ impl TrackedPayment {
             is_id_cancelled: false,
             denied_ms: 0,
             saved_ms: None,
+            sightings: BTreeMap::new(),
             is_awaiting_payee: false,
         }
     }
@@ -139,6 +144,7 @@ impl Simulation {
         let member = self.groups[group].member;
         let is_intact = self.checker.is_intact(member);
         let is_binding = self.checker.is_intact_since(member, call.rollback_count);
+        self.track_lost_payments(group, known, call, &result);
         let answers = match result {
             Ok(Response::Submitted(results)) if results.len() == known.len() => results
                 .into_iter()
@@ -195,6 +201,36 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// Requires a restart event for each payment that `result` lacks or creates, if an answer before
+    /// `call` had it.
+    fn track_lost_payments(
+        &mut self,
+        group: GroupId,
+        known: &[(usize, Option<PaymentStatus>)],
+        call: &Call,
+        result: &Result<Response, RequestError>,
+    ) {
+        let (client, now_ms) = (&mut self.groups[group].client, self.queue.now_ms());
+        for (row_index, &(index, _)) in known.iter().enumerate() {
+            let (has_existed, exists) = match result {
+                Ok(Response::Submitted(rows)) => match rows.get(row_index) {
+                    Some(Ok(submission)) => (submission.is_replay, true),
+                    _ => continue,
+                },
+                result => (result.is_ok(), result.is_ok()),
+            };
+            let sightings = &mut client.payments[index].sightings;
+            let sighting = sightings.iter().rfind(|(_, seen_ms)| **seen_ms < call.sent_ms);
+            if let Some((&restart_count, _)) = sighting.filter(|_| !has_existed) {
+                client.consumer.require_restart(now_ms, restart_count);
+                self.report.increment("accepted payment lost");
+            }
+            if exists {
+                sightings.entry(call.restart_count).or_insert(now_ms);
+            }
+        }
     }
 
     /// `is_binding` says that the member has had no rollback since it built `view`.

@@ -7,6 +7,7 @@ use kupari_types::MemberId;
 use kupari_types::ledger::Transaction;
 
 use super::{create_config, start_network};
+use crate::client::TotalKey;
 use crate::disk::DiskImage;
 use crate::report::Outcome;
 use crate::simulation::Simulation;
@@ -61,30 +62,44 @@ fn sum_of_a_payment_that_both_parties_lost_precedes_the_later_payments() -> Outc
     Ok(())
 }
 
-#[test]
-fn restored_payee_does_not_report_a_known_payment_as_a_sum_while_its_payer_is_offline() -> Outcome {
-    let mut simulation = start_without_retention()?;
-    simulation.pay_and_wait(PAYER, PAYEE)?;
-    simulation.crash_member(PAYER);
-    simulation.restart_with_empty_disks(PAYEE)?;
-    simulation.run_for(3 * simulation.config.tuning.details_timeout_ms)?;
-    simulation.finish()?;
-    assert!(simulation.groups[PAYEE.index()].client.feed.has_all_details());
+/// Checks that the client of [`PAYEE`] has read `amount` more than once, and credited it once.
+fn wait_for_repeated_amount(simulation: &mut Simulation, amount: u64) -> Outcome {
+    simulation.wait_for("the feed after the rollback", |simulation| {
+        simulation.count_reports("payment received") > 0
+            && simulation.count_reports("range missing") > 0
+    })?;
+    let consumer = &simulation.groups[PAYEE.index()].client.consumer;
+    assert_eq!(consumer.get_credited_total(TotalKey::Pair(PAYER, PAYEE)), amount.into());
     Ok(())
 }
 
-/// A known issue: the event of a sum has a new id, so a client that skips known ids credits it again.
-#[test]
-#[should_panic(expected = "a known payment returns as a sum")]
-fn known_payment_keeps_its_event_after_both_parties_lose_their_disks() {
-    let mut simulation = start_without_retention().unwrap();
-    simulation.pay_and_wait(PAYER, PAYEE).unwrap();
+/// Returns a network in which the client of [`PAYEE`] has read a payment, and that payment's amount.
+fn start_with_known_payment() -> Outcome<(Simulation, u64)> {
+    let mut simulation = start_without_retention()?;
+    let amount = simulation.pay_and_wait(PAYER, PAYEE)?;
     let has_event = |simulation: &Simulation| simulation.count_reports("payment received") > 0;
-    simulation.wait_for("the payee's event", has_event).unwrap();
-    simulation.restart_with_empty_disks(PAYER).unwrap();
-    simulation.restart_with_empty_disks(PAYEE).unwrap();
-    simulation.finish().unwrap();
-    assert_eq!(simulation.count_reports("range missing"), 0, "a known payment returns as a sum");
+    simulation.wait_for("the payee's event", has_event)?;
+    Ok((simulation, amount))
+}
+
+#[test]
+fn known_payment_of_an_offline_payer_is_credited_once_and_regains_its_details() -> Outcome {
+    let (mut simulation, amount) = start_with_known_payment()?;
+    simulation.crash_member(PAYER);
+    simulation.restart_with_empty_disks(PAYEE)?;
+    wait_for_repeated_amount(&mut simulation, amount)?;
+    simulation.finish()?;
+    assert_eq!(simulation.count_reports("details received late"), 1);
+    Ok(())
+}
+
+#[test]
+fn known_payment_is_credited_once_after_both_parties_lose_their_disks() -> Outcome {
+    let (mut simulation, amount) = start_with_known_payment()?;
+    simulation.restart_with_empty_disks(PAYER)?;
+    simulation.restart_with_empty_disks(PAYEE)?;
+    wait_for_repeated_amount(&mut simulation, amount)?;
+    simulation.finish()
 }
 
 /// Has [`PAYER`] pay [`PAYEE`] while that is down, and stop for good before it returns.
@@ -108,11 +123,9 @@ fn restarted_payee_reports_a_payment_whose_payer_never_returns() -> Outcome {
     receive_from_absent_payer(false)
 }
 
-/// A known issue: after a rollback, the wait for a payer's receipts has no timeout.
 #[test]
-#[should_panic(expected = "the payment has no event")]
-fn restored_payee_reports_a_payment_whose_payer_never_returns() {
-    receive_from_absent_payer(true).unwrap();
+fn restored_payee_reports_a_payment_whose_payer_never_returns() -> Outcome {
+    receive_from_absent_payer(true)
 }
 
 /// Returns a network in which [`PAYEE`] has just started without the details of a payment, and [`PAYER`] is down.
@@ -127,7 +140,6 @@ fn start_with_offline_payer() -> Outcome<Simulation> {
 }
 
 #[test]
-#[should_panic(expected = "the failover restarted details_timeout_ms")]
 fn failover_does_not_restart_the_timeout_for_details() {
     let [is_timely_without_failover, is_timely] = [false, true].map(|has_failover| {
         let mut simulation = start_with_offline_payer().unwrap();
@@ -146,23 +158,39 @@ fn failover_does_not_restart_the_timeout_for_details() {
 }
 
 #[test]
-#[should_panic(expected = "a payment of the missing range returned with another event id")]
-fn missing_range_keeps_its_event_id_after_a_rollback() {
-    let mut simulation = start_with_offline_payer().unwrap();
-    simulation.wait_for_missing_range().unwrap();
-    simulation.start_member(PAYER).unwrap();
-    simulation.run_for(5_000).unwrap();
+fn missing_range_that_returns_as_single_payments_is_credited_once() -> Outcome {
+    let mut simulation = start_with_offline_payer()?;
+    simulation.wait_for_missing_range()?;
+    simulation.start_member(PAYER)?;
+    simulation.run_for(5_000)?;
     assert_eq!(simulation.count_reports("payment received"), 0);
-    simulation.restart_with_empty_disks(PAYEE).unwrap();
-    let has_event = |simulation: &Simulation| {
-        simulation.count_reports("range missing") + simulation.count_reports("payment received") > 1
-    };
-    simulation.wait_for("the payment's event after the rollback", has_event).unwrap();
-    assert_eq!(
-        simulation.count_reports("payment received"),
-        0,
-        "a payment of the missing range returned with another event id"
-    );
+    simulation.restart_with_empty_disks(PAYEE)?;
+    let amount = simulation.groups[PAYER.index()].client.payments[0].request.amount;
+    wait_for_repeated_amount(&mut simulation, amount)?;
+    simulation.finish()
+}
+
+#[test]
+fn payment_that_an_unnoticed_rollback_loses_has_a_restart_event() -> Outcome {
+    let mut config = create_config(4, 0);
+    config.members[PAYER.index()].node_count = 1;
+    let mut simulation = start_network(config)?;
+    simulation.set_filter(|from, to, _| ![from, to].contains(&PAYER));
+    let (host, mut snapshot) = (simulation.get_hosts(PAYER)[0], DiskImage::default());
+    // The first payment makes everything before it durable, and the snapshot lacks the second.
+    for _ in 0..2 {
+        snapshot = simulation.hosts[host].disk.durable.clone();
+        let index = simulation.groups[PAYER.index()].client.add_payment(PAYEE, 5_000);
+        simulation.wait_for("acceptance", |simulation| {
+            simulation.groups[PAYER.index()].client.payments[index].status.is_some()
+        })?;
+    }
+    assert!(simulation.checker.permit_rollback(PAYER));
+    simulation.replace_disk(host, snapshot);
+    simulation.finish()?;
+    let names = ["accepted payment lost", "rollback reported", "restart reported"];
+    assert_eq!(names.map(|name| simulation.count_reports(name)), [1, 0, 1]);
+    Ok(())
 }
 
 #[test]

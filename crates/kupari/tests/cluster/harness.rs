@@ -90,7 +90,8 @@ impl Cluster {
 
     /// Returns a request to pay `amount` to `payee`.
     pub fn create_payment(&self, id: &str, payee: u16, amount: u64) -> NewPayment {
-        let (id, payee) = (id.to_owned(), self.get_name(payee).to_owned());
+        let (id, payee) =
+            (id.to_owned(), self.committee().get_name(kupari_types::MemberId(payee)).to_owned());
         NewPayment { id, payee, amount_minor: amount, ..NewPayment::default() }
     }
 
@@ -117,7 +118,7 @@ impl Cluster {
                 return payments;
             }
             payments.extend(page.data.into_iter().filter_map(|event| match event.data {
-                EventData::Received(payment) => Some(payment),
+                EventData::Received(payment) => Some(payment.subject),
                 _ => None,
             }));
             cursor = Some(page.next_cursor);

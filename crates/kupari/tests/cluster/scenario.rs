@@ -6,7 +6,9 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kupari_client::api::{ErrorCode, Event, EventData, MemberStatus, NewPayment, Payment, Status};
+use kupari_client::api::{
+    ErrorCode, Event, EventData, MemberStatus, NewPayment, Payment, Status, WithTotal,
+};
 use kupari_client::{MemberClient, NodeError};
 use kupari_devnet::history::Origin;
 use kupari_devnet::{BenchOptions, Coalition, DevnetOptions, NodeId, Target, run_scenario};
@@ -285,14 +287,14 @@ impl Cluster {
             let mut expected = i128::from(DEPOSIT + byzantine_amount.unwrap_or(0));
             for event in read_feed(&client, None).await {
                 match event.data {
-                    EventData::Saved(it) => {
+                    EventData::Saved(WithTotal { subject: it, .. }) => {
                         expected -= i128::from(it.amount_minor);
                         let details = (it.sequence, it.amount_minor, Some(it.reference));
                         sent.push(((it.payer, Some(it.id)), it.payee, details));
                     }
                     EventData::Received(it) if is_byzantine(&it.payer) => {}
                     EventData::MissingRange(range) if is_byzantine(&range.payer) => {}
-                    EventData::Received(it) => {
+                    EventData::Received(WithTotal { subject: it, .. }) => {
                         expected += i128::from(it.amount_minor);
                         let details = (Some(it.sequence), it.amount_minor, it.reference);
                         received.push(((it.payer, it.id), name.clone(), details));
@@ -319,6 +321,7 @@ impl Cluster {
                     | EventData::StatementCreated(_)
                     | EventData::BalanceLow(_)
                     | EventData::BalanceRestored(_)
+                    | EventData::Restarted(_)
                     | EventData::RolledBack(_) => {}
                 }
             }
@@ -340,7 +343,7 @@ impl Cluster {
 /// Returns the outgoing payments that `events` report as saved.
 pub fn select_saved(events: &[Event]) -> Vec<Payment> {
     let payments = events.iter().filter_map(|event| match &event.data {
-        EventData::Saved(payment) => Some(payment.clone()),
+        EventData::Saved(payment) => Some(payment.subject.clone()),
         _ => None,
     });
     payments.collect()

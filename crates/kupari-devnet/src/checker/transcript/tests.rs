@@ -31,6 +31,7 @@ fn create_item(payment: u32, status: Status) -> Item {
         payer: Some("member-0".into()),
         payee: Some("member-1".into()),
         amount_minor: terms.get_amount(0),
+        total_minor: terms.get_amount(0).into(),
         status: Some(status),
         sequence: status.is_saved().then_some(1),
         ..Item::default()
@@ -162,6 +163,10 @@ fn add_event(transcript: &mut Transcript, member: usize, event: &Event) {
 fn add_rollback(transcript: &mut Transcript, copied_ms: u32, stopped_ms: u32) {
     transcript.members[0].rollbacks.push(Rollback { copied_ms, stopped_ms });
     add_event(transcript, 0, &create_event("member.rolled_back", Item::default()));
+    add_event(transcript, 0, &create_event("member.restarted", Item::default()));
+    for pass in &mut transcript.members[0].feed_passes {
+        pass.empty_pages.retain(|(exchange, _)| exchange.requested_ms < stopped_ms);
+    }
 }
 
 #[track_caller]
@@ -198,8 +203,12 @@ fn id_that_is_accepted_or_paid_twice_is_found() {
         &[Duplicate, SequenceMismatch, BalanceDiffersFromFeed, WrongListing, WrongStatement],
         |transcript| {
             add_rollback(transcript, 0, 40);
-            let repeat =
-                Item { sequence: Some(2), status: None, ..create_item(PAID, Status::Saved) };
+            let repeat = Item {
+                sequence: Some(2),
+                total_minor: 4,
+                status: None,
+                ..create_item(PAID, Status::Saved)
+            };
             add_event(
                 transcript,
                 1,
@@ -380,6 +389,48 @@ fn false_or_silent_rollback_is_found() {
     assert_violations(&[WrongRollbackReport], |transcript| {
         transcript.members[0].rollbacks.push(Rollback { copied_ms: 0, stopped_ms: 80 })
     });
+}
+
+#[test]
+fn lost_payment_needs_a_new_restart_event_before_the_end_of_the_feed() {
+    let changes: [fn(&mut MemberTranscript); 3] = [
+        |member| member.final_views.iter_mut().for_each(|view| _ = view.events.pop()),
+        |member| member.feed_passes[0].empty_pages.push((create_exchange(0, 60), 2)),
+        |member| {
+            let events = member.get_final_events().iter().skip(3);
+            let events = events.map(|event| (create_exchange(0, 15), event.clone())).collect();
+            let lost_cursor = Some(create_exchange(0, 41));
+            member.feed_passes.push(FeedPass { events, lost_cursor, ..FeedPass::default() });
+        },
+    ];
+    for change in changes {
+        assert_violations(&[UnreportedLoss], |transcript| {
+            add_rollback(transcript, 0, 40);
+            add_call(transcript, 45, CANCELLED, Operation::Lookup, Answer::NotFound);
+            change(&mut transcript.members[0]);
+        });
+    }
+}
+
+#[test]
+fn wrong_total_and_total_that_a_rollback_takes_back_are_found() {
+    for (amount_minor, total_minor, expected) in
+        [(2, 2, &[][..]), (2, 1, &[WrongTotal]), (3, 3, &[WrongTotal])]
+    {
+        assert_violations(expected, |transcript| {
+            add_rollback(transcript, 0, 40);
+            let payee = Some("member-1".into());
+            let range = Item { payee, amount_minor, total_minor, ..Item::default() };
+            transcript.members[0].feed_passes.push(FeedPass {
+                events: vec![(
+                    create_exchange(0, 15),
+                    create_event("payment.unrecovered_range", range),
+                )],
+                empty_pages: Vec::new(),
+                lost_cursor: Some(create_exchange(0, 41)),
+            });
+        });
+    }
 }
 
 #[test]

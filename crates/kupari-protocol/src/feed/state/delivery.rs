@@ -87,13 +87,6 @@ impl MemberState {
             && self.feed.repeatable_totals.get(payer.index()).is_none_or(|&limit| total < limit)
     }
 
-    /// Returns whether that holds for all such payments of `payer`.
-    pub(crate) fn may_repeat_all_events(&self, payer: MemberId) -> bool {
-        let total = self.chain.cut.get_totals(payer).get(self.member);
-        self.may_repeat_events()
-            && self.feed.repeatable_totals.get(payer.index()).is_none_or(|&limit| total <= limit)
-    }
-
     /// Returns whether `FeedRecord::LimitRepeatableEvents` is due.
     pub(crate) fn needs_repeatable_totals(&self) -> bool {
         self.may_repeat_events()

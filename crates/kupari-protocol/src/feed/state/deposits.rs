@@ -1,4 +1,4 @@
-//! What the member needs to give each deposit one event, whose id a rollback does not change.
+//! What version 7 stored to give each deposit one event, whose id a rollback did not change.
 
 use std::collections::BTreeSet;
 
@@ -31,25 +31,5 @@ impl MemberState {
     /// Returns the sum of the history's deposits, if the next ones must be fetched from the ledger.
     pub(crate) fn get_deposit_backlog(&self) -> Option<u128> {
         self.feed.deposits.reported_total
-    }
-
-    pub(crate) fn get_used_totals(&self) -> Option<&UsedTotals> {
-        Some(&self.feed.deposits.used_totals).filter(|used| used.revision == self.get_revision())
-    }
-
-    /// Returns the suffix of the id of a deposit's event with this `total`. Without one, the id does
-    /// not depend on the revision, which a rollback forgets.
-    pub(crate) fn get_deposit_revision(&self, total: u128) -> Revision {
-        let is_used =
-            |used: &UsedTotals| total <= used.max_unlisted_total || used.totals.contains(&total);
-        if self.get_used_totals().is_none_or(is_used) { self.get_revision() } else { 0 }
-    }
-
-    /// The same for a release, with `kind_index` 0, or a reward, with 1.
-    pub(crate) fn get_payout_revision(&self, kind_index: usize, total: u128) -> Revision {
-        match self.get_used_totals() {
-            Some(used) if total > used.max_payout_totals[kind_index] => 0,
-            _ => self.get_revision(),
-        }
     }
 }

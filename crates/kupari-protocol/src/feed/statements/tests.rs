@@ -1,17 +1,17 @@
 //! How blocks and settlements become account changes and statements.
 
-use kupari_types::ledger::api::{DepositTotal, MAX_DEPOSIT_LIMIT};
 use kupari_types::ledger::{
     BlockId, SettledAccount, SettledPair, Settlement, SettlementBlock, TransferKind, WalletTransfer,
 };
 use kupari_types::testing::TestNetwork;
 
 use super::*;
-use crate::api::DiscardedStatements;
+use crate::api::{AccountChangeKind, DiscardedStatements};
 use crate::chain::record::ChainRecord;
+use crate::feed::account_changes::{list_account_changes, sum_unreported_changes};
 use crate::feed::record::FeedRecord;
 use crate::history::query::find_statement;
-use crate::history::{HistoryStore, MemoryHistory};
+use crate::history::{HistoryBody, HistoryStore, MemoryHistory};
 use crate::state::{HistorySink, Record};
 
 /// Returns the settlement in block `10 * number`, after member 0 has sent `sent` payments of 1.
@@ -79,7 +79,7 @@ fn settlement_with_a_smaller_sum_discards_the_latest_statement() {
     let mut step = create_step();
     let query = SettlementQuery { last: 4, limit: 1, ..Default::default() };
     let list = SettlementList { query, settlements: vec![create_settlement(4, 5)] };
-    StatementKeeper::new(&step).handle_settlements(&mut step, list);
+    StatementKeeper::new(&mut step).handle_settlements(&mut step, list);
     assert_eq!(get_latest_number(&step), 2);
 }
 
@@ -98,42 +98,6 @@ fn payment_is_not_found_in_a_discarded_statement() {
     let numbers = [1, 2, 3, 4, 5]
         .map(|sequence| find_statement(&mut history, sequence).unwrap().map(|(id, _)| id.number));
     assert_eq!(numbers, [Some(1), Some(2), Some(3), Some(3), None]);
-}
-
-#[test]
-fn unlisted_deposits_are_fetched_in_pages_before_any_statement() {
-    let mut step = create_step();
-    let (mut keeper, page_size) = (StatementKeeper::new(&step), MAX_DEPOSIT_LIMIT as u128);
-    let mut view =
-        LedgerView { height: 50, settlement_count: 4, ..LedgerView::clone(step.state().ledger()) };
-    view.accounts[0].deposited += page_size + 5;
-    step.record(ChainRecord::ObserveView(view.into()));
-    // The last page lacks 3, which become one sum.
-    for (after_total, deposit_count, expected_unreported) in
-        [(70, page_size, 5), (70 + page_size, 2, 0)]
-    {
-        step.effects.clear();
-        keeper.advance(&mut step);
-        let [Effect::FetchDeposits(query)] = step.effects[..] else {
-            panic!("no query for deposits")
-        };
-        assert_eq!(query.after_total, after_total);
-        let settlement_query = SettlementQuery { last: 4, limit: 1, ..Default::default() };
-        let settlements = vec![create_settlement(4, 8)];
-        keeper
-            .handle_settlements(&mut step, SettlementList { query: settlement_query, settlements });
-        assert_eq!(get_latest_number(&step), 3);
-        let create_deposit = |number| DepositTotal { total: after_total + number, height: 40 };
-        let list =
-            DepositList { query, deposits: (1..=deposit_count).map(create_deposit).collect() };
-        for _ in 0..2 {
-            keeper.handle_deposits(&mut step, list.clone());
-            assert_eq!(sum_unreported_changes(&step, step.state()), expected_unreported);
-        }
-    }
-    step.effects.clear();
-    keeper.advance(&mut step);
-    assert!(matches!(step.effects[..], [Effect::FetchSettlements(_)]));
 }
 
 #[test]
@@ -158,22 +122,20 @@ fn statement_after_a_gap_has_a_revision_that_depends_on_its_numbers() {
 }
 
 #[test]
-fn release_is_reported_by_its_settlement_or_by_a_halt() {
+fn changes_that_version_7_postponed_are_reported_once() {
     let mut step = create_step();
-    let mut keeper = StatementKeeper::new(&step);
     let mut view = LedgerView::clone(step.state().ledger());
-    view.settlement_count = 4;
-    for (height, released, is_halted) in [(40, 100, false), (41, 105, true)] {
-        (view.height, view.accounts[0].released, view.is_halted) = (height, released, is_halted);
-        step.record(ChainRecord::ObserveView(view.clone().into()));
-        keeper.advance(&mut step);
-        assert_eq!(sum_unreported_changes(&step, step.state()), -released.cast_signed());
-    }
-    let mut settlement = create_settlement(4, 6);
-    settlement.account.released = 100;
-    let query = SettlementQuery { last: 4, limit: 1, ..Default::default() };
-    keeper.handle_settlements(&mut step, SettlementList { query, settlements: vec![settlement] });
-    assert_eq!(sum_unreported_changes(&step, step.state()), -5);
-    keeper.advance(&mut step);
-    assert_eq!(step.state().get_payout_backlog(), None);
+    (view.accounts[0].released, view.recent_transfers) = (100, Default::default());
+    step.record(ChainRecord::ObserveView(view.clone().into()));
+    step.record(FeedRecord::SetDepositBacklog(Some(30)));
+    step.record(FeedRecord::SetPayoutBacklog(Some([95, 0])));
+    let changes = list_account_changes(&step, &view, &view);
+    let changes = Vec::from_iter(changes.iter().map(|it| (it.kind, it.amount, it.total)));
+    assert_eq!(
+        changes,
+        [(AccountChangeKind::Deposit, 40, 70), (AccountChangeKind::Release, 5, 100)]
+    );
+    assert_eq!(sum_unreported_changes(&step, step.state()), 35);
+    StatementKeeper::new(&mut step);
+    assert_eq!(list_account_changes(&step, &view, &view), []);
 }

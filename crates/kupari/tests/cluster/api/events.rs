@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kupari_client::api::{Event, EventData, LATEST_CURSOR};
+use kupari_client::feed::{Booking, FeedConsumer};
 use kupari_protocol::api::EVENT_BYTES;
 use reqwest::Response;
 
@@ -87,6 +88,47 @@ async fn stream_delivers_new_events_and_resumes_on_another_node() {
 }
 
 #[tokio::test]
+async fn consumer_books_each_amount_once_across_a_restart_and_a_loss_of_all_disks() {
+    let cluster = Cluster::start(4).await;
+    let (client, mut consumer) = (cluster.create_client(0), FeedConsumer::default());
+    let (mut balance_change, mut needs_resubmission) = (0, false);
+    let mut read_until = async |event_type: &str| {
+        let poll_events = async || {
+            let update = consumer.poll_events(&client, Duration::from_secs(1)).await.unwrap();
+            let bookings = update.events.iter().flat_map(|(_, booking)| booking);
+            balance_change += bookings.map(Booking::get_balance_change).sum::<i128>();
+            needs_resubmission |= update.needs_resubmission;
+            update.events.iter().find(|(event, _)| event.data.get_type() == event_type).map(drop)
+        };
+        wait_until(event_type, poll_events).await;
+        (balance_change, std::mem::take(&mut needs_resubmission))
+    };
+    // The ledger keeps no ids, so these withdrawals return as one range.
+    let ledger = cluster.committee().ledger_payee().0;
+    for (id, payer, payee, amount) in [("a", 0, ledger, 1), ("b", 0, ledger, 20), ("c", 2, 0, 300)]
+    {
+        cluster.pay(id, payer, payee, amount).await;
+    }
+    assert_eq!(read_until("payment.received").await, (279, false));
+
+    let nodes = cluster.list_member_nodes(0);
+    cluster.kill(&nodes).unwrap();
+    cluster.restart_and_wait(&nodes).await;
+    assert_eq!(read_until("member.restarted").await, (279, true));
+
+    cluster.wipe(&nodes).unwrap();
+    cluster.restart_and_wait(&nodes).await;
+    assert_eq!(read_until("payment.unrecovered_range").await, (279, true));
+    cluster.pay("d", 3, 0, 4_000).await;
+    // The repeated event of the earlier payment may come first.
+    let mut result = read_until("payment.received").await;
+    if result.0 == 279 {
+        result = read_until("payment.received").await;
+    }
+    assert_eq!(result, (4_279, false));
+}
+
+#[tokio::test]
 async fn event_ids_survive_a_loss_of_all_disks() {
     let cluster = Cluster::start(4).await;
     for (id, payer, payee) in [("a", 1, 0), ("a", 2, 0), ("a", 0, 1), ("b", 1, 0)] {
@@ -96,7 +138,9 @@ async fn event_ids_survive_a_loss_of_all_disks() {
     let read_ids = async || {
         let call = client.call(|node| node.get_events(None, 100, Duration::ZERO));
         let mut events = call.await.unwrap().data;
-        events.retain(|event| !matches!(event.data, EventData::RolledBack(_)));
+        events.retain(|event| {
+            !matches!(event.data, EventData::RolledBack(_) | EventData::Restarted(_))
+        });
         let ids: BTreeSet<_> = events.into_iter().map(|event| event.id).collect();
         (ids.len() == 4).then_some(ids)
     };
