@@ -32,7 +32,7 @@ impl Storage {
     pub fn commit_block(&mut self, block: &Block, contract: &Contract) {
         let commit = Commit {
             previous: self.primary.store().head(),
-            state: encode(&(contract.state(), contract.transfers())),
+            state: encode(&(contract.transfers(), contract.state())),
             block: encode(block),
             files: Vec::new(),
         };
@@ -74,7 +74,7 @@ impl Simulation {
         let storage = &mut self.ledger.storage;
         self.report.increment(storage.inject_fault());
         storage.refill_copies().expect("one lost copy is refilled");
-        let (state, transfers) =
+        let (transfers, state) =
             decode(storage.primary.store().state()).expect("the first block precedes every fault");
         let committee = self.committee.clone();
         let contract = Contract::from_state(committee.clone(), get_ledger_keys(), state, transfers);
