@@ -13,6 +13,7 @@ pub(crate) mod released;
 pub(crate) mod rules;
 pub(crate) mod seals;
 pub(crate) mod state;
+pub(crate) mod verified;
 pub(crate) mod view_age;
 
 use std::collections::BTreeMap;
@@ -74,6 +75,6 @@ impl Chain {
         let (committee, state) = (&step.committee, step.state());
         let view_age_ms =
             self.view_age.compute_age_ms(committee, state.ledger().height, step.now_ms());
-        state.get_voter(committee, view_age_ms)
+        state.get_voter(committee, view_age_ms, step.has_quorum_connected())
     }
 }

@@ -28,7 +28,6 @@ use kupari_types::crypto::Signer;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
 use kupari_types::{CutEntry, Digest, MemberId, Time};
 
-use crate::Effect;
 use crate::aggregation::aggregator::Aggregator;
 use crate::aggregation::endorser::Endorser;
 use crate::aggregation::lock_completer::LockCompleter;
@@ -62,12 +61,12 @@ use crate::migration::feed_correction::FeedCorrector;
 use crate::node_io::Origin;
 use crate::payer::Payer;
 use crate::payments::Payments;
-use crate::payments::record::PaymentsRecord;
 use crate::state::{Committed, Record, Recovery};
 use crate::step::gate::{Gate, Released};
 use crate::step::ledger_clock::LedgerClock;
 use crate::step::{Step, StepOptions};
 use crate::watcher::SettlementStall;
+use crate::{Effect, migration};
 use jobs::JobQueue;
 
 pub(crate) struct Leader {
@@ -111,9 +110,7 @@ impl Leader {
     ) -> Self {
         let mut step = Step::new(options, Gate::new(signer, first_index));
         crate::catch_up::recovery::report_due_rollback(&mut step);
-        if !step.state().omitted_payments().is_enabled {
-            step.record_lazily(PaymentsRecord::EnableOmittedPayments);
-        }
+        migration::upgrade_state(&mut step);
         let member_count = step.committee.member_count();
         let needs_locks = step.state().recovery() == Some(Recovery::Locks);
         Self {
@@ -138,7 +135,7 @@ impl Leader {
             importer: Importer::default(),
             statements: StatementKeeper::new(&mut step),
             page_checker: PageChecker::new(&step),
-            auditor: Auditor::new(&mut step),
+            auditor: Auditor::default(),
             head_gossip: HeadGossip::default(),
             lock_recovery: needs_locks.then(|| LockRecovery::new(&mut step)),
             clients: Clients::new(term),

@@ -5,6 +5,7 @@
 
 mod abstention;
 pub(crate) mod feed_correction;
+pub(crate) mod record;
 mod v2;
 mod v3;
 mod v7;
@@ -14,7 +15,10 @@ use std::io;
 use borsh::BorshDeserialize;
 use kupari_types::Committee;
 
+use crate::chain::released::keep_headers;
+use crate::migration::record::MigrationRecord;
 use crate::state::MemberState;
+use crate::step::Step;
 
 /// Consumes the state in a snapshot of `version`, which is 2 to 7.
 pub(crate) fn read_state(
@@ -27,4 +31,14 @@ pub(crate) fn read_state(
         3 => Ok(v3::State::deserialize(bytes)?.migrate(committee)),
         _ => v7::read_state(committee, version, bytes),
     }
+}
+
+/// Records what an earlier release has left to its first successor. Each new leader calls it.
+pub(crate) fn upgrade_state(step: &mut Step) {
+    if !step.state().omitted_payments().is_enabled {
+        step.record_lazily(MigrationRecord::EnableOmittedPayments);
+    }
+    let chains = step.committee.members().map(|payer| step.state().get_locked_chain(payer));
+    let unaudited_locks = chains.filter_map(|chain| chain.overtaken.as_deref().cloned()).collect();
+    keep_headers(step, unaudited_locks);
 }

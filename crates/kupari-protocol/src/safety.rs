@@ -18,10 +18,13 @@
 
 mod endorsement;
 mod locked_chain;
+mod released_headers;
 mod report;
 mod session;
 #[cfg(test)]
 mod tests;
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::ledger::LedgerView;
@@ -29,6 +32,7 @@ use kupari_types::{Committee, Cut, MemberId};
 
 pub(crate) use self::endorsement::{EndorsementPermit, Refusal, Validation};
 pub(crate) use self::locked_chain::LockedChain;
+pub(crate) use self::released_headers::ReleasedHeaders;
 pub(crate) use self::report::{ReportPermit, select_candidates};
 pub(crate) use self::session::{HeaderPermit, Session};
 
@@ -77,6 +81,10 @@ pub(crate) struct Voter<'a> {
     pub abstention: Option<Abstention>,
     /// Whether all nodes have restarted, and no quorum has shown yet whether the disks are old.
     pub is_rollback_unchecked: bool,
+    pub has_quorum_connected: bool,
+    pub released_headers: &'a ReleasedHeaders,
+    /// By payer, the highest index at which a batch may have `RemittanceLayout::Sorted`.
+    pub sorted_layout_limits: &'a BTreeMap<MemberId, u64>,
 }
 
 impl Voter<'_> {

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{Batch, Digest, FairShare, MemberId, MemberSet, ShareLimits};
+use kupari_types::{Batch, Certificate, Digest, FairShare, MemberId, MemberSet, ShareLimits};
 
 use self::round::Round;
 use self::suspects::Suspects;
@@ -23,6 +23,7 @@ use crate::aggregation::pacemaker::Pacemaker;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
 use crate::chain::rules::{Validation, validate_batch};
+use crate::chain::verified::VerifiedCertificate;
 use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
 use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payees};
@@ -55,6 +56,8 @@ pub(crate) struct Aggregator {
     /// The cut version at which every queued batch was found to be behind.
     stalled_at_version: Option<u64>,
     rounds: Vec<Round>,
+    /// Each stays until the member's copy of its broadcast arrives, in the next step.
+    own_certificates: Vec<VerifiedCertificate>,
     isolated_until_ms: Vec<u64>,
     suspects: Suspects,
     /// The shared rounds that were late since any round was certified.
@@ -81,6 +84,7 @@ impl Aggregator {
             queue: BTreeMap::new(),
             stalled_at_version: None,
             rounds: Vec::new(),
+            own_certificates: Vec::new(),
             isolated_until_ms: vec![0; member_count],
             suspects: Suspects::default(),
             failed_round_count: 0,
@@ -186,6 +190,14 @@ impl Aggregator {
         round.handle_refusal(step, chain, pacemaker, from, objections, &mut self.isolated_until_ms)
     }
 
+    /// Returns the verified form of `certificate`, if this aggregator has created it.
+    pub fn take_certificate(
+        &mut self,
+        certificate: &Arc<Certificate>,
+    ) -> Option<VerifiedCertificate> {
+        self.own_certificates.extract_if(.., |own| **own == *certificate).next()
+    }
+
     pub fn handle_deferral(&mut self, from: MemberId, root: &Digest, payers: &MemberSet) {
         if let Some(round) = self.rounds.iter_mut().find(|round| round.root == *root) {
             round.note_objection(from, payers.iter());
@@ -280,7 +292,9 @@ impl Aggregator {
                         duration_ms = step.now_ms() - round.started_ms,
                         "certified a bundle"
                     );
-                    let (certificate, time_ms) = (Arc::new(certificate), ranking.get_time_ms(step));
+                    self.own_certificates.push(certificate.clone());
+                    let (certificate, time_ms) =
+                        (certificate.into_inner(), ranking.get_time_ms(step));
                     step.broadcast(AggregationMessage::Certificate { certificate, time_ms });
                 }
             }

@@ -12,6 +12,7 @@ use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_bundle};
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
 use crate::chain::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
+use crate::chain::verified::{VerifiedCertificate, verify_certificate};
 use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};
 use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payees, check_payer_order};
@@ -57,6 +58,7 @@ struct HeldBundle {
 pub(crate) struct CertifiedBundle {
     pub bundle: Arc<Bundle>,
     pub received_ms: u64,
+    pub certificate: VerifiedCertificate,
     pub change: CutChange,
 }
 
@@ -143,13 +145,14 @@ impl Endorser {
 
     /// Applies the bundle that `certificate` is for, if the member holds it. Returns that bundle,
     /// unless it has no new batch: such a certificate is not verified,
-    /// and so must not influence anything.
+    /// and so must not influence anything. `verified` is the same certificate, if this member created it.
     pub fn handle_certificate(
         &mut self,
         step: &mut Step,
         chain: &mut Chain,
         aggregator: MemberId,
         certificate: &Arc<Certificate>,
+        verified: Option<VerifiedCertificate>,
     ) -> Result<Option<CertifiedBundle>, InvalidData> {
         let is_certified = |held: &mut HeldBundle| {
             held.aggregator == aggregator && held.tree.root() == certificate.root
@@ -163,16 +166,20 @@ impl Endorser {
         if is_applied(step) {
             return Ok(None);
         }
-        // The member's own aggregator has verified the shares that it added up.
-        if aggregator != step.member {
-            let result = chain.verifier.verify_certificate(certificate);
-            result.map_err(|_| InvalidData("invalid certificate"))?;
-        }
-        let change = apply_bundle(step, chain, &held.bundle, &held.tree, certificate)?;
+        let certificate = match verified {
+            Some(verified) => verified,
+            None => verify_certificate(&mut chain.verifier, certificate.clone())?,
+        };
+        let change = apply_bundle(step, chain, &held.bundle, &held.tree, &certificate)?;
         if !is_applied(step) {
             chain.fetch_queue.push_front(aggregator, FetchReason::Heads(held.list_heads()));
         }
-        Ok(Some(CertifiedBundle { bundle: held.bundle, received_ms: held.received_ms, change }))
+        Ok(Some(CertifiedBundle {
+            bundle: held.bundle,
+            received_ms: held.received_ms,
+            certificate,
+            change,
+        }))
     }
 
     /// Examines at most one bundle.

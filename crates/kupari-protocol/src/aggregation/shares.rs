@@ -1,7 +1,9 @@
 //! Turns unverified endorsements of one bundle into a certificate.
 
 use kupari_types::crypto::Endorsement;
-use kupari_types::{Certificate, Committee, Digest, MemberId, MemberSet};
+use kupari_types::{Committee, Digest, MemberId, MemberSet};
+
+use crate::chain::verified::{VerifiedCertificate, VerifiedShares};
 
 type Share = (MemberId, Endorsement);
 
@@ -16,7 +18,7 @@ pub(crate) enum ShareCheck {
     Checked,
     /// This member's share is invalid.
     Faulty(MemberId),
-    Certified(Certificate),
+    Certified(VerifiedCertificate),
 }
 
 /// Checks a quorum's shares as one sum, and bisects only if that fails. A member is blamed only
@@ -30,8 +32,8 @@ pub(crate) struct ShareCollector {
     chunk_sums: Vec<Option<Endorsement>>,
     /// Parts of groups whose sum was invalid.
     suspect_groups: Vec<Vec<Share>>,
-    verified_signers: MemberSet,
-    verified_sums: Vec<Endorsement>,
+    /// Set by the first check.
+    verified: Option<VerifiedShares>,
     faulty_count: usize,
     has_failed_check: bool,
 }
@@ -59,10 +61,11 @@ impl ShareCollector {
         root: &Digest,
         is_likely_valid: impl Fn(MemberId) -> bool,
     ) -> ShareCheck {
+        let verified = self.verified.get_or_insert_with(|| VerifiedShares::new(*root));
         if !self.suspect_groups.is_empty() {
             let likely_count =
                 self.unchecked.iter().filter(|share| is_likely_valid(share.0)).count();
-            if self.verified_signers.len() + likely_count >= committee.quorum_size() {
+            if verified.signer_count() + likely_count >= committee.quorum_size() {
                 let likely_shares = self.unchecked.extract_if(.., |share| is_likely_valid(share.0));
                 self.suspect_groups.push(likely_shares.collect());
                 self.chunk_sums.clear();
@@ -76,7 +79,7 @@ impl ShareCollector {
         let remainder = chunks.remainder().iter().map(|&(_, endorsement)| Some(endorsement));
         self.chunk_sums.extend(chunks.skip(self.chunk_sums.len()).map(add_shares));
         let is_chunk_due =
-            !self.chunk_sums.is_empty() && (self.has_failed_check || self.verified_sums.is_empty());
+            !self.chunk_sums.is_empty() && (self.has_failed_check || verified.signer_count() == 0);
         let has_quorum = self.senders.len() - self.faulty_count >= committee.quorum_size();
         if !has_quorum && !is_chunk_due && self.suspect_groups.is_empty() {
             return ShareCheck::Waiting;
@@ -89,19 +92,16 @@ impl ShareCollector {
                 (sum, std::mem::take(&mut self.unchecked))
             }
         };
-        let signers: Vec<MemberId> = group.iter().map(|&(signer, _)| signer).collect();
-        let message = Certificate::get_endorsed_message(committee, root);
-        let sum = sum.filter(|sum| {
-            verifier.verify_aggregate(&signers.iter().copied().collect(), &message, sum)
-        });
-        self.has_failed_check |= sum.is_none();
-        match (sum, signers.as_slice()) {
-            (Some(sum), _) => self.verified_sums.push(sum),
-            (None, &[faulty]) => {
+        let signers = MemberSet::from_iter(group.iter().map(|&(signer, _)| signer));
+        let is_valid = sum.is_some_and(|sum| verified.add_group(committee, &signers, sum));
+        self.has_failed_check |= !is_valid;
+        match *group {
+            _ if is_valid => {}
+            [(faulty, _)] => {
                 self.faulty_count += 1;
                 return ShareCheck::Faulty(faulty);
             }
-            (None, _) => {
+            _ => {
                 group.sort_by_key(|share| is_likely_valid(share.0));
                 let boundary = group.partition_point(|share| !is_likely_valid(share.0));
                 let is_mixed = (1..group.len()).contains(&boundary);
@@ -111,19 +111,13 @@ impl ShareCollector {
                 return ShareCheck::Checked;
             }
         }
-        for signer in signers {
-            self.verified_signers.insert(signer);
-        }
-        if self.verified_signers.len() < committee.quorum_size() {
-            return ShareCheck::Checked;
-        }
-        let aggregate = verifier.aggregate_endorsements(&self.verified_sums).expect("valid sums");
-        ShareCheck::Certified(Certificate::new(*root, self.verified_signers.clone(), aggregate))
+        verified.create_certificate(committee).map_or(ShareCheck::Checked, ShareCheck::Certified)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kupari_types::Certificate;
     use kupari_types::crypto::Signer;
     use kupari_types::testing::TestNetwork;
 

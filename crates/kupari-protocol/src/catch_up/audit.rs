@@ -68,16 +68,6 @@ pub(crate) struct Auditor {
 }
 
 impl Auditor {
-    /// Takes over the locks that an earlier version has left to audit.
-    pub fn new(step: &mut Step) -> Self {
-        let chains = step.committee.members().map(|payer| step.state().get_locked_chain(payer));
-        keep_headers(
-            step,
-            chains.filter_map(|chain| chain.overtaken.as_deref().cloned()).collect(),
-        );
-        Self::default()
-    }
-
     /// Starts the unfinished audit of `peer` again, because its previous link may have lost messages.
     pub fn handle_connected(&mut self, peer: MemberId) {
         self.audits.remove(&peer);

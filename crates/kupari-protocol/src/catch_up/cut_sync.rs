@@ -7,7 +7,7 @@ mod early_bundles;
 mod requests;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{CertifiedHeader, MemberId, MemberSet};
+use kupari_types::{CertifiedHeader, Head, MemberId, MemberSet};
 use rand::seq::IndexedRandom;
 
 pub(crate) use self::early_bundles::EarlyBundle;
@@ -19,9 +19,11 @@ use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_bundle, apply_locks};
 use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
 use crate::chain::rules::is_ahead_of_cut;
+use crate::chain::verified::verify_header;
 use crate::message::{CatchUpMessage, ChainMessage, CutRequest, CutScope, CutUpdate, LinkQuality};
 use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payer_order};
+use std::sync::Arc;
 
 /// The largest answer to a request with [`CutScope::Small`].
 const MAX_SMALL_UPDATE_BYTES: usize = 4 << 10;
@@ -192,10 +194,11 @@ pub(crate) fn handle_certified(
     let (locked_chain, mut change) = (step.state().get_locked_chain(payer), CutChange::default());
     if let Some(locks) =
         locked_chain.find_prefix(&certified.header.compute_digest()).map(<[_]>::to_vec)
+        && let Some(last) = locks.last()
     {
-        let result = chain.verifier.verify_header(&certified);
-        result.map_err(|_| InvalidData("invalid certificate"))?;
-        change = apply_locks(step, chain, &locks, certified)?;
+        let head = Arc::new(Head { certified, signature: last.signed().signature });
+        let head = verify_header(&mut chain.verifier, head)?;
+        change = apply_locks(step, chain, &locks, head)?;
     }
     if index <= step.state().cut().get_index(payer) {
         step.send(peer, ChainMessage::Announce(vec![(payer, index)]));

@@ -8,11 +8,12 @@ use std::vec;
 
 use kupari_types::encoding::get_encoded_size;
 use kupari_types::ledger::LedgerUpdate;
-use kupari_types::{Batch, CutEntry, Head, MemberId, PaymentList};
+use kupari_types::{CutEntry, Head, MemberId, PaymentList};
 
 use crate::catch_up::cut_sync::MAX_UPDATE_BATCHES;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_with_view, is_unknown};
+use crate::chain::verified::{Verified, verify_entry, verify_header};
 use crate::message::CutUpdate;
 use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payer_order};
@@ -23,8 +24,8 @@ const PAIRINGS_PER_STEP: u64 = 8;
 pub(crate) struct PendingUpdate {
     unverified_entries: vec::IntoIter<CutEntry>,
     unverified_batches: vec::IntoIter<(Arc<Head>, PaymentList)>,
-    entries: Vec<CutEntry>,
-    batches: Vec<(Arc<Batch>, Arc<Head>)>,
+    entries: Vec<Verified<CutEntry>>,
+    batches: Vec<(Verified<Arc<Head>>, PaymentList)>,
     /// The sender's verified view, without entries.
     ledger_update: Option<LedgerUpdate>,
     pairing_count: u64,
@@ -79,7 +80,7 @@ impl PendingUpdate {
         }
         let entry_heads = self.entries.iter().map(|entry| entry.head.clone());
         let heads: Vec<_> =
-            entry_heads.chain(self.batches.iter().map(|(_, head)| head.clone())).collect();
+            entry_heads.chain(self.batches.iter().map(|(head, _)| Arc::clone(head))).collect();
         let change = apply_with_view(step, chain, self.entries, self.batches, self.ledger_update)?;
         let unused_count = heads.iter().filter(|head| is_unknown(step, head)).count() as u64;
         if unused_count > 0 {
@@ -98,15 +99,11 @@ impl PendingUpdate {
         chain: &mut Chain,
     ) -> Result<bool, InvalidData> {
         if let Some(entry) = self.unverified_entries.find(|entry| is_unknown(step, &entry.head)) {
-            let result = entry.verify(&step.committee, &mut chain.verifier);
-            result.map_err(|_| InvalidData("invalid cut entry"))?;
-            self.entries.push(entry);
+            self.entries.push(verify_entry(&mut chain.verifier, &step.committee, entry)?);
         } else if let Some((head, payments)) =
             self.unverified_batches.find(|(head, _)| is_unknown(step, head))
         {
-            let result = chain.verifier.verify_header(&head.certified);
-            result.map_err(|_| InvalidData("invalid certificate"))?;
-            self.batches.push((Arc::new(Batch::new(head.to_signed(), payments)), head));
+            self.batches.push((verify_header(&mut chain.verifier, head)?, payments));
         } else {
             return Ok(false);
         }

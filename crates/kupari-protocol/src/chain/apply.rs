@@ -9,8 +9,7 @@ use std::sync::Arc;
 
 use kupari_types::ledger::{AccountStatus, LedgerUpdate, LedgerView};
 use kupari_types::{
-    Batch, Certificate, CertifiedHeader, Cut, CutEntry, Head, Header, MemberId, MemberSet,
-    MerkleTree,
+    Batch, Cut, CutEntry, Head, Header, MemberId, MemberSet, MerkleTree, PaymentList,
 };
 
 use super::ledger_cut::{is_later_view, observe_view};
@@ -18,6 +17,7 @@ use super::recent::AppliedBatch;
 use crate::chain::Chain;
 use crate::chain::record::ChainRecord;
 use crate::chain::released::{keep_released_locks, keep_replaced_heads};
+use crate::chain::verified::{Verified, VerifiedCertificate};
 use crate::message::Bundle;
 use crate::safety::Voter;
 use crate::step::Step;
@@ -47,13 +47,13 @@ pub(crate) struct CutChange {
     pub diverged_payer: Option<MemberId>,
 }
 
-/// Applies the batches of a bundle whose `certificate` is verified.
+/// Applies the batches of `bundle`, whose `tree` has the root of `certificate`.
 pub(crate) fn apply_bundle(
     step: &mut Step,
     chain: &mut Chain,
     bundle: &Bundle,
     tree: &MerkleTree,
-    certificate: &Arc<Certificate>,
+    certificate: &VerifiedCertificate,
 ) -> Result<CutChange, InvalidData> {
     let (state, voter) = (step.state(), chain.get_voter(step));
     let get_funded_lock = |batch: &Arc<Batch>| {
@@ -67,7 +67,7 @@ pub(crate) fn apply_bundle(
         let payers = locks.iter().map(|lock| lock.header().payer).collect();
         let heads = Head::create_all(&locks, certificate, tree);
         let record = ChainRecord::CertifyLocks {
-            certificate: certificate.clone(),
+            certificate: Arc::clone(certificate),
             payers,
             heads: heads.clone(),
         };
@@ -83,25 +83,25 @@ pub(crate) fn apply_bundle(
     }
     let heads = Head::create_all(&bundle.batches, certificate, tree);
     let batches = bundle.batches.iter().cloned().zip(heads);
-    apply_certified(step, chain, Vec::new(), batches.collect())
+    apply_heads(step, chain, Vec::new(), batches.collect(), None)
 }
 
-/// Applies a prefix of a locked chain, whose last header is the verified `certified`.
+/// Applies a prefix of a locked chain, whose last header is that of `head`.
 pub(crate) fn apply_locks(
     step: &mut Step,
     chain: &mut Chain,
     locks: &[Arc<Batch>],
-    certified: CertifiedHeader,
+    head: Verified<Arc<Head>>,
 ) -> Result<CutChange, InvalidData> {
     let Some((last, ancestors)) = locks.split_last() else { return Ok(CutChange::default()) };
-    let head = Arc::new(Head { certified, signature: last.signed().signature });
+    let head = head.into_inner();
     if ancestors.is_empty() || head.is_from_ledger() {
-        return apply_certified(step, chain, Vec::new(), vec![(last.clone(), head)]);
+        return apply_heads(step, chain, Vec::new(), vec![(last.clone(), head)], None);
     }
     // The certificate certifies the ancestors too, but is no receipt for them.
     let tip = step.state().cut().get_tip(last.header().payer);
     let totals = Arc::new(tip.append_checked(locks.iter().map(Arc::as_ref)).totals().clone());
-    apply_certified(step, chain, vec![CutEntry { head, totals }], Vec::new())
+    apply_heads(step, chain, vec![CutEntry { head, totals }], Vec::new(), None)
 }
 
 /// Returns whether `head` is later than the member's head of that payer, or a header that conflicts with it.
@@ -112,20 +112,34 @@ pub(crate) fn is_unknown(step: &Step, head: &Head) -> bool {
     })
 }
 
-/// Applies as much as leaves the cut solvent. The caller has verified `entries`, and the
-/// certificates of `batches`, whose payers are members.
+/// Applies `entries` and `batches` without verifying their certificates.
+#[cfg(test)]
 pub(crate) fn apply_certified(
     step: &mut Step,
     chain: &mut Chain,
     entries: Vec<CutEntry>,
     batches: Vec<(Arc<Batch>, Arc<Head>)>,
 ) -> Result<CutChange, InvalidData> {
-    apply_with_view(step, chain, entries, batches, None)
+    apply_heads(step, chain, entries, batches, None)
 }
 
-/// Like [`apply_certified`]. Also observes the view of the verified `ledger_update`, if it is a later
-/// one and the resulting cut covers its accepted cut.
+/// Applies as much as leaves the cut solvent. The payers of `batches` are members. Also observes the view
+/// of the verified `ledger_update`, if it is a later one and the resulting cut covers its accepted cut.
 pub(crate) fn apply_with_view(
+    step: &mut Step,
+    chain: &mut Chain,
+    entries: Vec<Verified<CutEntry>>,
+    batches: Vec<(Verified<Arc<Head>>, PaymentList)>,
+    ledger_update: Option<LedgerUpdate>,
+) -> Result<CutChange, InvalidData> {
+    let entries = entries.into_iter().map(Verified::into_inner).collect();
+    let batches = batches.into_iter().map(|(head, payments)| {
+        (Arc::new(Batch::new(head.to_signed(), payments)), head.into_inner())
+    });
+    apply_heads(step, chain, entries, batches.collect(), ledger_update)
+}
+
+fn apply_heads(
     step: &mut Step,
     chain: &mut Chain,
     mut entries: Vec<CutEntry>,
@@ -249,7 +263,7 @@ fn is_safe_from_release(voter: &Voter<'_>, header: &Header) -> bool {
 }
 
 /// Merges `entries` and then applies `batches`, which together leave the cut solvent.
-pub(crate) fn record_advance(
+pub(super) fn record_advance(
     step: &mut Step,
     chain: &mut Chain,
     change: &mut CutChange,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kupari_types::crypto::Signature;
-use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView, v1};
+use kupari_types::ledger::{BlockStamp, FraudProof, LedgerView};
 use kupari_types::{Batch, Certificate, CutEntry, Head, MemberId, RemittanceProof, SignedHeader};
 
 use crate::chain::state::logged_batch::LoggedBatch;
@@ -18,8 +18,6 @@ define_tagged_enum! {
     pub(crate) enum ChainRecord {
         /// Locks batches that extend their payers' locked chains.
         Lock(Vec<LoggedBatch>) = 5,
-        /// In released logs: the member may have endorsed this header instead of its lock.
-        Contest(SignedHeader) = 6,
         /// Applies the locks on `payers`, which are the whole certified bundle.
         CertifyLocks {
             certificate: Arc<Certificate>,
@@ -31,12 +29,8 @@ define_tagged_enum! {
         } = 7,
         /// Merges `entries`, then applies `batches`. The resulting cut is solvent.
         Advance { entries: Vec<CutEntry>, batches: Vec<(Arc<Batch>, Arc<Head>)> } = 8,
-        /// In released logs: drops the overtaken locks on these payers, which every peer has been shown.
-        FinishAudit(Vec<MemberId>) = 13,
         /// Keeps a fraud proof until the ledger acts on it.
         KeepEvidence(FraudProof) = 14,
-        /// `ObserveView` in released logs.
-        ObserveLedger(Arc<v1::LedgerView>) = 15,
         /// Ends [`Recovery::Locks`](super::Recovery::Locks).
         FinishLockRecovery = 16,
         /// Ends [`Recovery::Skip`](super::Recovery::Skip).
@@ -101,9 +95,6 @@ impl MemberState {
             ChainRecord::StoreRemittances(payer, proof) => {
                 self.chain.stored_remittances.insert(*payer, proof.clone());
             }
-            ChainRecord::Contest(signed) => {
-                self.chain.locks[signed.header.payer.index()].contested_by = Some(signed.clone());
-            }
             ChainRecord::CertifyLocks { certificate, payers, heads } => {
                 self.certify_locks(certificate, payers, heads, observer);
             }
@@ -115,18 +106,15 @@ impl MemberState {
                     self.apply_batch(batch, head.clone(), observer);
                 }
             }
-            ChainRecord::FinishAudit(payers) => {
-                payers.iter().for_each(|payer| self.chain.locks[payer.index()].overtaken = None);
-            }
             ChainRecord::KeepReleasedHeaders(headers) => self.keep_released_headers(headers),
-            &ChainRecord::FinishPeerAudit { peer, next_serial } => {
-                self.finish_peer_audit(peer, next_serial)
-            }
+            &ChainRecord::FinishPeerAudit { peer, next_serial } => self
+                .chain
+                .released_headers
+                .finish_peer_audit(self.chain.locks.len(), peer, next_serial),
             ChainRecord::KeepAcceptedHead(entry) => {
                 self.chain.accepted_heads.insert(entry.payer(), entry.clone());
             }
             ChainRecord::KeepEvidence(proof) => self.keep_evidence(proof.clone()),
-            ChainRecord::ObserveLedger(view) => self.observe_view(view.migrate().into()),
             ChainRecord::ObserveView(view) => self.observe_view(view.clone()),
             ChainRecord::ObserveUnchangedView(stamp) => {
                 (self.chain.ledger, self.chain.view_signature) =

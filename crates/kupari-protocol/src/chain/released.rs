@@ -51,7 +51,8 @@ pub(crate) fn keep_replaced_heads(step: &mut Step, entries: &[CutEntry]) {
 }
 
 pub(crate) fn keep_headers(step: &mut Step, headers: Vec<SignedHeader>) {
-    for (serial, signed) in step.state().list_evictions(&headers) {
+    let (released, member_count) = (step.state().released_headers(), step.committee.member_count());
+    for (serial, signed) in released.list_evictions(member_count, &headers) {
         step.record(HistoryRecord::AppendHistory(HistoryBody::EvictedHeader(serial, signed)));
     }
     if !headers.is_empty() {

@@ -5,7 +5,6 @@ pub(crate) mod coverage;
 pub(crate) mod evidence;
 pub(crate) mod logged_batch;
 pub(crate) mod recovery;
-pub(crate) mod released;
 pub(crate) mod voting;
 
 use std::collections::BTreeMap;
@@ -16,8 +15,8 @@ use kupari_types::crypto::Signature;
 use kupari_types::ledger::{FraudProof, LedgerView, ObservedView};
 use kupari_types::{Committee, Cut, CutEntry, Head, MemberId, RemittanceProof};
 
-use crate::chain::state::released::ReleasedHeaders;
 use crate::formats::Section;
+use crate::safety::ReleasedHeaders;
 use crate::safety::{Abstention, LockedChain};
 use crate::state::{Coverage, MemberState, Recovery};
 
@@ -124,13 +123,9 @@ impl MemberState {
         ObservedView { view: self.chain.ledger.clone(), signature: self.chain.view_signature }
     }
 
-    pub(super) fn observe_view(&mut self, view: Arc<LedgerView>) {
+    pub(crate) fn observe_view(&mut self, view: Arc<LedgerView>) {
         (self.chain.ledger, self.chain.view_signature) = (view, None);
         self.remove_resolved_evidence();
-    }
-
-    pub(crate) fn get_sorted_layout_limit(&self, payer: MemberId) -> Option<u64> {
-        self.chain.sorted_layout_limits.get(&payer).copied()
     }
 
     /// Returns the largest outflow of `payer` that the cut and the ledger's deposits fund.

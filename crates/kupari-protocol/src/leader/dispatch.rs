@@ -290,9 +290,15 @@ impl Leader {
             return Ok(());
         }
         let step = &mut self.step;
-        let certified =
-            self.endorser.handle_certificate(step, &mut self.chain, aggregator, certificate)?;
-        let Some(CertifiedBundle { bundle, received_ms, change }) = certified else {
+        let verified = self.aggregator.take_certificate(certificate);
+        let certified = self.endorser.handle_certificate(
+            step,
+            &mut self.chain,
+            aggregator,
+            certificate,
+            verified,
+        )?;
+        let Some(CertifiedBundle { bundle, received_ms, certificate, change }) = certified else {
             return Ok(());
         };
         self.handle_cut_change(change);
@@ -325,7 +331,6 @@ impl Leader {
             self.relay.note_signers(&certificate.signers);
         }
         if !bundle.batches.iter().all(|batch| step.is_applied(batch)) {
-            let certificate = certificate.clone();
             self.catch_up
                 .early_bundles
                 .push(EarlyBundle { aggregator, bundle, certificate }, has_honest_payer);

@@ -9,13 +9,13 @@ use kupari_types::{Committee, CutEntry, MemberId};
 
 use super::v3;
 use crate::api::Failure;
-use crate::chain::state::released::ReleasedHeaders;
 use crate::feed::state::deposits::Deposits;
 use crate::feed::state::imports::ImportedReceipts;
 use crate::feed::state::statements::Revisions;
 use crate::payments::state::claims::TimedClaim;
 use crate::payments::state::failures::Failures;
 use crate::payments::state::omitted::OmittedPayments;
+use crate::safety::ReleasedHeaders;
 use crate::state::{MemberState, QueueIndex};
 
 #[derive(BorshDeserialize)]

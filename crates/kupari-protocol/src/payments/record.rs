@@ -23,12 +23,8 @@ define_tagged_enum! {
         BuildBatch { header: Header, salt_seed: [u8; 16], queue_indexes: Vec<QueueIndex> } = 3,
         /// Requeues a restored pending batch, which the member may never have signed.
         RequeueBatch = 4,
-        /// What earlier versions wrote instead of `ReconcilePayee`.
-        Reconcile(MemberId) = 18,
         /// Replaces or removes the low-balance alert.
         SetBalanceAlert(Option<BalanceAlert>) = 19,
-        /// What earlier versions wrote when a client submitted unconfirmed payments again.
-        Confirm(Vec<QueueIndex>) = 21,
         /// Cancels an unused id, whose payment may still be on its way to the leader.
         CancelId(String) = 22,
         /// Notes a client's statement that a queued payment was neither cancelled nor paid.
@@ -47,8 +43,6 @@ define_tagged_enum! {
         SetReconciliationIndex(MemberId) = 43,
         /// Notes that a quorum has this many entries of the member's log of failed ids.
         SetBackedUpFailureCount(u64) = 47,
-        /// From here on, the payments that a seal omits stay pending.
-        EnableOmittedPayments = 50,
         /// Makes those payments queued ones, because they cannot be batched again.
         RequeueOmittedPayments = 51,
         /// An `Accept` of payments that each need a confirmation.
@@ -97,18 +91,11 @@ impl MemberState {
             PaymentsRecord::RecoverFailedIds(copy) => self.recover_failed_ids(copy),
             PaymentsRecord::UpdateClaims(changes) => self.update_claims(changes),
             PaymentsRecord::RequeueBatch => self.payments.outbox.requeue_batch(),
-            PaymentsRecord::EnableOmittedPayments => {
-                self.payments.omitted_payments.is_enabled = true
-            }
             PaymentsRecord::RequeueOmittedPayments => self.payments.omitted_payments.clear(),
-            PaymentsRecord::Reconcile(payee) => self.remove_unrecovered(*payee),
             PaymentsRecord::ReconcilePayee(payee) => self.reconcile_payee(*payee),
             PaymentsRecord::SetReconciliationIndex(payee) => self.set_reconciliation_index(*payee),
             PaymentsRecord::ConfirmPayment(queue_index) => self.confirm_payment(*queue_index),
             PaymentsRecord::SetBalanceAlert(alert) => self.set_balance_alert(*alert),
-            PaymentsRecord::Confirm(queue_indexes) => queue_indexes
-                .iter()
-                .for_each(|&queue_index| self.payments.outbox.confirm(queue_index)),
         }
     }
 }

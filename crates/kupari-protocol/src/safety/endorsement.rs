@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{
-    Batch, Digest, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MerkleTree, SignedHeader,
+    Batch, Digest, Head, Header, MAX_LOCKED_HEADERS, MAX_LOCKED_PAYMENTS, MemberId, MerkleTree,
+    RemittanceLayout, SignedHeader,
 };
 
 use super::Voter;
@@ -75,6 +76,9 @@ impl<'a> Voter<'a> {
         if !self.committee.are_ordered_members(batches.iter().map(|batch| batch.header().payer)) {
             return Err(Refusal::InvalidBatch);
         }
+        if batches.iter().any(|batch| self.awaits_audit(batch.header().payer)) {
+            return Err(Refusal::Behind);
+        }
         let (mut new_locks, mut objections) = (Vec::new(), Vec::new());
         let mut is_behind = self.get_blocker().is_some();
         for (index, batch) in batches.iter().enumerate() {
@@ -90,15 +94,68 @@ impl<'a> Voter<'a> {
                 Validation::Known => {}
             }
         }
+        let obsolete = batches.iter().enumerate().filter(|(_, batch)| {
+            self.has_obsolete_layout(batch.header()) && new_locks.contains(batch)
+        });
+        let layout_objections = Vec::from_iter(obsolete.map(|(index, _)| (index, None)));
         if !objections.is_empty() {
             Err(Refusal::Objections(objections))
         } else if is_behind {
             Err(Refusal::Behind)
         } else if !verify_signatures(&new_locks) {
             Err(Refusal::InvalidSignature)
+        } else if !layout_objections.is_empty() {
+            Err(Refusal::Objections(layout_objections))
         } else {
             let root = MerkleTree::compute_root(batches.iter().map(|batch| *batch.digest()));
             Ok(EndorsementPermit { root, new_locks })
+        }
+    }
+
+    /// Returns whether no batch of `payer` may be locked yet. It could otherwise fill the history with
+    /// evicted headers while a partition keeps the member from showing them.
+    fn awaits_audit(&self, payer: MemberId) -> bool {
+        let lock_count = self.locks[payer.index()].batches.len();
+        !self.has_quorum_connected
+            && self.released_headers.has_audit_backlog(self.committee, payer, lock_count)
+    }
+
+    /// Returns whether `header` could have two receipts for one payment, and was signed after the upgrade
+    /// to the layout that prevents that.
+    fn has_obsolete_layout(&self, header: &Header) -> bool {
+        has_sorted_layout(header)
+            && self
+                .sorted_layout_limits
+                .get(&header.payer)
+                .is_some_and(|&limit| limit < header.index)
+    }
+
+    /// Returns the entries of `sorted_layout_limits` for the payers that `permit` locks for the first time.
+    pub fn list_new_layout_limits(&self, permit: &EndorsementPermit) -> Vec<(MemberId, u64)> {
+        let headers = permit.new_locks.iter().map(|batch| batch.header());
+        // A sorted batch may have been certified before the upgrade, and its successor signed.
+        let get_limit =
+            |header: &Header| header.index.saturating_add(has_sorted_layout(header).into());
+        headers
+            .filter(|header| !self.sorted_layout_limits.contains_key(&header.payer))
+            .map(|header| (header.payer, get_limit(header)))
+            .collect()
+    }
+
+    /// Decides whether an aggregator bundles `batch`. It takes only the successor of a head, whose
+    /// certificate every member can apply at once.
+    pub fn validate_submission(
+        &self,
+        batch: &Batch,
+        find_applied: impl Fn(&Header) -> Option<&'a Head>,
+    ) -> Validation {
+        let Header { payer, index, .. } = *batch.header();
+        if self.committee.contains(payer) && index > self.cut.get_index(payer) + 1 {
+            return Validation::Behind;
+        }
+        match self.validate_batch(batch, find_applied) {
+            Validation::Fresh if self.has_obsolete_layout(batch.header()) => Validation::Stale,
+            validation => validation,
         }
     }
 
@@ -193,6 +250,10 @@ impl<'a> Voter<'a> {
             _ => Validation::Stale,
         }
     }
+}
+
+fn has_sorted_layout(header: &Header) -> bool {
+    header.get_remittance_layout() == Some(RemittanceLayout::Sorted)
 }
 
 /// Returns whether `batch` may be locked above its uncertified `ancestors`.

@@ -22,6 +22,8 @@ struct Fixture {
     locks: Vec<LockedChain>,
     view: LedgerView,
     abstention: Option<Abstention>,
+    released_headers: ReleasedHeaders,
+    sorted_layout_limits: BTreeMap<MemberId, u64>,
 }
 
 impl Fixture {
@@ -31,11 +33,20 @@ impl Fixture {
         let mut cut = Cut::new(&network.committee);
         network.pay(&mut cut, PAYER, &[]);
         let view = LedgerView { height: HEIGHT, ..LedgerView::from_genesis(&network.committee) };
-        Self { network, cut, locks: vec![LockedChain::default(); 4], view, abstention: None }
+        Self {
+            network,
+            cut,
+            locks: vec![LockedChain::default(); 4],
+            view,
+            abstention: None,
+            released_headers: ReleasedHeaders::default(),
+            sorted_layout_limits: BTreeMap::new(),
+        }
     }
 
     fn get_voter(&self) -> Voter<'_> {
-        let Self { network, cut, locks, view, abstention } = self;
+        let Self { network, cut, locks, view, abstention, released_headers, sorted_layout_limits } =
+            self;
         let (committee, abstention) = (&*network.committee, *abstention);
         Voter {
             committee,
@@ -45,6 +56,9 @@ impl Fixture {
             view_age_ms: 0,
             abstention,
             is_rollback_unchecked: false,
+            has_quorum_connected: true,
+            released_headers,
+            sorted_layout_limits,
         }
     }
 
@@ -365,4 +379,19 @@ fn leader_continues_only_its_own_session_and_only_once() {
     fixture.certify(&skip);
     let [first, second] = [1, 2].map(|amount| fixture.create_payments(&[amount]));
     assert!(is_permitted(&first) && is_permitted(&first) && !is_permitted(&second));
+}
+
+#[test]
+fn payer_with_an_audit_backlog_is_endorsed_only_while_a_quorum_is_connected() {
+    let mut fixture = Fixture::new();
+    let batch = fixture.create_payments(&[1]);
+    let find_refusal = |fixture: &Fixture, has_quorum_connected| {
+        request_permit(Voter { has_quorum_connected, ..fixture.get_voter() }, &batch).err()
+    };
+    assert_eq!(find_refusal(&fixture, false), None);
+    fixture
+        .released_headers
+        .push_headers(4, &vec![batch.signed().clone(); 8 * MAX_LOCKED_HEADERS + 1]);
+    assert_eq!(find_refusal(&fixture, false), Some(Refusal::Behind));
+    assert_eq!(find_refusal(&fixture, true), None);
 }

@@ -16,6 +16,7 @@ impl MemberState {
             }),
             Record::Payments(record) => self.apply_payments_record(record, history),
             Record::Feed(record) => self.apply_feed_record(record, history),
+            Record::Migration(record) => self.apply_migration_record(record),
         }
         self.update_settled_view();
         self.update_balance_alert(history);

@@ -5,6 +5,7 @@ use crate::chain::record::ChainRecord;
 use crate::feed::record::FeedRecord;
 use crate::formats::define_tagged_union;
 use crate::history::HistoryRecord;
+use crate::migration::record::MigrationRecord;
 use crate::payments::record::PaymentsRecord;
 
 define_tagged_union! {
@@ -19,6 +20,7 @@ define_tagged_union! {
         Chain(ChainRecord),
         Payments(PaymentsRecord),
         Feed(FeedRecord),
+        Migration(MigrationRecord),
     }
 }
 

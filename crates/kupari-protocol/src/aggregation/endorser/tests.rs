@@ -91,7 +91,7 @@ fn unverified_certificate_of_applied_batches_is_ignored() {
     let forged = Arc::new(Certificate { signers: MemberSet::default(), ..*valid });
     for (certificate, is_expected) in [(valid, true), (forged, false)] {
         assert!(endorser.handle_bundle(&step, pacemaker, payer, bundle.clone(), 0).is_ok());
-        let result = endorser.handle_certificate(&mut step, chain, payer, &certificate);
+        let result = endorser.handle_certificate(&mut step, chain, payer, &certificate, None);
         assert!(result.is_ok_and(|certified| certified.is_some() == is_expected));
     }
 }

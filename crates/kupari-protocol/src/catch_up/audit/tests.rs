@@ -32,7 +32,7 @@ impl Fixture {
         let network = TestNetwork::new(4, 1_000);
         let mut step = Step::from_test_network(&network);
         network.committee.members().for_each(|peer| step.peers.set_connected(peer, true));
-        let (auditor, payer_cut) = (Auditor::new(&mut step), Cut::new(&network.committee));
+        let (auditor, payer_cut) = (Auditor::default(), Cut::new(&network.committee));
         let chain = Chain::from_test_step(&step);
         let pacemaker = Pacemaker::new(&step.tuning, step.committee.member_count());
         let mut fixture = Self {
@@ -138,7 +138,7 @@ fn released_lock_is_kept_until_an_absent_peer_has_been_shown_it_twice() {
     fixture.merge_skip();
     for (is_connected, expected) in [(false, vec![]), (true, vec![lock; 2])] {
         fixture.step.peers.set_connected(PEER, is_connected);
-        fixture.auditor = Auditor::new(&mut fixture.step);
+        fixture.auditor = Auditor::default();
         assert_eq!(fixture.run_audit(), expected);
         assert_eq!(fixture.step.state().released_headers().is_empty(), is_connected);
     }

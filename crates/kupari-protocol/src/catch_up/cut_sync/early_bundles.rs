@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kupari_types::{Batch, Certificate, MemberId};
+use kupari_types::{Batch, MemberId};
 
+use crate::chain::verified::VerifiedCertificate;
 use crate::message::{Bundle, MAX_BUNDLE_BYTES};
 
 const MAX_COUNT: usize = 64;
@@ -17,7 +18,7 @@ pub(crate) struct EarlyBundle {
     pub aggregator: MemberId,
     pub bundle: Arc<Bundle>,
     /// Verified.
-    pub certificate: Arc<Certificate>,
+    pub certificate: VerifiedCertificate,
 }
 
 struct KeptBundle {

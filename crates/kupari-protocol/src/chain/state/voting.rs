@@ -6,11 +6,16 @@ use std::sync::Arc;
 use kupari_types::ledger::AccountStatus;
 use kupari_types::{Batch, ChainTip, Committee, CutEntry, MemberId, SignedHeader};
 
-use crate::safety::{Abstention, LockedChain, Voter};
+use crate::safety::{Abstention, LockedChain, ReleasedHeaders, Voter};
 use crate::state::{MemberState, Recovery};
 
 impl MemberState {
-    pub(crate) fn get_voter<'a>(&'a self, committee: &'a Committee, view_age_ms: u64) -> Voter<'a> {
+    pub(crate) fn get_voter<'a>(
+        &'a self,
+        committee: &'a Committee,
+        view_age_ms: u64,
+        has_quorum_connected: bool,
+    ) -> Voter<'a> {
         Voter {
             committee,
             cut: &self.chain.cut,
@@ -19,6 +24,9 @@ impl MemberState {
             view_age_ms,
             abstention: self.chain.abstention,
             is_rollback_unchecked: self.chain.recovery == Some(Recovery::Locks),
+            has_quorum_connected,
+            released_headers: &self.chain.released_headers,
+            sorted_layout_limits: &self.chain.sorted_layout_limits,
         }
     }
 
@@ -80,5 +88,18 @@ impl MemberState {
         for (payer, chain) in (0..).map(MemberId).zip(&mut self.chain.locks) {
             chain.floor = chain.floor.max(self.chain.cut.get_index(payer));
         }
+    }
+
+    pub(crate) fn released_headers(&self) -> &ReleasedHeaders {
+        &self.chain.released_headers
+    }
+
+    pub(crate) fn keep_released_headers(&mut self, headers: &[SignedHeader]) {
+        for signed in headers {
+            self.chain.locks[signed.header.payer.index()]
+                .overtaken
+                .take_if(|lock| **lock == *signed);
+        }
+        self.chain.released_headers.push_headers(self.chain.locks.len(), headers);
     }
 }

@@ -10,6 +10,7 @@ use crate::Effect;
 use crate::api::{PaymentOptions, PaymentRequest};
 use crate::chain::record::ChainRecord;
 use crate::message::FundsReport;
+use crate::migration::record::MigrationRecord;
 use crate::payments::record::PaymentsRecord;
 use crate::state::Record;
 
@@ -121,7 +122,7 @@ fn lagging_member_refuses_only_what_the_missing_funds_cannot_cover() {
 /// Returns a member whose batch, with one payment of all its funds at queue index 0, a seal has omitted.
 fn create_builder_after_seal() -> (BatchBuilder, Step) {
     let ((mut builder, mut step), network) = (create_builder(), TestNetwork::new(4, BALANCE));
-    step.record(PaymentsRecord::EnableOmittedPayments);
+    step.record(MigrationRecord::EnableOmittedPayments);
     accept_payment(&mut step, "omitted", BALANCE, Priority::Low);
     assert!(builder.build_batch(&mut step, &NamedBlocks::default()));
     let tip = step.state().cut().get_tip(step.member);

@@ -6,8 +6,6 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kupari_types::{Committee, MAX_LOCKED_HEADERS, MemberId, SignedHeader};
 
-use crate::state::MemberState;
-
 /// The headers of all payers, in equal shares. Each has about 250 bytes.
 const TOTAL_CAPACITY: usize = 8_192;
 
@@ -60,63 +58,58 @@ impl ReleasedHeaders {
         let next_serial = entries.get(limit).map_or(serials.end, |(serial, _)| *serial);
         (entries.iter().take(limit).map(|(_, signed)| signed.clone()).collect(), next_serial)
     }
-}
 
-impl MemberState {
-    pub(crate) fn released_headers(&self) -> &ReleasedHeaders {
-        &self.chain.released_headers
-    }
-
-    /// Returns whether the locks on `payer` and its headers that no quorum has been shown fill half of
+    /// Returns whether the `lock_count` locks on `payer` and its headers that no quorum has been shown fill half of
     /// its capacity.
-    pub(crate) fn has_audit_backlog(&self, committee: &Committee, payer: MemberId) -> bool {
-        let released = &self.chain.released_headers;
-        let count = get_payer_capacity(self.chain.locks.len()) / 2;
-        let count = count.saturating_sub(self.chain.locks[payer.index()].batches.len());
-        let entry = released.headers.get(&payer).and_then(|entries| entries.iter().nth_back(count));
+    pub fn has_audit_backlog(
+        &self,
+        committee: &Committee,
+        payer: MemberId,
+        lock_count: usize,
+    ) -> bool {
+        let count = (get_payer_capacity(committee.member_count()) / 2).saturating_sub(lock_count);
+        let entry = self.headers.get(&payer).and_then(|entries| entries.iter().nth_back(count));
         entry.is_some_and(|(serial, _)| {
-            let auditors = released.audited_serials.values().filter(|&audited| audited > serial);
+            let auditors = self.audited_serials.values().filter(|&audited| audited > serial);
             auditors.count() < committee.quorum_size()
         })
     }
 
     /// Returns the released headers that keeping the new `headers` evicts, with their serial numbers.
-    pub(crate) fn list_evictions(&self, headers: &[SignedHeader]) -> Vec<(u64, SignedHeader)> {
-        let (released, capacity) =
-            (&self.chain.released_headers, get_payer_capacity(self.chain.locks.len()));
+    pub fn list_evictions(
+        &self,
+        member_count: usize,
+        headers: &[SignedHeader],
+    ) -> Vec<(u64, SignedHeader)> {
+        let capacity = get_payer_capacity(member_count);
         let mut new_counts = BTreeMap::<MemberId, usize>::new();
         headers.iter().for_each(|signed| *new_counts.entry(signed.header.payer).or_default() += 1);
         // A step releases at most one window of a payer, so no new header is evicted.
         let evictions = new_counts.into_iter().flat_map(|(payer, new_count)| {
             let excess_count =
-                (released.iter_entries(payer).count() + new_count).saturating_sub(capacity);
-            released.iter_entries(payer).take(excess_count)
+                (self.iter_entries(payer).count() + new_count).saturating_sub(capacity);
+            self.iter_entries(payer).take(excess_count)
         });
         evictions.cloned().collect()
     }
 
-    pub(crate) fn keep_released_headers(&mut self, headers: &[SignedHeader]) {
-        let (released, capacity) =
-            (&mut self.chain.released_headers, get_payer_capacity(self.chain.locks.len()));
+    pub fn push_headers(&mut self, member_count: usize, headers: &[SignedHeader]) {
+        let capacity = get_payer_capacity(member_count);
         for signed in headers {
-            self.chain.locks[signed.header.payer.index()]
-                .overtaken
-                .take_if(|lock| **lock == *signed);
-            let entries = released.headers.entry(signed.header.payer).or_default();
+            let entries = self.headers.entry(signed.header.payer).or_default();
             if entries.len() == capacity {
                 entries.pop_front();
             }
-            entries.push_back((released.next_serial, signed.clone()));
-            released.next_serial += 1;
+            entries.push_back((self.next_serial, signed.clone()));
+            self.next_serial += 1;
         }
     }
 
-    pub(crate) fn finish_peer_audit(&mut self, peer: MemberId, next_serial: u64) {
-        let released = &mut self.chain.released_headers;
-        released.audited_serials.insert(peer, next_serial);
-        let members = (0..).map(MemberId).take(self.chain.locks.len());
-        let first_serial = members.map(|member| released.get_audited_serial(member)).min();
-        released.headers.retain(|_, entries| {
+    pub fn finish_peer_audit(&mut self, member_count: usize, peer: MemberId, next_serial: u64) {
+        self.audited_serials.insert(peer, next_serial);
+        let members = (0..).map(MemberId).take(member_count);
+        let first_serial = members.map(|member| self.get_audited_serial(member)).min();
+        self.headers.retain(|_, entries| {
             entries.retain(|&(serial, _)| Some(serial) >= first_serial);
             !entries.is_empty()
         });

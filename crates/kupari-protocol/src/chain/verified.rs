@@ -1,0 +1,132 @@
+//! Values whose certificates are valid. Only the checks in this file construct one, and
+//! [`apply`](super::apply) takes no other data of a peer.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use kupari_types::crypto::Endorsement;
+use kupari_types::{
+    Certificate, CertificateVerifier, Committee, CutEntry, Digest, Head, MemberSet,
+};
+
+use crate::step::invalid::InvalidData;
+
+const INVALID_CERTIFICATE: InvalidData = InvalidData("invalid certificate");
+
+/// A value that a quorum or the ledger has certified.
+#[derive(Clone)]
+pub(crate) struct Verified<T>(T);
+
+pub(crate) type VerifiedCertificate = Verified<Arc<Certificate>>;
+
+impl<T> Verified<T> {
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+pub(crate) fn verify_certificate(
+    verifier: &mut CertificateVerifier,
+    certificate: Arc<Certificate>,
+) -> Result<VerifiedCertificate, InvalidData> {
+    verifier.verify_certificate(&certificate).map_err(|_| INVALID_CERTIFICATE)?;
+    Ok(Verified(certificate))
+}
+
+/// Checks that the certificate of `head` includes its header, but not the payer's signature.
+pub(crate) fn verify_header(
+    verifier: &mut CertificateVerifier,
+    head: Arc<Head>,
+) -> Result<Verified<Arc<Head>>, InvalidData> {
+    verifier.verify_header(&head.certified).map_err(|_| INVALID_CERTIFICATE)?;
+    Ok(Verified(head))
+}
+
+/// Checks the head of `entry` with its payer's signature, and the totals against it.
+pub(crate) fn verify_entry(
+    verifier: &mut CertificateVerifier,
+    committee: &Committee,
+    entry: CutEntry,
+) -> Result<Verified<CutEntry>, InvalidData> {
+    entry.verify(committee, verifier).map_err(|_| InvalidData("invalid cut entry"))?;
+    Ok(Verified(entry))
+}
+
+/// Valid sums of the endorsements of one root by disjoint groups. Their sum needs no further pairing.
+pub(crate) struct VerifiedShares {
+    root: Digest,
+    signers: MemberSet,
+    sums: Vec<Endorsement>,
+}
+
+impl VerifiedShares {
+    pub fn new(root: Digest) -> Self {
+        Self { root, signers: MemberSet::default(), sums: Vec::new() }
+    }
+
+    pub fn signer_count(&self) -> usize {
+        self.signers.len()
+    }
+
+    /// Adds `sum` and returns true, if it is the sum of the endorsements of the new `signers`.
+    pub fn add_group(
+        &mut self,
+        committee: &Committee,
+        signers: &MemberSet,
+        sum: Endorsement,
+    ) -> bool {
+        let message = Certificate::get_endorsed_message(committee, &self.root);
+        let is_valid = !signers.iter().any(|signer| self.signers.contains(signer))
+            && committee.verifier().verify_aggregate(signers, &message, &sum);
+        if is_valid {
+            signers.iter().for_each(|signer| _ = self.signers.insert(signer));
+            self.sums.push(sum);
+        }
+        is_valid
+    }
+
+    /// Returns the certificate, if the signers are a quorum.
+    pub fn create_certificate(&self, committee: &Committee) -> Option<VerifiedCertificate> {
+        (self.signers.len() >= committee.quorum_size()).then(|| {
+            let aggregate =
+                committee.verifier().aggregate_endorsements(&self.sums).expect("valid sums");
+            Verified(Arc::new(Certificate::new(self.root, self.signers.clone(), aggregate)))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kupari_types::MemberId;
+    use kupari_types::crypto::Signer;
+    use kupari_types::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn shares_yield_a_certificate_only_from_a_quorum_of_distinct_valid_signers() {
+        let (TestNetwork { committee, keys, .. }, root) = (TestNetwork::new(4, 0), Digest([1; 32]));
+        let (mut shares, message) =
+            (VerifiedShares::new(root), Certificate::get_endorsed_message(&committee, &root));
+        for (signer, key_index, expected) in
+            [(0, 0, true), (0, 0, false), (1, 2, false), (1, 1, true), (2, 2, true)]
+        {
+            assert!(shares.create_certificate(&committee).is_none());
+            let (signers, share) =
+                (MemberSet::from_iter([MemberId(signer)]), keys[key_index].endorse(&message));
+            assert_eq!(shares.add_group(&committee, &signers, share), expected);
+        }
+        let certificate = shares.create_certificate(&committee).unwrap().into_inner();
+        assert!(
+            verify_certificate(&mut CertificateVerifier::new(committee, 1), certificate).is_ok()
+        );
+    }
+}
