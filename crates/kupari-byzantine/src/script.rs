@@ -18,7 +18,7 @@ use kupari_client::{LedgerClient, Sender};
 use kupari_devnet::ByzantineLinks;
 use kupari_node::Setup;
 use kupari_node::transport::bind_listener;
-use kupari_protocol::message::{ChainMessage, PaymentsMessage};
+use kupari_protocol::message::{ChainMessage, FeedMessage};
 use kupari_protocol::scheduler::Traffic;
 use kupari_types::encoding::encode;
 use kupari_types::ledger::Transaction;
@@ -228,7 +228,7 @@ impl Interpreter {
                     let proof = signed.find_remittances(payee, command.group_index);
                     let proof = proof.context("group_index is out of range")?;
                     let message =
-                        PaymentsMessage::Remittances { index: signed.batch.header().index, proof };
+                        FeedMessage::Remittances { index: signed.batch.header().index, proof };
                     coalition.links.send_message(payer, &[payee], message);
                 }
             }

@@ -8,9 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use kupari_node::Setup;
 use kupari_node::transport::bind_listener;
-use kupari_protocol::message::{
-    AggregationMessage, Bundle, Objection, PaymentsMessage, PeerMessage,
-};
+use kupari_protocol::message::{AggregationMessage, Bundle, FeedMessage, Objection, PeerMessage};
 use kupari_types::crypto::SecretKeys;
 use kupari_types::ledger::api::{AccountList, Status};
 use kupari_types::{
@@ -154,7 +152,7 @@ impl Coalition {
         for (payee, proof) in remittances.into_proofs() {
             self.send_message(
                 payee.0,
-                PeerMessage::Payments(PaymentsMessage::Remittances { index: header.index, proof }),
+                PeerMessage::Feed(FeedMessage::Remittances { index: header.index, proof }),
             )
             .await?;
         }

@@ -3,6 +3,7 @@
 pub(crate) mod account_changes;
 pub(crate) mod backfill;
 pub(crate) mod checkpoints;
+pub(crate) mod handler;
 pub(crate) mod imports;
 pub(crate) mod incoming;
 pub(crate) mod message;
@@ -12,3 +13,34 @@ pub(crate) mod request;
 pub(crate) mod stalls;
 pub(crate) mod state;
 pub(crate) mod statements;
+
+use crate::feed::backfill::Backfill;
+use crate::feed::checkpoints::FeedCheckpointer;
+use crate::feed::imports::Importer;
+use crate::feed::incoming::Inboxes;
+use crate::feed::page_check::PageChecker;
+use crate::feed::statements::StatementKeeper;
+use crate::step::Step;
+
+/// The roles of this domain.
+pub(crate) struct Feed {
+    pub inboxes: Inboxes,
+    pub checkpointer: FeedCheckpointer,
+    pub backfill: Backfill,
+    pub importer: Importer,
+    pub statements: StatementKeeper,
+    pub page_checker: PageChecker,
+}
+
+impl Feed {
+    pub fn new(step: &mut Step) -> Self {
+        Self {
+            inboxes: Inboxes::new(step),
+            checkpointer: FeedCheckpointer::default(),
+            backfill: Backfill::default(),
+            importer: Importer::default(),
+            statements: StatementKeeper::new(step),
+            page_checker: PageChecker::new(step),
+        }
+    }
+}

@@ -1,17 +1,8 @@
 //! The member's roles toward other members and clients. They exist only on the leading node, and
 //! hold nothing that a new leader could not do without.
 //!
-//! | Job | Modules |
-//! |---|---|
-//! | A payment, in order | `clients` with `id_registry`, `batch_builder`, `failures`, `payer`, `aggregator`, `relay`, `endorser` with `rules`, `shares`, `apply`, `feed`, `statements` |
-//! | Never signing twice | `gate` and `rules`, which apply `crate::safety`; `recovery`, `abstention`, `seals` |
-//! | Whom to send to, and when | `ranking`, `pacemaker`, `ledger_clock`, `wall_clock`, `peers`, `topology` with `link_reports` |
-//! | Repair | `catch_up` with `fetch_queue` and `recent`, `backfill` with `page_check`, `failure_backup`, `feed_correction`, `lock_completer`, `imports`, `ledger_cut`, `view_age` |
-//! | Fraud | `evidence`, `conflicts`, `audit` |
-//! | Peer messages | `dispatch`, `jobs`, `invalid` |
-//!
-//! Each role has `handle_*` methods for its inputs and an `advance` method for its timers, and acts
-//! through the [`Step`]. This file creates the roles and fixes their order within a step.
+//! Each role has `handle_*` methods for its inputs and an `advance` method for its timers. This module
+//! only creates the domains, fixes their order within a step, and passes what one returns to the next.
 
 mod dispatch;
 mod jobs;
@@ -28,40 +19,28 @@ use kupari_types::crypto::Signer;
 use kupari_types::ledger::{HeightAnswer, LedgerUpdate, SettlementList};
 use kupari_types::{CutEntry, Digest, MemberId, Time};
 
-use crate::aggregation::aggregator::Aggregator;
-use crate::aggregation::endorser::Endorser;
-use crate::aggregation::lock_completer::LockCompleter;
-use crate::aggregation::pacemaker::Pacemaker;
-use crate::aggregation::ranking::Ranking;
-use crate::aggregation::relay::Relay;
-use crate::aggregation::topology::LinkReporter;
+use crate::aggregation::Aggregation;
 use crate::api::Request;
-use crate::catch_up::abstention::Abstainer;
-use crate::catch_up::audit::{Auditor, HeadGossip};
-use crate::catch_up::cut_sync::CatchUp;
-use crate::catch_up::recovery::LockRecovery;
+use crate::catch_up::CatchUp;
+use crate::catch_up::recovery::report_due_rollback;
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
-use crate::chain::ledger_cut::observe_update;
+use crate::chain::ledger_cut::{keep_accepted_head, observe_update};
 use crate::chain::named_blocks::sample_named_blocks;
 use crate::chain::seals::Seals;
-use crate::chain::view_age::HeightBound;
+use crate::chain::view_age::{HeightBound, query_bounds};
 use crate::clients::Clients;
 use crate::failover::SessionTag;
-use crate::feed::backfill::Backfill;
-use crate::feed::checkpoints::FeedCheckpointer;
-use crate::feed::imports::Importer;
-use crate::feed::incoming::Feed;
-use crate::feed::page_check::PageChecker;
+use crate::feed::Feed;
 use crate::feed::stalls::FeedStalls;
-use crate::feed::statements::StatementKeeper;
 use crate::history::HistoryEntry;
 use crate::message::{AggregationMessage, Bundle};
 use crate::migration::feed_correction::FeedCorrector;
 use crate::node_io::Origin;
 use crate::payer::Payer;
-use crate::payments::Payments;
-use crate::state::{Committed, Record, Recovery};
+use crate::payments::failures::finish_failures;
+use crate::payments::{Payments, failure_backup};
+use crate::state::{Committed, Record};
 use crate::step::gate::{Gate, Released};
 use crate::step::ledger_clock::LedgerClock;
 use crate::step::{Step, StepOptions};
@@ -73,27 +52,12 @@ pub(crate) struct Leader {
     term: Term,
     step: Step,
     chain: Chain,
-    pacemaker: Pacemaker,
+    aggregation: Aggregation,
     payments: Payments,
-    ranking: Ranking,
-    link_reporter: LinkReporter,
     payer: Payer,
-    aggregator: Aggregator,
-    relay: Relay,
-    endorser: Endorser,
-    lock_completer: LockCompleter,
     catch_up: CatchUp,
     feed: Feed,
-    feed_checkpointer: FeedCheckpointer,
     feed_corrector: FeedCorrector,
-    backfill: Backfill,
-    importer: Importer,
-    statements: StatementKeeper,
-    page_checker: PageChecker,
-    auditor: Auditor,
-    head_gossip: HeadGossip,
-    lock_recovery: Option<LockRecovery>,
-    abstainer: Abstainer,
     seals: Seals,
     clients: Clients,
     jobs: JobQueue,
@@ -109,35 +73,19 @@ impl Leader {
         first_index: u64,
     ) -> Self {
         let mut step = Step::new(options, Gate::new(signer, first_index));
-        crate::catch_up::recovery::report_due_rollback(&mut step);
+        report_due_rollback(&mut step);
         migration::upgrade_state(&mut step);
         let member_count = step.committee.member_count();
-        let needs_locks = step.state().recovery() == Some(Recovery::Locks);
         Self {
             term,
             chain: Chain::new(&step),
-            pacemaker: Pacemaker::new(&step.tuning, member_count),
+            aggregation: Aggregation::new(&step),
             payments: Payments::new(&step),
-            ranking: Ranking::new(&step.committee),
-            link_reporter: LinkReporter::new(step.member),
             payer: Payer::new(&step),
-            abstainer: Abstainer::default(),
             seals: Seals::default(),
-            aggregator: Aggregator::new(&step),
-            relay: Relay::default(),
-            endorser: Endorser::new(member_count),
-            lock_completer: LockCompleter::new(member_count),
-            catch_up: CatchUp::default(),
-            feed: Feed::new(&step),
-            feed_checkpointer: FeedCheckpointer::default(),
+            catch_up: CatchUp::new(&mut step),
+            feed: Feed::new(&mut step),
             feed_corrector: FeedCorrector::default(),
-            backfill: Backfill::default(),
-            importer: Importer::default(),
-            statements: StatementKeeper::new(&mut step),
-            page_checker: PageChecker::new(&step),
-            auditor: Auditor::default(),
-            head_gossip: HeadGossip::default(),
-            lock_recovery: needs_locks.then(|| LockRecovery::new(&mut step)),
             clients: Clients::new(term),
             jobs: JobQueue::new(member_count),
             settlement_stall: None,
@@ -160,7 +108,7 @@ impl Leader {
     }
 
     pub fn find_relayed_bundle(&self, digest: &Digest) -> Option<&Arc<Bundle>> {
-        self.relay.find_served(digest)
+        self.aggregation.relay.find_served(digest)
     }
 
     pub fn set_session_tag(&mut self, session_tag: SessionTag) {
@@ -200,19 +148,19 @@ impl Leader {
     }
 
     pub fn handle_ledger_update(&mut self, update: &LedgerUpdate, clock: &LedgerClock) {
-        self.ranking.set_clock(clock.clone());
+        self.aggregation.ranking.set_clock(clock.clone());
         self.step.clock.set_ledger_clock(clock.clone());
         let change = observe_update(&mut self.step, &mut self.chain, update);
         self.handle_cut_change(change);
     }
 
     fn handle_cut_change(&mut self, change: CutChange) {
-        self.head_gossip.handle_cut_change(&change);
-        self.feed.handle_cut_change(&self.step, change);
+        self.catch_up.head_gossip.handle_cut_change(&change);
+        self.feed.inboxes.handle_cut_change(&self.step, change);
     }
 
     pub fn keep_accepted_head(&mut self, entry: &CutEntry) {
-        crate::chain::ledger_cut::keep_accepted_head(&mut self.step, entry);
+        keep_accepted_head(&mut self.step, entry);
     }
 
     pub fn set_height_bound(&mut self, bound: Option<HeightBound>) {
@@ -220,7 +168,7 @@ impl Leader {
     }
 
     pub fn handle_ledger_height(&mut self, answer: &HeightAnswer) {
-        self.abstainer.handle_height(answer);
+        self.catch_up.abstainer.handle_height(answer);
         self.payments.batch_builder.funds_check.handle_height(answer);
     }
 
@@ -230,11 +178,11 @@ impl Leader {
     }
 
     pub fn set_feed_stalls(&mut self, stalls: FeedStalls) {
-        self.backfill.inherited_stalls = stalls;
+        self.feed.backfill.inherited_stalls = stalls;
     }
 
     pub fn handle_settlements(&mut self, list: SettlementList) {
-        self.statements.handle_settlements(&mut self.step, list);
+        self.feed.statements.handle_settlements(&mut self.step, list);
     }
 
     pub fn abandon_calls(&mut self, origins: impl Iterator<Item = Origin>) {
@@ -264,72 +212,62 @@ impl Leader {
         committed: &mut Committed<'_>,
     ) -> io::Result<()> {
         self.step.deadline_ms = u64::MAX;
-        crate::payments::failures::finish_failures(&mut self.step, committed.state);
+        finish_failures(&mut self.step, committed.state);
         self.release_actions(replica, committed)?;
         self.clients.advance(&mut self.step, &mut self.payments.failure_backup, committed)?;
         while let Some(message) = self.step.loopback.pop_front() {
             self.handle_peer_message(self.step.member, message);
         }
         self.run_jobs(committed)?;
-        while let Some(bundle) = self.relay.take_decoded(&self.step, &self.chain.recent) {
+        while let Some(bundle) = self.aggregation.relay.take_decoded(&self.step, &self.chain.recent)
+        {
             self.handle_relayed_bundle(&bundle);
         }
-        if let Some(change) = self.catch_up.apply_early_bundle(&mut self.step, &mut self.chain) {
+        if let Some(change) =
+            self.catch_up.cut_sync.apply_early_bundle(&mut self.step, &mut self.chain)
+        {
             self.handle_cut_change(change);
             self.step.wake_at(0);
         }
 
         let step = &mut self.step;
-        self.lock_recovery.take_if(|recovery| recovery.advance(step, &mut self.chain));
-        if self.lock_recovery.is_none() {
-            self.ranking.advance(step, &self.pacemaker);
+        self.catch_up.lock_recovery.take_if(|recovery| recovery.advance(step, &mut self.chain));
+        if self.catch_up.lock_recovery.is_none() {
+            self.aggregation.ranking.advance(step, &self.aggregation.pacemaker);
         }
-        // The relay takes the aggregator's new bundles, and the backfill the feed's gaps, in this step.
-        let bundles = self.aggregator.advance(
-            step,
-            &mut self.chain,
-            &self.pacemaker,
-            &self.ranking,
-            &self.relay,
-        );
-        self.relay.advance(
-            step,
-            &mut self.chain.fetch_queue,
-            &self.pacemaker,
-            &self.ranking,
-            bundles,
-        );
-        self.endorser.advance(step, &mut self.chain, &mut self.pacemaker, &self.ranking);
-        self.importer.advance(step, committed, &mut self.feed)?;
-        self.feed.advance(step, &mut self.chain.fetch_queue, &mut self.backfill);
-        self.backfill.advance(
+        self.aggregation.advance_rounds(step, &mut self.chain);
+        // The backfill takes the gaps of the inboxes in this step.
+        self.feed.importer.advance(step, committed, &mut self.feed.inboxes)?;
+        self.feed.inboxes.advance(step, &mut self.chain.fetch_queue, &mut self.feed.backfill);
+        self.feed.backfill.advance(
             step,
             &mut self.payments.batch_builder,
-            self.pacemaker.is_overloaded(),
+            self.aggregation.pacemaker.is_overloaded(),
         );
-        crate::payments::failure_backup::advance(
-            step,
-            &mut self.payments.failure_backup,
-            committed.state,
-        );
-        self.statements.advance(step);
-        self.feed_checkpointer.advance(step, committed)?;
+        failure_backup::advance(step, &mut self.payments.failure_backup, committed.state);
+        self.feed.statements.advance(step);
+        self.feed.checkpointer.advance(step, committed)?;
         self.feed_corrector.advance(step, committed)?;
         self.payer.advance(
             step,
             &self.chain,
-            &self.pacemaker,
+            &self.aggregation.pacemaker,
             &mut self.payments.batch_builder,
-            &mut self.ranking,
+            &mut self.aggregation.ranking,
         );
         self.seals.advance(step, &self.chain, self.payer.get_outstanding(step.now_ms()));
-        self.abstainer.advance(step);
+        self.catch_up.abstainer.advance(step);
         sample_named_blocks(step, &mut self.chain);
-        crate::chain::view_age::query_bounds(step, &mut self.chain);
-        self.lock_completer.advance(step, &self.ranking);
-        self.catch_up.advance(step, &mut self.chain, &mut self.pacemaker, &self.ranking.topology);
-        self.auditor.advance(step, &self.pacemaker, committed)?;
-        self.head_gossip.advance(step);
+        query_bounds(step, &mut self.chain);
+        self.aggregation.lock_completer.advance(step, &self.aggregation.ranking);
+        self.catch_up.cut_sync.advance(
+            step,
+            &mut self.chain,
+            &mut self.aggregation.pacemaker,
+            &self.aggregation.ranking.topology,
+        );
+        self.catch_up.auditor.advance(step, &self.aggregation.pacemaker, committed)?;
+        self.catch_up.head_gossip.advance(step);
         step.effects.extend(step.clock.poll_broadcast(step.now).map(Effect::Broadcast));
         step.gate.flush(step.now.monotonic_ms, replica);
         Ok(())
@@ -352,9 +290,9 @@ impl Leader {
                 }
                 Released::Header(signed) => self.payer.handle_signed(
                     step,
-                    &self.pacemaker,
+                    &self.aggregation.pacemaker,
                     &mut self.payments.batch_builder,
-                    &self.ranking,
+                    &self.aggregation.ranking,
                     signed,
                 ),
                 Released::Report(report) => step.effects.push(Effect::SubmitTransaction(report)),
@@ -363,15 +301,15 @@ impl Leader {
                         status::get_member_status(
                             step,
                             &self.chain,
-                            &self.pacemaker,
+                            &self.aggregation.pacemaker,
                             &self.payments.batch_builder,
-                            &self.ranking,
+                            &self.aggregation.ranking,
                             status::find_payment_blocker(
                                 step,
                                 &self.chain,
-                                &self.pacemaker,
+                                &self.aggregation.pacemaker,
                                 &self.payer,
-                                &self.abstainer,
+                                &self.catch_up.abstainer,
                             ),
                             self.settlement_stall.as_ref(),
                         )
@@ -381,7 +319,7 @@ impl Leader {
                         &mut self.payments.failure_backup,
                         committed,
                         call,
-                        &self.backfill,
+                        &self.feed.backfill,
                         get_status,
                     )?;
                 }

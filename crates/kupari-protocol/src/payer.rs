@@ -19,13 +19,13 @@ use kupari_types::ledger::AccountStatus;
 use kupari_types::{Batch, Header, MAX_BATCH_PAYMENTS, MemberId, SignedHeader};
 use rand::RngExt;
 
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::ranking::Ranking;
 use crate::chain::Chain;
+use crate::chain::pacemaker::Pacemaker;
 use crate::chain::record::ChainRecord;
 use crate::chain::seals::is_chain_sealed;
 use crate::failover::SessionTag;
-use crate::message::{AggregationMessage, PaymentsMessage};
+use crate::message::{AggregationMessage, FeedMessage};
 use crate::payments::batch_builder::{BatchBuilder, record_batch};
 use crate::payments::record::PaymentsRecord;
 use crate::safety::Session;
@@ -156,7 +156,7 @@ impl Payer {
         self.submit(step, pacemaker, ranking, Arc::new(Batch::new(signed, list)));
         for (payee, proof) in remittances.into_proofs() {
             if step.committee.contains(payee) {
-                step.send(payee, PaymentsMessage::Remittances { index, proof });
+                step.send(payee, FeedMessage::Remittances { index, proof });
             }
         }
     }

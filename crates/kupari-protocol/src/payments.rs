@@ -3,6 +3,7 @@
 pub(crate) mod batch_builder;
 pub(crate) mod failure_backup;
 pub(crate) mod failures;
+pub(crate) mod handler;
 pub(crate) mod id_registry;
 pub(crate) mod message;
 pub(crate) mod record;

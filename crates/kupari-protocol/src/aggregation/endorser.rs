@@ -6,11 +6,11 @@ use std::sync::Arc;
 use kupari_types::{Batch, Certificate, FairShare, MemberId, MerkleTree, Usage};
 
 use crate::aggregation::aggregator::BUNDLE_BYTE_LIMITS;
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::ranking::Ranking;
 use crate::chain::Chain;
 use crate::chain::apply::{CutChange, apply_bundle};
 use crate::chain::fetch_queue::{FetchReason, note_deferred_batch};
+use crate::chain::pacemaker::Pacemaker;
 use crate::chain::rules::{Refusal, Validation, endorse_bundle, is_ahead_of_cut, validate_batch};
 use crate::chain::verified::{VerifiedCertificate, verify_certificate};
 use crate::message::{AggregationMessage, Bundle, ChainMessage, MAX_BUNDLE_BYTES, Objection};

@@ -20,9 +20,9 @@
 
 use kupari_types::{Committee, Digest, Domain, MemberId};
 
-use super::pacemaker::BUSY_BATCH_COUNT;
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::topology::Topology;
+use crate::chain::pacemaker::BUSY_BATCH_COUNT;
+use crate::chain::pacemaker::Pacemaker;
 use crate::message::{AggregationMessage, Bundle};
 use crate::step::Step;
 use crate::step::ledger_clock::LedgerClock;

@@ -39,8 +39,8 @@ pub use self::routes::rank_relays;
 use self::shards::{ReceivedShard, ShardCollector};
 use self::tasks::{ForwardingLimits, verify_task};
 use super::ranking::Ranking;
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::chain::fetch_queue::FetchQueue;
+use crate::chain::pacemaker::Pacemaker;
 use crate::chain::recent::RecentBatches;
 use crate::message::{
     AggregationMessage, Bundle, BundleNotice, MAX_BUNDLE_BYTES, RelayTask, Shard, ShardLayout,

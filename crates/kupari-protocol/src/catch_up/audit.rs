@@ -22,9 +22,9 @@ use kupari_types::{Committee, MAX_LOCKED_HEADERS, MemberId, Receipt, SignedHeade
 
 pub(crate) use self::certificates::{HeadGossip, compare_head};
 pub(crate) use self::comparison::compare_headers;
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::api::RequestError;
 use crate::chain::Chain;
+use crate::chain::pacemaker::Pacemaker;
 use crate::chain::record::ChainRecord;
 use crate::chain::released::keep_headers;
 use crate::feed::imports::{check_receipt, keep_receipt};

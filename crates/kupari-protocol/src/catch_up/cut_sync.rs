@@ -7,23 +7,21 @@ mod early_bundles;
 mod requests;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{CertifiedHeader, Head, MemberId, MemberSet};
+use kupari_types::{MemberId, MemberSet};
 use rand::seq::IndexedRandom;
 
 pub(crate) use self::early_bundles::EarlyBundle;
 use self::early_bundles::EarlyBundles;
 use self::requests::RequestScheduler;
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::topology::Topology;
 use crate::chain::Chain;
-use crate::chain::apply::{CutChange, apply_bundle, apply_locks};
+use crate::chain::apply::{CutChange, apply_bundle};
 use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
+use crate::chain::pacemaker::Pacemaker;
 use crate::chain::rules::is_ahead_of_cut;
-use crate::chain::verified::verify_header;
 use crate::message::{CatchUpMessage, ChainMessage, CutRequest, CutScope, CutUpdate, LinkQuality};
 use crate::step::Step;
-use crate::step::invalid::{InvalidData, check_payer_order};
-use std::sync::Arc;
+use crate::step::invalid::InvalidData;
 
 /// The largest answer to a request with [`CutScope::Small`].
 const MAX_SMALL_UPDATE_BYTES: usize = 4 << 10;
@@ -33,7 +31,7 @@ pub(crate) const MAX_UPDATE_BATCHES: usize = 4_096;
 const MAX_VERIFICATION_WAIT_MS: u64 = 1_000;
 
 #[derive(Default)]
-pub(crate) struct CatchUp {
+pub(crate) struct CutSync {
     pub requests: RequestScheduler,
     pub early_bundles: EarlyBundles,
     /// The cut version that no early bundle had been reached at.
@@ -47,7 +45,7 @@ pub(crate) struct CatchUp {
     first_connected: MemberSet,
 }
 
-impl CatchUp {
+impl CutSync {
     pub fn handle_connected(&mut self, chain: &mut Chain, peer: MemberId) {
         if self.first_connected.len() < 2 && self.first_connected.insert(peer) {
             chain.fetch_queue.push(peer, FetchReason::Unknown);
@@ -128,23 +126,6 @@ impl CatchUp {
     }
 }
 
-/// Queues a request to `peer` if one of the `heads` that it claims is ahead of the cut.
-/// Returns whether one is.
-pub(crate) fn handle_announcement(
-    step: &mut Step,
-    chain: &mut Chain,
-    peer: MemberId,
-    mut heads: Vec<(MemberId, u64)>,
-) -> Result<bool, InvalidData> {
-    check_payer_order(step, heads.iter().map(|&(payer, _)| payer))?;
-    heads.retain(|&(payer, index)| index > step.state().cut().get_index(payer));
-    let is_ahead = !heads.is_empty();
-    if is_ahead {
-        chain.fetch_queue.push(peer, FetchReason::Heads(heads));
-    }
-    Ok(is_ahead)
-}
-
 /// Returns everything by which the cut is ahead of the checked `request`. The asker's cut merged with
 /// this one is solvent, so it can apply the answer whole.
 pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) -> CutUpdate {
@@ -178,30 +159,4 @@ pub(crate) fn create_update(step: &Step, chain: &Chain, request: &CutRequest) ->
     let is_too_large =
         request.scope == CutScope::Small && get_encoded_size(&update) > MAX_SMALL_UPDATE_BYTES;
     if is_too_large { CutUpdate::default() } else { update }
-}
-
-/// Applies the member's lock if `certified` is for it, and tells `peer` if the cut now has it.
-pub(crate) fn handle_certified(
-    step: &mut Step,
-    chain: &mut Chain,
-    peer: MemberId,
-    certified: CertifiedHeader,
-) -> Result<CutChange, InvalidData> {
-    let (payer, index) = (certified.header.payer, certified.header.index);
-    if !step.committee.contains(payer) {
-        return Err(InvalidData("header of an unknown payer"));
-    }
-    let (locked_chain, mut change) = (step.state().get_locked_chain(payer), CutChange::default());
-    if let Some(locks) =
-        locked_chain.find_prefix(&certified.header.compute_digest()).map(<[_]>::to_vec)
-        && let Some(last) = locks.last()
-    {
-        let head = Arc::new(Head { certified, signature: last.signed().signature });
-        let head = verify_header(&mut chain.verifier, head)?;
-        change = apply_locks(step, chain, &locks, head)?;
-    }
-    if index <= step.state().cut().get_index(payer) {
-        step.send(peer, ChainMessage::Announce(vec![(payer, index)]));
-    }
-    Ok(change)
 }

@@ -5,7 +5,7 @@ pub(crate) mod recovery;
 
 use std::sync::Arc;
 
-use kupari_types::SignedHeader;
+use kupari_types::{Head, SignedHeader};
 
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Paced, Verification};
@@ -36,6 +36,8 @@ define_tagged_enum! {
         LockReport(LockReport) = 11,
         /// Shows signed headers that the sender has released, for comparison with the receiver's.
         Audit(Arc<Vec<SignedHeader>>) = 14,
+        /// Shows a certified header, for comparison with the receiver's.
+        AuditHead(Arc<Head>) = 28,
     }
 }
 
@@ -47,6 +49,7 @@ impl MessageLimits for CatchUpMessage {
             Self::LockQuery { .. } => ("lock_query", Control, LIFETIME_MS),
             Self::LockReport(_) => ("lock_report", Repair, LIFETIME_MS),
             Self::Audit(_) => ("audit", Repair, LIFETIME_MS),
+            Self::AuditHead(_) => ("audit_head", Repair, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
     }
@@ -60,6 +63,8 @@ impl MessageLimits for CatchUpMessage {
             Self::CutReply(_) => (MAX_PEER_MESSAGE_BYTES, Verification { base_cost_us: 0 }),
             // Dropped unless asked for. One signature is checked per sender and recovery.
             Self::LockReport(_) => (BATCH_BYTES + FAILURE_LOG_BYTES + list_bytes, Paced),
+            // One job per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
+            Self::AuditHead(_) => (0, Paced),
         };
         Bound::new(variable_bytes, work)
     }

@@ -25,10 +25,10 @@ use std::sync::Arc;
 use kupari_types::{Batch, Digest, MemberId, MemberSet};
 use rand::RngExt;
 
-use super::cut_sync::handle_announcement;
 use crate::api::Restart;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::{FetchReason, list_head_indexes};
+use crate::chain::handler::handle_announcement;
 use crate::chain::record::ChainRecord;
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::{CatchUpMessage, FailurePosition, LockReport};

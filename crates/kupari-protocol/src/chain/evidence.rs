@@ -118,9 +118,9 @@ mod tests {
 
     use super::*;
     use crate::aggregation::aggregator::Aggregator;
-    use crate::aggregation::pacemaker::Pacemaker;
     use crate::aggregation::ranking::Ranking;
     use crate::aggregation::relay::Relay;
+    use crate::chain::pacemaker::Pacemaker;
 
     #[test]
     fn conflicts_far_ahead_of_the_cut_do_not_hide_later_ones() {

@@ -2,16 +2,14 @@
 
 pub(crate) mod bundle;
 
-use std::sync::Arc;
-
-use kupari_types::{CertifiedHeader, Head, MemberId};
+use kupari_types::{CertifiedHeader, MemberId};
 
 use crate::formats::define_tagged_enum;
-use crate::formats::limits::Work::{Linear, Paced, Verification};
+use crate::formats::limits::Work::{Linear, Verification};
 use crate::formats::limits::{
     Bound, LIFETIME_MS, LIST_ITEM_BYTES, MessageLimits, ROUND_LIFETIME_MS,
 };
-use crate::scheduler::Class::{Control, Repair};
+use crate::scheduler::Class::Control;
 use crate::scheduler::Traffic;
 
 define_tagged_enum! {
@@ -27,8 +25,6 @@ define_tagged_enum! {
             /// The first block after the sender's rollback.
             height: u64,
         } = 25,
-        /// Shows a certified header, for comparison with the receiver's.
-        AuditHead(Arc<Head>) = 28,
         /// Asks how far the ledger can be, because the sender has not reached it since it booted.
         HeightBoundQuery {
             /// Shows that the answer is younger than the query.
@@ -52,7 +48,6 @@ impl MessageLimits for ChainMessage {
             Self::HeightBoundQuery { .. } => ("height_bound_query", Control, ROUND_LIFETIME_MS),
             Self::HeightBound { .. } => ("height_bound", Control, ROUND_LIFETIME_MS),
             Self::NameBlock { .. } => ("name_block", Control, ROUND_LIFETIME_MS),
-            Self::AuditHead(_) => ("audit_head", Repair, LIFETIME_MS),
         };
         Traffic { name, class, lifetime_ms }
     }
@@ -62,8 +57,6 @@ impl MessageLimits for ChainMessage {
         let (variable_bytes, work) = match self {
             // One pairing each. Certified bundles that are ahead of the cut are kept up to 8 MiB.
             Self::Certified(_) => (0, Verification { base_cost_us: 0 }),
-            // One job per sender. A pairing yields a proof of conflicting certificates, or bans the sender.
-            Self::AuditHead(_) => (0, Paced),
             // Each replaces the sender's previous one.
             Self::Announce(_) => (list_bytes, Linear),
             // The answer has a fixed size, and counts once per sender and query.

@@ -31,9 +31,9 @@ define_tagged_enum! {
         Advance { entries: Vec<CutEntry>, batches: Vec<(Arc<Batch>, Arc<Head>)> } = 8,
         /// Keeps a fraud proof until the ledger acts on it.
         KeepEvidence(FraudProof) = 14,
-        /// Ends [`Recovery::Locks`](super::Recovery::Locks).
+        /// Ends [`Recovery::Locks`].
         FinishLockRecovery = 16,
-        /// Ends [`Recovery::Skip`](super::Recovery::Skip).
+        /// Ends [`Recovery::Skip`].
         FinishRecovery = 17,
         /// Notes that the log came from a backup or a repair, and so may lack committed writes.
         ReportRollback = 20,

@@ -10,10 +10,11 @@ mod lost_payments;
 mod pages;
 mod progress;
 
-pub(crate) use self::forgotten_batch::{complete_receipt, send_forgotten_head};
+pub(crate) use self::forgotten_batch::{complete_receipt, find_queried_head};
 pub(crate) use self::late_details::import_late_details;
 pub(crate) use self::lost_payments::refuse_possible_duplicates;
 pub(crate) use self::pages::create_receipt_page;
+
 use std::collections::BTreeMap;
 use std::io;
 

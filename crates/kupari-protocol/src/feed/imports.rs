@@ -14,7 +14,7 @@ use kupari_types::encoding::get_encoded_size;
 use kupari_types::{CertificateVerifier, HeaderBody, MemberId, Receipt, get_generation};
 
 use super::backfill::import_late_details;
-use super::incoming::Feed;
+use super::incoming::Inboxes;
 use crate::api::RequestError;
 use crate::feed::record::FeedRecord;
 use crate::history::catch_damage;
@@ -127,7 +127,7 @@ impl Importer {
         &mut self,
         step: &mut Step,
         committed: &mut Committed<'_>,
-        feed: &mut Feed,
+        inboxes: &mut Inboxes,
     ) -> io::Result<()> {
         if step.state().imported_receipts().is_empty() || !step.poll_deadline(self.next_scan_ms) {
             return Ok(());
@@ -136,7 +136,7 @@ impl Importer {
         let keys = step.state().imported_receipts().keys();
         let payers = BTreeSet::from_iter(keys.map(|&(payer, _)| payer));
         self.broadcast_certificate(step, &payers);
-        payers.iter().for_each(|&payer| self.deliver_receipts(step, feed, payer));
+        payers.iter().for_each(|&payer| self.deliver_receipts(step, inboxes, payer));
         self.drop_finished_receipts(step, committed)
     }
 
@@ -162,8 +162,8 @@ impl Importer {
     }
 
     /// Delivers the applied receipts of `payer` if they are all that its feed lacks. Otherwise only
-    /// the `feed` knows whether an earlier payment is missing, so it gets their remittances.
-    fn deliver_receipts(&mut self, step: &mut Step, feed: &mut Feed, payer: MemberId) {
+    /// `inboxes` knows whether an earlier payment is missing, so it gets their remittances.
+    fn deliver_receipts(&mut self, step: &mut Step, inboxes: &mut Inboxes, payer: MemberId) {
         let state = step.state();
         let last_index = get_last_signed_index(state, payer);
         let (mut deliverable, mut amount) = (Vec::new(), 0);
@@ -173,7 +173,7 @@ impl Importer {
             let Some(proof) = receipt.remittances.as_ref().filter(|_| is_due) else { continue };
             let progress = self.progress.entry((payer, header.index)).or_default();
             if !std::mem::replace(&mut progress.has_passed_remittances, true) {
-                feed.handle_remittances(step, payer, header.index, proof.clone(), 0);
+                inboxes.handle_remittances(step, payer, header.index, proof.clone(), 0);
             }
             // The cut does not show whether an earlier seal has omitted a batch.
             if header.generation() == get_generation(last_index) {

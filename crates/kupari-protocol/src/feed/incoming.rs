@@ -38,7 +38,7 @@ struct Inbox {
     undelivered_bytes: usize,
 }
 
-pub(crate) struct Feed {
+pub(crate) struct Inboxes {
     inboxes: BTreeMap<MemberId, Inbox>,
     early: EarlyRemittances,
     /// Set while there is no inbox. Nothing then needs a scan before the cut version changes, or before
@@ -46,7 +46,7 @@ pub(crate) struct Feed {
     idle: Option<(u64, u64)>,
 }
 
-impl Feed {
+impl Inboxes {
     pub fn new(step: &Step) -> Self {
         Self {
             inboxes: step.committee.members().map(|payer| (payer, Inbox::default())).collect(),

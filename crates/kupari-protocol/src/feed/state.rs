@@ -21,7 +21,7 @@ use crate::state::{MemberState, Statements};
 pub(crate) struct FeedState {
     /// By counterparty, the span of all ranges that were reported as a sum.
     pub gaps: BTreeMap<(Direction, MemberId), ReceiptGap>,
-    /// The number of [`FeedRecord::ImportDetails`], which shows whether one is not committed yet.
+    /// The number of `FeedRecord::ImportDetails`, which shows whether one is not committed yet.
     pub import_count: u64,
     pub imported_receipts: ImportedReceipts,
     pub statements: Statements,

@@ -10,9 +10,9 @@ use kupari_types::MAX_BATCH_PAYMENTS;
 
 use crate::scheduler::Traffic;
 
-/// The largest encoded [`PeerMessage`]: a full cut of 1,024 members plus the recent batches.
+/// The largest encoded peer message: a full cut of 1,024 members plus the recent batches.
 pub const MAX_PEER_MESSAGE_BYTES: usize = 16 << 20;
-/// The largest sum of [`Batch::estimate_size`] in a bundle.
+/// The largest sum of `Batch::estimate_size` in a bundle.
 pub const MAX_BUNDLE_BYTES: usize = 4 << 20;
 /// For a message about one round. By then the round is over, or has been repeated.
 pub(crate) const ROUND_LIFETIME_MS: u64 = 2_000;

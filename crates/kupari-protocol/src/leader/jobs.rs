@@ -7,28 +7,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kupari_types::encoding::get_encoded_size;
-use kupari_types::{FairShare, Head, MemberId, ShareLimits, SignedHeader, Usage};
+use kupari_types::{FairShare, MemberId, ShareLimits, Usage};
 
+use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::update::PendingUpdate;
-use crate::feed::page_check::VerifiedPage;
-use crate::message::{
-    Bundle, CutRequest, CutUpdate, Direction, FailureLog, FailurePosition, LockReport,
-    MAX_PEER_MESSAGE_BYTES, ReceiptPage, ReceiptQuery,
-};
+use crate::feed::handler::FeedJob;
+use crate::message::{Bundle, Direction, MAX_PEER_MESSAGE_BYTES};
+use crate::payments::handler::PaymentsJob;
 
 pub(super) enum Job {
-    AnswerCutRequest(CutRequest),
-    ApplyUpdate(CutUpdate),
-    ContinueUpdate(PendingUpdate),
-    AnswerLockQuery { nonce: u64, indexes: Vec<u64>, failure_end: FailurePosition },
-    ApplyLockReport(LockReport),
-    AnswerReceiptQuery(ReceiptQuery),
-    CheckReceiptPage(ReceiptPage),
-    ApplyReceiptPage(VerifiedPage),
-    Audit(Arc<Vec<SignedHeader>>),
-    AuditHead(Arc<Head>),
+    CatchUp(CatchUpJob),
+    Feed(FeedJob),
+    Payments(PaymentsJob),
     SendBundle(Arc<Bundle>),
-    StoreFailedIds { suffix: FailureLog, is_urgent: bool },
 }
 
 /// The share of one step of the leader that each kind of job takes, out of this total.
@@ -56,18 +47,20 @@ type Slot = (MemberId, u8, Option<Direction>);
 impl Job {
     fn get_slot(&self, peer: MemberId) -> Slot {
         match self {
-            Self::AnswerCutRequest(_) => (peer, 0, None),
-            Self::ApplyUpdate(_) => (peer, 1, None),
-            Self::AnswerLockQuery { .. } => (peer, 2, None),
-            Self::ApplyLockReport(_) => (peer, 3, None),
-            Self::AnswerReceiptQuery(query) => (peer, 4, Some(query.direction)),
-            Self::CheckReceiptPage(page) => (peer, 5, Some(page.query.direction)),
-            Self::ApplyReceiptPage(page) => (peer, 6, Some(page.get_page().query.direction)),
-            Self::Audit(_) => (peer, 7, None),
+            Self::CatchUp(CatchUpJob::AnswerCutRequest(_)) => (peer, 0, None),
+            Self::CatchUp(CatchUpJob::ApplyUpdate(_)) => (peer, 1, None),
+            Self::CatchUp(CatchUpJob::AnswerLockQuery { .. }) => (peer, 2, None),
+            Self::CatchUp(CatchUpJob::ApplyLockReport(_)) => (peer, 3, None),
+            Self::Feed(FeedJob::AnswerReceiptQuery(query)) => (peer, 4, Some(query.direction)),
+            Self::Feed(FeedJob::CheckReceiptPage(page)) => (peer, 5, Some(page.query.direction)),
+            Self::Feed(FeedJob::ApplyReceiptPage(page)) => {
+                (peer, 6, Some(page.get_page().query.direction))
+            }
+            Self::CatchUp(CatchUpJob::Audit(_)) => (peer, 7, None),
             Self::SendBundle(_) => (peer, 8, None),
-            Self::ContinueUpdate(_) => (peer, 9, None),
-            Self::AuditHead(_) => (peer, 10, None),
-            Self::StoreFailedIds { .. } => (peer, 11, None),
+            Self::CatchUp(CatchUpJob::ContinueUpdate(_)) => (peer, 9, None),
+            Self::CatchUp(CatchUpJob::AuditHead(_)) => (peer, 10, None),
+            Self::Payments(PaymentsJob::StoreFailedIds { .. }) => (peer, 11, None),
         }
     }
 
@@ -75,39 +68,48 @@ impl Job {
     fn is_request(&self) -> bool {
         !matches!(
             self,
-            Self::ApplyUpdate(_)
-                | Self::ContinueUpdate(_)
-                | Self::ApplyLockReport(_)
-                | Self::CheckReceiptPage(_)
-                | Self::ApplyReceiptPage(_)
+            Self::CatchUp(CatchUpJob::ApplyUpdate(_))
+                | Self::CatchUp(CatchUpJob::ContinueUpdate(_))
+                | Self::CatchUp(CatchUpJob::ApplyLockReport(_))
+                | Self::Feed(FeedJob::CheckReceiptPage(_))
+                | Self::Feed(FeedJob::ApplyReceiptPage(_))
         )
     }
 
     fn get_byte_count(&self) -> usize {
         match self {
-            Self::AnswerCutRequest(request) => get_encoded_size(request),
+            Self::CatchUp(CatchUpJob::AnswerCutRequest(request)) => get_encoded_size(request),
             // All requesters share the bundle's memory.
             Self::SendBundle(_) => 0,
-            Self::AnswerLockQuery { indexes, .. } => get_encoded_size(indexes),
-            Self::ApplyUpdate(update) => get_encoded_size(update),
-            Self::ContinueUpdate(update) => update.byte_count,
-            Self::ApplyLockReport(report) => get_encoded_size(report),
-            Self::AnswerReceiptQuery(query) => get_encoded_size(query),
-            Self::CheckReceiptPage(page) => get_encoded_size(page),
-            Self::ApplyReceiptPage(page) => get_encoded_size(page.get_page()),
-            Self::Audit(headers) => get_encoded_size(headers),
-            Self::AuditHead(head) => get_encoded_size(head),
-            Self::StoreFailedIds { suffix, .. } => get_encoded_size(suffix),
+            Self::CatchUp(CatchUpJob::AnswerLockQuery { indexes, .. }) => get_encoded_size(indexes),
+            Self::CatchUp(CatchUpJob::ApplyUpdate(update)) => get_encoded_size(update),
+            Self::CatchUp(CatchUpJob::ContinueUpdate(update)) => update.byte_count,
+            Self::CatchUp(CatchUpJob::ApplyLockReport(report)) => get_encoded_size(report),
+            Self::Feed(FeedJob::AnswerReceiptQuery(query)) => get_encoded_size(query),
+            Self::Feed(FeedJob::CheckReceiptPage(page)) => get_encoded_size(page),
+            Self::Feed(FeedJob::ApplyReceiptPage(page)) => get_encoded_size(page.get_page()),
+            Self::CatchUp(CatchUpJob::Audit(headers)) => get_encoded_size(headers),
+            Self::CatchUp(CatchUpJob::AuditHead(head)) => get_encoded_size(head),
+            Self::Payments(PaymentsJob::StoreFailedIds { suffix, .. }) => get_encoded_size(suffix),
         }
     }
 
     fn get_cost(&self) -> u32 {
         match self {
-            Self::AnswerLockQuery { .. } | Self::ApplyLockReport(_) => 1,
-            Self::AnswerCutRequest(_) | Self::AnswerReceiptQuery(_) | Self::SendBundle(_) => 8,
-            Self::CheckReceiptPage(_) | Self::AuditHead(_) | Self::StoreFailedIds { .. } => 2,
-            Self::ApplyReceiptPage(page) => 1 + page.get_page().receipts.len() as u32 / 3,
-            Self::ApplyUpdate(_) | Self::ContinueUpdate(_) | Self::Audit(_) => STEP_BUDGET,
+            Self::CatchUp(CatchUpJob::AnswerLockQuery { .. })
+            | Self::CatchUp(CatchUpJob::ApplyLockReport(_)) => 1,
+            Self::CatchUp(CatchUpJob::AnswerCutRequest(_))
+            | Self::Feed(FeedJob::AnswerReceiptQuery(_))
+            | Self::SendBundle(_) => 8,
+            Self::Feed(FeedJob::CheckReceiptPage(_))
+            | Self::CatchUp(CatchUpJob::AuditHead(_))
+            | Self::Payments(PaymentsJob::StoreFailedIds { .. }) => 2,
+            Self::Feed(FeedJob::ApplyReceiptPage(page)) => {
+                1 + page.get_page().receipts.len() as u32 / 3
+            }
+            Self::CatchUp(CatchUpJob::ApplyUpdate(_))
+            | Self::CatchUp(CatchUpJob::ContinueUpdate(_))
+            | Self::CatchUp(CatchUpJob::Audit(_)) => STEP_BUDGET,
         }
     }
 }
@@ -152,15 +154,17 @@ impl JobQueue {
 
     pub fn push(&mut self, peer: MemberId, job: Job) {
         let new = QueuedJob { slot: job.get_slot(peer), byte_count: job.get_byte_count(), job };
-        if !matches!(new.job, Job::ContinueUpdate(_)) {
+        if !matches!(new.job, Job::CatchUp(CatchUpJob::ContinueUpdate(_))) {
             self.queued_bytes.add_units(self.now_ms, peer, new.byte_count as i64);
         }
         match self.jobs.iter_mut().find(|queued| queued.slot == new.slot) {
             // Starting again with every newer answer might never finish.
-            Some(_) if matches!(new.job, Job::ContinueUpdate(_)) => {}
+            Some(_) if matches!(new.job, Job::CatchUp(CatchUpJob::ContinueUpdate(_))) => {}
             Some(queued) => *queued = new,
             // The member limits the updates that it asks for, and endorsements may wait for them.
-            None if matches!(new.job, Job::ApplyUpdate(_)) => self.jobs.push_front(new),
+            None if matches!(new.job, Job::CatchUp(CatchUpJob::ApplyUpdate(_))) => {
+                self.jobs.push_front(new)
+            }
             None => self.jobs.push_back(new),
         }
         while self.jobs.iter().map(|queued| queued.byte_count).sum::<usize>() > MAX_QUEUED_BYTES
@@ -203,7 +207,11 @@ impl JobQueue {
 
     fn get_ready_ms(&self, queued: &QueuedJob) -> u64 {
         match &queued.job {
-            Job::CheckReceiptPage(_) if self.running_check_count >= MAX_RUNNING_CHECKS => u64::MAX,
+            Job::Feed(FeedJob::CheckReceiptPage(_))
+                if self.running_check_count >= MAX_RUNNING_CHECKS =>
+            {
+                u64::MAX
+            }
             job if job.is_request() => self.answer_bytes.get_ready_ms(queued.slot.0, 0),
             _ => 0,
         }
@@ -213,9 +221,13 @@ impl JobQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::{LockReport, ReceiptPage, ReceiptQuery};
 
     fn create_request() -> Job {
-        Job::AnswerReceiptQuery(ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 })
+        Job::Feed(FeedJob::AnswerReceiptQuery(ReceiptQuery {
+            direction: Direction::Incoming,
+            from_sequence: 0,
+        }))
     }
 
     #[test]
@@ -248,12 +260,12 @@ mod tests {
         let query = ReceiptQuery { direction: Direction::Incoming, from_sequence: 0 };
         let page = ReceiptPage { query, receipts: Vec::new(), next_sequence: 0, gap: None };
         queue.running_check_count = MAX_RUNNING_CHECKS;
-        queue.push(MemberId(1), Job::CheckReceiptPage(page));
+        queue.push(MemberId(1), Job::Feed(FeedJob::CheckReceiptPage(page)));
         queue.push(MemberId(2), create_request());
-        assert!(matches!(queue.pop_job(0), Some((_, Job::AnswerReceiptQuery(_)))));
+        assert!(matches!(queue.pop_job(0), Some((_, Job::Feed(FeedJob::AnswerReceiptQuery(_))))));
         assert!(queue.pop_job(0).is_none() && queue.get_deadline_ms() == u64::MAX);
         queue.running_check_count -= 1;
-        assert!(matches!(queue.pop_job(0), Some((_, Job::CheckReceiptPage(_)))));
+        assert!(matches!(queue.pop_job(0), Some((_, Job::Feed(FeedJob::CheckReceiptPage(_))))));
     }
 
     #[test]
@@ -278,7 +290,7 @@ mod tests {
         for (peer, head_count) in (0..).map(MemberId).zip([1_500_000, 1_400_000, 1, 1_300_000]) {
             let later_heads = vec![(peer, 0); head_count];
             let report = LockReport { nonce: 0, later_heads, lock: None, failed_ids: None };
-            queue.push(peer, Job::ApplyLockReport(report));
+            queue.push(peer, Job::CatchUp(CatchUpJob::ApplyLockReport(report)));
         }
         let peers = std::iter::from_fn(|| queue.pop_job(0)).map(|(peer, _)| peer.0);
         assert_eq!(Vec::from_iter(peers), [1, 2, 3]);

@@ -11,14 +11,14 @@ impl Leader {
     /// Takes the transport's measurements, and publishes this member's report if it is due.
     pub fn handle_round_trips(&mut self, round_trips_ms: &[(MemberId, u32)]) {
         let step = &mut self.step;
-        self.ranking.topology.expire_base_round_trips(step.now.monotonic_ms);
+        self.aggregation.ranking.topology.expire_base_round_trips(step.now.monotonic_ms);
         for &(peer, round_trip_ms) in round_trips_ms {
-            self.ranking.topology.set_round_trip(peer, round_trip_ms);
+            self.aggregation.ranking.topology.set_round_trip(peer, round_trip_ms);
         }
         // A comparison with a few peers says little. And if an overloaded link has caused a failover,
         // the new leader's first report must not bring the shards back.
-        let requests = &self.catch_up.requests;
-        let is_untested = self.ranking.topology.get_report(step.member).is_none()
+        let requests = &self.catch_up.cut_sync.requests;
+        let is_untested = self.aggregation.ranking.topology.get_report(step.member).is_none()
             && requests.is_slow(step.now_ms());
         if !requests.is_overloaded() && (is_untested || !step.has_quorum_connected()) {
             return;
@@ -27,6 +27,7 @@ impl Leader {
             connected_peer_count: step.peers.connected_count() - 1,
             is_overloaded: requests.is_overloaded(),
             is_turn_near: self
+                .aggregation
                 .ranking
                 .iter_usable(step)
                 .skip(1)
@@ -34,9 +35,12 @@ impl Leader {
                 .any(|next| next == step.member),
         };
         let (now_ms, nonce) = (step.now_ms(), step.rng.random());
-        if let Some(report) =
-            self.link_reporter.poll_report(now_ms, &mut self.ranking.topology, conditions, nonce)
-        {
+        if let Some(report) = self.aggregation.link_reporter.poll_report(
+            now_ms,
+            &mut self.aggregation.ranking.topology,
+            conditions,
+            nonce,
+        ) {
             tracing::debug!(quality = ?report.quality, report.broadcast_delay_ms, "reporting the links");
             step.broadcast(AggregationMessage::LinkReport { report, nonce: Some(nonce) });
         }
@@ -44,7 +48,9 @@ impl Leader {
 
     /// Gives a newly connected `peer` the report that it has missed.
     pub(super) fn resend_link_report(&mut self, peer: MemberId) {
-        if let Some(report) = self.ranking.topology.get_report(self.step.member).cloned() {
+        if let Some(report) =
+            self.aggregation.ranking.topology.get_report(self.step.member).cloned()
+        {
             self.step.send(peer, AggregationMessage::LinkReport { report, nonce: None });
         }
     }

@@ -2,12 +2,12 @@
 
 use kupari_types::ledger::AccountStatus;
 
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::ranking::Ranking;
 use crate::api::{MemberStatus, MissingRange};
 use crate::catch_up::abstention::{Abstainer, is_abstention_ending, iter_awaited_payers};
 use crate::chain::Chain;
 use crate::chain::named_blocks::find_blocking_abstainers;
+use crate::chain::pacemaker::Pacemaker;
 use crate::chain::seals::is_chain_sealed;
 use crate::message::Direction::{Incoming, Outgoing};
 use crate::message::LinkQuality;

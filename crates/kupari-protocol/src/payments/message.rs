@@ -3,8 +3,6 @@
 pub(crate) mod failures;
 pub(crate) mod funds;
 
-use kupari_types::{MAX_BATCH_PAYMENTS, MAX_BATCH_REMITTANCE_BYTES, RemittanceProof};
-
 use crate::formats::define_tagged_enum;
 use crate::formats::limits::Work::{Linear, Paced, Verification};
 use crate::formats::limits::{
@@ -17,20 +15,11 @@ use crate::scheduler::Traffic;
 
 const FUNDS_QUERY_COST_US: u64 = 100;
 pub(crate) const FAILURE_LOG_BYTES: usize = 8 * MAX_FAILURE_CAPACITY;
-/// The texts of one batch, and their lengths.
-const REMITTANCE_BYTES: usize = MAX_BATCH_REMITTANCE_BYTES + 32 * MAX_BATCH_PAYMENTS;
 
 define_tagged_enum! {
     /// A message about the sender's or the receiver's own payments.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub enum PaymentsMessage {
-        /// Gives a payee its remittances from the sender's batch at `index`.
-        Remittances {
-            /// The index of the batch.
-            index: u64,
-            /// The remittances.
-            proof: RemittanceProof,
-        } = 1,
         /// Asks the receiver to store the sender's latest failed ids.
         FailedIds {
             /// The entries that the receiver lacks, or none if the sender does not know which it has.
@@ -63,7 +52,6 @@ define_tagged_enum! {
 impl MessageLimits for PaymentsMessage {
     fn get_traffic(&self) -> Traffic {
         let (name, class, lifetime_ms) = match self {
-            Self::Remittances { .. } => ("remittances", Bundles, LIFETIME_MS),
             Self::FailedIds { .. } => ("failed_ids", Bundles, LIFETIME_MS),
             Self::FailedIdsAck { .. } => ("failed_ids_ack", Bundles, LIFETIME_MS),
             Self::FundsQuery { .. } => ("funds_query", Control, ROUND_LIFETIME_MS),
@@ -75,8 +63,6 @@ impl MessageLimits for PaymentsMessage {
     fn get_bound(&self, member_count: usize) -> Bound {
         let list_bytes = LIST_ITEM_BYTES * member_count;
         let (variable_bytes, work) = match self {
-            // Kept unverified for 20 s, in 32 MiB for all payers.
-            Self::Remittances { .. } => (REMITTANCE_BYTES, Linear),
             // The answer sums the locked payments to the sender.
             Self::FundsQuery { .. } => (0, Verification { base_cost_us: FUNDS_QUERY_COST_US }),
             // Dropped unless asked for. One is kept per sender.

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::message::{
-    AggregationMessage, CatchUpMessage, ChainMessage, Distance, FeedMessage, LinkQuality,
-    Objection, PaymentsMessage,
+    AggregationMessage, CatchUpMessage, ChainMessage, Distance, FeedMessage, LinkQuality, Objection,
 };
 use kupari_types::crypto::Endorsement;
 use kupari_types::encoding::{decode, encode};
@@ -118,7 +117,7 @@ impl<R: Rng> Corrupter<'_, R> {
                     _ => continue,
                 },
                 Behavior::WithholdRemittances => match &mut message {
-                    PeerMessage::Payments(PaymentsMessage::Remittances { .. }) => is_dropped = true,
+                    PeerMessage::Feed(FeedMessage::Remittances { .. }) => is_dropped = true,
                     PeerMessage::Feed(FeedMessage::ReceiptPage(page)) => {
                         page.receipts.iter_mut().for_each(|receipt| receipt.remittances = None);
                     }

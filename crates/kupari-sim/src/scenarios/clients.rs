@@ -2,9 +2,7 @@
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{FundsPolicy, PaymentOptions};
-use kupari_protocol::message::{
-    Direction, FeedMessage, PaymentsMessage, ReceiptPage, ReceiptQuery,
-};
+use kupari_protocol::message::{Direction, FeedMessage, ReceiptPage, ReceiptQuery};
 use kupari_types::{Head, MemberId, Receipt};
 
 use super::{BYZANTINE, create_config, start_network};
@@ -111,7 +109,7 @@ fn slow_catch_up_keeps_the_reference_of_a_batch_that_waits_behind_it() -> Outcom
     simulation.set_filter(|_, _, message| {
         !matches!(
             message,
-            PeerMessage::Payments(PaymentsMessage::Remittances { .. })
+            PeerMessage::Feed(FeedMessage::Remittances { .. })
                 | PeerMessage::Feed(FeedMessage::ReceiptPage(_))
         )
     });

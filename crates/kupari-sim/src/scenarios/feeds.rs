@@ -2,7 +2,7 @@
 
 use kupari_protocol::PeerMessage;
 use kupari_protocol::api::{Failure, PaymentStatus};
-use kupari_protocol::message::{FeedMessage, PaymentsMessage};
+use kupari_protocol::message::FeedMessage;
 use kupari_types::MemberId;
 use kupari_types::ledger::Transaction;
 
@@ -198,7 +198,7 @@ fn late_details_have_one_event_each_and_details_in_between_have_none() -> Outcom
     let mut simulation = start_without_retention()?;
     for is_late in [true, false, true] {
         simulation.set_filter(move |_, _, message| match message {
-            PeerMessage::Payments(PaymentsMessage::Remittances { .. }) => !is_late,
+            PeerMessage::Feed(FeedMessage::Remittances { .. }) => !is_late,
             message => !matches!(message, PeerMessage::Feed(FeedMessage::ReceiptPage(_))),
         });
         simulation.pay_and_wait(PAYER, PAYEE)?;
@@ -217,7 +217,7 @@ fn late_receipt_that_a_payer_repeats_in_every_page_is_stored_once() -> Outcome {
     let mut simulation = start_without_retention()?;
     let (page_sender, honest_pages) = std::sync::mpsc::channel();
     simulation.set_filter(move |_, _, message| match message {
-        PeerMessage::Payments(PaymentsMessage::Remittances { .. }) => false,
+        PeerMessage::Feed(FeedMessage::Remittances { .. }) => false,
         PeerMessage::Feed(FeedMessage::ReceiptPage(page)) => {
             page_sender.send(page.clone()).is_err()
         }

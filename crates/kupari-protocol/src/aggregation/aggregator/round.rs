@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use kupari_types::{Digest, MemberId, MemberSet};
 
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::shares::ShareCollector;
 use crate::chain::Chain;
 use crate::chain::fetch_queue::FetchReason;
+use crate::chain::pacemaker::Pacemaker;
 use crate::message::{Bundle, Objection};
 use crate::step::Step;
 use crate::step::invalid::{InvalidData, check_payer_order};

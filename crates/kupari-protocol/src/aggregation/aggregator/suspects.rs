@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use kupari_types::{MemberId, MemberSet};
 
 use super::round::ISOLATION_MS;
-use crate::aggregation::pacemaker::Pacemaker;
+use crate::chain::pacemaker::Pacemaker;
 use crate::step::Step;
 
 /// Each further failed round multiplies the time for which a payer is bundled apart.

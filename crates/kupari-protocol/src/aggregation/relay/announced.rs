@@ -10,9 +10,9 @@ use rand::seq::IndexedRandom;
 
 use super::shards::{ReceivedShard, ShardCollector};
 use crate::aggregation::endorser::FETCH_GRACE_MS;
-use crate::aggregation::pacemaker::Pacemaker;
 use crate::aggregation::topology::Topology;
 use crate::chain::fetch_queue::{FetchQueue, FetchReason, URGENT_SPACING_MS};
+use crate::chain::pacemaker::Pacemaker;
 use crate::chain::recent::RecentBatches;
 use crate::message::{AggregationMessage, Bundle, BundleNotice};
 use crate::step::Step;

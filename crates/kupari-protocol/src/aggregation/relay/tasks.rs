@@ -75,8 +75,8 @@ mod tests {
     use super::super::Relay;
     use super::super::shards::create_shards;
     use super::*;
-    use crate::aggregation::pacemaker::Pacemaker;
     use crate::aggregation::ranking::Ranking;
+    use crate::chain::pacemaker::Pacemaker;
     use crate::message::{BundleNotice, Shard};
     use crate::step::Step;
 

@@ -16,7 +16,7 @@ use super::comparison::compare_header;
 use crate::chain::Chain;
 use crate::chain::apply::CutChange;
 use crate::chain::evidence::record_evidence;
-use crate::message::ChainMessage;
+use crate::message::CatchUpMessage;
 use crate::state::Committed;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
@@ -47,7 +47,7 @@ impl HeadGossip {
         if let Some(head) = step.state().cut().get_head(MemberId(self.payer_index as u16)).cloned()
             && let Some(&peer) = step.list_reachable_peers().choose(&mut step.rng)
         {
-            step.send(peer, ChainMessage::AuditHead(head));
+            step.send(peer, CatchUpMessage::AuditHead(head));
         }
         if self.next_broadcast_ms <= step.now_ms()
             && let Some(payer) = self.diverged_payer.take().or_else(|| find_ledger_mismatch(step))
@@ -55,7 +55,7 @@ impl HeadGossip {
         {
             self.next_broadcast_ms =
                 step.now_ms() + BROADCAST_INTERVAL_COUNT * step.tuning.gossip_ms;
-            step.broadcast(ChainMessage::AuditHead(head));
+            step.broadcast(CatchUpMessage::AuditHead(head));
         }
     }
 }
@@ -93,7 +93,7 @@ pub(crate) fn compare_head(
     if header.previous != own_header.previous
         && let Some(applied) = chain.recent.get(header.payer, lower_index)
     {
-        step.send(peer, ChainMessage::AuditHead(applied.head.clone()));
+        step.send(peer, CatchUpMessage::AuditHead(applied.head.clone()));
     }
     record_evidence(step, FraudProof::ConflictingCertificates([own_head, head]));
     Ok(Ok(()))

@@ -8,7 +8,7 @@ use kupari_types::{Head, Header, MemberId, SignedHeader};
 use crate::chain::Chain;
 use crate::history::evicted::find_evicted_conflict;
 use crate::history::query::{find_certified_header, find_released_lock};
-use crate::message::ChainMessage;
+use crate::message::CatchUpMessage;
 use crate::state::Committed;
 use crate::step::Step;
 
@@ -46,7 +46,7 @@ pub(crate) fn compare_headers(
 ) -> io::Result<()> {
     for signed in headers {
         if let Some(head) = compare_header(step, chain, committed, signed)? {
-            step.send(peer, ChainMessage::AuditHead(head));
+            step.send(peer, CatchUpMessage::AuditHead(head));
         }
     }
     Ok(())

@@ -8,7 +8,7 @@ use crate::chain::Chain;
 use crate::chain::apply::apply_certified;
 use crate::chain::rules::endorse_bundle;
 use crate::history::{HistoryBody, HistoryEntry, HistoryRecord, HistoryStore, MemoryHistory};
-use crate::message::{CatchUpMessage, ChainMessage, PeerMessage};
+use crate::message::{CatchUpMessage, PeerMessage};
 use crate::state::Committed;
 use crate::state::Record;
 
@@ -212,7 +212,7 @@ fn members_on_different_branches_find_the_first_conflicting_certificates() {
             gossips[branch].advance(step);
             heads.extend(step.effects.drain(..).filter_map(|effect| match effect {
                 Effect::SendPeer {
-                    message: PeerMessage::Chain(ChainMessage::AuditHead(head)),
+                    message: PeerMessage::CatchUp(CatchUpMessage::AuditHead(head)),
                     ..
                 } => Some(head),
                 _ => None,

@@ -5,14 +5,13 @@
 //! batch, and the payer keeps the certificate and shows it with its answers to receipt queries.
 
 use std::io;
-use std::sync::Arc;
 
 use kupari_types::{Head, HeaderBody, MemberId, Receipt};
 
 use crate::history::forgotten::{find_forgotten_head, find_uncertified_receipt};
 use crate::history::{HistoryBody, HistoryRecord};
 use crate::message::Direction::{Incoming, Outgoing};
-use crate::message::{ChainMessage, ReceiptQuery};
+use crate::message::ReceiptQuery;
 use crate::state::Committed;
 use crate::step::Step;
 
@@ -27,22 +26,18 @@ pub(super) fn keep_forgotten_head(step: &mut Step) {
     }
 }
 
-/// Shows `payee` the first forgotten head that its `query` may be about.
-pub(crate) fn send_forgotten_head(
-    step: &mut Step,
+/// Returns the first forgotten head that the `query` of `payee` may be about.
+pub(crate) fn find_queried_head(
     committed: &mut Committed<'_>,
     payee: MemberId,
     query: ReceiptQuery,
-) -> io::Result<()> {
+) -> io::Result<Option<Head>> {
     let has_lost_receipts = committed.state.get_uncovered_amount(Outgoing, payee) > 0
         || committed.state.get_gap(Outgoing, payee).is_some();
-    if query.direction == Incoming
-        && has_lost_receipts
-        && let Some(head) = find_forgotten_head(committed.history, query.from_sequence)?
-    {
-        step.send(payee, ChainMessage::AuditHead(Arc::new(head)));
+    if query.direction == Incoming && has_lost_receipts {
+        return find_forgotten_head(committed.history, query.from_sequence);
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Returns the receipt that the unverified `head` completes, if there is one. Its payer is a member.

@@ -61,7 +61,7 @@ impl Fixture {
         step.now.monotonic_ms += 60_000;
         let (state, history) = (&step.state().clone(), &mut MemoryHistory::default());
         let (mut committed, mut feed) =
-            (Committed { state, applied_index: 0, history }, Feed::new(step));
+            (Committed { state, applied_index: 0, history }, Inboxes::new(step));
         self.importer.advance(step, &mut committed, &mut feed).unwrap();
         let mut effects = step.effects.drain(..);
         effects.any(|effect| {

@@ -6,7 +6,9 @@ use std::io::{self, Read};
 use borsh::BorshDeserialize;
 use kupari_types::encoding::encode;
 use kupari_types::testing::TestNetwork;
-use kupari_types::{Batch, Cut, Digest, Domain, Head, MerkleTree, Remittance, RemittanceSet};
+use kupari_types::{
+    Batch, Certificate, Cut, Digest, Domain, Head, MerkleTree, Remittance, RemittanceSet,
+};
 
 use super::*;
 use crate::Effect;
@@ -15,7 +17,7 @@ use crate::chain::apply::apply_certified;
 use crate::chain::rules::VALIDATED_COUNT;
 use crate::history::MemoryHistory;
 use crate::message::*;
-use crate::message::{AggregationMessage, CatchUpMessage, ChainMessage, PaymentsMessage};
+use crate::message::{AggregationMessage, CatchUpMessage, ChainMessage, FeedMessage};
 use crate::payments::id_registry::IdRegistry;
 use crate::state::{Committed, MemberState};
 use crate::step::Step;
@@ -59,7 +61,7 @@ impl Fixture {
         peers.iter().for_each(|&peer| leader.step.peers.set_connected(peer, true));
         _ = apply_certified(&mut leader.step, &mut leader.chain, Vec::new(), self.applied.clone())
             .unwrap();
-        peers.retain(|&peer| !leader.ranking.is_expected(&leader.step, peer));
+        peers.retain(|&peer| !leader.aggregation.ranking.is_expected(&leader.step, peer));
         (leader, peers[..FLOODER_COUNT].to_vec(), peers[peers.len() - 1])
     }
 
@@ -126,7 +128,7 @@ impl Fixture {
         };
         let mut messages = vec![
             PeerMessage::Aggregation(AggregationMessage::Submit(bundle.batches[0].clone())),
-            PeerMessage::Payments(PaymentsMessage::Remittances {
+            PeerMessage::Feed(FeedMessage::Remittances {
                 index: 2,
                 proof: proofs.last().unwrap().1,
             }),
@@ -238,27 +240,13 @@ fn run_steps(leader: &mut Leader, duration_ms: u64) {
             .run_jobs(&mut Committed { state: &state, applied_index: 0, history: &mut history })
             .unwrap();
         let step = &mut leader.step;
-        let bundles = leader.aggregator.advance(
+        leader.aggregation.advance_rounds(step, &mut leader.chain);
+        leader.feed.inboxes.advance(step, &mut leader.chain.fetch_queue, &mut leader.feed.backfill);
+        leader.catch_up.cut_sync.advance(
             step,
             &mut leader.chain,
-            &leader.pacemaker,
-            &leader.ranking,
-            &leader.relay,
-        );
-        leader.relay.advance(
-            step,
-            &mut leader.chain.fetch_queue,
-            &leader.pacemaker,
-            &leader.ranking,
-            bundles,
-        );
-        leader.endorser.advance(step, &mut leader.chain, &mut leader.pacemaker, &leader.ranking);
-        leader.feed.advance(step, &mut leader.chain.fetch_queue, &mut leader.backfill);
-        leader.catch_up.advance(
-            step,
-            &mut leader.chain,
-            &mut leader.pacemaker,
-            &leader.ranking.topology,
+            &mut leader.aggregation.pacemaker,
+            &leader.aggregation.ranking.topology,
         );
     }
 }

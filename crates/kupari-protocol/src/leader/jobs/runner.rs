@@ -12,13 +12,16 @@ use crate::catch_up::audit::{
     AUDIT_BYTES_PER_HEADER, compare_head, compare_headers, import_receipt,
 };
 use crate::catch_up::cut_sync::create_update;
+use crate::catch_up::handler::CatchUpJob;
 use crate::catch_up::recovery::create_lock_report;
-use crate::feed::backfill::{complete_receipt, create_receipt_page, send_forgotten_head};
+use crate::feed::backfill::{complete_receipt, create_receipt_page, find_queried_head};
+use crate::feed::handler::FeedJob;
 use crate::feed::page_check::CheckedPage;
 use crate::history::catch_damage;
 use crate::leader::Leader;
 use crate::message::{AggregationMessage, CatchUpMessage, FeedMessage};
 use crate::payments::failure_backup::store_suffix;
+use crate::payments::handler::PaymentsJob;
 use crate::state::Committed;
 use crate::step::Step;
 use crate::step::invalid::InvalidData;
@@ -44,39 +47,45 @@ impl Leader {
             cost += job.get_cost();
             let step = &mut self.step;
             let result = match job {
-                Job::AnswerCutRequest(request) => {
+                Job::CatchUp(CatchUpJob::AnswerCutRequest(request)) => {
                     let update = create_update(step, &self.chain, &request);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&update));
                     step.send(peer, CatchUpMessage::CutReply(update));
                     Ok(())
                 }
-                Job::ApplyUpdate(update) => PendingUpdate::new(step, update)
+                Job::CatchUp(CatchUpJob::ApplyUpdate(update)) => PendingUpdate::new(step, update)
                     .and_then(|update| self.advance_update(peer, update, true)),
-                Job::ContinueUpdate(update) => self.advance_update(peer, update, false),
+                Job::CatchUp(CatchUpJob::ContinueUpdate(update)) => {
+                    self.advance_update(peer, update, false)
+                }
                 Job::SendBundle(bundle) => {
                     self.jobs.charge_answer(now_ms, peer, bundle.estimate_size());
                     step.send(peer, AggregationMessage::RelayedBundle(bundle));
                     Ok(())
                 }
-                Job::AnswerLockQuery { nonce, indexes, failure_end } => {
+                Job::CatchUp(CatchUpJob::AnswerLockQuery { nonce, indexes, failure_end }) => {
                     let report = create_lock_report(step, peer, nonce, &indexes, failure_end);
                     self.jobs.charge_answer(now_ms, peer, get_encoded_size(&report));
                     step.send(peer, CatchUpMessage::LockReport(report));
                     Ok(())
                 }
-                Job::ApplyLockReport(report) => match &mut self.lock_recovery {
-                    Some(recovery) => recovery.handle_report(
-                        step,
-                        &mut self.chain,
-                        &mut self.payments.failure_backup,
-                        peer,
-                        report,
-                    ),
-                    None => Ok(()),
-                },
-                Job::AnswerReceiptQuery(query) => {
+                Job::CatchUp(CatchUpJob::ApplyLockReport(report)) => {
+                    match &mut self.catch_up.lock_recovery {
+                        Some(recovery) => recovery.handle_report(
+                            step,
+                            &mut self.chain,
+                            &mut self.payments.failure_backup,
+                            peer,
+                            report,
+                        ),
+                        None => Ok(()),
+                    }
+                }
+                Job::Feed(FeedJob::AnswerReceiptQuery(query)) => {
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
-                        send_forgotten_head(step, committed, peer, query)?;
+                        if let Some(head) = find_queried_head(committed, peer, query)? {
+                            step.send(peer, CatchUpMessage::AuditHead(head.into()));
+                        }
                         create_receipt_page(committed, peer, query)
                     });
                     let page = catch_damage(result)?.ok();
@@ -86,11 +95,11 @@ impl Leader {
                     }
                     Ok(())
                 }
-                Job::StoreFailedIds { suffix, is_urgent } => {
+                Job::Payments(PaymentsJob::StoreFailedIds { suffix, is_urgent }) => {
                     store_suffix(step, &mut self.payments.failure_backup, peer, suffix, is_urgent)
                         .map(|byte_count| self.jobs.charge_answer(now_ms, peer, byte_count))
                 }
-                Job::Audit(headers) => {
+                Job::CatchUp(CatchUpJob::Audit(headers)) => {
                     let (mut remaining, mut byte_count) = (headers.as_slice(), 0);
                     while byte_count < MAX_AUDIT_STEP_BYTES
                         && let Some(header) = remaining.split_off(..1)
@@ -103,11 +112,12 @@ impl Leader {
                     }
                     self.jobs.charge_answer(now_ms, peer, byte_count);
                     if !remaining.is_empty() {
-                        self.jobs.push(peer, Job::Audit(remaining.to_vec().into()));
+                        self.jobs
+                            .push(peer, Job::CatchUp(CatchUpJob::Audit(remaining.to_vec().into())));
                     }
                     Ok(())
                 }
-                Job::AuditHead(head) => {
+                Job::CatchUp(CatchUpJob::AuditHead(head)) => {
                     let (result, read_bytes) = meter_reads(committed, &mut cost, |committed| {
                         if let Some(receipt) = complete_receipt(step, committed, &head)?
                             && let Err(error) =
@@ -120,19 +130,23 @@ impl Leader {
                     self.jobs.charge_answer(now_ms, peer, read_bytes.max(AUDIT_BYTES_PER_HEADER));
                     catch_damage(result)?.unwrap_or(Ok(()))
                 }
-                Job::CheckReceiptPage(page)
-                    if self.backfill.is_expected(step, peer, page.query) =>
+                Job::Feed(FeedJob::CheckReceiptPage(page))
+                    if self.feed.backfill.is_expected(step, peer, page.query) =>
                 {
-                    let checked =
-                        self.page_checker.start_check(step, &mut self.chain.verifier, peer, page);
+                    let checked = self.feed.page_checker.start_check(
+                        step,
+                        &mut self.chain.verifier,
+                        peer,
+                        page,
+                    );
                     self.jobs.running_check_count += usize::from(checked.is_none());
                     checked
                         .into_iter()
                         .for_each(|checked| queue_page(&mut self.jobs, step, checked));
                     Ok(())
                 }
-                Job::CheckReceiptPage(_) => Ok(()),
-                Job::ApplyReceiptPage(page) => self.backfill.handle_page(
+                Job::Feed(FeedJob::CheckReceiptPage(_)) => Ok(()),
+                Job::Feed(FeedJob::ApplyReceiptPage(page)) => self.feed.backfill.handle_page(
                     step,
                     &mut self.chain.fetch_queue,
                     &mut self.payments.batch_builder,
@@ -157,10 +171,12 @@ impl Leader {
     ) -> Result<(), InvalidData> {
         let progress = update.advance(&mut self.step, &mut self.chain, peer)?;
         if is_new == progress.is_continue() {
-            self.catch_up.set_verifying(self.step.now_ms(), is_new);
+            self.catch_up.cut_sync.set_verifying(self.step.now_ms(), is_new);
         }
         match progress {
-            ControlFlow::Continue(rest) => self.jobs.push(peer, Job::ContinueUpdate(rest)),
+            ControlFlow::Continue(rest) => {
+                self.jobs.push(peer, Job::CatchUp(CatchUpJob::ContinueUpdate(rest)))
+            }
             ControlFlow::Break(change) => self.handle_cut_change(change),
         }
         Ok(())
@@ -182,7 +198,7 @@ fn meter_reads<T>(
 
 fn queue_page(jobs: &mut JobQueue, step: &mut Step, checked: CheckedPage) {
     match checked.into_parts() {
-        (peer, Ok(page)) => jobs.push(peer, Job::ApplyReceiptPage(page)),
+        (peer, Ok(page)) => jobs.push(peer, Job::Feed(FeedJob::ApplyReceiptPage(page))),
         (peer, Err(InvalidData(reason))) => step.ban(peer, reason),
     }
 }

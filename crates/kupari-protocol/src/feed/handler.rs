@@ -1,0 +1,47 @@
+//! Passes each [`FeedMessage`] to the role that it concerns.
+
+use kupari_types::MemberId;
+
+use super::Feed;
+use super::message::FeedMessage;
+use crate::chain::pacemaker::Pacemaker;
+use crate::feed::incoming::limit_fetch_delay_ms;
+use crate::feed::page_check::VerifiedPage;
+use crate::message::{ReceiptPage, ReceiptQuery};
+use crate::step::Step;
+use crate::step::invalid::InvalidData;
+
+/// Work for a peer that is expensive but not urgent.
+pub(crate) enum FeedJob {
+    AnswerReceiptQuery(ReceiptQuery),
+    CheckReceiptPage(ReceiptPage),
+    ApplyReceiptPage(VerifiedPage),
+}
+
+impl Feed {
+    pub fn handle_message(
+        &mut self,
+        step: &mut Step,
+        pacemaker: &Pacemaker,
+        from: MemberId,
+        message: FeedMessage,
+    ) -> Result<Option<FeedJob>, InvalidData> {
+        match message {
+            FeedMessage::Remittances { index, proof } => {
+                let timeout_ms = 3 * pacemaker.get_timeout_ms();
+                let timeout_ms =
+                    limit_fetch_delay_ms(step, from, timeout_ms, pacemaker.get_round_ms());
+                self.inboxes.handle_remittances(step, from, index, proof, timeout_ms);
+            }
+            FeedMessage::ReceiptQuery(query) => {
+                return Ok(Some(FeedJob::AnswerReceiptQuery(query)));
+            }
+            FeedMessage::ReceiptPage(page) if self.backfill.admit_page(step, from, page.query) => {
+                return Ok(Some(FeedJob::CheckReceiptPage(page)));
+            }
+            // An answer that nobody waits for.
+            FeedMessage::ReceiptPage(_) => {}
+        }
+        Ok(None)
+    }
+}

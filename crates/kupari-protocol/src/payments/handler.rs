@@ -1,0 +1,38 @@
+//! Passes each [`PaymentsMessage`] to the role that it concerns.
+
+use kupari_types::MemberId;
+
+use super::message::PaymentsMessage;
+use super::{Payments, failure_backup};
+use crate::message::FailureLog;
+use crate::payments::batch_builder::answer_funds_query;
+use crate::step::Step;
+use crate::step::invalid::InvalidData;
+
+/// Work for a peer that is expensive but not urgent.
+pub(crate) enum PaymentsJob {
+    StoreFailedIds { suffix: FailureLog, is_urgent: bool },
+}
+
+impl Payments {
+    pub fn handle_message(
+        &mut self,
+        step: &mut Step,
+        from: MemberId,
+        message: PaymentsMessage,
+    ) -> Result<Option<PaymentsJob>, InvalidData> {
+        match message {
+            PaymentsMessage::FailedIds { suffix, is_urgent } => {
+                return Ok(Some(PaymentsJob::StoreFailedIds { suffix, is_urgent }));
+            }
+            PaymentsMessage::FailedIdsAck { end, copy } => {
+                failure_backup::handle_ack(step, &mut self.failure_backup, from, end, copy)?;
+            }
+            PaymentsMessage::FundsQuery { nonce } => answer_funds_query(step, from, nonce),
+            PaymentsMessage::FundsReport { nonce, report } => {
+                self.batch_builder.funds_check.handle_report(from, nonce, report)
+            }
+        }
+        Ok(None)
+    }
+}
