@@ -29,6 +29,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Payment files that pay right or not at all](decisions/payment-files.md)
 - [The payment queue, remittance texts and balances](decisions/payment-queue.md)
 - [What one member can cost another](decisions/peer-costs.md)
+- [Domains in the protocol crate](decisions/protocol-domains.md)
 - [Replication between a member's nodes](decisions/replication.md)
 - [What a member may pay after a rollback](decisions/rollback-holds.md)
 - [Sessions, abstention and the seal](decisions/safety-core.md)

@@ -51,7 +51,7 @@ struct Outstanding {
     retry_ms: u64,
     /// The first attempt's `retry_ms`, without its extensions.
     unextended_retry_ms: u64,
-    /// How often the present aggregator has earned more time.
+    /// How often the timeout of the present aggregator has been extended.
     extension_count: u32,
     has_seen_certificate: bool,
     /// Only one retry goes to a busy aggregator, because Byzantine members can keep each other busy.
@@ -128,7 +128,7 @@ impl Payer {
         self.is_cycle_start |= is_cycle_start;
         if let Phase::Outstanding(outstanding) = &mut self.phase {
             outstanding.has_seen_certificate = true;
-            // If this certificate lacks the batch too, its aggregator has earned no time after all.
+            // If this certificate lacks the batch too, the extensions of the timeout are revoked.
             if outstanding.attempt_count == 1
                 && outstanding.aggregator == aggregator
                 && outstanding.extension_count == MAX_EXTENSION_COUNT

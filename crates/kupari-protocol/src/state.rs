@@ -17,7 +17,7 @@ pub(crate) use crate::chain::state::recovery::Recovery;
 pub(crate) use crate::feed::state::deposits::UsedTotals;
 pub(crate) use crate::feed::state::statements::Statements;
 pub(crate) use crate::history::HistorySink;
-pub(crate) use crate::payments::state::claims::Claim;
+pub(crate) use crate::payments::state::claims::FundsClaim;
 pub(crate) use crate::payments::state::holds::Holds;
 pub(crate) use crate::payments::state::outbox::{Outbox, PendingBatch, QueueIndex, Stage};
 pub(crate) use record::Record;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use kupari_types::crypto::Endorsement;
 use kupari_types::{Batch, Certificate, Digest, FairShare, MemberId, MemberSet, ShareLimits};
 
-use self::round::Round;
+use self::round::BundleRound;
 use self::suspects::Suspects;
 use super::ranking::Ranking;
 use super::relay::Relay;
@@ -55,7 +55,7 @@ pub(crate) struct Aggregator {
     queue: BTreeMap<MemberId, Submission>,
     /// The cut version at which every queued batch was found to be behind.
     stalled_at_version: Option<u64>,
-    rounds: Vec<Round>,
+    rounds: Vec<BundleRound>,
     /// Each stays until the member's copy of its broadcast arrives, in the next step.
     own_certificates: Vec<VerifiedCertificate>,
     isolated_until_ms: Vec<u64>,
@@ -461,7 +461,7 @@ impl Aggregator {
         }
         let (shares, suspected_payers) =
             earlier.map(|round| (round.shares, round.suspected_payers)).unwrap_or_default();
-        let mut round = Round::new(step, bundle.clone(), root, blocks_until_ms, shares);
+        let mut round = BundleRound::new(step, bundle.clone(), root, blocks_until_ms, shares);
         round.suspected_payers = suspected_payers;
         self.rounds.push(round);
         bundle

@@ -16,7 +16,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 6;
 const SELF_ATTEMPT_PERIOD: u32 = 4;
 
 #[derive(Clone, Default)]
-struct Watch {
+struct LockTimer {
     index: u64,
     attempt_count: u32,
     due_ms: u64,
@@ -24,13 +24,13 @@ struct Watch {
 
 pub(crate) struct LockCompleter {
     /// By payer.
-    watches: Vec<Watch>,
+    timers: Vec<LockTimer>,
     next_scan_ms: u64,
 }
 
 impl LockCompleter {
     pub fn new(member_count: usize) -> Self {
-        Self { watches: vec![Watch::default(); member_count], next_scan_ms: 0 }
+        Self { timers: vec![LockTimer::default(); member_count], next_scan_ms: 0 }
     }
 
     pub fn advance(&mut self, step: &mut Step, ranking: &Ranking) {
@@ -39,24 +39,24 @@ impl LockCompleter {
         }
         self.next_scan_ms = step.schedule(step.tuning.finish_delay_ms / 2);
         let member_count = step.committee.member_count();
-        for (payer, watch) in (0..).map(MemberId).zip(&mut self.watches) {
+        for (payer, timer) in (0..).map(MemberId).zip(&mut self.timers) {
             let Some(lock) = step.state().get_lock(payer) else { continue };
             let distance = (step.member.index() + member_count - payer.index()) % member_count;
             let delay_ms = step.tuning.finish_delay_ms + distance as u64 * STAGGER_MS;
-            if watch.index != lock.header().index || !step.has_quorum_connected() {
+            if timer.index != lock.header().index || !step.has_quorum_connected() {
                 let due_ms = step.now_ms() + delay_ms;
-                *watch = Watch { index: lock.header().index, attempt_count: 0, due_ms };
-            } else if watch.due_ms <= step.now_ms() {
-                let rank = watch.attempt_count % SELF_ATTEMPT_PERIOD;
+                *timer = LockTimer { index: lock.header().index, attempt_count: 0, due_ms };
+            } else if timer.due_ms <= step.now_ms() {
+                let rank = timer.attempt_count % SELF_ATTEMPT_PERIOD;
                 let ranked = ranking.iter_usable(step).nth(rank as usize);
                 let aggregator = ranked.filter(|_| rank + 1 < SELF_ATTEMPT_PERIOD);
                 step.send(
                     aggregator.unwrap_or(step.member),
                     AggregationMessage::Submit(lock.clone()),
                 );
-                let exponent = (watch.attempt_count / 2).min(MAX_BACKOFF_EXPONENT);
-                watch.due_ms = step.now_ms() + (delay_ms << exponent);
-                watch.attempt_count += 1;
+                let exponent = (timer.attempt_count / 2).min(MAX_BACKOFF_EXPONENT);
+                timer.due_ms = step.now_ms() + (delay_ms << exponent);
+                timer.attempt_count += 1;
             }
         }
     }

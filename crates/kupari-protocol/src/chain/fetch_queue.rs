@@ -29,7 +29,7 @@ impl FetchReason {
     }
 }
 
-struct Claim {
+struct HeadClaim {
     peer: MemberId,
     reason: FetchReason,
     is_urgent: bool,
@@ -38,7 +38,7 @@ struct Claim {
 #[derive(Default)]
 pub(crate) struct FetchQueue {
     /// At most one per peer. The urgent ones are first.
-    claims: VecDeque<Claim>,
+    claims: VecDeque<HeadClaim>,
     view_request_end_ms: u64,
 }
 
@@ -55,14 +55,14 @@ impl FetchQueue {
     pub fn push(&mut self, peer: MemberId, reason: FetchReason) {
         match self.claims.iter_mut().find(|claim| claim.peer == peer) {
             Some(claim) => claim.reason = reason,
-            None => self.claims.push_back(Claim { peer, reason, is_urgent: false }),
+            None => self.claims.push_back(HeadClaim { peer, reason, is_urgent: false }),
         }
     }
 
     /// Puts `peer` ahead of all others, because an expected aggregator's bundle waits for its cut.
     pub fn push_front(&mut self, peer: MemberId, reason: FetchReason) {
         self.claims.retain(|claim| claim.peer != peer);
-        self.claims.push_front(Claim { peer, reason, is_urgent: true });
+        self.claims.push_front(HeadClaim { peer, reason, is_urgent: true });
     }
 
     pub fn is_empty(&self) -> bool {

@@ -58,10 +58,10 @@ pub(crate) struct ViewAge {
     /// From the ledger's latest answer to this node.
     pub own_bound: Option<HeightBound>,
     peer_bound: Option<HeightBound>,
-    round: Option<Round>,
+    round: Option<BoundQueryRound>,
 }
 
-struct Round {
+struct BoundQueryRound {
     nonce: u64,
     start_ms: u64,
     answers: BTreeMap<MemberId, u64>,
@@ -92,7 +92,7 @@ pub(crate) fn query_bounds(step: &mut Step, chain: &mut Chain) {
         chain.view_age.round.as_ref().map_or(0, |round| round.start_ms + ROUND_DURATION_MS);
     if step.poll_deadline(end_ms) {
         let (nonce, start_ms) = (step.rng.random(), step.now_ms());
-        chain.view_age.round = Some(Round { nonce, start_ms, answers: BTreeMap::new() });
+        chain.view_age.round = Some(BoundQueryRound { nonce, start_ms, answers: BTreeMap::new() });
         step.schedule(ROUND_DURATION_MS);
         step.list_reachable_peers()
             .into_iter()
@@ -102,7 +102,7 @@ pub(crate) fn query_bounds(step: &mut Step, chain: &mut Chain) {
 
 /// Asks `peer` for its bound, if a round is under way.
 pub(crate) fn send_bound_query(step: &mut Step, chain: &Chain, peer: MemberId) {
-    if let Some(Round { nonce, start_ms, .. }) = chain.view_age.round
+    if let Some(BoundQueryRound { nonce, start_ms, .. }) = chain.view_age.round
         && step.now_ms() < start_ms + ROUND_DURATION_MS
     {
         step.send(peer, ChainMessage::HeightBoundQuery { nonce });

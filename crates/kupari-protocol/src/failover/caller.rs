@@ -22,7 +22,7 @@ const MAX_RESEND_MS: u64 = 16_000;
 /// A witness that has a copy, or an open link with one, is slow rather than unaware until then.
 const REPLY_TIMEOUT_MS: u64 = 2_000;
 
-struct Round {
+struct WitnessRound {
     signed: SignedRequest,
     repliers: MemberSet,
     complete_repliers: MemberSet,
@@ -34,7 +34,7 @@ struct Round {
     resend_ms: u64,
 }
 
-impl Round {
+impl WitnessRound {
     fn get_quorum(&self, committee: &Committee) -> Option<WitnessQuorum> {
         (self.repliers.len() + 1 >= committee.quorum_size()).then(|| WitnessQuorum {
             request: self.signed.request,
@@ -49,7 +49,7 @@ pub(crate) struct WitnessCaller {
     committee: Arc<Committee>,
     member: MemberId,
     signer: Arc<dyn Signer>,
-    round: Option<Round>,
+    round: Option<WitnessRound>,
     latest_signed: Option<SignedRequest>,
     /// The highest verified record in any reply.
     highest_record: WriterRecord,
@@ -153,16 +153,17 @@ impl WitnessCaller {
         effects: &mut VecDeque<Effect>,
     ) -> Option<WitnessQuorum> {
         if request != self.round.as_ref().map(|round| round.signed.request) {
-            self.round = request.map(|request| self.sign_request(request)).map(|signed| Round {
-                signed,
-                repliers: MemberSet::default(),
-                complete_repliers: MemberSet::default(),
-                forgers: MemberSet::default(),
-                promised: signed.request.get_ballot(),
-                record: signed.get_record().unwrap_or_default(),
-                started_ms: now_ms,
-                resend_ms: now_ms,
-            });
+            self.round =
+                request.map(|request| self.sign_request(request)).map(|signed| WitnessRound {
+                    signed,
+                    repliers: MemberSet::default(),
+                    complete_repliers: MemberSet::default(),
+                    forgers: MemberSet::default(),
+                    promised: signed.request.get_ballot(),
+                    record: signed.get_record().unwrap_or_default(),
+                    started_ms: now_ms,
+                    resend_ms: now_ms,
+                });
         }
         let round = self.round.as_mut().filter(|round| round.resend_ms <= now_ms)?;
         round.resend_ms = now_ms + (now_ms - round.started_ms).clamp(MIN_RESEND_MS, MAX_RESEND_MS);

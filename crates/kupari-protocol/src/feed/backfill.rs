@@ -338,7 +338,7 @@ impl Fetch {
         (self.outstanding, self.active_until_ms) = (None, 0);
         let is_repeated = step.state().may_repeat_next_event(peer);
         let factor = if is_repeated { ROLLBACK_GRACE_FACTOR } else { 1 };
-        // Nobody can verify a page without receipts. It earns 1 ms for each sequence number.
+        // Nobody can verify a page without receipts. Its credit is 1 ms for each sequence number.
         let credit_ms = match step.state().get_coverage(direction, peer).total > covered_total {
             true => u64::MAX,
             false => next_sequence.saturating_sub(query.from_sequence),

@@ -107,7 +107,7 @@ mod tests {
 
     use super::*;
     use crate::history::HistoryPosition;
-    use crate::state::Claim;
+    use crate::state::FundsClaim;
 
     fn encode_version_4(
         MemberState { member, time_ms, chain, payments, feed, .. }: &MemberState,
@@ -143,7 +143,7 @@ mod tests {
         for (version, zero_count) in [(4, 0), (5, 29), (6, 114)] {
             assert_eq!(decode_state(create_snapshot(version, zero_count)), state);
         }
-        state.payments.claims.insert(3, (Claim::Reserved, 9));
+        state.payments.claims.insert(3, (FundsClaim::Reserved, 9));
         let version_7 = [create_snapshot(7, 114), encode(&state.payments.claims)].concat();
         assert_eq!(decode_state(version_7), state);
         assert_eq!(decode_state(state.encode_snapshot(history_end)), state);

@@ -18,7 +18,7 @@ use crate::api::{Failure, FundsPolicy, Priority};
 use crate::chain::named_blocks::NamedBlocks;
 use crate::history::{AcceptedPayment, split_payments};
 use crate::payments::record::PaymentsRecord;
-use crate::state::{Claim, MemberState, Outbox, PendingBatch, QueueIndex};
+use crate::state::{FundsClaim, MemberState, Outbox, PendingBatch, QueueIndex};
 use crate::step::Step;
 
 /// Also the longest delay of a scheduled payment, because each check wakes the leader.
@@ -74,7 +74,7 @@ struct Candidate {
     /// The monotonic time of the first scan in which the payment was due, plus `ready_offset_ms`.
     /// An inherited claim keeps the value from its leader.
     ready_ms: u64,
-    claim: Option<Claim>,
+    claim: Option<FundsClaim>,
 }
 
 /// Queue indexes by Unix time.
@@ -153,7 +153,7 @@ impl BatchBuilder {
 
     /// Returns whether a payment is due, and was passed over for lack of funds.
     pub fn has_unfunded_payment(&self, outbox: &Outbox) -> bool {
-        let claimants = self.ready.iter().filter(|entry| entry.claim == Some(Claim::Unfunded));
+        let claimants = self.ready.iter().filter(|entry| entry.claim == Some(FundsClaim::Unfunded));
         let mut candidates = self.unfunded.iter().rev().chain(claimants);
         candidates.any(|candidate| outbox.queue().contains_key(&candidate.queue_index))
     }
@@ -271,7 +271,7 @@ impl BatchBuilder {
                 .map(|payment| u128::from(payment.request.amount))
                 .filter(|&amount| !has_failed && amount <= available);
             available -= amount.unwrap_or(0);
-            if candidate.claim == Some(Claim::Reserved) {
+            if candidate.claim == Some(FundsClaim::Reserved) {
                 reserved += amount.unwrap_or(0);
                 candidate.claim = amount.and(candidate.claim);
             }
@@ -286,7 +286,8 @@ impl BatchBuilder {
         let ready_ms = step.now_ms().saturating_add(self.ready_offset_ms);
         self.collect_ready(state.outbox(), time.earliest_ms, ready_ms, available);
         let mut reserved = self.renew_reservations(state, available);
-        let reservations = self.ready.iter().filter(|entry| entry.claim == Some(Claim::Reserved));
+        let reservations =
+            self.ready.iter().filter(|entry| entry.claim == Some(FundsClaim::Reserved));
         let reserved_since_ms = reservations.map(|entry| entry.ready_ms).min().unwrap_or(u64::MAX);
         let (mut queue_indexes, mut failures) = (Vec::new(), Vec::new());
         let mut totals = BTreeMap::<MemberId, u64>::new();
@@ -320,7 +321,7 @@ impl BatchBuilder {
             let is_refusable = request.options.on_insufficient_funds == FundsPolicy::Refuse;
             let mut keep_waiting =
                 |claim| waiting.push(Candidate { required_amount: 0, claim, ..candidate });
-            if candidate.claim == Some(Claim::Reserved) {
+            if candidate.claim == Some(FundsClaim::Reserved) {
                 reserved -= u128::from(amount);
             }
             if state.decided_failures().contains_key(&queue_index)
@@ -345,7 +346,7 @@ impl BatchBuilder {
                 self.scheduled.push(due_ms, queue_index);
             } else if request.options.process_after_ms > Some(time.earliest_ms) {
                 // This leader's clock samples do not show yet that an inherited claim is due.
-                if candidate.claim == Some(Claim::Reserved) {
+                if candidate.claim == Some(FundsClaim::Reserved) {
                     reserved += u128::from(amount);
                 }
                 keep_waiting(candidate.claim);
@@ -356,16 +357,16 @@ impl BatchBuilder {
                     self.funds_check.request_round(queue_index);
                 }
                 blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
-                keep_waiting(Some(Claim::Unfunded));
+                keep_waiting(Some(FundsClaim::Unfunded));
             } else if u128::from(amount) > available - reserved {
                 // It never blocks the oldest reservation, so the waits have no cycle.
                 if is_refusable && reserved_since_ms < candidate.ready_ms {
                     blocked_since_ms = blocked_since_ms.min(candidate.ready_ms);
                 }
-                keep_waiting(is_refusable.then_some(Claim::Unfunded));
+                keep_waiting(is_refusable.then_some(FundsClaim::Unfunded));
             } else if candidate.ready_ms >= blocked_since_ms && time.latest_ms < block_deadline_ms {
                 reserved += u128::from(amount);
-                keep_waiting(Some(Claim::Reserved));
+                keep_waiting(Some(FundsClaim::Reserved));
             } else if let Some(new_total) = total.checked_add(amount) {
                 (*total, available) = (new_total, available - u128::from(amount));
                 remittance_bytes = new_remittance_bytes;

@@ -5,18 +5,18 @@
 //!
 //! # The argument
 //!
-//! Every other member is a custodian, which keeps a copy of the member's [`FailureLog`] in its
-//! replicated state. A cancellation is answered only once q - 1 custodians have committed its entry,
+//! Every other member is a backup replica, which keeps a copy of the member's [`FailureLog`] in its
+//! replicated state. A cancellation is answered only once q - 1 backup replicas have committed its entry,
 //! and a recovery takes the copies of q - 1 before the member accepts a payment. The two sets share f
 //! members. A member that has lost writes counts toward f itself, so one of those is honest.
 //!
-//! A custodian lacks the key, so it cannot read, add, change or remove an entry. It can only return
+//! A backup replica lacks the key, so it cannot read, add, change or remove an entry. It can only return
 //! an older copy. If a copy has dropped entries that the member lacks, the member holds its payments.
 //!
 //! The answer to a submission that shows a failure waits in the same way, and so does a read that shows
-//! one. A failure goes to a few successors at once, and to the other custodians with the next such answer.
+//! one. A failure goes to a few successors at once, and to the other backup replicas with the next such answer.
 
-mod custodian;
+mod backup_replica;
 mod key;
 #[cfg(test)]
 mod tests;
@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 
 use kupari_types::{Committee, Digest, MemberId};
 
-pub(crate) use self::custodian::{find_copy_for_recovery, store_suffix};
+pub(crate) use self::backup_replica::{find_copy_for_recovery, store_suffix};
 pub(crate) use self::key::FailureKey;
 use crate::message::{FailureLog, FailurePosition, PaymentsMessage};
 use crate::payments::record::PaymentsRecord;
@@ -36,10 +36,10 @@ use crate::step::invalid::InvalidData;
 /// The successors of a member are this many members after it.
 const SUCCESSOR_COUNT: usize = 8;
 const ACK_TIMEOUT_MS: u64 = 2_000;
-/// The timeout doubles this often for a custodian that stores nothing.
+/// The timeout doubles this often for a backup replica that stores nothing.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 
-/// What this leader knows about one custodian.
+/// What this leader knows about one backup replica.
 #[derive(Clone, Copy, Default)]
 struct Progress {
     /// The end of its copy, once it has answered on the present link.
@@ -55,7 +55,7 @@ struct Progress {
 pub(crate) struct FailureBackup {
     /// By member.
     progress: Vec<Progress>,
-    /// The length of the prefix that goes to every custodian.
+    /// The length of the prefix that goes to every backup replica.
     required_count: u64,
     /// The length of the prefix that a quorum has.
     replicated_count: u64,
@@ -92,7 +92,7 @@ impl FailureBackup {
         (self.progress[peer.index()], self.next_scan_ms) = (Progress::default(), 0);
     }
 
-    /// Sends the first `count` entries of the log to every custodian.
+    /// Sends the first `count` entries of the log to every backup replica.
     pub fn request_replication(&mut self, count: u64) {
         (self.required_count, self.next_scan_ms) = (self.required_count.max(count), 0);
     }
@@ -110,9 +110,9 @@ impl FailureBackup {
     }
 }
 
-fn is_successor(committee: &Committee, custodian: MemberId, owner: MemberId) -> bool {
+fn is_successor(committee: &Committee, backup_replica: MemberId, owner: MemberId) -> bool {
     let member_count = committee.member_count();
-    let distance = (custodian.index() + member_count - owner.index()) % member_count;
+    let distance = (backup_replica.index() + member_count - owner.index()) % member_count;
     (1..=SUCCESSOR_COUNT).contains(&distance)
 }
 
@@ -122,7 +122,7 @@ pub(crate) fn advance(
     failure_backup: &mut FailureBackup,
     committed: &MemberState,
 ) {
-    custodian::send_acks(step, failure_backup, committed);
+    backup_replica::send_acks(step, failure_backup, committed);
     let (log, now_ms) = (committed.get_failure_log(step.member), step.now_ms());
     let FailureBackup { scanned_end, next_scan_ms, required_count, .. } = *failure_backup;
     // A restored log must not replace a copy before the recovery has read it.
@@ -178,18 +178,18 @@ fn create_suffix(
 pub(crate) fn handle_ack(
     step: &mut Step,
     failure_backup: &mut FailureBackup,
-    custodian: MemberId,
+    backup_replica: MemberId,
     end: FailurePosition,
     copy: Option<FailureLog>,
 ) -> Result<(), InvalidData> {
-    let Some(sent_count) = failure_backup.progress[custodian.index()].sent_count.take() else {
+    let Some(sent_count) = failure_backup.progress[backup_replica.index()].sent_count.take() else {
         return Ok(());
     };
     copy.map_or(Ok(()), |copy| recover_failed_ids(step, failure_backup, copy))?;
     let is_prefix = step.state().get_failure_log(step.member).contains(end);
-    let progress = &mut failure_backup.progress[custodian.index()];
+    let progress = &mut failure_backup.progress[backup_replica.index()];
     progress.stored_count = if is_prefix { end.count } else { 0 };
-    // A custodian that stores less than it got is not sent the same entries again before the timeout.
+    // A backup replica that stores less than it got is not sent the same entries again before the timeout.
     if progress.end.replace(end).is_none() || progress.stored_count >= sent_count.max(1) {
         (progress.attempt_count, progress.next_send_ms, failure_backup.next_scan_ms) = (0, 0, 0);
     }
@@ -202,7 +202,7 @@ pub(crate) fn handle_ack(
     Ok(())
 }
 
-/// Adds what the member has forgotten of a custodian's `copy` to its state.
+/// Adds what the member has forgotten of a backup replica's `copy` to its state.
 pub(crate) fn recover_failed_ids(
     step: &mut Step,
     failure_backup: &mut FailureBackup,

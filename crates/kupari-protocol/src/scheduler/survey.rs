@@ -53,8 +53,8 @@ pub(super) struct Survey<Link> {
     /// The links that the current pass has yet to ping.
     remaining_links: Vec<Link>,
     is_sweeping: bool,
-    /// The fraction of a ping that earlier ticks have earned, in thousandths.
-    earned_thousandths: u64,
+    /// The fraction of a ping that earlier ticks have accumulated, in thousandths.
+    accumulated_thousandths: u64,
     recent_links: VecDeque<Link>,
     overdue_pings: Trigger,
     changed_paths: Trigger,
@@ -66,7 +66,7 @@ impl<Link: Copy + Eq> Survey<Link> {
         Self {
             remaining_links: Vec::new(),
             is_sweeping: false,
-            earned_thousandths: 0,
+            accumulated_thousandths: 0,
             recent_links: VecDeque::new(),
             overdue_pings: Trigger::new(3),
             changed_paths: Trigger::new(5),
@@ -102,9 +102,9 @@ impl<Link: Copy + Eq> Survey<Link> {
         }
         let duration_ms =
             if self.is_sweeping { interval_ms.min(SWEEP_DURATION_MS) } else { interval_ms };
-        self.earned_thousandths += 1_000 * link_count * TICK_MS / duration_ms;
-        let count = (self.earned_thousandths / 1_000) as usize;
-        self.earned_thousandths %= 1_000;
+        self.accumulated_thousandths += 1_000 * link_count * TICK_MS / duration_ms;
+        let count = (self.accumulated_thousandths / 1_000) as usize;
+        self.accumulated_thousandths %= 1_000;
         let selected =
             self.remaining_links.split_off(self.remaining_links.len().saturating_sub(count));
         for &link in &selected {

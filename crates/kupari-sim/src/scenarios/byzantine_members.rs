@@ -17,7 +17,7 @@ const HONEST_MEMBERS: [MemberId; 3] = [PAYEE, ENDORSERS[0], ENDORSERS[1]];
 const AMOUNT: u64 = 700;
 
 /// Keeps endorsers from finishing their locks, so that a hidden certificate stays the only one.
-fn create_config_without_finishers() -> Config {
+fn create_config_without_lock_completers() -> Config {
     let mut config = create_config(4, 1);
     config.tuning.finish_delay_ms = 10_000_000;
     config
@@ -107,7 +107,7 @@ fn certificate_shown_only_to_the_payee_settles_after_all_endorsers_restart() -> 
 
 #[test]
 fn skip_of_a_pretended_recovery_is_never_certified_over_a_hidden_certificate() -> Outcome {
-    let mut simulation = start_network(create_config_without_finishers())?;
+    let mut simulation = start_network(create_config_without_lock_completers())?;
     simulation.certify_publicly(&[])?;
     let skip = simulation.create_batch(&simulation.checker.chains.cut().clone(), BYZANTINE, &[]);
     let hidden = simulation.propose_next_batch(&[(PAYEE, AMOUNT)], &ENDORSERS)?;
@@ -170,7 +170,7 @@ fn run_closing_attack(
 }
 
 fn start_with_earlier_payment() -> Outcome<Simulation> {
-    let mut simulation = start_network(create_config_without_finishers())?;
+    let mut simulation = start_network(create_config_without_lock_completers())?;
     simulation.certify_publicly(&[])?;
     simulation.certify_publicly(&[(PAYEE, 5)])?;
     Ok(simulation)
@@ -212,7 +212,7 @@ fn unfunded_lock_of_a_closing_payer_keeps_no_checkpoint_out() -> Outcome {
 
 #[test]
 fn closing_payer_cannot_claim_late_inflow_that_funds_a_hidden_certificate() -> Outcome {
-    let mut config = create_config_without_finishers();
+    let mut config = create_config_without_lock_completers();
     config.parameters.settlement_interval_ms = 100_000;
     let mut simulation = start_network(config)?;
     simulation.certify_publicly(&[])?;

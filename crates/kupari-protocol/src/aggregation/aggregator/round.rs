@@ -16,7 +16,7 @@ use crate::step::invalid::{InvalidData, check_payer_order};
 /// How long a payer whose batch aborted a bundle is bundled apart.
 pub(super) const ISOLATION_MS: u64 = 60_000;
 
-pub(super) struct Round {
+pub(super) struct BundleRound {
     pub bundle: Arc<Bundle>,
     pub root: Digest,
     pub started_ms: u64,
@@ -33,7 +33,7 @@ pub(super) struct Round {
     pub is_refused: bool,
 }
 
-impl Round {
+impl BundleRound {
     pub fn new(
         step: &Step,
         bundle: Arc<Bundle>,

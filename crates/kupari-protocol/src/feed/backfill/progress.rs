@@ -4,14 +4,14 @@
 //! receipts, and beyond that by a fixed grace period. Only the cut starts a new timeout: once the history has the total
 //! that was certified at the start, later payments get their own.
 
-/// The credit for a verified receipt, and the rate at which its size earns more.
+/// The credit for a verified receipt, and the rate at which its size adds to it.
 const RECEIPT_CREDIT_MS: u64 = 100;
 const RECEIPT_BYTES_PER_MS: usize = 16;
 
 pub(super) struct Progress {
     /// When the timeout started, plus the credits since then. Never in the future.
     start_ms: u64,
-    /// `start_ms` after the latest page that earned a credit, or 0.
+    /// `start_ms` after the latest page that received a credit, or 0.
     page_ms: u64,
     /// The certified total when the timeout started.
     target_total: u64,

@@ -29,12 +29,12 @@ const RETRY_MS: u64 = 1_000;
 pub(crate) struct FundsCheck {
     /// The payments for the next round.
     requested_indexes: BTreeSet<QueueIndex>,
-    round: Option<Round>,
+    round: Option<FundsQueryRound>,
     next_round_ms: u64,
 }
 
 #[derive(Default)]
-struct Round {
+struct FundsQueryRound {
     /// Drawn after each of `queue_indexes` was due.
     nonce: u64,
     queue_indexes: BTreeSet<QueueIndex>,
@@ -72,7 +72,7 @@ impl FundsCheck {
         }
     }
 
-    fn find_round(&mut self, nonce: u64) -> Option<&mut Round> {
+    fn find_round(&mut self, nonce: u64) -> Option<&mut FundsQueryRound> {
         self.round.as_mut().filter(|round| round.nonce == nonce)
     }
 
@@ -104,11 +104,11 @@ impl FundsCheck {
             let member_count = step.committee.member_count() as u64;
             let interval_ms = 2 * step.tuning.bundle_interval_us_per_member * member_count / 1_000;
             self.next_round_ms = step.now_ms() + interval_ms;
-            self.round = Some(Round {
+            self.round = Some(FundsQueryRound {
                 nonce: step.rng.random(),
                 queue_indexes: std::mem::take(&mut self.requested_indexes),
                 timeout_ms: step.now_ms() + ROUND_TIMEOUT_MS,
-                ..Round::default()
+                ..FundsQueryRound::default()
             });
         }
         if let Some(round) = &mut self.round
@@ -124,7 +124,7 @@ impl FundsCheck {
     }
 }
 
-impl Round {
+impl FundsQueryRound {
     /// Also asks for an open report again, because the ledger may have discarded a deposit in it.
     fn send_queries(&mut self, step: &mut Step) {
         let nonce = self.nonce;

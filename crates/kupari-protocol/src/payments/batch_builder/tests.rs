@@ -210,8 +210,8 @@ fn inherited_reservation_is_not_batched_before_two_clocks_show_it_due() {
     let options = PaymentOptions { process_after_ms: Some(step.now.unix_ms), ..<_>::default() };
     accept_with_options(&mut step, "rent", BALANCE, options);
     step.record(PaymentsRecord::UpdateClaims(vec![
-        (0, Some((Claim::Unfunded, 0))),
-        (1, Some((Claim::Reserved, 1))),
+        (0, Some((FundsClaim::Unfunded, 0))),
+        (1, Some((FundsClaim::Reserved, 1))),
     ]));
     let mut builder = BatchBuilder::new(step.state());
     accept_payment(&mut step, "fee", 1, Priority::High);

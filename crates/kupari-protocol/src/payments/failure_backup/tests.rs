@@ -60,32 +60,35 @@ fn cancellation_goes_to_every_member_and_needs_a_quorum() {
         None,
     )
     .unwrap();
-    for custodian in (1..).map(MemberId).take(network.committee.quorum_size() - 1) {
+    for backup_replica in (1..).map(MemberId).take(network.committee.quorum_size() - 1) {
         assert!(!failure_backup.is_replicated(end.count));
-        handle_ack(&mut step, failure_backup, custodian, end, None).unwrap();
+        handle_ack(&mut step, failure_backup, backup_replica, end, None).unwrap();
     }
     assert!(failure_backup.is_replicated(end.count));
 }
 
 #[test]
-fn custodian_acknowledges_only_a_committed_copy() {
+fn backup_replica_acknowledges_only_a_committed_copy() {
     let (network, owner) = (TestNetwork::new(4, 0), MemberId(1));
     let copy = cancel_ids(&mut create_step(&network), 2);
-    let mut custodian = Step::from_test_network(&network);
-    let failure_backup = &mut create_backup(&custodian);
-    let earlier_state = custodian.state().clone();
-    store_suffix(&mut custodian, failure_backup, owner, copy.clone(), true).unwrap();
-    assert_eq!(collect_messages(&mut custodian, failure_backup, &earlier_state), []);
-    let state = custodian.state().clone();
+    let mut backup_replica = Step::from_test_network(&network);
+    let failure_backup = &mut create_backup(&backup_replica);
+    let earlier_state = backup_replica.state().clone();
+    store_suffix(&mut backup_replica, failure_backup, owner, copy.clone(), true).unwrap();
+    assert_eq!(collect_messages(&mut backup_replica, failure_backup, &earlier_state), []);
+    let state = backup_replica.state().clone();
     let expected =
         (owner, PeerMessage::Payments(PaymentsMessage::FailedIdsAck { end: copy.end, copy: None }));
-    assert_eq!(collect_messages(&mut custodian, failure_backup, &state), [expected]);
-    assert_eq!(find_copy_for_recovery(&custodian, owner, copy.end), None);
-    assert_eq!(find_copy_for_recovery(&custodian, owner, FailurePosition::default()), Some(copy));
+    assert_eq!(collect_messages(&mut backup_replica, failure_backup, &state), [expected]);
+    assert_eq!(find_copy_for_recovery(&backup_replica, owner, copy.end), None);
+    assert_eq!(
+        find_copy_for_recovery(&backup_replica, owner, FailurePosition::default()),
+        Some(copy)
+    );
 }
 
 #[test]
-fn custodian_cannot_change_a_failure() {
+fn backup_replica_cannot_change_a_failure() {
     let network = TestNetwork::new(4, 0);
     let copy = cancel_ids(&mut create_step(&network), 2);
     let mut restored = create_step(&network);

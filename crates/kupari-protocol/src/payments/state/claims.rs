@@ -8,7 +8,7 @@ use crate::state::{MemberState, QueueIndex};
 
 /// The result of the previous scan for a payment that waits for a funds check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Claim {
+pub(crate) enum FundsClaim {
     /// Unfunded under `FundsPolicy::Refuse`. Funds that arrive may be from before it was due.
     Unfunded,
     /// Funded, but after a payment in the funds check that was ready no later.
@@ -16,7 +16,7 @@ pub(crate) enum Claim {
 }
 
 /// A claim, and the time of the first scan in which its payment was due. Only the order of times matters.
-pub(crate) type TimedClaim = (Claim, u64);
+pub(crate) type TimedClaim = (FundsClaim, u64);
 
 impl MemberState {
     pub(crate) fn claims(&self) -> &BTreeMap<QueueIndex, TimedClaim> {
