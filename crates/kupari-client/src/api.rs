@@ -12,7 +12,7 @@ mod statement;
 mod status;
 
 pub use account::{Acknowledgement, Balance, BalanceAlert, Member, MemberList, NewBalanceAlert};
-pub use check::{DuplicateQuery, PaymentCheck, PaymentCheckList};
+pub use check::{DuplicateCriterion, DuplicateQuery, PaymentCheck, PaymentCheckList};
 pub use event::{
     AccountChange, BalanceCrossing, DiscardedStatements, Event, EventData, EventPage,
     FeedCorrection, LATEST_CURSOR, MissingRange, ReceivedPayment, Restart, Rollback, WithTotal,

@@ -4,6 +4,7 @@
 //! copy up to there, so every node gives the same answer and only that node does the work.
 
 mod catalog;
+mod duplicate_rule;
 mod export;
 mod fingerprint;
 mod index;
@@ -26,8 +27,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 pub use self::catalog::StatementCatalog;
+pub use self::duplicate_rule::{PaymentFields, Probe, find_file_duplicates};
 pub use self::export::{can_export, export_statement};
-pub use self::fingerprint::{Fingerprint, FingerprintSet};
+pub use self::fingerprint::{Fingerprint, FingerprintMap, PaymentSelector};
 pub use self::index::IndexView;
 use self::index::{SEGMENT_BYTES, SearchIndex};
 pub use self::invoice_list::{INVOICE_LIST_KEY, encode_invoice_list, list_invoices};

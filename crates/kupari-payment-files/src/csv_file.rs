@@ -480,20 +480,6 @@ mod tests {
     }
 
     #[test]
-    fn repeated_payment_under_a_new_id_is_a_warning() {
-        let validator =
-            validate_text(&format!("{HEADER}a,Acme,1,inv 7\nb,acme,1,inv 7\n")).unwrap();
-        assert_eq!(validator.warnings, ["line 3 has the same payee and reference as line 2"]);
-        for (left, right, expected_count) in
-            [("2027-001", "2027-1", 1), ("2027-1-12", "2027-11-2", 0)]
-        {
-            let file = validate_text(&format!("{HEADER}a,Acme,1.00,{left}\nb,Acme,1.00,{right}\n"))
-                .unwrap();
-            assert_eq!(file.suspect_lines.len(), expected_count, "{left}");
-        }
-    }
-
-    #[test]
     fn optional_columns_are_read_and_never_guessed() {
         let header = "key,payee,amount,Invoice No.,Shipment ID,leg,memo,Priority,Process after,expires_at,Metadata.Order\n";
         let rows =
@@ -514,7 +500,6 @@ mod tests {
         };
         assert_eq!(validator.rows[0].payment, expected);
         assert!(validator.rows[1].payment.metadata.is_empty());
-        assert_eq!(validator.warnings, ["line 3 has the same payee and invoice as line 2"]);
 
         for (cells, expected) in [
             ("1,,", "priority \"1\" is not"),

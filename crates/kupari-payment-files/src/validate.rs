@@ -9,7 +9,7 @@ use kupari_client::api::{Currency, FundsPolicy, Member, NewPayment, Timestamp};
 use kupari_client::time::parse_timestamp;
 use kupari_node::clock::to_unix_ms;
 use kupari_protocol::api::{PaymentOptions, is_path_safe};
-use kupari_types::text::{is_same_identifier, normalize_text, separate_numbers, simplify_text};
+use kupari_types::text::normalize_text;
 use kupari_types::{Genesis, MAX_ID_BYTES, REMITTANCE_TEXTS};
 
 use super::Row;
@@ -33,9 +33,6 @@ pub struct Cells<'a> {
     pub metadata: Vec<(&'a str, &'a str)>,
 }
 
-/// A column, the payee, the amount if it counts, and the column's text with the shipment and leg.
-type Purpose = (&'static str, String, Option<u64>, [String; 3]);
-
 /// Collects the valid rows of a file and the messages about the others.
 pub struct Validator {
     pub rows: Vec<Row>,
@@ -43,7 +40,7 @@ pub struct Validator {
     pub invoice_rows: Vec<(usize, Row)>,
     pub errors: Vec<String>,
     pub warnings: Vec<String>,
-    /// The line of each row that the file itself shows to be a possible duplicate. Each has a
+    /// The line of each row whose repeat no check could recognize. Each has a
     /// warning. The key is the row's id, because one line of XML may have many rows.
     pub suspect_lines: HashMap<String, u64>,
     pub payer: String,
@@ -55,8 +52,6 @@ pub struct Validator {
     /// Names are unique in lower case, so a file may spell them in any case.
     names_by_lowercase: HashMap<String, String>,
     lines_by_id: HashMap<String, u64>,
-    /// An index into `rows`, and that row's text.
-    rows_by_purpose: HashMap<Purpose, (usize, String)>,
 }
 
 impl Validator {
@@ -80,7 +75,6 @@ impl Validator {
             template,
             schedule_zone: None,
             lines_by_id: HashMap::new(),
-            rows_by_purpose: HashMap::new(),
         }
     }
 
@@ -116,50 +110,11 @@ impl Validator {
                 return errors.into_iter().flatten().for_each(|error| self.add_error(line, error));
             }
         };
-        self.warn_if_repeated(line, &payment);
         for invoice in cells.listed_invoices.iter().cloned() {
             let payment = NewPayment { invoice, ..payment.clone() };
-            self.warn_if_repeated(line, &payment);
             self.invoice_rows.push((self.rows.len(), Row { line, payment }));
         }
         self.rows.push(Row { line, payment });
-    }
-
-    /// Warns if an earlier row pays the same invoice or, without one, the same amount with the same
-    /// reference, or with an id that differs only in leading zeros.
-    fn warn_if_repeated(&mut self, line: u64, payment: &NewPayment) {
-        let (row_index, amount) = (self.rows.len(), Some(payment.amount_minor));
-        let (column, text, purpose_amount) = match payment.invoice.as_str() {
-            "" => ("reference", payment.reference.as_str(), amount),
-            invoice => ("invoice", invoice, None),
-        };
-        let number =
-            payment.id.parse::<u128>().map(|number| number.to_string()).unwrap_or_default();
-        for (column, key, text, amount) in [
-            (column, separate_numbers(text), text, purpose_amount),
-            (column, simplify_text(text), text, purpose_amount),
-            ("id", number.clone(), &number, amount),
-        ] {
-            if text.is_empty() {
-                continue;
-            }
-            let keys = [key, simplify_text(&payment.shipment), simplify_text(&payment.leg)];
-            let purpose = (column, payment.payee.clone(), amount, keys);
-            if let Some((previous_index, previous_text)) =
-                self.rows_by_purpose.insert(purpose, (row_index, text.to_owned()))
-                && previous_index != row_index
-                && !self.suspect_lines.contains_key(&payment.id)
-                && is_same_identifier(&previous_text, text)
-            {
-                let previous = &self.rows[previous_index];
-                let mut cause =
-                    format!("has the same payee and {column} as line {}", previous.line);
-                if previous.line == line {
-                    cause += &format!(" (ids {:?} and {:?})", previous.payment.id, payment.id);
-                }
-                self.add_suspect_line(line, &payment.id, cause);
-            }
-        }
     }
 
     /// Returns the registered name of the member that `text` names.

@@ -1,8 +1,6 @@
 //! Payment runs: the validation of a whole file, its submission and its result file.
 
-mod converted_ids;
 mod duplicates;
-mod hidden_duplicates;
 mod preview;
 mod results;
 mod rollback;
@@ -23,8 +21,9 @@ use kupari_files::table::{decode_text, read_bytes};
 pub use kupari_payment_files::time_zone::find_offset_zone;
 use kupari_payment_files::{Row, Validator, csv_file, pain_file, time_zone};
 
+use self::duplicates::{DuplicateArgs, find_duplicates};
 use self::preview::Preview;
-use self::results::{ResultFile, Summary, read_interrupted_ids, read_unpaid_ids};
+use self::results::{ResultFile, Summary, read_unpaid_ids};
 pub use self::submit::{Accepted, interpret_replayed};
 
 /// The number of errors or warnings that are printed in full.
@@ -50,9 +49,8 @@ pub struct RunArgs {
     /// Pay without asking for confirmation.
     #[arg(long, requires = "file", conflicts_with = "payee")]
     yes: bool,
-    /// With --yes, also pay the rows that seem to pay an invoice a second time.
-    #[arg(long, requires = "file", conflicts_with = "payee")]
-    allow_duplicates: bool,
+    #[command(flatten)]
+    duplicates: DuplicateArgs,
     /// Refuse the file unless its amounts add up to this decimal amount.
     #[arg(long, value_name = "AMOUNT", value_parser = parse_decimal)]
     #[arg(requires = "file", conflicts_with = "payee")]
@@ -113,25 +111,15 @@ pub async fn execute_run(
     if is_xml && preview::restore_submitted_options(&mut rows, &checks, &template) {
         checks = preview::check_rows(client, &rows).await?;
     }
-    duplicates::check_listed_invoices(client, &rows, invoice_rows, &mut checks).await?;
-    if !is_xml {
-        // Another leg in the file excuses a row, so the original of a converted id takes precedence.
-        let matches = Vec::from_iter(checks.iter_mut().map(|check| check.duplicate_of.take()));
-        converted_ids::mark_converted_rows(client, &rows, &mut checks).await?;
-        for (check, earlier) in checks.iter_mut().zip(matches) {
-            check.duplicate_of = check.duplicate_of.take().or(earlier);
-        }
-    }
     print_messages("warning", &preview::describe_unpayable_rows(&rows, &checks));
-    print_messages("warning", &preview::describe_duplicate_rows(&rows, &checks));
+    let has_stable_ids = args.duplicates.stable_ids;
+    let mut duplicates =
+        find_duplicates(client, &rows, &checks, invoice_rows, has_stable_ids).await?;
+    duplicates::add_unidentified_rows(&mut duplicates, &rows, &checks, &suspect_lines);
+    print_messages("warning", &Vec::from_iter(duplicates.values().cloned()));
     let result_path = args.result_file.clone().unwrap_or_else(|| get_default_result_path(path));
     let result_encoding = args.encoding.unwrap_or(UTF_8);
-    // An unreadable result file exempts no row from the duplicate check.
-    let interrupted_ids =
-        read_interrupted_ids(&result_path, result_encoding, &rows).unwrap_or_default();
-    let duplicate_lines =
-        duplicates::list_duplicate_lines(&rows, &checks, &suspect_lines, &interrupted_ids);
-    let preview = Preview::new(payer, currency, &rows, &checks, duplicate_lines.len());
+    let preview = Preview::new(payer, currency, &rows, &checks, duplicates.len());
     if let Some(expected) =
         args.control_total.filter(|&expected| u128::from(expected) != preview.total_minor)
     {
@@ -165,14 +153,8 @@ pub async fn execute_run(
     eprintln!("{preview}");
     if !args.yes {
         confirm_run()?;
-    } else if !args.allow_duplicates {
-        ensure!(
-            duplicate_lines.is_empty(),
-            "{} rows, from line {} on, may pay an invoice twice; nothing was submitted. Delete them, or pass \
-             --allow-duplicates",
-            duplicate_lines.len(),
-            duplicate_lines[0]
-        );
+    } else {
+        args.duplicates.check_overrides(&rows, &duplicates)?;
     }
 
     let result_file = ResultFile::create(&result_path, path)?;

@@ -15,6 +15,42 @@ pub struct PaymentCheckList {
     pub check_version: String,
 }
 
+/// Why a payment seems to repeat another to the same payee, the most conclusive first. All but
+/// `invoice` need an equal amount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DuplicateCriterion {
+    /// Both have the same invoice.
+    Invoice,
+    /// The invoice number has another prefix, or is in another field.
+    Number,
+    /// Both have the same reference, and no invoice, shipment or leg distinguishes them.
+    Reference,
+    /// Both pay the same shipment or leg.
+    Shipment,
+    /// The new id is the other's id, invoice or reference, but for case, punctuation and leading zeros.
+    Id,
+    /// Neither has an invoice, reference or shipment, only their ids differ, and the other is recent.
+    Content,
+    /// As `content`, but the other payment was cancelled.
+    Cancelled,
+}
+
+impl DuplicateCriterion {
+    /// Every criterion, in order.
+    pub const ALL: [Self; 7] = [
+        Self::Invoice,
+        Self::Number,
+        Self::Reference,
+        Self::Shipment,
+        Self::Id,
+        Self::Content,
+        Self::Cancelled,
+    ];
+    /// The criteria of `duplicate_of`, which is never a cancelled payment.
+    pub const DEFAULT: &[Self] = Self::ALL.split_at(Self::ALL.len() - 1).0;
+}
+
 /// The parameters of `POST /v1/payment-checks/duplicates`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -22,6 +58,9 @@ pub struct PaymentCheckList {
 pub struct DuplicateQuery {
     /// The `next_cursor` of the previous page.
     pub cursor: Option<String>,
+    /// Lists only the matches by this criterion. The default is all but `cancelled`.
+    #[param(inline)]
+    pub criterion: Option<DuplicateCriterion>,
 }
 
 /// What a submission of one payment would meet. It has no field if the payment is valid and new.
@@ -36,10 +75,13 @@ pub struct PaymentCheck {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub existing: Option<Box<ListedPayment>>,
-    /// If the id is new or a rollback holds it, the latest other payment to this payee that has not failed and
-    /// seems to pay the same invoice. One with the same shipment and leg takes precedence, and then one
-    /// that is not a row of the request.
+    /// If the id is new or a rollback holds it, another payment to this payee that has not failed and
+    /// that this one seems to repeat. One that is not a row of the request takes precedence.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub duplicate_of: Option<Box<ListedPayment>>,
+    /// Why the payment seems to repeat `duplicate_of`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub duplicate_criterion: Option<DuplicateCriterion>,
 }

@@ -38,10 +38,10 @@ impl NodeClient {
     pub async fn list_duplicates(
         &self,
         payments: &[NewPayment],
-        cursor: Option<String>,
+        query: &DuplicateQuery,
     ) -> Result<PaymentPage, NodeError> {
         let request = self.create_request(Method::POST, &["v1", "payment-checks", "duplicates"]);
-        let request = request.query(&DuplicateQuery { cursor }).timeout(CHECK_TIMEOUT);
+        let request = request.query(query).timeout(CHECK_TIMEOUT);
         fetch_json(request.json(&BulkRequest { payments: payments.into() })).await
     }
 

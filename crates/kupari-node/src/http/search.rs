@@ -139,7 +139,7 @@ fn create_filter(node: &NodeHandle, query: PaymentQuery) -> Result<Filter, ApiEr
         text_parts: [query.reference_contains, query.memo_contains]
             .map(|part| Some(fold_text(&part?))),
         text_match: query.text_match.unwrap_or_default(),
-        fingerprints: None,
+        selector: None,
         since_ms: query.since.map(round_up_ms),
         until_ms: query.until.map(round_up_ms),
     })

@@ -8,12 +8,14 @@ use std::ops::Range;
 
 use kupari_types::{REMITTANCE_TEXTS, Remittance};
 
-use super::fingerprint::INVOICE_INDEX;
-
+/// The index of the invoice in [`REMITTANCE_TEXTS`].
+const INVOICE_INDEX: usize = 2;
 /// The metadata key whose value is the result of [`encode_invoice_list`].
 pub const INVOICE_LIST_KEY: &str = "listed_invoices";
 /// The length of an invoice number such as `RE 2027 / 001` in a memo.
 const MAX_INVOICE_WORD_COUNT: usize = 4;
+/// The length of a number such as that in `100 pallets`.
+const MAX_QUANTITY_DIGITS: usize = 3;
 const MAX_INVOICE_CHARS: usize = REMITTANCE_TEXTS[INVOICE_INDEX].1;
 
 /// Returns what may be the invoice numbers of a payment that lists several.
@@ -55,7 +57,7 @@ fn is_digit(character: char) -> bool {
     character.is_ascii_digit()
 }
 
-fn mask_digits(text: &str) -> String {
+pub(super) fn mask_digits(text: &str) -> String {
     text.replace(is_digit, "0")
 }
 
@@ -97,20 +99,36 @@ fn list_memo_invoices(remittance: &Remittance) -> Vec<String> {
 }
 
 /// Returns whether the `words` of a memo from `start` to `end` may be an item of a list of invoices.
-/// A quantity, a range or a date can have the same form, and is accepted so that no invoice is missed.
+/// A quantity, a range or a date can have the same form, and is accepted if another number is next to it.
 fn may_be_invoice(words: &[&str], Range { start, end }: Range<usize>) -> bool {
     let parts = &words[start..end];
     let has_digit = |word: &&str| word.contains(is_digit);
+    let has_letter = |word: &&str| word.contains(char::is_alphabetic);
     if !parts.iter().any(has_digit) {
         return false;
     }
-    if parts.len() == 1 {
-        return start == 0 || has_digit(&words[start - 1]) || words.get(end).is_some_and(has_digit);
+    let follows_number = words[..start].last().is_some_and(has_digit);
+    // The next item may start with a word, as `RE 5` does.
+    let is_in_list = follows_number || words[end..].iter().take(2).any(has_digit);
+    if let [word] = parts {
+        let is_quantity = word.len() <= MAX_QUANTITY_DIGITS && !has_letter(word) && !is_in_list;
+        return start == 0 && !is_quantity
+            || follows_number
+            || words.get(end).is_some_and(has_digit);
     }
-    let is_year = |word: &str| word.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
-    // `2027 001` and `RE27 001` may be one invoice, but `12 14` is not invoice 1214.
-    parts.iter().any(|part| !has_digit(part) || is_year(part) || part.contains(char::is_alphabetic))
-        && [words[start], words[end - 1]].iter().all(|word| word.contains(char::is_alphanumeric))
+    if ![words[start], words[end - 1]].iter().all(|word| word.contains(char::is_alphanumeric)) {
+        return false;
+    }
+    let is_year = |word: &&str| word.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
+    if parts.iter().any(has_letter) {
+        true
+    } else if parts.iter().all(has_digit) {
+        // `2027 001` may be one invoice, but `12 14` is not invoice 1214.
+        parts.iter().any(is_year) && (is_in_list || start == 0 || end == words.len())
+    } else {
+        // Alone, `27 - 30` is a range.
+        is_in_list || parts.iter().any(|part| is_year(part) || *part == "/")
+    }
 }
 
 #[cfg(test)]
@@ -140,6 +158,12 @@ mod tests {
             ("27 / 99 27 / 100", "27 / 100", true),
             ("4711 / 1 815 / 2", "815 / 2", true),
             ("1001 freight for week 2", "1001", true),
+            ("100 RE 5", "100", true),
+            ("27 - 30 27 - 31", "27 - 30", true),
+            ("Weeks 27 - 30", "27 - 30", false),
+            ("Loads 11 & 12", "11 & 12", false),
+            ("100 pallets on 5 Jan", "100", false),
+            ("Delivered 5 Jan 2024 14 pallets", "2024 14", false),
         ] {
             let texts = ["", memo, "", "", ""].map(str::to_owned);
             let invoices = list_memo_invoices(&Remittance::from_texts("id".to_owned(), texts));

@@ -8,6 +8,8 @@ use kupari_protocol::api::{Failure, PaymentStatus, PaymentView, SparseOptions};
 use kupari_protocol::history::{AcceptedPayment, HistoryBody, HistoryEntry};
 use kupari_types::{Header, MemberId, Receipt, Remittance};
 
+use super::{Fingerprint, PaymentFields};
+
 /// One payment that the member sent, tried to send or received.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Row<'a> {
@@ -38,6 +40,22 @@ impl Row<'_> {
     /// Returns the metadata, which is empty if the options are unknown.
     pub(super) fn get_metadata(&self) -> &BTreeMap<String, String> {
         self.options.as_ref().map_or(const { &BTreeMap::new() }, |options| &options.metadata)
+    }
+
+    /// Returns whether the payment has moved funds, or still may.
+    pub fn may_be_paid(&self) -> bool {
+        self.status == PaymentStatus::Failed(Failure::PossibleDuplicate)
+            || !self.get_public_status().is_failed()
+    }
+
+    /// Returns the fingerprints that the payment records, if it is outgoing.
+    pub fn list_fingerprints(&self) -> Vec<Fingerprint> {
+        let (Some(remittance), Direction::Outgoing) = (&self.remittance, self.direction) else {
+            return Vec::new();
+        };
+        let (id, texts) = (&remittance.id, remittance.list_texts());
+        let fields = PaymentFields { payee: self.counterparty, amount: self.amount, id, texts };
+        fields.list_fingerprints(self.get_metadata(), self.get_public_status(), self.may_be_paid())
     }
 
     /// Returns the status as the API names it.

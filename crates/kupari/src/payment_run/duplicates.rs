@@ -1,96 +1,164 @@
-//! New rows that are likely to pay an invoice a second time.
+//! Applies the duplicate rule to a payment file, and checks the user's overrides.
 
-use std::collections::{HashMap, HashSet};
+mod history;
 
-use anyhow::Result;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
 use kupari_client::MemberClient;
-use kupari_client::api::{NewPayment, PaymentCheck};
-use kupari_client::spreadsheet::escape_formulas;
-use kupari_types::text::{is_same_identifier, normalize_text, simplify_text};
+use kupari_client::api::{DuplicateCriterion, PaymentCheck};
+use kupari_files::table::read_text;
+use kupari_node::reports::find_file_duplicates;
+use kupari_types::text::normalize_text;
 
+use self::history::{HistorySearch, PayeeNumbers, may_be_paid};
 use super::Row;
-use super::preview::check_rows;
+use super::preview::{check_rows, describe_payment};
 use super::rollback::is_hold;
-use super::submit::list_skipped_rows;
 
-/// Sets `duplicate_of` for the rows that pay several invoices. Each of `invoice_rows` has an index into `checks`.
-pub async fn check_listed_invoices(
-    client: &MemberClient,
-    file_rows: &[Row],
-    invoice_rows: Vec<(usize, Row)>,
-    checks: &mut [PaymentCheck],
-) -> Result<()> {
-    let (indexes, mut rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
-    // The file's other submitted rows are checked along, so that they hide no payment outside it.
-    let payees: HashSet<_> = indexes.iter().map(|&index| &file_rows[index].payment.payee).collect();
-    for (index, Row { line, payment }) in file_rows.iter().enumerate() {
-        if checks[index].existing.is_some()
-            && payees.contains(&payment.payee)
-            && indexes.binary_search(&index).is_err()
-        {
-            rows.push(Row { line: *line, payment: payment.clone() });
-        }
-    }
-    let file_ids: HashSet<_> =
-        checks.iter().filter_map(|check| Some(check.existing.as_ref()?.id.clone())).collect();
-    for (index, check) in indexes.into_iter().zip(check_rows(client, &rows).await?) {
-        // Another leg in the file excuses the row, so it must not hide a payment outside the file.
-        let duplicates = checks[index].duplicate_of.take().into_iter().chain(check.duplicate_of);
-        checks[index].duplicate_of =
-            duplicates.min_by_key(|earlier| file_ids.contains(&earlier.id));
-    }
-    Ok(())
+/// The options of `kupari pay --file` about likely duplicates.
+#[derive(clap::Args)]
+pub struct DuplicateArgs {
+    /// With --yes, pay the row with this id although it seems to repeat a payment. Repeat the option
+    /// for several rows.
+    #[arg(long, value_name = "ID", requires = "file", conflicts_with = "payee")]
+    allow_duplicate: Vec<String>,
+    /// As --allow-duplicate, for the id on each line of this file.
+    #[arg(long, value_name = "FILE", requires = "file", conflicts_with = "payee")]
+    allow_duplicates_from: Option<PathBuf>,
+    /// Deprecated: as --allow-duplicate, for every row.
+    #[arg(long, requires = "file")]
+    #[arg(conflicts_with_all = ["payee", "allow_duplicate", "allow_duplicates_from"])]
+    allow_duplicates: bool,
+    /// Declare that a payment has the same id in every export. A new id with the amount and reference
+    /// of an earlier run, such as rent, is then a new payment. Invoices and shipments are still checked.
+    #[arg(long, requires = "file", conflicts_with = "payee")]
+    pub stable_ids: bool,
 }
 
-/// Returns the lines of the new rows in `suspect_lines`, and of the new or held rows that repeat
-/// another payment.
-/// A row of the file with another shipment or leg is no such payment, as in the check within the
-/// file, so an interrupted run resumes. Nor is one with other punctuation, but only for
-/// `interrupted_ids`, because an appended row may have a typing error.
-pub fn list_duplicate_lines(
+/// The warning about each likely duplicate, by its index among the file's rows.
+pub type Duplicates = BTreeMap<usize, String>;
+
+/// Returns the likely duplicates among the `rows` that the run would pay. `checks` are those of `rows`.
+/// `invoice_rows` has a copy of a row, with its index, for each of several invoices that it pays.
+pub async fn find_duplicates(
+    client: &MemberClient,
+    rows: &[Row],
+    checks: &[PaymentCheck],
+    invoice_rows: Vec<(usize, Row)>,
+    has_stable_ids: bool,
+) -> Result<Duplicates> {
+    use DuplicateCriterion::{Cancelled, Content, Id, Reference};
+    let (invoice_indexes, invoice_rows): (Vec<_>, Vec<_>) = invoice_rows.into_iter().unzip();
+    let invoice_checks = check_rows(client, &invoice_rows).await?;
+    let invoice_entries = invoice_indexes.into_iter().zip(invoice_rows.iter().zip(&invoice_checks));
+    let mut entries = Vec::from_iter(rows.iter().zip(checks).enumerate().chain(invoice_entries));
+    entries.retain(|&(index, _)| {
+        checks[index].error.is_none() && checks[index].existing.as_deref().is_none_or(may_be_paid)
+    });
+    // Of two matching rows, the later one is the duplicate, so the submitted rows come first.
+    entries.sort_by_key(|&(index, _)| (is_payable(&checks[index]), index));
+
+    let payees = PayeeNumbers::new(rows);
+    let fields = entries.iter().map(|&(index, (row, _))| (index, payees.get_fields(&row.payment)));
+    let mut duplicates = Duplicates::new();
+    let mut add_duplicate = |index: usize, criterion, other: String| {
+        let (Row { line, payment }, cause) = (&rows[index], describe_criterion(criterion));
+        let id = &payment.id;
+        duplicates.insert(
+            index,
+            format!("line {line} may pay the same invoice as {other}; id {id:?} {cause}"),
+        );
+    };
+    for (index, (criterion, other_index)) in find_file_duplicates(&Vec::from_iter(fields)) {
+        if is_payable(&checks[index]) {
+            let Row { line, payment } = &rows[other_index];
+            add_duplicate(index, criterion, format!("line {line}: id {:?}", payment.id));
+        }
+    }
+
+    let mut criteria = DuplicateCriterion::ALL.to_vec();
+    criteria.retain(|criterion| {
+        !has_stable_ids || ![Reference, Id, Content, Cancelled].contains(criterion)
+    });
+    entries.retain(|&(index, _)| is_payable(&checks[index]));
+    let (indexes, new_rows): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+    let mut search = HistorySearch::new(&payees, checks, criteria);
+    search.fetch_matches(client, &new_rows).await?;
+    for (index, (row, _)) in indexes.into_iter().zip(new_rows) {
+        if let Some((criterion, earlier)) = search.find_match(row) {
+            add_duplicate(
+                index,
+                criterion,
+                format!("an earlier payment: {}", describe_payment(earlier)),
+            );
+        }
+    }
+    Ok(duplicates)
+}
+
+/// Adds the new rows whose ids are keys of `suspect_lines`, because no check could recognize their repeats.
+pub fn add_unidentified_rows(
+    duplicates: &mut Duplicates,
     rows: &[Row],
     checks: &[PaymentCheck],
     suspect_lines: &HashMap<String, u64>,
-    interrupted_ids: &HashSet<String>,
-) -> Vec<u64> {
-    let is_interrupted =
-        |id: &str| interrupted_ids.contains(&*normalize_text(&escape_formulas(id)));
-    // A run submits in order. A conflicting id, or a new one before a used one, shows a changed file.
-    let is_unchanged = checks.iter().all(|check| check.error.is_none())
-        && list_skipped_rows(rows, checks).iter().all(|row| is_interrupted(&row.payment.id));
-    let submitted_rows = rows.iter().zip(checks).filter(|_| is_unchanged);
-    let payments_by_id: HashMap<_, _> = submitted_rows
-        .filter_map(|(row, check)| Some((&check.existing.as_ref()?.id, &row.payment)))
-        .collect();
-    let simplify_leg = |payment: &NewPayment| [&*payment.shipment, &payment.leg].map(simplify_text);
-    let is_duplicate = |(row, check): &(&Row, &PaymentCheck)| {
-        let repeats_other_payment = check.duplicate_of.as_ref().is_some_and(|earlier| {
-            (payments_by_id.get(&earlier.id)).is_none_or(|earlier| {
-                simplify_leg(earlier) == simplify_leg(&row.payment)
-                    && !(is_interrupted(&row.payment.id)
-                        && has_moved_punctuation(earlier, &row.payment))
-            })
-        });
-        check.error.is_none()
-            && match &check.existing {
-                Some(existing) => repeats_other_payment && is_hold(existing.waiting_on),
-                None => repeats_other_payment || suspect_lines.contains_key(&row.payment.id),
-            }
-    };
-    rows.iter().zip(checks).filter(is_duplicate).map(|(row, _)| row.line).collect()
+) {
+    for (index, (Row { line, payment }, check)) in rows.iter().zip(checks).enumerate() {
+        if check.existing.is_none() && is_payable(check) && suspect_lines.contains_key(&payment.id)
+        {
+            let warning =
+                format!("line {line} cannot be checked for duplicates; its id is {:?}", payment.id);
+            duplicates.entry(index).or_insert(warning);
+        }
+    }
 }
 
-/// Returns whether two rows share a label only if punctuation may move, as in `T13-11` and `T131-1`.
-/// The member takes that for a typing error, but in one file they are two identifiers.
-pub fn has_moved_punctuation(left: &NewPayment, right: &NewPayment) -> bool {
-    let [left, right] = [left, right].map(|payment| [&*payment.id, get_label(payment)]);
-    let pairs = left.into_iter().flat_map(|left| right.map(|right| (left, right)));
-    let mut pairs = pairs.filter(|(left, _)| !left.is_empty());
-    pairs.clone().any(|(left, right)| simplify_text(left) == simplify_text(right))
-        && !pairs.any(|(left, right)| is_same_identifier(left, right))
+/// Returns whether a run would pay the row with `check`: it is new, or a rollback holds it.
+fn is_payable(check: &PaymentCheck) -> bool {
+    check.error.is_none()
+        && check.existing.as_ref().is_none_or(|existing| is_hold(existing.waiting_on))
 }
 
-/// Returns the invoice or, without one, the reference.
-pub fn get_label(payment: &NewPayment) -> &str {
-    if payment.invoice.is_empty() { &payment.reference } else { &payment.invoice }
+fn describe_criterion(criterion: DuplicateCriterion) -> &'static str {
+    match criterion {
+        DuplicateCriterion::Invoice => "has the same payee and invoice",
+        DuplicateCriterion::Number => "has the same payee, amount and invoice number",
+        DuplicateCriterion::Reference => "has the same payee, amount and reference",
+        DuplicateCriterion::Shipment => "has the same payee, amount and shipment",
+        DuplicateCriterion::Id => {
+            "resembles its id, invoice or reference, with the same payee and amount"
+        }
+        DuplicateCriterion::Content | DuplicateCriterion::Cancelled => "is the only difference",
+    }
+}
+
+impl DuplicateArgs {
+    /// Fails unless the options allow each of `duplicates`.
+    pub fn check_overrides(&self, rows: &[Row], duplicates: &Duplicates) -> Result<()> {
+        if self.allow_duplicates {
+            eprintln!(
+                "warning: --allow-duplicates is deprecated, because it allows every row; name each \
+                 row with --allow-duplicate ID, or pass --stable-ids for recurring payments"
+            );
+            return Ok(());
+        }
+        let listed_ids = (self.allow_duplicates_from.as_deref())
+            .map(|path| read_text(path).with_context(|| format!("cannot read {}", path.display())))
+            .transpose()?
+            .unwrap_or_default();
+        let ids = self.allow_duplicate.iter().map(String::as_str).chain(listed_ids.lines());
+        let allowed_ids: HashSet<_> = ids.map(|id| normalize_text(id.trim())).collect();
+        let mut refused_rows = (duplicates.keys().map(|&index| &rows[index]))
+            .filter(|row| !allowed_ids.contains(&normalize_text(&row.payment.id)));
+        let Some(Row { line, payment }) = refused_rows.next() else { return Ok(()) };
+        bail!(
+            "{} rows, from line {line} on, may pay an invoice twice; nothing was submitted. Delete them, \
+             or allow each by its id, as in --allow-duplicate {:?}, or with --allow-duplicates-from FILE. \
+             For recurring payments whose ids never change, pass --stable-ids",
+            refused_rows.count() + 1,
+            payment.id
+        )
+    }
 }

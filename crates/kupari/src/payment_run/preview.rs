@@ -1,6 +1,5 @@
 //! What a run would pay, given the member's earlier payments.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::Result;
@@ -10,46 +9,21 @@ use kupari_client::amount::{format_decimal, minor_units};
 use kupari_client::api::{Currency, ListedPayment, NewPayment, PaymentCheck, Timestamp};
 use kupari_node::reports::INVOICE_LIST_KEY;
 use kupari_payment_files::REQUESTED_TIME_KEY;
-use kupari_types::text::simplify_text;
 use serde::Serialize;
 
 use super::Row;
-use super::duplicates::get_label;
-use super::hidden_duplicates::mark_hidden_duplicates;
 use super::submit::compute_chunk_row_count;
 
 const CONCURRENT_CHECK_COUNT: usize = 3;
 
 /// Returns the member's check of each of `rows`.
 pub async fn check_rows(client: &MemberClient, rows: &[Row]) -> Result<Vec<PaymentCheck>> {
-    let check_chunk = async |indexes: &Vec<usize>| {
-        let payments: Vec<_> = indexes.iter().map(|&index| rows[index].payment.clone()).collect();
+    let check_chunk = async |chunk: &[Row]| {
+        let payments = Vec::from_iter(chunk.iter().map(|row| row.payment.clone()));
         client.call(|node| node.check_payments(&payments)).await
     };
-    let chunks = list_chunks(rows);
-    let responses = stream::iter(&chunks).map(check_chunk).buffered(CONCURRENT_CHECK_COUNT);
-    let mut checks = Vec::from_iter(chunks.iter().flatten().zip(responses.try_concat().await?));
-    checks.sort_by_key(|&(index, _)| index);
-    let mut checks = Vec::from_iter(checks.into_iter().map(|(_, check)| check));
-    mark_hidden_duplicates(client, rows, &chunks, &mut checks).await?;
-    Ok(checks)
-}
-
-/// Returns the indexes of the rows of each request. The legs of an invoice share one if they fit,
-/// so that the member can tell them from a payment outside the file.
-fn list_chunks(rows: &[Row]) -> Vec<Vec<usize>> {
-    let mut groups = BTreeMap::<_, Vec<usize>>::new();
-    for (index, Row { payment, .. }) in rows.iter().enumerate() {
-        groups.entry((&payment.payee, simplify_text(get_label(payment)))).or_default().push(index);
-    }
-    let (max_count, mut chunks) = (compute_chunk_row_count(rows), Vec::<Vec<usize>>::new());
-    for indexes in groups.values().flat_map(|indexes| indexes.chunks(max_count)) {
-        match chunks.last_mut().filter(|chunk| chunk.len() + indexes.len() <= max_count) {
-            Some(chunk) => chunk.extend(indexes),
-            None => chunks.push(indexes.to_vec()),
-        }
-    }
-    chunks
+    let chunks = stream::iter(rows.chunks(compute_chunk_row_count(rows)));
+    Ok(chunks.map(check_chunk).buffered(CONCURRENT_CHECK_COUNT).try_concat().await?)
 }
 
 /// Version 0.1.0 gave each row of a pain.001 file the priority and the time of `template`, whatever
@@ -170,16 +144,7 @@ pub fn describe_unpayable_rows(rows: &[Row], checks: &[PaymentCheck]) -> Vec<Str
     rows.iter().zip(checks).filter_map(describe_row).collect()
 }
 
-/// Returns a warning for each row that seems to repeat an earlier payment under a new id.
-pub fn describe_duplicate_rows(rows: &[Row], checks: &[PaymentCheck]) -> Vec<String> {
-    let describe_row = |(Row { line, .. }, check): (&Row, &PaymentCheck)| {
-        let earlier = describe_payment(check.duplicate_of.as_deref()?);
-        Some(format!("line {line} may pay the same invoice as an earlier payment: {earlier}"))
-    };
-    rows.iter().zip(checks).filter_map(describe_row).collect()
-}
-
-fn describe_payment(payment: &ListedPayment) -> String {
+pub fn describe_payment(payment: &ListedPayment) -> String {
     let ListedPayment { currency, payee, status, timestamp, details, .. } = payment;
     let id = payment.id.as_deref().unwrap_or_default();
     let invoice = match details.invoice.as_str() {

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use kupari_client::amount::{format_decimal, minor_units};
-use kupari_client::api::{NewPayment, PaymentStatus, RefusalReason};
+use kupari_client::api::{PaymentStatus, RefusalReason};
 use kupari_client::spreadsheet::{BYTE_ORDER_MARK, escape_formulas};
 use kupari_files::table::{DELIMITERS, Records, decode_text, read_bytes};
 use kupari_types::text::normalize_text;
@@ -25,72 +25,23 @@ const HEADER: [&str; 9] =
 /// The status of a row that no node has answered.
 const UNKNOWN_STATUS: &str = "unknown";
 
-/// Returns the ids that the result file at `path` shows as accepted and not saved.
+/// Returns the ids, escaped and normalized, that the result file at `path` shows as accepted and not saved.
+/// A spreadsheet may have saved that file again, in `encoding`. Any other file has no ids.
 pub fn read_unpaid_ids(path: &Path, encoding: &'static Encoding) -> Result<HashSet<String>> {
-    let records = read_records(path, encoding, &["id"], |text| {
-        text.parse().is_ok_and(|status: PaymentStatus| !status.is_saved())
-    })?;
-    Ok(records.into_iter().flatten().collect())
-}
-
-/// Returns the ids, escaped and normalized, of the `rows` that the result file at `path` shows as `unknown`
-/// with the same payee, amount, reference, invoice, shipment and leg.
-pub fn read_interrupted_ids(
-    path: &Path,
-    encoding: &'static Encoding,
-    rows: &[Row],
-) -> Result<HashSet<String>> {
-    let columns = ["id", "payee", "amount", "reference", "detail"];
-    let records = read_records(path, encoding, &columns, |status| status == UNKNOWN_STATUS)?;
-    if records.is_empty() {
-        return Ok(HashSet::new());
-    }
-    let ids = rows.iter().filter_map(|Row { payment, .. }| {
-        let (amount, detail) =
-            (format_decimal(payment.amount_minor), describe_unknown_row(payment));
-        let fields = [&payment.id, &payment.payee, &amount, &payment.reference, &detail]
-            .map(|text| normalize_text(&escape_formulas(text)).into_owned());
-        records.contains(&fields[..]).then(|| fields[0].clone())
-    });
-    Ok(ids.collect())
-}
-
-/// Returns the `detail` of an `unknown` row. It has the invoice, shipment and leg, which have no columns,
-/// for [`read_interrupted_ids`].
-fn describe_unknown_row(payment: &NewPayment) -> String {
-    let fields =
-        [("invoice", &payment.invoice), ("shipment", &payment.shipment), ("leg", &payment.leg)];
-    let labels = fields.iter().filter(|(_, text)| !text.is_empty());
-    match &*Vec::from_iter(labels.map(|(name, text)| format!("{name} {text}"))).join(", ") {
-        "" => "repeat the run".to_owned(),
-        labels => format!("repeat the run ({labels})"),
-    }
-}
-
-/// Returns the `columns`, escaped and normalized, of the records of the result file at `path` whose status `is_selected`.
-/// A spreadsheet may have saved that file again, in `encoding`. Any other file has no records.
-fn read_records(
-    path: &Path,
-    encoding: &'static Encoding,
-    columns: &[&str],
-    is_selected: fn(&str) -> bool,
-) -> Result<HashSet<Vec<String>>> {
     let is_file = path.try_exists()? && path.metadata()?.is_file();
     let text = if is_file { decode_text(&read_bytes(path)?, encoding)? } else { String::new() };
-    let mut selected_records = HashSet::new();
+    let is_unpaid = |text: &str| text.parse().is_ok_and(|status: PaymentStatus| !status.is_saved());
+    let mut ids = HashSet::new();
     for delimiter in DELIMITERS {
         let mut records = Records::new(&text, delimiter);
         let Some(header) = records.next() else { continue };
         let find_column = |name| header.iter_fields().position(|field| field == name);
-        let indexes: Option<Vec<_>> = columns.iter().copied().map(find_column).collect();
-        let Some((indexes, status)) = indexes.zip(find_column("status")) else { continue };
-        for record in records.filter(|record| is_selected(record.get_field(status))) {
-            let fields =
-                indexes.iter().map(|&index| normalize_text(record.get_field(index)).into_owned());
-            selected_records.insert(fields.collect());
+        let Some((id, status)) = find_column("id").zip(find_column("status")) else { continue };
+        for record in records.filter(|record| is_unpaid(record.get_field(status))) {
+            ids.insert(normalize_text(record.get_field(id)).into_owned());
         }
     }
-    Ok(selected_records)
+    Ok(ids)
 }
 
 /// A result file that is open for writing.
@@ -129,9 +80,7 @@ impl ResultFile {
                 Some(Err(problem)) => {
                     ("rejected".to_owned(), None, None, Some(problem.to_string()))
                 }
-                None => {
-                    (UNKNOWN_STATUS.to_owned(), None, None, Some(describe_unknown_row(request)))
-                }
+                None => (UNKNOWN_STATUS.to_owned(), None, None, Some("repeat the run".to_owned())),
             };
             let [id, payee, reference] =
                 [&request.id, &request.payee, &request.reference].map(|text| escape_formulas(text));

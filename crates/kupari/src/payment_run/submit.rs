@@ -69,24 +69,6 @@ fn get_priority_rank(row: &Row) -> u8 {
     }
 }
 
-/// Returns the new rows that a run would have submitted before an existing one. It does not depend on the
-/// boundaries of the requests, which move if a row is appended or deleted.
-pub fn list_skipped_rows<'a>(rows: &'a [Row], checks: &[PaymentCheck]) -> Vec<&'a Row> {
-    let is_one_request = rows.len() <= compute_chunk_row_count(rows);
-    let get_rank = |row| if is_one_request { 0 } else { get_priority_rank(row) };
-    let mut max_later_rank = None;
-    let mut skipped_rows = Vec::new();
-    for (row, check) in rows.iter().zip(checks).rev() {
-        let rank = Some(get_rank(row));
-        if check.existing.is_some() {
-            max_later_rank = max_later_rank.max(rank);
-        } else if rank <= max_later_rank {
-            skipped_rows.push(row);
-        }
-    }
-    skipped_rows
-}
-
 /// Submits `rows`, and repeats the unfinished ones until none has finished for `wait`.
 /// With `should_confirm`, it confirms the rows that the member holds after a rollback.
 /// `checks` are those of `rows`. Returns an outcome for each row, even if the run stops with an error.

@@ -2,6 +2,7 @@
 
 mod cancellation;
 mod commands;
+mod duplicate_rows;
 mod environment;
 mod errors;
 mod events;

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use kupari_client::api::{Direction, PaymentStatus};
 use kupari_types::text::simplify_text;
 use kupari_types::{Header, MemberId};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 const VALUE_BITS: u32 = 38;
 /// Fits every member and the ledger.
@@ -59,11 +59,9 @@ impl Key {
             .then(|| Self::new(2, xxh3_64(simplify_text(text).as_bytes()) ^ index as u64))
     }
 
-    /// Returns the key of an outgoing payment that has a reference and no invoice. The reference's
-    /// own key would not do, because all of a member's payments may have the same reference.
-    pub fn from_sole_reference(payee: MemberId, amount: u64, reference: &str) -> Self {
-        let seed = amount << MEMBER_BITS | u64::from(payee.0);
-        Self::new(2, xxh3_64_with_seed(simplify_text(reference).as_bytes(), seed))
+    /// Returns the key of the outgoing payments that record a fingerprint with `hash`.
+    pub fn from_fingerprint(hash: u64) -> Self {
+        Self::new(2, hash)
     }
 
     /// Returns the key of the late details of the batch `header`.

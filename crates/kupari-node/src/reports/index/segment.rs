@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kupari_client::api::Direction;
 use kupari_protocol::api::StatementId;
 use kupari_protocol::history::{HistoryBody, HistoryEntry, HistoryPosition};
 use kupari_types::MemberId;
@@ -17,12 +16,10 @@ use kupari_types::text::iter_spellings;
 
 use super::{Class, Key};
 use crate::reports::catalog::{DISCARD_OFFSET, REOPEN_OFFSET};
-use crate::reports::fingerprint::{INVOICE_INDEX, get_sole_reference};
-use crate::reports::invoice_list::list_invoices;
 use crate::reports::row::{is_late, list_rows};
 
 /// Seeds the checksum of each header, so that an index of another version is rebuilt.
-const FORMAT_VERSION: u32 = 8;
+const FORMAT_VERSION: u32 = 9;
 /// A posting is a [`Key`], followed by this many bits of an entry's offset in its segment.
 pub(super) const OFFSET_BITS: u32 = 24;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;
@@ -161,17 +158,9 @@ impl SegmentBuilder {
                     let keys = iter_spellings(text).filter_map(|text| Key::from_text(index, &text));
                     keys.for_each(&mut add_key);
                 }
-                if row.direction == Direction::Outgoing {
-                    for invoice in list_invoices(remittance, row.get_metadata()) {
-                        iter_spellings(&invoice)
-                            .filter_map(|text| Key::from_text(INVOICE_INDEX, &text))
-                            .for_each(&mut add_key);
-                    }
-                    for text in get_sole_reference(remittance).into_iter().flat_map(iter_spellings)
-                    {
-                        add_key(Key::from_sole_reference(row.counterparty, row.amount, &text));
-                    }
-                }
+            }
+            for fingerprint in row.list_fingerprints() {
+                add_key(Key::from_fingerprint(fingerprint.hash));
             }
         }
         for header in entry.iter_headers() {

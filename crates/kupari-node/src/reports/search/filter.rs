@@ -9,7 +9,7 @@ use kupari_client::api::{Direction, PaymentStatus, TextMatch};
 use kupari_types::MemberId;
 use kupari_types::text::{fold_text, is_equivalent, is_same_identifier, iter_spellings};
 
-use crate::reports::FingerprintSet;
+use crate::reports::PaymentSelector;
 use crate::reports::index::{Class, Key, Segment, TimeRange};
 use crate::reports::row::Row;
 
@@ -24,8 +24,7 @@ pub struct Filter {
     /// Whole texts, in the order of [`kupari_types::REMITTANCE_TEXTS`].
     pub texts: [Option<String>; 5],
     pub text_match: TextMatch,
-    /// A payment must have one of these.
-    pub fingerprints: Option<Arc<FingerprintSet>>,
+    pub selector: Option<Arc<PaymentSelector>>,
     /// Parts of the first texts, after [`fold_text`].
     pub text_parts: [Option<String>; 2],
     pub since_ms: Option<u64>,
@@ -51,7 +50,7 @@ impl Filter {
             && iter_present(&self.text_parts).all(|(index, part)| {
                 texts.is_some_and(|texts| fold_text(texts[index]).contains(part))
             })
-            && self.fingerprints.as_ref().is_none_or(|fingerprints| fingerprints.matches(row))
+            && self.selector.as_ref().is_none_or(|selector| selector.matches(row))
     }
 
     fn matches_text(&self, text: &str, expected: &str) -> bool {
@@ -69,7 +68,7 @@ impl Filter {
     /// Returns whether the index has a key for one of the texts.
     pub(super) fn is_lookup(&self) -> bool {
         self.id.is_some()
-            || self.fingerprints.is_some()
+            || self.selector.is_some()
             || iter_present(&self.texts).any(|(_, text)| !text.is_empty())
     }
 
@@ -117,9 +116,9 @@ impl Filter {
         let classes = self.list_classes().into_iter();
         let party_keys = classes.map(|class| Key::select_parties(class, self.counterparty));
         let text_keys = id_keys.into_iter().chain(exact_keys).map(Cow::from);
-        let fingerprint_keys = self.fingerprints.iter().map(|set| Cow::from(&set.key_ranges));
+        let selector_keys = self.selector.iter().map(|set| Cow::from(&set.key_ranges));
         let mut intersection: Option<Vec<u64>> = None;
-        for key_ranges in text_keys.chain(fingerprint_keys).chain([party_keys.collect()]) {
+        for key_ranges in text_keys.chain(selector_keys).chain([party_keys.collect()]) {
             let mut offsets = segment.find_entries(&key_ranges)?;
             if let Some(earlier) = &intersection {
                 offsets.retain(|offset| earlier.binary_search(offset).is_ok());

@@ -15,7 +15,7 @@ use crate::harness::{Cluster, DEPOSIT, expect_failure, expect_success, run_kupar
 
 const HEADER: &str = "id,payee,amount,reference\n";
 
-async fn get_spent_amount(cluster: &Cluster) -> u128 {
+pub(super) async fn get_spent_amount(cluster: &Cluster) -> u128 {
     let balance = cluster.create_client(0).call(NodeClient::get_balance).await.unwrap();
     u128::from(DEPOSIT) - balance.available_minor
 }
@@ -79,7 +79,11 @@ async fn result_file_gives_each_row_its_status() {
 const PAIN_FILE: &str = include_str!("../../../../../docs/examples/pain.001.001.09.xml");
 
 /// Pays a file with `contents`. Returns whether that succeeded, and all of its output.
-async fn pay_file(cluster: &Cluster, contents: impl AsRef<[u8]>, options: &str) -> (bool, String) {
+pub(super) async fn pay_file(
+    cluster: &Cluster,
+    contents: impl AsRef<[u8]>,
+    options: &str,
+) -> (bool, String) {
     let path = cluster.directory().join("run.txt");
     fs::write(&path, contents).unwrap();
     let output =
@@ -143,27 +147,6 @@ async fn run_warns_of_each_invoice_that_an_earlier_payment_pays() {
         let id = warning.and_then(|(_, rest)| rest.split('"').next());
         assert!(is_success && id == expected_id, "{row}: {output}");
     }
-}
-
-#[tokio::test]
-async fn likely_duplicate_stops_an_unattended_run() {
-    let cluster = Cluster::start(4).await;
-    let header = "id;payee;amount;invoice;leg\n";
-    let first_leg = "00123;member-1;1;A;1\n";
-    for (rows, options, expected) in [
-        (first_leg, "", true),
-        ("123;member-1;1;;\n", "", false),
-        ("b;member-2;2;B;\nc;member-2;2;B;\n", "", false),
-        (&format!("{first_leg}d;member-1;4;A;2\n"), "", true),
-        ("e;member-1;8;A;1\n", " --allow-duplicates", true),
-        ("e;member-1;8;A;1\n", "", true),
-    ] {
-        let (is_success, output) =
-            pay_file(&cluster, format!("{header}{rows}"), &format!("--yes{options}")).await;
-        assert_eq!(is_success, expected, "{rows}: {output}");
-        assert_eq!(output.contains("--allow-duplicates"), !expected, "{output}");
-    }
-    assert_eq!(get_spent_amount(&cluster).await, 1_300);
 }
 
 /// Relays connections to `node_address` until the node begins its first response to a submission, and

@@ -1,0 +1,436 @@
+//! The rule that decides whether a payment repeats another. docs/duplicates.md states it for users.
+//!
+//! An accepted payment *records* fingerprints, which the search index stores. A new payment *probes*
+//! for fingerprints, and repeats each payment that has recorded one of them. So a check reads only
+//! payments that match.
+//!
+//! The rows of one file, submitted or not, are compared by [`find_file_duplicates`] alone, whose relation
+//! is symmetric. A file without duplicates therefore has none after any part of it is paid.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+
+use borsh::BorshSerialize;
+use kupari_client::api::{DuplicateCriterion as Criterion, PaymentStatus};
+use kupari_types::encoding::encode;
+use kupari_types::text::{PunctuationMask, separate_numbers, simplify_text};
+use kupari_types::{MemberId, Remittance};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Fingerprint;
+use super::fingerprint::FingerprintMap;
+use super::invoice_list::{list_invoices, mask_digits};
+
+/// How long a finished payment counts if nothing but its id identifies it: a month, and some days.
+const CONTENT_WINDOW_MS: u64 = 35 * 24 * 60 * 60 * 1_000;
+/// The letters of a series that are compared, so that `INV-1` equals `Invoice-1`.
+const SERIES_CHAR_COUNT: usize = 3;
+
+/// What the rule reads of a payment.
+#[derive(Clone, Copy, Debug)]
+pub struct PaymentFields<'a> {
+    /// Only payments with one payee match.
+    pub payee: MemberId,
+    /// Minor units.
+    pub amount: u64,
+    /// The idempotency key.
+    pub id: &'a str,
+    /// In the order of [`kupari_types::REMITTANCE_TEXTS`].
+    pub texts: [&'a str; 5],
+}
+
+/// A fingerprint that makes an earlier payment a duplicate.
+#[derive(Clone, Copy, Debug)]
+pub struct Probe {
+    /// The part of the rule that it stands for.
+    pub criterion: Criterion,
+    /// What the earlier payment has recorded.
+    pub fingerprint: Fingerprint,
+}
+
+/// Where a text that may be an invoice number was entered.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize)]
+enum Source {
+    Id,
+    Invoice,
+    /// A reference of one word, without an invoice, shipment or leg.
+    BareReference,
+    /// Any other reference without an invoice.
+    Reference,
+}
+
+/// A field that distinguishes two payments only if both have it.
+#[derive(Clone, Copy, BorshSerialize)]
+enum Optional<'a> {
+    Absent,
+    Present,
+    Equal(&'a str),
+}
+
+/// The input of a fingerprint's hash. Any change needs a new version of the search index.
+#[derive(BorshSerialize)]
+enum Property<'a> {
+    /// The only property that does not include the amount.
+    Invoice(&'a str),
+    Label(Source, &'a str),
+    Number {
+        source: Source,
+        series: Optional<'a>,
+        number: &'a str,
+    },
+    Reference {
+        text: &'a str,
+        has_invoice: bool,
+        shipment: Optional<'a>,
+        leg: Optional<'a>,
+    },
+    Shipment {
+        text: &'a str,
+        leg: Optional<'a>,
+        label: Optional<'a>,
+    },
+    Leg {
+        shipment: &'a str,
+        leg: &'a str,
+    },
+    Content {
+        memo: &'a str,
+        leg: &'a str,
+        is_cancelled: bool,
+    },
+    FileId(&'a str),
+    FileInvoice {
+        text: &'a str,
+        has_unique_format: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Side {
+    Record,
+    Probe,
+}
+
+/// Where the other payment is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Scope {
+    History,
+    /// `has_unique_format`: no other invoice of the file has its digits in the same positions.
+    File {
+        has_unique_format: bool,
+    },
+}
+
+impl PaymentFields<'_> {
+    /// Returns what finds the duplicates of this payment outside its file, the most conclusive first.
+    pub fn list_probes(&self, criteria: &[Criterion]) -> Vec<Probe> {
+        let mut probes = Collector::collect(self, Side::Probe, Scope::History);
+        probes.retain(|probe| criteria.contains(&probe.criterion));
+        probes.sort_by_key(|probe| probe.criterion);
+        probes
+    }
+
+    /// Returns the fingerprints that this payment records, given its `status`. `may_be_paid` is false
+    /// if it has certainly failed.
+    pub fn list_fingerprints(
+        &self,
+        metadata: &BTreeMap<String, String>,
+        status: PaymentStatus,
+        may_be_paid: bool,
+    ) -> Vec<Fingerprint> {
+        let mut collector = Collector::new(self, Side::Record, Scope::History);
+        if may_be_paid {
+            collector.add_all();
+            let remittance = Remittance::from_texts(String::new(), self.texts.map(str::to_owned));
+            list_invoices(&remittance, metadata)
+                .iter()
+                .for_each(|text| collector.add_invoice(text));
+        } else if status == PaymentStatus::Cancelled {
+            collector.add_content(Criterion::Cancelled);
+        }
+        collector.probes.into_iter().map(|probe| probe.fingerprint).collect()
+    }
+}
+
+impl Probe {
+    /// Returns whether a matching payment counts that has had `status` for `age_ms`.
+    pub fn accepts_age(&self, status: PaymentStatus, age_ms: u64) -> bool {
+        !matches!(self.criterion, Criterion::Content | Criterion::Cancelled)
+            || !status.is_final()
+            || age_ms <= CONTENT_WINDOW_MS
+    }
+}
+
+/// Compares the rows of one file. Each element of `rows` has a row's index, which repeats if the row
+/// pays several invoices. Maps the index of each row that repeats a preceding one to that row's index.
+pub fn find_file_duplicates(
+    rows: &[(usize, PaymentFields<'_>)],
+) -> HashMap<usize, (Criterion, usize)> {
+    let (mut groups, mut format_counts) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, u32>::new());
+    for row @ (_, payment) in rows {
+        let [_, _, invoice, shipment, leg] = payment.texts;
+        // A file may divide an invoice among shipments and legs.
+        groups.entry((payment.payee, [shipment, leg].map(simplify_text))).or_default().push(row);
+        *format_counts.entry(mask_digits(invoice)).or_default() += 1;
+    }
+    let mut duplicates = HashMap::new();
+    for group in groups.into_values().filter(|group| group.len() > 1) {
+        let mut recorded = FingerprintMap::default();
+        for (index, payment) in group {
+            let [_, _, invoice, ..] = payment.texts;
+            let scope =
+                Scope::File { has_unique_format: format_counts[&mask_digits(invoice)] == 1 };
+            let matches = (Collector::collect(payment, Side::Probe, scope).into_iter())
+                .filter_map(|probe| {
+                    Some((probe.criterion, *recorded.find_match(probe.fingerprint)?))
+                })
+                .filter(|(_, other_index)| other_index != index);
+            duplicates.extend(matches.min().map(|duplicate| (*index, duplicate)));
+            for probe in Collector::collect(payment, Side::Record, scope) {
+                recorded.insert(probe.fingerprint, *index);
+            }
+        }
+    }
+    duplicates
+}
+
+/// Lists the fingerprints of one payment. Each `add_` method has both sides of one criterion.
+struct Collector<'a> {
+    payment: &'a PaymentFields<'a>,
+    side: Side,
+    scope: Scope,
+    probes: Vec<Probe>,
+}
+
+impl<'a> Collector<'a> {
+    fn new(payment: &'a PaymentFields<'a>, side: Side, scope: Scope) -> Self {
+        Self { payment, side, scope, probes: Vec::new() }
+    }
+
+    fn collect(payment: &'a PaymentFields<'a>, side: Side, scope: Scope) -> Vec<Probe> {
+        let mut collector = Self::new(payment, side, scope);
+        collector.add_all();
+        collector.probes
+    }
+
+    fn add_all(&mut self) {
+        let [reference, _, invoice, shipment, leg] = self.payment.texts;
+        let [shipment, leg] = [shipment, leg].map(simplify_text);
+        if !invoice.is_empty() {
+            self.add_invoice(invoice);
+            self.add_label(Source::Invoice, invoice);
+        } else if !reference.is_empty() {
+            let is_bare =
+                shipment.is_empty() && leg.is_empty() && !reference.contains(char::is_whitespace);
+            self.add_label(
+                if is_bare { Source::BareReference } else { Source::Reference },
+                reference,
+            );
+        }
+        if self.scope == Scope::History || invoice.is_empty() && reference.is_empty() {
+            self.add_label(Source::Id, self.payment.id);
+        }
+        if !reference.is_empty() {
+            self.add_reference(&shipment, &leg);
+        }
+        if !shipment.is_empty() {
+            self.add_shipment(&shipment, &leg);
+        }
+        match (self.scope, self.side) {
+            (Scope::File { has_unique_format }, _) => self.add_retyped_row(has_unique_format),
+            (Scope::History, Side::Record) => self.add_content(Criterion::Content),
+            (Scope::History, Side::Probe) => {
+                self.add_content(Criterion::Content);
+                self.add_content(Criterion::Cancelled);
+            }
+        }
+    }
+
+    fn add_invoice(&mut self, invoice: &str) {
+        for (text, mask) in iter_forms(invoice) {
+            let hash = xxh3_64(&encode(&(self.payment.payee, Property::Invoice(&text))));
+            let fingerprint = Fingerprint { hash, mask };
+            self.probes.push(Probe { criterion: Criterion::Invoice, fingerprint });
+        }
+    }
+
+    /// `label` may be an invoice number, or contain one.
+    fn add_label(&mut self, own_source: Source, label: &str) {
+        let forms = Vec::from_iter(iter_forms(label));
+        let numbers = list_numbers(own_source, label);
+        for source in [Source::Invoice, Source::BareReference, Source::Reference, Source::Id] {
+            let (text_criterion, number_criterion) = match self.side {
+                Side::Probe => select_criteria(own_source, source, self.scope),
+                Side::Record if source == own_source => {
+                    (Some(Criterion::Number), Some(Criterion::Number))
+                }
+                Side::Record => continue,
+            };
+            if let Some(criterion) = text_criterion {
+                forms.iter().for_each(|(text, _)| {
+                    self.add_property(criterion, &Property::Label(source, text))
+                });
+            }
+            let Some(criterion) = number_criterion else { continue };
+            for (series, number) in &numbers {
+                for series in self.list_values(series) {
+                    self.add_number(criterion, source, series, number);
+                }
+            }
+        }
+    }
+
+    fn add_number(&mut self, criterion: Criterion, source: Source, series: Optional, number: &str) {
+        for (number, mask) in iter_forms(number) {
+            self.add_masked_property(
+                criterion,
+                &Property::Number { source, series, number: &number },
+                mask,
+            );
+        }
+    }
+
+    fn add_reference(&mut self, shipment: &str, leg: &str) {
+        let [reference, _, invoice, ..] = self.payment.texts;
+        let invoice_states: &[bool] = match (self.side, invoice.is_empty()) {
+            (Side::Probe, true) => &[false, true],
+            (Side::Probe, false) | (Side::Record, true) => &[false],
+            (Side::Record, false) => &[true],
+        };
+        for (text, mask) in iter_forms(reference) {
+            for (shipment, leg) in self.list_value_pairs(shipment, leg) {
+                for &has_invoice in invoice_states {
+                    let property = Property::Reference { text: &text, has_invoice, shipment, leg };
+                    self.add_masked_property(Criterion::Reference, &property, mask);
+                }
+            }
+        }
+    }
+
+    fn add_shipment(&mut self, shipment: &str, leg: &str) {
+        let [reference, _, invoice, ..] = self.payment.texts;
+        let label = simplify_text(if invoice.is_empty() { reference } else { invoice });
+        for (leg, label) in self.list_value_pairs(leg, &label) {
+            self.add_property(
+                Criterion::Shipment,
+                &Property::Shipment { text: shipment, leg, label },
+            );
+        }
+        if self.scope == Scope::History && !leg.is_empty() {
+            self.add_property(Criterion::Shipment, &Property::Leg { shipment, leg });
+        }
+    }
+
+    /// Applies to a payment that only its id identifies, because a spreadsheet may have rewritten that id.
+    fn add_content(&mut self, criterion: Criterion) {
+        if let ["", memo, "", "", leg] = self.payment.texts {
+            let [memo, leg] = &[memo, leg].map(separate_numbers);
+            let is_cancelled = criterion == Criterion::Cancelled;
+            self.add_property(criterion, &Property::Content { memo, leg, is_cancelled });
+        }
+    }
+
+    /// In one file, `T13-11` and `T131-1` are two identifiers. But an invoice whose format no other row
+    /// has is more likely a typing error.
+    fn add_retyped_row(&mut self, is_own_format_unique: bool) {
+        self.add_property(Criterion::Id, &Property::FileId(&separate_numbers(self.payment.id)));
+        let [_, _, invoice, ..] = self.payment.texts;
+        let text = &simplify_text(invoice);
+        for has_unique_format in [false, true] {
+            let is_included = match self.side {
+                Side::Record => has_unique_format == is_own_format_unique,
+                Side::Probe => has_unique_format || is_own_format_unique,
+            };
+            if is_included && !text.is_empty() {
+                self.add_property(
+                    Criterion::Number,
+                    &Property::FileInvoice { text, has_unique_format },
+                );
+            }
+        }
+    }
+
+    fn add_property(&mut self, criterion: Criterion, property: &Property) {
+        self.add_masked_property(criterion, property, PunctuationMask::default());
+    }
+
+    /// `mask` counts only within a file. Between runs, an equal amount makes moved punctuation more
+    /// likely a typing error than another invoice.
+    fn add_masked_property(
+        &mut self,
+        criterion: Criterion,
+        property: &Property,
+        mask: PunctuationMask,
+    ) {
+        let hash = xxh3_64(&encode(&(self.payment.payee, property, self.payment.amount)));
+        let mask = if self.scope == Scope::History { PunctuationMask::default() } else { mask };
+        self.probes.push(Probe { criterion, fingerprint: Fingerprint { hash, mask } });
+    }
+
+    /// The values of the two sides intersect unless both have a `text`, and those differ.
+    fn list_values<'t>(&self, text: &'t str) -> Vec<Optional<'t>> {
+        match (self.side, text) {
+            (Side::Record, "") => vec![Optional::Absent],
+            (Side::Record, _) => vec![Optional::Equal(text), Optional::Present],
+            (Side::Probe, "") => vec![Optional::Absent, Optional::Present],
+            (Side::Probe, _) => vec![Optional::Equal(text), Optional::Absent],
+        }
+    }
+
+    fn list_value_pairs<'t>(
+        &self,
+        left: &'t str,
+        right: &'t str,
+    ) -> Vec<(Optional<'t>, Optional<'t>)> {
+        let pair_with = |left| self.list_values(right).into_iter().map(move |right| (left, right));
+        self.list_values(left).into_iter().flat_map(pair_with).collect()
+    }
+}
+
+/// Returns the criteria under which a label from `own_source` matches one from `other_source`: by
+/// its whole text, and by a number in it.
+fn select_criteria(
+    own_source: Source,
+    other_source: Source,
+    scope: Scope,
+) -> (Option<Criterion>, Option<Criterion>) {
+    use Source::{BareReference, Id, Invoice, Reference};
+    let is_history = scope == Scope::History;
+    match (own_source, other_source) {
+        (Id, _) => ((is_history || other_source == Invoice).then_some(Criterion::Id), None),
+        (_, Id) => ((is_history || own_source == Invoice).then_some(Criterion::Number), None),
+        (Invoice, Invoice) => (is_history.then_some(Criterion::Number), Some(Criterion::Number)),
+        (Invoice, _) | (_, Invoice) => (Some(Criterion::Number), Some(Criterion::Number)),
+        (BareReference, _) | (_, BareReference) => (None, Some(Criterion::Reference)),
+        // `Rent January 2027` and `Rent February 2027` share a number.
+        (Reference, Reference) => (None, None),
+    }
+}
+
+/// Returns the series and the number of each invoice that `label` may name. `Invoice INV-7` has the
+/// series `inv`, and `Invoice 7` has none.
+fn list_numbers(source: Source, label: &str) -> Vec<(String, &str)> {
+    let words = label.split_whitespace().filter(|_| source == Source::Reference);
+    let texts = [label].into_iter().filter(|_| source != Source::Id).chain(words);
+    let mut numbers = Vec::from_iter(texts.filter_map(|text| {
+        let (prefix, number) = text.split_at(text.find(|it: char| it.is_ascii_digit())?);
+        let last_word = simplify_text(prefix.split_whitespace().next_back().unwrap_or_default());
+        let is_series = !prefix.ends_with(char::is_whitespace) || last_word.chars().count() == 1;
+        let letters = last_word.chars().filter(|it| is_series && it.is_alphabetic());
+        Some((letters.take(SERIES_CHAR_COUNT).collect(), number))
+    }));
+    numbers.dedup();
+    numbers
+}
+
+/// Iterates over the forms of `text` that [`kupari_types::text::is_same_identifier`] compares.
+fn iter_forms(text: &str) -> impl Iterator<Item = (String, PunctuationMask)> + use<> {
+    let joined = simplify_text(text);
+    let separated = Some(separate_numbers(text)).filter(|separated| *separated != joined);
+    // Without a separator between two digits, the mask is empty.
+    let mask = separated.as_ref().map(|_| PunctuationMask::from_text(text)).unwrap_or_default();
+    let separated = separated.map(|separated| (separated, PunctuationMask::default()));
+    separated.into_iter().chain([(joined, mask)])
+}

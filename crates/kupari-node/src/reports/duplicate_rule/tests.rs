@@ -1,0 +1,153 @@
+//! The duplicate rule on labelled pairs of payments. The labels are model-labelled.
+
+use Criterion::{Cancelled, Content, Id, Invoice, Number, Reference, Shipment};
+
+use super::*;
+
+/// Parses `NAME=VALUE` pairs that `;` separates.
+fn parse_fields<'a>(default_id: &'a str, text: &'a str) -> PaymentFields<'a> {
+    let values: HashMap<_, _> = text.split(';').filter_map(|pair| pair.split_once('=')).collect();
+    PaymentFields {
+        payee: MemberId(values.get("payee").map_or(1, |text| text.parse().unwrap())),
+        amount: values.get("amount").map_or(100, |text| text.parse().unwrap()),
+        id: values.get("id").unwrap_or(&default_id),
+        texts: kupari_types::REMITTANCE_TEXTS.map(|(name, _)| *values.get(name).unwrap_or(&"")),
+    }
+}
+
+fn match_history(
+    earlier: PaymentFields,
+    status: PaymentStatus,
+    new: PaymentFields,
+) -> Option<Probe> {
+    let mut recorded = FingerprintMap::default();
+    for fingerprint in earlier.list_fingerprints(&BTreeMap::new(), status, !status.is_failed()) {
+        recorded.insert(fingerprint, ());
+    }
+    let mut probes = new.list_probes(&Criterion::ALL).into_iter();
+    probes.find(|probe| recorded.find_match(probe.fingerprint).is_some())
+}
+
+/// Two payments, and the expected criterion in different files and in one file.
+const PAIRS: &[(&str, &str, Option<Criterion>, Option<Criterion>)] = &[
+    ("invoice=INV-88", "invoice=inv 088;amount=5", Some(Invoice), Some(Invoice)),
+    ("invoice=INV-88", "invoice=INV-88;payee=2", None, None),
+    ("invoice=8;memo=run 41", "invoice=8;memo=run 42", Some(Invoice), Some(Invoice)),
+    ("invoice=8;leg=1", "invoice=8;leg=2", Some(Invoice), None),
+    ("invoice=8;shipment=S1", "invoice=8;shipment=S2;amount=5", Some(Invoice), None),
+    ("invoice=8", "invoice=8;leg=2", Some(Invoice), None),
+    ("invoice=8;leg=pickup", "invoice=8;leg=Pickup", Some(Invoice), Some(Invoice)),
+    ("invoice=2027-1-12", "invoice=2027-11-2;amount=5", None, None),
+    ("invoice=RE-2027-1045", "invoice=RE-20271-045", Some(Number), Some(Number)),
+    ("invoice=INV-4711", "invoice=4711", Some(Number), Some(Number)),
+    ("invoice=INV-4711", "invoice=4711;amount=5", None, None),
+    ("invoice=INV-4711;leg=1", "invoice=4711;leg=2", Some(Number), None),
+    ("invoice=INV-4711", "invoice=Invoice no. 4711", Some(Number), Some(Number)),
+    ("invoice=INV-4711", "invoice=#4711", Some(Number), Some(Number)),
+    ("invoice=INV-2027-001", "invoice=Invoice INV-2027-001", Some(Number), Some(Number)),
+    ("invoice=INV-2027-001", "reference=Invoice INV-2027-001", Some(Number), Some(Number)),
+    ("invoice=A-100", "invoice=B-100", None, None),
+    ("invoice=G 2027 001", "invoice=H-2027-001", None, None),
+    ("invoice=8842", "reference=Invoice 8842, thank you", Some(Number), Some(Number)),
+    ("reference=Invoice 8842", "reference=Invoice 8842;invoice=8842", Some(Number), Some(Number)),
+    ("invoice=INV-88", "reference=INV-88", Some(Number), Some(Number)),
+    ("invoice=INV-88;leg=2", "reference=INV-88", Some(Number), None),
+    ("reference=Freight;invoice=7", "reference=Freight", Some(Reference), Some(Reference)),
+    ("reference=Freight;invoice=7", "reference=Freight;invoice=8", None, None),
+    ("reference=Yard rent", "reference=YARD RENT", Some(Reference), Some(Reference)),
+    ("reference=Yard rent", "reference=Yard rent;amount=5", None, None),
+    ("reference=2027-001", "reference=2027-1", Some(Reference), Some(Reference)),
+    ("reference=2027-1-12", "reference=2027-11-2", Some(Reference), None),
+    ("reference=INV-27-1", "reference=Invoice INV-27-1", Some(Reference), Some(Reference)),
+    ("reference=Rent January 2027", "reference=Rent February 2027", None, None),
+    ("reference=JAN-2027", "reference=JUN-2027", None, None),
+    ("reference=Shuttle;shipment=S1;leg=1", "reference=Shuttle;shipment=S2;leg=1", None, None),
+    ("reference=ROUTE-7;shipment=S1", "reference=ROUTE-7;shipment=S2", None, None),
+    ("reference=Shuttle;shipment=S1;leg=1", "reference=Shuttle;shipment=S1;leg=2", None, None),
+    ("reference=Shuttle;shipment=S1", "reference=Shuttle", Some(Reference), None),
+    ("shipment=S1;leg=1", "shipment=S1;leg=1", Some(Shipment), Some(Shipment)),
+    ("shipment=S1;leg=1", "shipment=S1", Some(Shipment), None),
+    ("shipment=S1;leg=1", "shipment=S1;leg=2", None, None),
+    ("shipment=S1", "shipment=S2", None, None),
+    ("shipment=S1", "shipment=S1;amount=5", None, None),
+    ("shipment=S1;leg=1;invoice=7", "shipment=S1;leg=1;invoice=8", Some(Shipment), None),
+    ("shipment=S1;reference=Loading", "shipment=S1;reference=Unloading", None, None),
+    ("id=00123;invoice=A", "id=123", Some(Id), Some(Id)),
+    ("id=T13-11", "id=T131-1", Some(Id), None),
+    ("memo=Linehaul", "memo=Linehaul", Some(Content), None),
+    ("memo=week 1", "memo=week 2", None, None),
+    ("", "invoice=7", None, None),
+    ("", "amount=5", None, None),
+];
+
+#[test]
+fn labelled_pairs_match_in_both_orders() {
+    for &(left_text, right_text, expected_in_history, expected_in_file) in PAIRS {
+        let (left, right) = (parse_fields("left", left_text), parse_fields("right", right_text));
+        for (earlier, new) in [(left, right), (right, left)] {
+            let in_history = match_history(earlier, PaymentStatus::Saved, new);
+            let in_file = find_file_duplicates(&[(0, earlier), (1, new)]);
+            assert_eq!(
+                (in_history.map(|probe| probe.criterion), in_file.get(&1).map(|found| found.0)),
+                (expected_in_history, expected_in_file),
+                "{earlier:?}, then {new:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn rewritten_id_matches_for_35_days_in_any_spelling() {
+    for (original_id, rewritten_id) in [
+        ("2027-01-12", "12/01/2027"),
+        ("2027-01-12", "46399"),
+        ("2027-01-12 09:30:45", "12/01/2027 09:30"),
+        ("2027-01-12 23:59:59.7", "13/01/2027 00:00"),
+        ("Jan 2027", "01/01/2027"),
+        ("March 15", "15/03/2027"),
+        ("2027-07-05", "Monday, July 5, 2027"),
+        ("2027-07-10", "10.7.2027 г."),
+        ("202701080000012345", "202701080000012000"),
+    ] {
+        let (earlier, new) = (parse_fields(original_id, ""), parse_fields(rewritten_id, ""));
+        for (status, expected) in
+            [(PaymentStatus::Saved, Content), (PaymentStatus::Cancelled, Cancelled)]
+        {
+            let probe = match_history(earlier, status, new).expect(rewritten_id);
+            assert_eq!(probe.criterion, expected);
+            assert!(probe.accepts_age(status, CONTENT_WINDOW_MS));
+            assert!(!probe.accepts_age(status, CONTENT_WINDOW_MS + 1));
+            assert!(probe.accepts_age(PaymentStatus::Queued, u64::MAX));
+        }
+        assert!(match_history(earlier, PaymentStatus::Refused, new).is_none());
+    }
+}
+
+#[test]
+fn invoice_matches_an_earlier_memo_or_id_but_no_failed_payment() {
+    for (earlier, status, new, expected) in [
+        ("memo=987 2013", PaymentStatus::Saved, "invoice=987;amount=5;leg=2", Some(Invoice)),
+        ("memo=27 / 99 27 / 100", PaymentStatus::Queued, "invoice=27/100", Some(Invoice)),
+        ("memo=Weeks 27 - 30", PaymentStatus::Saved, "invoice=2730", None),
+        ("id=INV-9", PaymentStatus::Saved, "invoice=inv9", Some(Number)),
+        ("invoice=7", PaymentStatus::Cancelled, "invoice=7", None),
+        ("invoice=7", PaymentStatus::Expired, "invoice=7", None),
+    ] {
+        let probe = match_history(parse_fields("a", earlier), status, parse_fields("b", new));
+        assert_eq!(probe.map(|probe| probe.criterion), expected, "{earlier}, then {new}");
+        assert!(probe.is_none_or(|probe| probe.accepts_age(status, u64::MAX)));
+    }
+}
+
+#[test]
+fn truck_and_day_identifiers_are_distinct_in_one_file() {
+    for field in ["id", "invoice", "reference"] {
+        let days = |truck| (1..32).map(move |day| format!("{field}=T{truck}-{day}"));
+        let mut texts = Vec::from_iter((1..151).flat_map(days));
+        texts.extend(["id=row-a", "reference=row-a"].map(str::to_owned));
+        let ids = Vec::from_iter((0..texts.len()).map(|index| format!("row-{index}")));
+        let rows = ids.iter().zip(&texts).map(|(id, text)| parse_fields(id, text));
+        let duplicates = find_file_duplicates(&Vec::from_iter(rows.enumerate()));
+        assert_eq!(duplicates, HashMap::new(), "{field}");
+    }
+}

@@ -1,0 +1,133 @@
+//! The duplicate rule in `kupari pay --file` and `/v1/payment-checks`.
+
+use std::ops::Range;
+
+use kupari_client::api::{DuplicateCriterion, DuplicateQuery, NewPayment};
+
+use super::FIRST_NODE;
+use super::payment_runs::{get_spent_amount, pay_file};
+use crate::harness::{Cluster, expect_success};
+
+const HEADER: &str = "id;payee;amount;invoice;leg;reference;shipment;process_after\n";
+
+/// Pays `rows` with `--yes`, and asserts that `expected_count` duplicates stop the run.
+async fn assert_duplicate_count(
+    cluster: &Cluster,
+    rows: &str,
+    options: &str,
+    expected_count: usize,
+) {
+    let (is_success, output) =
+        pay_file(cluster, format!("{HEADER}{rows}"), format!("--yes {options}").trim_end()).await;
+    let last_line = output.lines().last().unwrap();
+    assert_eq!(is_success, expected_count == 0, "{rows:.200}: {last_line}");
+    assert!(
+        is_success || last_line.contains(&format!(" {expected_count} rows, from line")),
+        "{rows:.200}: {last_line}"
+    );
+}
+
+#[tokio::test]
+async fn likely_duplicate_stops_an_unattended_run_unless_its_id_is_allowed() {
+    let cluster = Cluster::start(4).await;
+    let list_path = cluster.directory().join("allowed.txt");
+    std::fs::write(&list_path, "f\r\n").unwrap();
+    let list_option =
+        format!("--allow-duplicate e --allow-duplicates-from {}", list_path.display());
+    let (first_leg, repeats) = ("00123;member-1;1;A;1\n", "e;member-1;8;A;1\nf;member-1;16;A;3\n");
+    for (rows, options, expected_count) in [
+        (first_leg, "", 0),
+        ("123;member-1;1\n", "", 1),
+        ("b;member-2;2;B\nc;member-2;2;B\n", "", 1),
+        (&format!("{first_leg}d;member-1;4;A;2\n"), "", 0),
+        // A new export has renumbered the rows.
+        ("00123;member-2;5;C\nx;member-1;1;A;1\nd;member-1;4;A;2\n", "", 1),
+        (&format!("x;member-1;1;a;1\n{first_leg}"), "", 1),
+        (repeats, "--stable-ids", 2),
+        (repeats, "--allow-duplicate e", 1),
+        (repeats, &list_option, 0),
+        (repeats, "", 0),
+        ("g;member-1;32;A\n", "--allow-duplicates", 0),
+        ("Jan 2027;member-3;64\n2027-01-14;member-3;7;;;;;2999-01-01T00:00Z\n", "", 0),
+        ("01/01/2027;member-3;64\n", "", 1),
+    ] {
+        assert_duplicate_count(&cluster, rows, options, expected_count).await;
+    }
+    expect_success(cluster.run_as_member(0, "cancel --id 2027-01-14").await);
+    assert_duplicate_count(&cluster, "14/01/2027;member-3;7\n", "", 1).await;
+    assert_eq!(get_spent_amount(&cluster).await, 12_500);
+}
+
+#[tokio::test]
+async fn weekly_run_of_equal_fees_needs_no_override_and_reads_no_earlier_fee() {
+    let cluster = Cluster::start(4).await;
+    let create_rows = |run: u32, week: u32| {
+        String::from_iter(
+            (0..20).map(|trip| format!("run{run}/{trip};member-1;1;;1;Shuttle;W{week}T{trip}\n")),
+        )
+    };
+    for (run, week, expected_count) in [(1, 1, 0), (2, 2, 0), (3, 2, 20)] {
+        assert_duplicate_count(&cluster, &create_rows(run, week), "", expected_count).await;
+    }
+    for (id, options, expected_count) in [("a", "", 0), ("b", "", 1), ("b", "--stable-ids", 0)] {
+        assert_duplicate_count(
+            &cluster,
+            &format!("{id};member-2;1;;;Rent\n"),
+            options,
+            expected_count,
+        )
+        .await;
+    }
+    assert_duplicate_count(&cluster, &create_rows(3, 2), "--stable-ids", 20).await;
+    assert_eq!(get_spent_amount(&cluster).await, 4_200);
+
+    let (reference, shipment) = ("Shuttle".to_owned(), "W3T0".to_owned());
+    let rows = [NewPayment { reference, shipment, ..cluster.create_payment("46300", 1, 100) }];
+    let client = cluster.create_node_client(FIRST_NODE);
+    assert_eq!(client.list_duplicates(&rows, &DuplicateQuery::default()).await.unwrap().data, []);
+}
+
+#[tokio::test]
+async fn half_paid_file_resumes_and_its_rows_hide_no_other_payment() {
+    let cluster = Cluster::start(4).await;
+    // Legs of one invoice, and daily rates with only an id. They need two requests.
+    let create_rows = |indexes: Range<u32>| {
+        String::from_iter(indexes.map(|index| match index % 2 {
+            0 => format!("leg-{index};member-1;0.01;INV-88;{index}\n"),
+            _ => format!("T{}-{};member-1;0.01\n", index / 31, index % 31),
+        }))
+    };
+    let manual = "pay --id manual --payee member-1 --amount 1 --invoice inv88 --process-after 2999-01-01T00:00Z";
+    expect_success(cluster.run_as_member(0, manual).await);
+    assert_duplicate_count(&cluster, &create_rows(10..4_050), "--allow-duplicates", 0).await;
+    std::fs::remove_file(cluster.directory().join("run.result.csv")).unwrap();
+    assert_duplicate_count(&cluster, &create_rows(0..4_100), "", 30).await;
+    expect_success(cluster.run_as_member(0, "cancel --id manual").await);
+    assert_duplicate_count(&cluster, &create_rows(0..4_100), "", 0).await;
+    assert_eq!(get_spent_amount(&cluster).await, 4_100);
+}
+
+#[tokio::test]
+async fn check_treats_its_request_as_one_file() {
+    let cluster = Cluster::start(4).await;
+    assert_duplicate_count(&cluster, "a;member-1;1;INV-7;1\n", "", 0).await;
+    let create_row = |(id, invoice, leg): (&str, &str, &str)| NewPayment {
+        id: id.into(),
+        payee: "member-1".into(),
+        amount_minor: 100,
+        invoice: invoice.into(),
+        leg: leg.into(),
+        ..NewPayment::default()
+    };
+    let (client, paid_row) = (cluster.create_node_client(FIRST_NODE), ("a", "INV-7", "1"));
+    for (rows, expected) in [
+        (vec![("b", "INV-7", "2")], Some(DuplicateCriterion::Invoice)),
+        (vec![("b", "INV-7", "2"), paid_row], None),
+        (vec![("b", "7", "1"), paid_row], Some(DuplicateCriterion::Number)),
+    ] {
+        let checks =
+            client.check_payments(&Vec::from_iter(rows.into_iter().map(create_row))).await.unwrap();
+        assert_eq!(checks[0].duplicate_criterion, expected);
+        assert_eq!(checks[0].duplicate_of.is_some(), expected.is_some());
+    }
+}
