@@ -11,6 +11,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [The clock by which payments become due and expire](decisions/clocks.md)
 - [Keeping a clerk from paying twice](decisions/console-duplicates.md)
 - [What the design takes from earlier work, and what it rejects](decisions/design-sources.md)
+- [One duplicate rule](decisions/duplicate-rule.md)
 - [Failover and return on real processes](decisions/failover.md)
 - [Which failures are assumptions](decisions/fault-model.md)
 - [One black-box checker](decisions/fault-test.md)

@@ -34,16 +34,3 @@ def check_cases(cases):
             if total not in allowed_totals:
                 violations.append(f"{name} paid {total}, expected {allowed_totals}")
     return "; ".join(violations)
-
-
-def check_id_pairs(id_pairs: list[tuple[str, str]]) -> str | None:
-    """Pays the original id of each of `id_pairs`, and reports the pairs whose converted id is paid too."""
-    template, repaid_pairs = 'id,payee,amount\n"{}",member-1,1.00\n', []
-    with create_cluster() as cluster:
-        for original_id, converted_id in id_pairs:
-            result, total = pay_file(cluster, template.format(original_id))
-            require_value(total == 100, f"the id {original_id!r} is paid: {result.stderr}")
-            if pay_file(cluster, template.format(select_input(converted_id, original_id)))[1]:
-                repaid_pairs.append((original_id, converted_id))
-    if repaid_pairs:
-        return f"both ids of each pair are paid: {repaid_pairs}"
