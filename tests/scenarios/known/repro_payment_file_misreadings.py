@@ -20,7 +20,7 @@ def select_input(trigger, control):
     return control if IS_CONTROL else trigger
 
 
-NON_ASCII_FILE = "id,payee,amount\nMüller-7,member-1,5.00\n"
+NON_ASCII_FILE = "id,payee,amount,memo\nMüller-7,member-1,5.00,Freight\n"
 CASES = {
     "amount 1,250k": (
         [(f"id,payee,amount,reference\nsplit,member-1,{select_input('1,250k', '5.00,text')}\n",)],

@@ -24,7 +24,7 @@ def reproduce_fault():
                 return False
             path = pathlib.Path(cluster.root_directory, "runs", str(index) if IS_CONTROL else "", f"run-{index}.csv")
             path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_text(f"id,payee,amount\nleg-{index},member-1,1.00\n")
+            path.write_text(f"id,payee,amount,invoice\nleg-{index},member-1,1.00,INV-{index}\n")
             result, result_path = (
                 run_client(node, "pay", "--file", path, "--yes", "--wait", "0s"),
                 path.with_suffix(".result.csv"),

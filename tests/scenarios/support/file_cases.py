@@ -21,7 +21,7 @@ def check_cases(cases, currency="EUR"):
         for index, case in enumerate(cases):
             earlier_count = len(list_saved_amounts(cluster))
             path = write_file(cluster, f"run-{index}.csv", case.text)
-            result = run_command(cluster, 0, "pay", "--file", path.name, "--yes", *case.options)
+            result = run_command(cluster, 0, "pay", "--file", path.name, "--yes", "--stable-ids", *case.options)
             amounts = list_saved_amounts(cluster)[earlier_count:]
             is_wrong = amounts not in case.permitted_amounts
             wrong_count += is_wrong
