@@ -25,6 +25,7 @@ ROW = {"id": "invoice", "payee": "member-2", "amount_minor": "700", "invoice": "
 
 def reproduce_fault():
     with Cluster(member_count=7, options=["--block-interval", "500ms"]) as cluster:
+        cluster.expects_lost_ids = True
         node, faults = cluster.members[0][0], []
         backup_directory = create_backup(cluster, node)
         require_value(node.call_api("POST", "/v1/payments?wait=10s", ROW, 15).status == 201, "the payment is saved")

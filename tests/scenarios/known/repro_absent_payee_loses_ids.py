@@ -34,6 +34,7 @@ def find_wrong_answer(payer):
 
 def reproduce_bug():
     with create_cluster(member_count=7) as cluster:
+        cluster.expects_lost_ids = True
         payer, payee = cluster.nodes[:2]
         payee.kill()
         cluster.partition_members([0, 1, 2, 3], [4, 5, 6])

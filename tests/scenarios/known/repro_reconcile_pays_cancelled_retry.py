@@ -24,6 +24,7 @@ def refuse_payments(node, count):
 
 def reproduce_bug():
     with create_cluster() as cluster:
+        cluster.expects_lost_ids = True
         node, payee = cluster.nodes[:2]
         require_value(cancel_payment(node, "cancelled").status == 404, "the cancellation gets 404")
         refuse_payments(node, 4000 if IS_CONTROL else 36000)

@@ -11,6 +11,7 @@ from support.storage import *
 
 def reproduce_bug() -> str | None:
     with create_cluster(replica_count=3) as cluster:
+        cluster.expects_lost_ids = True
         nodes = cluster.members[0]
         node, amount = nodes[0], DEPOSIT + 1
 

@@ -8,6 +8,7 @@ from support.prelude import *
 
 def reproduce_bug():
     with create_cluster(member_count=7) as cluster:
+        cluster.expects_lost_ids = True
         node, payee = cluster.nodes[:2]
         backup_directory = create_backup(cluster, node)
         submit_saved_payment(node, "paid", "member-1", 700, invoice="INV-88")

@@ -14,6 +14,7 @@ from support.prelude import *
 
 def reproduce_bug():
     with create_cluster(member_count=7) as cluster:
+        cluster.expects_lost_ids = True
         node, payee = cluster.nodes[:2]
         first_backup = create_backup(cluster, node)
         submit_saved_payment(node, "invoice-1", "member-1", 700)

@@ -20,6 +20,7 @@ def submit_single_payments(node):
 def reproduce_bug():
     trigger = get_argument("--trigger", "restart")
     with create_cluster(member_count=7) as cluster:
+        cluster.expects_lost_ids = True
         payer, payee = cluster.nodes[:2]
         cluster.partition_members([0, 1, 2, 3], [4, 5, 6])
         time.sleep(0.3)

@@ -11,6 +11,7 @@ from support.operator_commands import *
 def reproduce_bug() -> str | None:
     options = ["--replicas", "3", "--block-interval", "500ms", "--deposit", str(DEPOSIT)]
     with Cluster(os.environ["KUPARI_OLD_BINARY"], options=options) as cluster:
+        cluster.expects_lost_ids = True
         leader = require_value(wait_until(lambda: cluster.find_leader(0), 30), "member 0 has a leader")
         siblings = [node for node in cluster.members[0] if node is not leader]
         require_value(leader.submit_payment("paid", "ledger", DEPOSIT + 1).status == 202, "the withdrawal is queued")

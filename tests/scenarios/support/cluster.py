@@ -246,6 +246,9 @@ class LedgerServer(Server):
 class Cluster:
     """A context manager. Only `kupari devnet create` is used; every server is a child of this process."""
 
+    # Set by a scenario that destroys ids on purpose. A member that holds every payment then counts as started.
+    expects_lost_ids = False
+
     def __init__(self, binary=None, member_count=4, options=(), log_directory=None):
         self.binary = os.path.abspath(binary or os.environ["KUPARI_BINARY"])
         self.root_directory = tempfile.mkdtemp(prefix="kupari-promises-")
@@ -291,7 +294,8 @@ class Cluster:
         return subprocess.run([self.binary, *arguments], capture_output=True, text=True, check=False)
 
     def wait_until_ready(self, nodes, timeout):
-        return wait_until(lambda: all(node.has_started() for node in nodes), timeout, 0.1)
+        is_ready = Server.has_started if self.expects_lost_ids else Server.is_ready
+        return wait_until(lambda: all(map(is_ready, nodes)), timeout, 0.1)
 
     def find_leader(self, member):
         return next((node for node in self.members[member] if node.get_node_status().get("leading")), None)
