@@ -21,6 +21,8 @@
 //!    that may write alone. For a pair, the register replaces 2 and 3 (`replica/takeover.rs`).
 //! 5. Two nodes of three that have excluded the third need not hear from it for 2 or 3
 //!    (`replica/exclusion.rs`).
+//! 6. A leader that is resumed from a memory snapshot commits nothing with a follower that has a later
+//!    entry (`replica/memory_revert.rs`).
 
 mod config;
 mod entry;

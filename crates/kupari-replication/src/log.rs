@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Entry, Payload, Position, Snapshot, StoredLog, Write};
 
@@ -18,6 +19,8 @@ struct Slot {
     entry: Entry,
     /// The total size of this entry and all earlier ones, from an arbitrary origin.
     end_offset: u64,
+    /// The XOR of the hashes of the same entries.
+    checksum: u64,
 }
 
 #[derive(Debug)]
@@ -33,6 +36,7 @@ pub(crate) struct Log {
     /// The entry before the first one in `slots`.
     base: Position,
     base_offset: u64,
+    base_checksum: u64,
     slots: VecDeque<Slot>,
     applied_index: u64,
     committed_index: u64,
@@ -128,6 +132,13 @@ impl Log {
         self.get_slot(index).map_or(self.base_offset, |slot| slot.end_offset)
     }
 
+    /// Returns the checksum of the entries up to `index`, if that is in memory. Its origin is arbitrary,
+    /// so the checksums of two equal logs differ by a constant.
+    pub fn get_checksum(&self, index: u64) -> Option<u64> {
+        let base_checksum = (index == self.base.index).then_some(self.base_checksum);
+        self.get_slot(index).map(|slot| slot.checksum).or(base_checksum)
+    }
+
     /// Returns the entries after `after_index`: at most `max_bytes` of them, or else just one.
     pub fn copy_entries(&self, after_index: u64, max_bytes: u64) -> Vec<Entry> {
         (after_index + 1..=self.get_last_index())
@@ -141,7 +152,15 @@ impl Log {
     pub fn push(&mut self, entry: Entry) {
         let size = get_payload_bytes(&entry) as u64 + ENTRY_OVERHEAD_BYTES;
         let end_offset = self.get_offset(self.get_last_index()) + size;
-        self.slots.push_back(Slot { entry, end_offset });
+        let hash = xxh3_64_with_seed(get_payload(&entry), self.get_last_index() + 1);
+        let checksum = self.slots.back().map_or(self.base_checksum, |slot| slot.checksum) ^ hash;
+        self.slots.push_back(Slot { entry, end_offset, checksum });
+    }
+
+    /// Removes the entries after `last_index`, which must be at least the committed index.
+    pub fn truncate(&mut self, last_index: u64) {
+        self.slots.truncate((last_index - self.base.index) as usize);
+        self.invalidate_disk_after(last_index);
     }
 
     /// Adds a leader's `entries` after `previous`, in place of any that conflict with them.
@@ -158,8 +177,7 @@ impl Log {
                 return false;
             }
             if index <= self.get_last_index() {
-                self.slots.truncate((index - 1 - self.base.index) as usize);
-                self.invalidate_disk_after(index - 1);
+                self.truncate(index - 1);
             }
             self.push(entry);
         }
@@ -194,7 +212,7 @@ impl Log {
             }
             (self.base, self.base_offset) =
                 (self.get_position(first_index), self.get_offset(first_index));
-            self.slots.pop_front();
+            self.base_checksum = self.slots.pop_front().map_or(0, |slot| slot.checksum);
         }
     }
 
@@ -279,8 +297,12 @@ impl Log {
 }
 
 fn get_payload_bytes(entry: &Entry) -> usize {
+    get_payload(entry).len()
+}
+
+fn get_payload(entry: &Entry) -> &[u8] {
     match &entry.payload {
-        Payload::BeginTerm { .. } => 0,
-        Payload::Data(data) => data.len(),
+        Payload::BeginTerm { .. } => &[],
+        Payload::Data(data) => data,
     }
 }

@@ -69,6 +69,8 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Append {
     pub previous: Position,
+    /// The checksum of the leader's log at `previous`.
+    pub previous_checksum: u64,
     pub entries: Vec<Entry>,
     pub committed_index: u64,
     pub round: u64,
@@ -87,6 +89,8 @@ pub(crate) struct Append {
 pub(crate) struct Ack {
     /// The follower's log equals the leader's up to this index.
     pub matched_index: u64,
+    /// The checksum that the leader's log must have at `matched_index`.
+    pub matched_checksum: Option<u64>,
     /// The part of `matched_index` that is on disk.
     pub durable_index: u64,
     pub round: u64,
@@ -110,6 +114,8 @@ pub struct Install {
     /// The state machine at the leader's applied index.
     pub snapshot: Snapshot,
     pub(crate) entries: Vec<Entry>,
+    /// The checksum of the leader's log at its last entry.
+    pub(crate) last_checksum: u64,
     pub(crate) term: Term,
     pub(crate) recipient_boot_id: u64,
 }

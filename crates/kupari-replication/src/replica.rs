@@ -11,6 +11,7 @@ mod handover;
 mod join;
 mod leader;
 mod ledger_relay;
+mod memory_revert;
 mod overload;
 mod progress;
 mod register;
@@ -44,7 +45,7 @@ use self::rollback::LogOrigin;
 pub use self::status::Status;
 use self::takeover::Takeover;
 use crate::log::Log;
-use crate::{Config, Entry, Message, StoredLog, Term, WitnessRequest, Write};
+use crate::{Config, Entry, Message, Position, StoredLog, Term, WitnessRequest, Write};
 
 /// The deadline of a node without siblings, which has no timeouts.
 const IDLE_DEADLINE_MS: u64 = 60_000;
@@ -144,6 +145,8 @@ pub struct Replica {
     overload: Overload,
     /// The leader of this term resigned in favor of this node, which wins a tie of logs that end in it.
     inherited_term: Option<Term>,
+    /// The first entry of the latest term that this process led, until it follows another.
+    own_term_begin: Option<Position>,
     siblings: BTreeMap<ReplicaId, Sibling>,
     requested_round: u64,
     confirmed_round: u64,
@@ -183,6 +186,7 @@ impl Replica {
             health: Health::default(),
             overload: Overload::new(config.timeouts.clone()),
             inherited_term: None,
+            own_term_begin: None,
             siblings: siblings.map(|&replica| (replica, Sibling::default())).collect(),
             requested_round: 0,
             confirmed_round: 0,

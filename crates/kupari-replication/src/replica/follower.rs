@@ -13,7 +13,9 @@ use crate::{Install, Term};
 #[derive(Debug, Default)]
 pub(super) struct FollowerState {
     /// The log equals the leader's up to this index, which is 0 or includes every committed entry.
-    matched_index: u64,
+    pub matched_index: u64,
+    /// The XOR of the leader's checksum and this log's, at any index up to which they are equal.
+    pub checksum_difference: Option<u64>,
     /// The durable index in the latest acknowledgement.
     acknowledged_index: u64,
     round: u64,
@@ -54,6 +56,8 @@ impl Replica {
         self.follower.is_ack_due = true;
         let write =
             self.log.replace(Some(install.snapshot), install.entries, self.disk_clock.get_ms());
+        let own_checksum = self.log.get_checksum(self.follower.matched_index);
+        self.follower.checksum_difference = own_checksum.map(|own| own ^ install.last_checksum);
         self.outputs.push_back(Output::Write(write));
     }
 
@@ -67,7 +71,8 @@ impl Replica {
 
     /// Continues under a new boot id, so that no earlier offer of promotion applies to this node.
     pub(super) fn restart_as_learner(&mut self) {
-        self.boot_id = self.rng.next_u64();
+        // A snapshot that is resumed twice repeats the state of `rng`.
+        self.boot_id = self.rng.next_u64() ^ self.clock.get_unix_ms();
         self.is_voter = false;
         self.takeover.end_claim();
         self.follower = FollowerState::default();
@@ -80,10 +85,14 @@ impl Replica {
         }
         self.promise_term(term);
         self.role = Role::Follower { leader, heard_ms: self.clock.get_ms() };
-        self.next_candidacy_ms = 0;
+        (self.next_candidacy_ms, self.own_term_begin) = (0, None);
         self.takeover.end_claim();
         // A pair's new ballot began with writes that this node was not asked to acknowledge.
         self.is_voter &= !self.is_pair() || term.ballot == self.log.get_last_position().term.ballot;
+        if self.is_conflicting_append(&append) {
+            self.follower.is_ack_due = true;
+            return;
+        }
 
         let follower = &mut self.follower;
         // New entries are acknowledged once they are durable. Anything else is answered at once.
@@ -99,6 +108,8 @@ impl Replica {
 
         let last_index = append.previous.index + append.entries.len() as u64;
         if self.log.merge(append.previous, append.entries) {
+            let own_checksum = self.log.get_checksum(append.previous.index);
+            follower.checksum_difference = own_checksum.map(|own| own ^ append.previous_checksum);
             // A recovery may have abandoned the committed entries after a shorter match.
             if last_index >= self.log.get_committed_index() {
                 follower.matched_index = follower.matched_index.max(last_index);
@@ -126,11 +137,13 @@ impl Replica {
             self.become_voter(durable_index);
             self.follower.is_ack_due = true;
         }
+        let matched_checksum = self.get_leader_checksum(self.follower.matched_index);
         let follower = &mut self.follower;
         if std::mem::take(&mut follower.is_ack_due) || durable_index > follower.acknowledged_index {
             follower.acknowledged_index = durable_index;
             let ack = Ack {
                 matched_index: follower.matched_index,
+                matched_checksum,
                 durable_index,
                 round: follower.round,
                 mismatch: follower.mismatch.take(),

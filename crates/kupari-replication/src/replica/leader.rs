@@ -65,7 +65,8 @@ impl Replica {
         self.log.install_bytes = state.len() as u64;
         let (snapshot, entries) = self.log.create_snapshot(state);
         progress.record_install(&self.log);
-        Some(Install { snapshot, entries, term: self.promised, recipient_boot_id })
+        let last_checksum = self.log.get_checksum(self.log.get_last_index())?;
+        Some(Install { snapshot, entries, last_checksum, term: self.promised, recipient_boot_id })
     }
 
     pub(super) fn become_leader(
@@ -82,6 +83,7 @@ impl Replica {
         self.become_voter(begin_index);
         let (is_recovery, is_restored) = (kind != ClaimKind::Takeover, kind == ClaimKind::Rollback);
         self.log.push(Entry { term, payload: Payload::BeginTerm { is_recovery, is_restored } });
+        self.own_term_begin = Some(self.log.get_last_position());
 
         self.exclusion.take_if(|exclusion| votes.contains_key(&exclusion.replica));
         self.exclusion.iter_mut().for_each(|exclusion| exclusion.index = begin_index);
@@ -121,6 +123,9 @@ impl Replica {
     }
 
     pub(super) fn handle_ack(&mut self, from: ReplicaId, state: NodeState, ack: Ack) {
+        if self.is_revert_revealed(&state, &ack) {
+            return self.restart_as_learner();
+        }
         let is_excluded = self.is_excluded(from);
         let is_counted = state.is_voter && !is_excluded;
         let Role::Leader(leadership) = &mut self.role else { return };

@@ -151,12 +151,14 @@ impl Progress {
             return None;
         }
         let previous = log.get_position(self.sent_index);
+        let previous_checksum = log.get_checksum(previous.index)?;
         self.sent_index += entries.len() as u64;
         self.sent_round = round;
         self.is_heartbeat_due = false;
         let offers_snapshot = self.is_admitted() && self.needs_snapshot;
         Some(Append {
             previous,
+            previous_checksum,
             entries,
             committed_index: log.get_committed_index(),
             round,

@@ -50,6 +50,7 @@ impl Replica {
         self.handle_ledger_relay(from, message.ledger_relay);
         self.check_sibling_ballot(&sender);
         self.observe_term(sender.promised);
+        self.discard_uncommitted_entries(&sender);
         if is_new_boot {
             self.restart_progress(from);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kupari_replication::{Entry, Payload, Position, StoredLog};
+use kupari_replication::{Entry, Payload, Position, StoredLog, Term};
 
 /// What is known about an entry that some leader created.
 struct Record {
@@ -34,6 +34,9 @@ pub struct Checker {
     /// The number of terms that began as a recovery.
     pub recovery_count: usize,
     pub term_count: usize,
+    /// The term of a leader that was resumed from a memory snapshot. It may repeat a position, but only the
+    /// first entry there may be applied.
+    pub reverted_term: Option<Term>,
 }
 
 fn get_data_length(entry: &Entry) -> usize {
@@ -79,6 +82,9 @@ impl Checker {
     /// Records that a leader added `entry` after `parent`, and returns its position.
     pub fn record_entry(&mut self, parent: Position, entry: &Entry) -> Position {
         let position = Position { term: entry.term, index: parent.index + 1 };
+        if self.reverted_term == Some(entry.term) && self.records.contains_key(&position) {
+            return position;
+        }
         let is_recovery = matches!(entry.payload, Payload::BeginTerm { is_recovery: true, .. });
         self.recovery_count += usize::from(is_recovery);
         self.term_count += usize::from(entry.term != parent.term);
@@ -97,7 +103,11 @@ impl Checker {
     pub fn check_applied(&self, parent: Position, entry: &Entry) -> Position {
         let position = Position { term: entry.term, index: parent.index + 1 };
         let record = &self.records[&position];
-        assert_eq!((record.parent, record.data_length), (parent, get_data_length(entry)));
+        assert_eq!(
+            (record.parent, record.data_length),
+            (parent, get_data_length(entry)),
+            "the applied entry differs from the first entry at {position:?}"
+        );
         assert!(!record.writers.is_empty(), "{position:?} was applied before it was durable");
         position
     }

@@ -4,6 +4,7 @@
 mod checker;
 mod cluster;
 mod fitness;
+mod memory_snapshot;
 mod migration;
 mod node;
 mod pair;

@@ -51,7 +51,7 @@ fn run_seed(node_count: usize, disk_faults: DiskFaults, seed: u64) -> Cluster {
     cluster
 }
 
-fn generate_load(cluster: &mut Cluster) {
+pub fn generate_load(cluster: &mut Cluster) {
     for leader in cluster.iter_leaders().collect::<Vec<_>>() {
         match cluster.rng.random_range(0..100) {
             0..4 => {
@@ -135,7 +135,7 @@ fn heal_faults(cluster: &mut Cluster) {
     }
 }
 
-fn get_seeds() -> Range<u64> {
+pub fn get_seeds() -> Range<u64> {
     let Ok(seeds) = std::env::var("KUPARI_SEEDS") else { return 0..150 };
     let (first, end) = seeds.split_once("..").expect("KUPARI_SEEDS must be FIRST..END");
     first.parse().unwrap()..end.parse().unwrap()

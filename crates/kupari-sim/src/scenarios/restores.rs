@@ -253,15 +253,15 @@ fn old_disk_and_lagging_node_do_not_erase_a_committed_write() -> Outcome {
     simulation.finish()
 }
 
-/// Has the only node of [`PAYER`] pay, reverts it to its state before that, and has it pay another payee.
-fn revert_to_snapshot(includes_memory: bool) -> Outcome {
+/// Has the leader of the `node_count` nodes of [`PAYER`] pay, reverts it to its state before that, and has it pay another payee.
+fn revert_to_snapshot(node_count: u8, includes_memory: bool) -> Outcome {
     let mut config = create_config(7, 0);
-    config.members[PAYER.index()].node_count = 1;
+    config.members[PAYER.index()].node_count = node_count;
     // The simulation is deterministic, so the second run is a copy of the first.
     let (mut simulation, mut snapshot) = (start_network(config.clone())?, start_network(config)?);
-    let host = simulation.get_hosts(PAYER)[0];
+    let host = simulation.find_leader(PAYER).unwrap();
     simulation.pay_and_wait(PAYER, PAYEE)?;
-    assert!(simulation.checker.permit_rollback(PAYER));
+    assert!(node_count > 1 || simulation.checker.permit_rollback(PAYER));
     if includes_memory {
         std::mem::swap(&mut simulation.hosts[host], &mut snapshot.hosts[host]);
         // Its connections are broken, and it opens new ones.
@@ -274,17 +274,23 @@ fn revert_to_snapshot(includes_memory: bool) -> Outcome {
     }
     let index = simulation.groups[PAYER.index()].client.add_payment(MemberId(3), 1);
     simulation.submit_payments(PAYER.index(), &[index]);
-    simulation.run_for(10_000)
+    simulation.run_for(10_000)?;
+    if node_count > 1 { simulation.finish() } else { Ok(()) }
+}
+
+#[test]
+fn leader_of_a_pair_or_trio_reverted_to_a_memory_snapshot_signs_no_conflicting_header() -> Outcome {
+    [2, 3].into_iter().try_for_each(|node_count| revert_to_snapshot(node_count, true))
 }
 
 #[test]
 fn node_reverted_to_a_disk_snapshot_signs_no_conflicting_header() -> Outcome {
-    revert_to_snapshot(false)
+    revert_to_snapshot(1, false)
 }
 
-/// A known issue: the snapshot includes the open session.
+/// Outside the fault model: the snapshot includes the open session, and no sibling has a later entry.
 #[test]
 #[should_panic(expected = "ConflictingSignatures")]
 fn node_reverted_to_a_memory_snapshot_signs_no_conflicting_header() {
-    revert_to_snapshot(true).unwrap();
+    revert_to_snapshot(1, true).unwrap();
 }
