@@ -4,6 +4,7 @@
 //! directory by falling back to an older state. After any error from the log or the history, drop
 //! both and open the directory again. `docs/storage.md` describes the files.
 
+mod abandoned_backup;
 mod backup;
 mod directory;
 mod discarded_log;
@@ -33,6 +34,7 @@ use kupari_types::ledger::ReplicaId;
 use kupari_types::{Digest, MemberId};
 
 use crate::Setup;
+pub use abandoned_backup::is_backup_abandoned;
 pub use backup::{
     BackupOptions, CopyPolicy, ExistingData, RestoreSummary, SYNC_TIMEOUT, create_backup,
     read_complete_log, restore_backup,

@@ -1,9 +1,11 @@
 # fixed:
 # fixed: --stopped
+# fixed: --node-by-node
 """The runbook's procedure "Restore a backup" brings back the backup's queue and metadata.
 
 Every node of member 0 loses its disk, and is started again with an empty directory, as its service unit would. The operator
 then runs each block of that procedure on every node in turn. --stopped leaves the nodes stopped until then.
+With --node-by-node, the operator first tries to restore each node while its siblings run, which must be refused.
 With --control, all nodes are stopped, restored and started together.
 """
 
@@ -34,6 +36,13 @@ def reproduce_bug():
         for node in nodes:
             node.replace_disk()
         if "--stopped" not in sys.argv:
+            start_member(network, 0)
+        for node in nodes if "--node-by-node" in sys.argv else []:
+            node.kill()
+            options = ["--config", node.config_file, "--backup-directory", backup_directory, "--replace"]
+            result = network.run_command("restore", *options)
+            if result.returncode == 0 or "stop all of the member's nodes" not in result.stderr:
+                return f"a restore beside running siblings exited with {result.returncode}: {result.stderr}"
             start_member(network, 0)
         if IS_CONTROL:
             restore_member(network, 0, backup_directory)

@@ -140,9 +140,12 @@ class Injector:
     def replace_disk(self, node, source, copies):
         print_log("  disk of", node.name, "becomes", source)
         if source == "backup":
-            result = self.cluster.run_command(
-                "restore", "--config", node.config_file, "--backup-directory", self.backups[node.member], "--replace"
-            )
+            options = ["--config", node.config_file, "--backup-directory", self.backups[node.member], "--replace"]
+            result = self.cluster.run_command("restore", *options)
+            if "would erase this backup" in result.stderr:
+                # On an empty disk, nothing shows that the backup is abandoned.
+                node.replace_disk()
+                result = self.cluster.run_command("restore", *options)
             if result.returncode:
                 self.record["violations"].append(("restore fails", result.stderr))
         else:

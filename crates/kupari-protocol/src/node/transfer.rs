@@ -247,6 +247,10 @@ impl<H: HistoryStore> Node<H> {
             // Pages from an earlier leader may be ahead of this one.
             return self.history.truncate(self.history_end);
         }
+        tracing::warn!(
+            is_restored = self.replica.is_log_restored(),
+            "erasing this node's log, because the member has continued without it since a rollback"
+        );
         self.replica.reset();
         (self.history_end, self.committed) =
             MemberState::from_snapshot(&self.committee, self.options.member, None)?;

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use kupari_node::Setup;
-use kupari_node::storage::{ExistingData, Identity, StorageError, restore_backup};
+use kupari_node::storage::{
+    ExistingData, Identity, StorageError, is_backup_abandoned, restore_backup,
+};
 
 use crate::interruption::run_interruptible;
 use crate::sibling_probe::find_running_sibling;
@@ -31,6 +33,15 @@ pub fn run(args: Args) -> Result<()> {
     setup.verify_network()?;
     let running_sibling = find_running_sibling(&setup)?;
     let (identity, data_directory) = (Identity::from(&setup), setup.config.data_directory.clone());
+    if let Some(sibling) = running_sibling
+        && is_backup_abandoned(&args.backup_directory, &data_directory)
+    {
+        bail!(
+            "node {sibling} is running and would erase this backup's queue and metadata, which the \
+             member has lost; stop all of the member's nodes, restore the backup on each, and only \
+             then start them"
+        );
+    }
     let existing_data = if args.replace { ExistingData::MoveAside } else { ExistingData::Refuse };
     let summary = run_interruptible(move |cancellation| {
         let (source, destination) = (&args.backup_directory, &setup.config.data_directory);
