@@ -15,6 +15,9 @@ use crate::reports::Reports;
 
 /// The largest number of calls that wait for the core to take them.
 const CALL_QUEUE_CAPACITY: usize = 4_096;
+/// What a node waits for while [`LocalStatus::is_requeueing`].
+pub(crate) const REQUEUE_REASON: &str =
+    "this node to requeue the payments of the log that it has given up";
 
 /// A [`Request`] on its way to the core.
 pub struct Call {

@@ -14,6 +14,7 @@ mod capacity;
 mod lookups;
 mod queue_changes;
 pub(crate) mod request;
+mod requeue;
 mod submit;
 mod unbacked_failures;
 mod views;
@@ -50,6 +51,7 @@ use cancellations::{Cancellations, needs_backup};
 use capacity::ReservedFunds;
 use lookups::Lookups;
 use queue_changes::{cancel_payment, confirm_payment, reconcile_payee};
+use requeue::requeue_payments;
 use submit::Submit;
 use unbacked_failures::UnbackedFailures;
 use views::{create_listing, find_id_failures, get_balance, get_payment, get_receipt};
@@ -147,7 +149,7 @@ fn is_allowed_in_recovery(request: &Request, stage: Recovery) -> bool {
         Request::Queue(QueueRequest::Submit { .. })
         | Request::Queue(QueueRequest::SubmitWithQuotedKey { .. })
         | Request::Queue(QueueRequest::SubmitChecked { .. })
-        | Request::Queue(QueueRequest::Requeue(_))
+        | Request::Queue(QueueRequest::Requeue { .. })
         | Request::Queue(QueueRequest::GetPayment { .. })
         | Request::Queue(QueueRequest::Cancel { .. })
         | Request::Queue(QueueRequest::Confirm { .. })
@@ -174,7 +176,7 @@ fn check_spellings(
     };
     match request {
         Request::Queue(QueueRequest::Submit { payments, .. })
-        | Request::Queue(QueueRequest::Requeue(payments)) => {
+        | Request::Queue(QueueRequest::Requeue { payments, .. }) => {
             payments.iter().try_for_each(|payment| check_id(&payment.remittance.id))
         }
         Request::Queue(QueueRequest::SubmitChecked { payment, .. }) => {
@@ -253,19 +255,9 @@ impl Clients {
             Request::Queue(QueueRequest::Submit { payments, .. }) => {
                 Work::Submit(Submit::accept(step, committed, &mut self.reserved_funds, payments)?)
             }
-            Request::Queue(QueueRequest::Requeue(mut payments)) => {
-                // A reconciliation removes the range that would identify a paid one as a duplicate.
-                payments.retain(|payment| !step.state().was_reconciled(payment.payee));
-                // Failing it again while ids are forgotten would make it a possible duplicate.
-                payments.retain(|payment| {
-                    step.working
-                        .failure_key
-                        .find_failure(step.state(), &payment.remittance.id)
-                        .is_none()
-                });
-                let (funds, create_record) =
-                    (&mut self.reserved_funds, PaymentsRecord::AcceptUnconfirmed);
-                Work::Submit(Submit::accept_with(step, committed, funds, payments, create_record)?)
+            Request::Queue(QueueRequest::Requeue { payments, failure_count }) => {
+                let funds = &mut self.reserved_funds;
+                Work::Submit(requeue_payments(step, committed, funds, payments, failure_count)?)
             }
             Request::Queue(QueueRequest::SubmitWithQuotedKey {
                 mut payment, quoted_key, ..

@@ -1,12 +1,13 @@
 # fixed:
 # fixed: --reconciled
-# open: --reconciled --scheduled-withdrawal
+# fixed: --reconciled --scheduled-withdrawal
 """The queue of a discarded log must not revive a payment that was paid or cancelled after that log ended.
 
 A member's only node queues four payments and is copied. It then cancels one and pays two, of which one is a withdrawal, whose id no payee
 returns. The copy starts without its history and its index, and a client confirms every id. With `--reconciled`, the copy is a pair's
 follower, which returns only after its sibling has lost its disk and an operator has reconciled the withdrawal.
-With `--scheduled-withdrawal` too, the unfinished payment is to that reconciled payee.
+With `--scheduled-withdrawal` too, the unfinished payment is to that reconciled payee. The member cannot tell it from the
+paid withdrawal, so it must refuse both as possible duplicates.
 """
 
 from support.operator_commands import run_node_command
@@ -52,7 +53,9 @@ def reproduce_bug() -> str | None:
         node.replace_disk(copy_directory, is_volume_snapshot=False)
         start_member(cluster, 0)
         timeout = 10 if PAYEES["scheduled"] == "ledger" else 30
-        if not wait_until(lambda: get_payment(node, "scheduled").get("waiting_on") == "confirmation", timeout):
+        is_refused = PAYEES["scheduled"] == "ledger"
+        field, value = ("refusal_reason", "possible_duplicate") if is_refused else ("waiting_on", "confirmation")
+        if not wait_until(lambda: get_payment(node, "scheduled").get(field) == value, timeout):
             return f"the unfinished payment is {get_payment(node, 'scheduled')}"
 
         for payment_id in PAYEES:
@@ -66,8 +69,8 @@ def reproduce_bug() -> str | None:
         expected = [
             "not_found" if IS_RECONCILED else "not_ready",
             "saved",
-            "not_found" if IS_RECONCILED else "refused",
-            "queued",
+            "refused",
+            "refused" if is_refused else "queued",
         ]
         if not wait_until(lambda: list_statuses() == expected, 30):
             return f"{list(PAYEES)} are {list_statuses()}, expected {expected}"

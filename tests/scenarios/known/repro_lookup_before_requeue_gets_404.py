@@ -1,4 +1,3 @@
-# open:
 """A queued payment gets 404 after its node has given up its log, until that log's queue is accepted again.
 
 The member has only received payments, so no forgotten id turns that answer into 503. With --control, it keeps its history and its index.

@@ -1,7 +1,7 @@
 # fixed: --lost-node
 # open:
-# open: --reconciled
-# open: --volume-snapshot
+# fixed: --reconciled
+# fixed: --volume-snapshot
 """An accepted payment on a trio's one intact node survives an abandoned log with a higher ballot.
 
 The set-up is that of `abandoned_backup_outranks_intact_logs --one-intact`. By default, the abandoned backup has the same id with another

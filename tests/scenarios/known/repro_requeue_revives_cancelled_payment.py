@@ -1,4 +1,3 @@
-# open:
 """The requeue of an outranked log does not revive a cancelled payment. Every clock is correct.
 
 Node 0 has a volume snapshot with a queued payment. A client cancels that payment, 40,000 others expire, and the member loses its disks.

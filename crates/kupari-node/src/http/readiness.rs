@@ -13,11 +13,10 @@ use super::error::create_problem_response;
 use super::extract::Query;
 use super::health::get_shared_status;
 use super::request_log::get_request_id;
-use crate::handle::LocalStatus;
+use crate::handle::{LocalStatus, REQUEUE_REASON};
 
 /// Why a leader with damaged history is unready while no sibling repairs it.
 const UNREPAIRABLE_REASON: &str = "an intact copy of this node's damaged history";
-const REQUEUE_REASON: &str = "this node to requeue the payments of the log that it has given up";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

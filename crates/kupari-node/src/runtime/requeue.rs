@@ -11,7 +11,7 @@ use kupari_protocol::MemberState;
 use kupari_protocol::api::{PaymentError, PaymentRequest, QueueRequest, Request, Response};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use tracing::{debug, error, info};
+use tracing::{debug, error, info, warn};
 
 use crate::Setup;
 use crate::handle::NodeHandle;
@@ -29,28 +29,35 @@ pub(super) async fn requeue_discarded_log(setup: Arc<Setup>, node: NodeHandle) {
 
 async fn requeue_payments(setup: Arc<Setup>, node: NodeHandle) -> Result<()> {
     let data_directory = setup.config.data_directory.clone();
-    let payments = spawn_blocking(move || read_unfinished_payments(&setup)).await??;
+    let (payments, failure_count) =
+        spawn_blocking(move || read_unfinished_payments(&setup)).await??;
     let mut rejected_count = 0;
     for chunk in payments.chunks(CHUNK_PAYMENT_COUNT) {
         let results = loop {
-            match node.call(Request::Queue(QueueRequest::Requeue(chunk.to_vec()))).await {
+            let request = QueueRequest::Requeue { payments: chunk.to_vec(), failure_count };
+            match node.call(Request::Queue(request)).await {
                 Ok(Response::Submitted(results)) => break results,
                 result => debug!(error = ?result.err(), "cannot requeue payments yet"),
             }
             sleep(RETRY_DELAY).await;
         };
-        rejected_count +=
-            results.iter().filter(|row| **row == Err(PaymentError::QueueFull)).count();
+        for error in results.into_iter().filter_map(Result::err) {
+            match error {
+                PaymentError::QueueFull => rejected_count += 1,
+                error => warn!(?error, "cannot requeue a payment of the discarded log"),
+            }
+        }
     }
     anyhow::ensure!(rejected_count == 0, "the queue has no capacity for {rejected_count} of them");
     info!(payment_count = payments.len(), "requeued the payments of the discarded log");
     Ok(spawn_blocking(move || remove_discarded_log(&data_directory)).await??)
 }
 
-fn read_unfinished_payments(setup: &Setup) -> Result<Vec<PaymentRequest>> {
+/// Returns the discarded log's unfinished payments, and its number of failed ids.
+fn read_unfinished_payments(setup: &Setup) -> Result<(Vec<PaymentRequest>, u64)> {
     let Some(stored) = read_discarded_log(&setup.config.data_directory, setup.into())? else {
-        return Ok(Vec::new());
+        return Ok((Vec::new(), 0));
     };
     let state = MemberState::from_stored_log(&setup.committee, setup.member, &stored)?;
-    Ok(state.list_unfinished_payments())
+    Ok((state.list_unfinished_payments(), state.get_failure_count()))
 }

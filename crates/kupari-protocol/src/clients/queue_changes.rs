@@ -12,8 +12,7 @@ use crate::payments::batch_builder::BatchBuilder;
 use crate::payments::failures::decide_failure;
 use crate::payments::id_registry::MAX_NORMALIZED_ID_BYTES;
 use crate::payments::record::PaymentsRecord;
-use crate::state::Committed;
-use crate::state::Stage;
+use crate::state::{Committed, Stage};
 use crate::step::Step;
 
 /// Cancels a queued payment, unless the chain may contain it after a restore.
@@ -29,6 +28,7 @@ pub(super) fn cancel_payment(
     let (state, id_state) = (step.state(), step.working.ids.resolve_id(committed.history, id)?);
     if id_state == IdState::Unused && id.len() <= MAX_NORMALIZED_ID_BYTES {
         step.record(PaymentsRecord::CancelId(id.to_owned()));
+        log_uncertainty_marker(step, id);
     } else if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && !state.is_failure_deferred(&payment.request)
         && (may_cancel_withdrawal || payment.request.payee != step.committee.ledger_payee())
@@ -54,6 +54,13 @@ fn log_repeated_cancellation(step: &mut Step, id: &str) {
     let failed_id = step.working.failure_key.compute_failed_id(id, Failure::Cancelled);
     if !step.state().get_failure_log(step.member).ids.contains(&failed_id) {
         step.record(PaymentsRecord::LogFailedId(failed_id));
+        log_uncertainty_marker(step, id);
+    }
+}
+
+fn log_uncertainty_marker(step: &mut Step, id: &str) {
+    if let Some(marker) = step.working.failure_key.find_uncertainty_marker(step.state(), id) {
+        step.record(PaymentsRecord::LogFailedId(marker));
     }
 }
 

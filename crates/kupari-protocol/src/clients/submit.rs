@@ -12,8 +12,7 @@ use crate::history::query::OwnPayment;
 use crate::history::{AcceptedPayment, IdState};
 use crate::payments::failures::decide_failure;
 use crate::payments::record::PaymentsRecord;
-use crate::state::Committed;
-use crate::state::MemberState;
+use crate::state::{Committed, MemberState};
 use crate::step::Step;
 
 /// This many payments are worth a sync of their own. They would otherwise lengthen the one that
@@ -141,7 +140,7 @@ impl Submit {
 }
 
 /// Records `payment`, whose id has already failed.
-fn accept_as_failed(step: &mut Step, payment: &Arc<AcceptedPayment>, failure: Failure) {
+pub(super) fn accept_as_failed(step: &mut Step, payment: &Arc<AcceptedPayment>, failure: Failure) {
     step.working.ids.note_accepted(payment.id());
     step.record(PaymentsRecord::Accept(vec![payment.clone()]));
     let state = step.state();

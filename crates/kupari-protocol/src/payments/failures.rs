@@ -50,7 +50,11 @@ pub(crate) fn finish_failures(step: &mut Step, committed: &MemberState) {
     let records: Vec<_> = (iter_due_failures(committed).take(MAX_UNCOMMITTED_FAILURES))
         .filter_map(|queue_index| {
             let failure = *state.decided_failures().get(&queue_index)?;
-            (!state.is_failure_deferred(&state.outbox().queue()[&queue_index].request)).then(|| {
+            let payment = &state.outbox().queue()[&queue_index];
+            (!state.is_failure_deferred(&payment.request)).then(|| {
+                if context.failure_key.is_certain_failure(state, payment.id(), failure) {
+                    return PaymentsRecord::RepeatFailure(queue_index, failure);
+                }
                 PaymentsRecord::Fail(queue_index, holds.qualify_failure(queue_index, failure))
             })
         })

@@ -49,6 +49,8 @@ define_tagged_enum! {
         AcceptUnconfirmed(Vec<Arc<AcceptedPayment>>) = 54,
         /// Sets or removes the claims of these queued payments.
         UpdateClaims(Vec<(QueueIndex, Option<TimedClaim>)>) = 58,
+        /// A `Fail` of an id that failed in the same way before a rollback, and so is no duplicate.
+        RepeatFailure(QueueIndex, Failure) = 120,
     }
 }
 
@@ -69,6 +71,9 @@ impl MemberState {
             }
             PaymentsRecord::Fail(queue_index, failure) => {
                 self.fail_payment(*queue_index, *failure, history)
+            }
+            &PaymentsRecord::RepeatFailure(queue_index, failure) => {
+                self.record_failure(queue_index, failure, history)
             }
             &PaymentsRecord::DecideFailure(queue_index, failure) => {
                 self.payments.decided_failures.insert(queue_index, failure);

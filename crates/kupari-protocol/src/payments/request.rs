@@ -68,8 +68,13 @@ define_tagged_enum! {
             wait_ms: u32,
         } = 16,
         /// A [`QueueRequest::Submit`] of the unfinished payments of a log that a node has given up. Each one
-        /// with a new id gets [`HoldReason::Confirmation`], like a payment of a restored queue. Those to a
-        /// reconciled payee or with a backed-up failure are dropped, and have no result.
-        Requeue(Vec<PaymentRequest>) = 17,
+        /// with a new id gets [`HoldReason::Confirmation`], like a payment of a restored queue. One that
+        /// may have finished since, under a forgotten id, is refused as a possible duplicate, and has no result.
+        Requeue {
+            /// The payments, in their order of acceptance.
+            payments: Vec<PaymentRequest>,
+            /// The number of ids that had failed when that log ended.
+            failure_count: u64,
+        } = 17,
     }
 }

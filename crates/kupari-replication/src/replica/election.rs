@@ -32,7 +32,7 @@ pub(super) type Votes = BTreeMap<ReplicaId, NodeState>;
 /// A sibling's latest statement that it has no leader.
 #[derive(Debug)]
 pub(super) struct PreVote {
-    state: NodeState,
+    pub state: NodeState,
     is_mutual: bool,
     received_ms: u64,
 }

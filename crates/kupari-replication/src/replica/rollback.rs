@@ -94,9 +94,15 @@ impl Replica {
     }
 
     /// Notes a vote for `candidate`. A restored log of another ballot may be from an abandoned history.
+    /// So may an unnoticed copy, if it wins a recovery in which the third node has no intact log.
     pub(super) fn note_candidate_log(&mut self, candidate: &NodeState) {
         let last = self.log.get_last_position();
-        self.is_log_outranked |= candidate.is_restored
+        let pre_votes =
+            self.siblings.values().filter_map(|sibling| Some(sibling.pre_vote.as_ref()?.state));
+        let intact_count =
+            pre_votes.filter(|state| !state.is_restored && state.last.index > 0).count();
+        let is_uncorroborated = !candidate.is_voter && intact_count < 2;
+        self.is_log_outranked |= (candidate.is_restored || is_uncorroborated)
             && candidate.last.term.ballot > last.term.ballot
             && last.index > 0
             && self.log_origin == LogOrigin::Intact;

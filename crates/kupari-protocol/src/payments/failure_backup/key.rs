@@ -15,6 +15,9 @@ use crate::state::MemberState;
 static FAILURES: LazyLock<Vec<Failure>> =
     LazyLock::new(|| (0..).map_while(|code| decode(&[code]).ok()).collect());
 
+/// The code of an unused id's cancellation while ids are forgotten, so that it may have been paid.
+const UNCERTAIN_CANCELLATION_CODE: u8 = u8::MAX;
+
 pub(crate) struct FailureKey(pub Digest);
 
 impl FailureKey {
@@ -32,6 +35,22 @@ impl FailureKey {
         let create_entry = (!recovered_ids.is_empty()).then(|| self.hash_id(id))?;
         let mut failures = (0..).zip(&*FAILURES);
         Some(*failures.find(|&(code, _)| recovered_ids.contains(&create_entry(code)))?.1)
+    }
+
+    /// Returns whether `id` ended with `failure` before a rollback, and was certainly unpaid then.
+    pub fn is_certain_failure(&self, state: &MemberState, id: &str, failure: Failure) -> bool {
+        self.find_failure(state, id) == Some(failure)
+            && !state.recovered_failed_ids().contains(&self.compute_uncertainty_marker(id))
+    }
+
+    /// Returns the entry that must follow a cancellation of `id` if `state` may have forgotten its payment.
+    /// The log evicts its oldest entry, so it never retains the cancellation without the marker.
+    pub fn find_uncertainty_marker(&self, state: &MemberState, id: &str) -> Option<FailedId> {
+        state.has_forgotten_ids().then(|| self.compute_uncertainty_marker(id))
+    }
+
+    fn compute_uncertainty_marker(&self, id: &str) -> FailedId {
+        self.hash_id(id)(UNCERTAIN_CANCELLATION_CODE)
     }
 
     pub fn find_failed_id(&self, entry: &HistoryEntry) -> Option<FailedId> {

@@ -60,7 +60,7 @@ impl FailureLog {
         self.ids.len() as u64 == self.end.count.min(capacity as u64)
     }
 
-    fn get_start_count(&self) -> u64 {
+    pub(crate) fn get_start_count(&self) -> u64 {
         self.end.count - self.ids.len() as u64
     }
 

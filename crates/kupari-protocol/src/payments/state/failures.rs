@@ -43,6 +43,17 @@ impl MemberState {
         self.payments.failures.has_gap
     }
 
+    /// Returns the number of entries that the member's own log of failed ids has ever had.
+    pub fn get_failure_count(&self) -> u64 {
+        self.get_failure_log(self.member).end.count
+    }
+
+    /// Returns whether a failure after the first `count` may be in neither the history nor that log.
+    pub(crate) fn may_lack_failures_after(&self, count: u64) -> bool {
+        (self.has_forgotten_failures() || self.was_reconciled(self.member))
+            && count < self.get_failure_log(self.member).get_start_count()
+    }
+
     pub(crate) fn log_failed_id(&mut self, id: FailedId) {
         let capacity = self.get_failure_capacity();
         self.payments.failures.logs.entry(self.member).or_default().push(id, capacity);

@@ -23,9 +23,19 @@ impl MemberState {
         failure: Failure,
         history: &mut HistorySink<'_>,
     ) {
-        let payment = self.remove_queued_payment(queue_index);
+        let payment = &self.outbox().queue()[&queue_index];
         let is_possible_duplicate = self.is_possible_duplicate(&payment.request);
         let failure = if is_possible_duplicate { Failure::PossibleDuplicate } else { failure };
+        self.record_failure(queue_index, failure, history);
+    }
+
+    pub(crate) fn record_failure(
+        &mut self,
+        queue_index: u64,
+        failure: Failure,
+        history: &mut HistorySink<'_>,
+    ) {
+        let payment = self.remove_queued_payment(queue_index);
         history.push(self.time_ms, || HistoryBody::Failed(Arc::unwrap_or_clone(payment), failure));
     }
 

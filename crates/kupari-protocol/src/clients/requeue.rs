@@ -1,0 +1,44 @@
+//! Accepts the unfinished payments of a log that a node has discarded.
+//!
+//! Any of them may have been paid or cancelled after that log ended. A payment is queued only if the
+//! member could still recognize that. Otherwise it is refused, which its client sees in the feed.
+
+use std::io;
+use std::sync::Arc;
+
+use super::capacity::ReservedFunds;
+use super::submit::{Submit, accept_as_failed};
+use crate::api::{Failure, PaymentRequest};
+use crate::history::{AcceptedPayment, IdState};
+use crate::leader::Committed;
+use crate::payments::record::PaymentsRecord;
+use crate::step::context::Context;
+
+/// Requeues the `payments` of a log that ended after `failure_count` failed ids.
+pub(super) fn requeue_payments(
+    context: &mut Context,
+    committed: &mut Committed<'_>,
+    reserved_funds: &mut ReservedFunds,
+    payments: Vec<PaymentRequest>,
+    failure_count: u64,
+) -> io::Result<Submit> {
+    let may_be_cancelled = context.state().may_lack_failures_after(failure_count);
+    let mut requeued = Vec::new();
+    for mut request in payments {
+        let id = &mut request.remittance.id;
+        if context.failure_key.find_failure(context.state(), id).is_some() {
+            continue;
+        }
+        // A reconciliation removes the range that would identify a paid one as a duplicate.
+        if (may_be_cancelled || context.state().was_reconciled(request.payee))
+            && context.ids.resolve_id(committed.history, id)? == IdState::Unused
+        {
+            let payment = AcceptedPayment { request, accepted_at_ms: context.get_timestamp_ms() };
+            accept_as_failed(context, &Arc::new(payment), Failure::PossibleDuplicate);
+        } else {
+            requeued.push(request);
+        }
+    }
+    let create_record = PaymentsRecord::AcceptUnconfirmed;
+    Submit::accept_with(context, committed, reserved_funds, requeued, create_record)
+}
