@@ -10,35 +10,35 @@ use super::capacity::ReservedFunds;
 use super::submit::{Submit, accept_as_failed};
 use crate::api::{Failure, PaymentRequest};
 use crate::history::{AcceptedPayment, IdState};
-use crate::leader::Committed;
 use crate::payments::record::PaymentsRecord;
-use crate::step::context::Context;
+use crate::state::Committed;
+use crate::step::Step;
 
 /// Requeues the `payments` of a log that ended after `failure_count` failed ids.
 pub(super) fn requeue_payments(
-    context: &mut Context,
+    step: &mut Step,
     committed: &mut Committed<'_>,
     reserved_funds: &mut ReservedFunds,
     payments: Vec<PaymentRequest>,
     failure_count: u64,
 ) -> io::Result<Submit> {
-    let may_be_cancelled = context.state().may_lack_failures_after(failure_count);
+    let may_be_cancelled = step.state().may_lack_failures_after(failure_count);
     let mut requeued = Vec::new();
     for mut request in payments {
         let id = &mut request.remittance.id;
-        if context.failure_key.find_failure(context.state(), id).is_some() {
+        if step.working.failure_key.find_failure(step.state(), id).is_some() {
             continue;
         }
         // A reconciliation removes the range that would identify a paid one as a duplicate.
-        if (may_be_cancelled || context.state().was_reconciled(request.payee))
-            && context.ids.resolve_id(committed.history, id)? == IdState::Unused
+        if (may_be_cancelled || step.state().was_reconciled(request.payee))
+            && step.working.ids.resolve_id(committed.history, id)? == IdState::Unused
         {
-            let payment = AcceptedPayment { request, accepted_at_ms: context.get_timestamp_ms() };
-            accept_as_failed(context, &Arc::new(payment), Failure::PossibleDuplicate);
+            let payment = AcceptedPayment { request, accepted_at_ms: step.get_timestamp_ms() };
+            accept_as_failed(step, &Arc::new(payment), Failure::PossibleDuplicate);
         } else {
             requeued.push(request);
         }
     }
     let create_record = PaymentsRecord::AcceptUnconfirmed;
-    Submit::accept_with(context, committed, reserved_funds, requeued, create_record)
+    Submit::accept_with(step, committed, reserved_funds, requeued, create_record)
 }

@@ -52,7 +52,7 @@ pub(crate) fn finish_failures(step: &mut Step, committed: &MemberState) {
             let failure = *state.decided_failures().get(&queue_index)?;
             let payment = &state.outbox().queue()[&queue_index];
             (!state.is_failure_deferred(&payment.request)).then(|| {
-                if context.failure_key.is_certain_failure(state, payment.id(), failure) {
+                if step.working.failure_key.is_certain_failure(state, payment.id(), failure) {
                     return PaymentsRecord::RepeatFailure(queue_index, failure);
                 }
                 PaymentsRecord::Fail(queue_index, holds.qualify_failure(queue_index, failure))
