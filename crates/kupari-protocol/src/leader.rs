@@ -35,6 +35,7 @@ use crate::feed::Feed;
 use crate::feed::stalls::FeedStalls;
 use crate::history::HistoryEntry;
 use crate::message::{AggregationMessage, Bundle};
+use crate::migration::failed_ids::FailedIdImporter;
 use crate::migration::feed_correction::FeedCorrector;
 use crate::node_io::Origin;
 use crate::payer::Payer;
@@ -58,6 +59,7 @@ pub(crate) struct Leader {
     catch_up: CatchUp,
     feed: Feed,
     feed_corrector: FeedCorrector,
+    failed_id_importer: FailedIdImporter,
     seals: Seals,
     clients: Clients,
     jobs: JobQueue,
@@ -86,6 +88,7 @@ impl Leader {
             catch_up: CatchUp::new(&mut step),
             feed: Feed::new(&mut step),
             feed_corrector: FeedCorrector::default(),
+            failed_id_importer: FailedIdImporter::default(),
             clients: Clients::new(term),
             jobs: JobQueue::new(member_count),
             settlement_stall: None,
@@ -248,6 +251,11 @@ impl Leader {
         self.feed.statements.advance(step);
         self.feed.checkpointer.advance(step, committed)?;
         self.feed_corrector.advance(step, committed)?;
+        self.failed_id_importer.advance(
+            step,
+            committed.history,
+            &mut self.payments.failure_backup,
+        )?;
         self.payer.advance(
             step,
             &self.chain,

@@ -4,6 +4,7 @@
 //! from `MemberState::new`, so a new field needs no change here.
 
 mod abstention;
+pub(crate) mod failed_ids;
 pub(crate) mod feed_correction;
 pub(crate) mod record;
 mod v2;
@@ -14,6 +15,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use kupari_types::Committee;
+use kupari_types::ledger::Lineage;
 
 use crate::chain::released::keep_headers;
 use crate::migration::record::MigrationRecord;
@@ -41,4 +43,10 @@ pub(crate) fn upgrade_state(step: &mut Step) {
     let chains = step.committee.members().map(|payer| step.state().get_locked_chain(payer));
     let unaudited_locks = chains.filter_map(|chain| chain.overtaken.as_deref().cloned()).collect();
     keep_headers(step, unaudited_locks);
+}
+
+/// Returns whether `state` shows that release 0.1.0 founded the network. Only its blocks have the run id 0.
+fn is_founded_by_first_release(state: &MemberState) -> bool {
+    let lineage = &state.ledger().lineage;
+    *lineage != Lineage::default() && lineage.get_block_id(1).run_id == 0
 }

@@ -1,4 +1,3 @@
-# open:
 """After a rollback, each confirmation takes CPU time in proportion to the length of the queue.
 
 Two members are restored, with a short and a long queue of scheduled payments. With `--control` both queues are short.

@@ -1,6 +1,6 @@
 # fixed:
 # fixed: --restore
-# open: --not-repeated
+# fixed: --not-repeated
 """An id is cancelled before the upgrade, and again after it (200 both times). The member then loses its disk, and a retry is paid.
 
 Needs KUPARI_OLD_BINARY. `--restore` restores a backup from before the cancellation instead of starting with an empty disk.

@@ -70,8 +70,12 @@ pub(super) fn confirm_payment(step: &mut Step, batch_builder: &mut BatchBuilder,
     if let Some((payment, Stage::Queued(queue_index))) = state.outbox().find(id)
         && state.get_holds().find_reason(queue_index, &payment.request).is_some()
     {
+        let failure = step.working.failure_key.find_failure(state, id);
         step.record(PaymentsRecord::ConfirmPayment(queue_index));
-        batch_builder.reset();
+        match failure {
+            Some(failure) => decide_failure(step, queue_index, failure),
+            None => batch_builder.handle_confirmation(queue_index),
+        }
     }
 }
 

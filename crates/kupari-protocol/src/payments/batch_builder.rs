@@ -32,7 +32,7 @@ const RESCANNED_PAYMENTS_PER_MS: u64 = 500;
 /// the claims are replicated: a new leader builds the rest again. A payment that has left the queue stays
 /// in it until it is reached, or until such entries outnumber the others.
 ///
-/// A held payment drops out of the index, and [`BatchBuilder::reset`] brings it back.
+/// A held payment drops out of the index, until its confirmation or [`BatchBuilder::reset`].
 #[derive(Default)]
 pub(crate) struct BatchBuilder {
     /// The payments from this queue index on are in none of the next three collections yet.
@@ -50,6 +50,8 @@ pub(crate) struct BatchBuilder {
     /// Due, and passed over for lack of funds under [`FundsPolicy::Queue`].
     unfunded: Vec<Candidate>,
     smallest_unfunded: Option<u64>,
+    /// The payments that a scan has dropped because they were held.
+    held_indexes: BTreeSet<QueueIndex>,
     /// The payments from this queue index on are not in `expiries` yet. Most never get there.
     first_without_expiry: QueueIndex,
     expiries: Timers,
@@ -149,6 +151,14 @@ impl BatchBuilder {
         ready.retain(|candidate| candidate.claim.is_some());
         let retained_indexes = ready.iter().map(|candidate| candidate.queue_index).collect();
         *self = Self { ready, retained_indexes, ready_offset_ms, funds_check, ..Self::default() };
+    }
+
+    /// Returns the payment at `queue_index` to the index, if a hold has removed it.
+    pub fn handle_confirmation(&mut self, queue_index: QueueIndex) {
+        if self.held_indexes.remove(&queue_index) {
+            self.scheduled.push(0, queue_index);
+            self.next_scan_ms = 0;
+        }
     }
 
     /// Returns whether a payment is due, and was passed over for lack of funds.
@@ -331,7 +341,7 @@ impl BatchBuilder {
             } else if let Some(failure) = find_failure(step, time.earliest_ms, payment) {
                 failures.push((queue_index, failure));
             } else if holds.find_reason(queue_index, request).is_some() {
-                continue;
+                self.held_indexes.insert(queue_index);
             } else if let Some(failure) = step.working.failure_key.find_failure(state, payment.id())
             {
                 // No confirmation overrides a failure from before a rollback.
@@ -450,6 +460,9 @@ impl BatchBuilder {
             if heap.len() > 2 * queue.len() {
                 heap.retain(|Reverse((_, queue_index))| queue.contains_key(queue_index));
             }
+        }
+        if self.held_indexes.len() > 2 * queue.len() {
+            self.held_indexes.retain(|queue_index| queue.contains_key(queue_index));
         }
         if self.unfunded.len() > 2 * queue.len() {
             self.unfunded.retain(|candidate| queue.contains_key(&candidate.queue_index));

@@ -51,6 +51,8 @@ define_tagged_enum! {
         UpdateClaims(Vec<(QueueIndex, Option<TimedClaim>)>) = 58,
         /// A `Fail` of an id that failed in the same way before a rollback, and so is no duplicate.
         RepeatFailure(QueueIndex, Failure) = 120,
+        /// Notes that the log of failed ids has those of data versions 2 and 3.
+        FinishFailedIdImport = 121,
     }
 }
 
@@ -91,6 +93,7 @@ impl MemberState {
             PaymentsRecord::SetBackedUpFailureCount(count) => {
                 self.payments.backed_up_failure_count = *count
             }
+            PaymentsRecord::FinishFailedIdImport => self.payments.has_imported_failed_ids = true,
             PaymentsRecord::LogFailedId(id) => self.log_failed_id(*id),
             PaymentsRecord::StoreFailedIds(owner, suffix) => self.store_failed_ids(*owner, suffix),
             PaymentsRecord::RecoverFailedIds(copy) => self.recover_failed_ids(copy),

@@ -40,6 +40,8 @@ pub(crate) struct PaymentsState {
     pub decided_failures: BTreeMap<QueueIndex, Failure>,
     /// The length of the prefix of the member's log of failed ids that a quorum is known to have.
     pub backed_up_failure_count: u64,
+    /// Whether that log has the ids that failed under data version 2 or 3.
+    pub has_imported_failed_ids: bool,
     pub omitted_payments: OmittedPayments,
     /// The result of the leader's latest scan of the queue.
     pub claims: BTreeMap<QueueIndex, TimedClaim>,

@@ -54,12 +54,13 @@ impl FailureKey {
     }
 
     pub fn find_failed_id(&self, entry: &HistoryEntry) -> Option<FailedId> {
-        let (id, failure) = match &entry.body {
-            HistoryBody::Failed(payment, failure) => (payment.id(), *failure),
-            HistoryBody::CancelledId(id) => (id.as_str(), Failure::Cancelled),
-            _ => return None,
-        };
-        Some(self.compute_failed_id(id, failure))
+        find_entry_failure(entry).map(|(id, failure)| self.compute_failed_id(id, failure))
+    }
+
+    /// Like [`Self::find_failed_id`], with the marker of a failure whose id may have been paid.
+    pub fn find_uncertain_failed_ids(&self, entry: &HistoryEntry) -> Option<[FailedId; 2]> {
+        let (id, failure) = find_entry_failure(entry)?;
+        Some([self.compute_failed_id(id, failure), self.compute_uncertainty_marker(id)])
     }
 
     pub fn compute_failed_id(&self, id: &str, failure: Failure) -> FailedId {
@@ -69,5 +70,13 @@ impl FailureKey {
     /// `u32::MAX` is the length of no id, so no tag is the hash of one.
     pub(super) fn compute_tag(&self, log: &FailureLog) -> Digest {
         Digest::compute(Domain::MemberSecret, &(self.0, u32::MAX, log.end, &log.ids))
+    }
+}
+
+fn find_entry_failure(entry: &HistoryEntry) -> Option<(&str, Failure)> {
+    match &entry.body {
+        HistoryBody::Failed(payment, failure) => Some((payment.id(), *failure)),
+        HistoryBody::CancelledId(id) => Some((id, Failure::Cancelled)),
+        _ => None,
     }
 }
