@@ -26,12 +26,14 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [Links in the simulator](decisions/link-model.md)
 - [Load from several machines, and a directory per host](decisions/load-machines.md)
 - [The member as a state machine, and the holes found while designing it](decisions/member-state-machine.md)
+- [A leader that is resumed from a memory snapshot](decisions/memory-snapshots.md)
 - [Nodes that fail only partly, and nodes that exist twice](decisions/node-fitness.md)
 - [Payment files that pay right or not at all](decisions/payment-files.md)
 - [The payment queue, remittance texts and balances](decisions/payment-queue.md)
 - [What one member can cost another](decisions/peer-costs.md)
 - [Domains in the protocol crate](decisions/protocol-domains.md)
 - [Replication between a member's nodes](decisions/replication.md)
+- [Two histories of one member](decisions/requeue-and-restore.md)
 - [What a member may pay after a rollback](decisions/rollback-holds.md)
 - [Sessions, abstention and the seal](decisions/safety-core.md)
 - [Search and statements](decisions/search-and-statements.md)
@@ -342,7 +344,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 - [A retry paid a cancelled id after a restore](bugs/payment-queue/cancelled-id-paid-after-restore.md)
 - [A recovered cancellation was reported as scheduled](bugs/payment-queue/cancelled-payment-reported-scheduled.md)
 - [Confirming a held payment paid its invoice twice](bugs/payment-queue/confirmation-misses-replacement.md)
-- [Each confirmation rescans the queue (open)](bugs/payment-queue/confirmation-rescans-queue.md)
+- [Each confirmation rescans the queue](bugs/payment-queue/confirmation-rescans-queue.md)
 - [A request that had timed out reverted the balance alert](bugs/payment-queue/delayed-request-reverts-alert.md)
 - [An overdue payment was reported as scheduled](bugs/payment-queue/due-payment-reported-scheduled.md)
 - [A failover gave a waiting payment's funds to a later one](bugs/payment-queue/failover-drops-reservation.md)
@@ -365,7 +367,7 @@ Paths and names in older entries may have changed since. `scripts/check_docs.py 
 
 - [The status did not say which abstention stopped a member](bugs/recovery/abstention-blocks-payer.md)
 - [A log without its history took its queue with it](bugs/recovery/discarded-log-loses-queue.md)
-- [A failed id fails differently after a rollback (open)](bugs/recovery/failed-id-becomes-possible-duplicate.md)
+- [A failed id fails differently after a rollback](bugs/recovery/failed-id-becomes-possible-duplicate.md)
 - [Checks, searches and messages called a forgotten payment new or unpaid](bugs/recovery/forgotten-payment-called-unpaid.md)
 - [The ids of a batch in flight were lost with its payer's disks](bugs/recovery/in-flight-ids-lost.md)
 - [The queue of an outranked log is not always requeued](bugs/recovery/outranked-queue-is-dropped.md)

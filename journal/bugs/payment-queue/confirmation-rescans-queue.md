@@ -1,4 +1,6 @@
-# Each confirmation rescans the queue (open)
+# Each confirmation rescans the queue
+
+Fixed since: the batch builder remembers which held payments it has dropped, and a confirmation returns only that one. The rest of this page describes the fault.
 
 **Found by** a model that read `confirm_payment`. Another measured it on real processes.
 

@@ -1,5 +1,7 @@
 # The requeue of an outranked log revives a cancelled payment
 
+Fixed since: the payment is refused as a possible duplicate. See [the decision](../../decisions/requeue-and-restore.md).
+
 **Found by** a model that tested [that requeue](../storage/backup-replaces-intact-logs.md), which introduced it.
 
 **How it showed.** A payment was cancelled, 40,000 others expired, and the trio lost its disks. Two nodes were later restored from a backup from after the loss, and one from a volume snapshot from before the cancellation. The payment returned as `queued`, and a confirmation paid it.

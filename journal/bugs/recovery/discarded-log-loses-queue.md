@@ -1,5 +1,7 @@
 # A log without its history took its queue with it
 
+Both expected failures below are fixed since. See [the decision](../../decisions/requeue-and-restore.md).
+
 **Found by** a model that tested the storage fixes.
 
 **How it showed.** A pair's sole writer, or a member's only node, lost its index and history that no sibling had. The member reported a rollback, and every queued payment of the intact log was 404.

@@ -1,4 +1,6 @@
-# A failed id fails differently after a rollback (open)
+# A failed id fails differently after a rollback
+
+Fixed since, with the record `RepeatFailure`. See [the decision](../../decisions/requeue-and-restore.md).
 
 **Found by** a model that checked clients' records against the promises.
 

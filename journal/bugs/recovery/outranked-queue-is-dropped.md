@@ -1,5 +1,7 @@
 # The queue of an outranked log is not always requeued
 
+Fixed since, except for an id that both logs have. See [the decision](../../decisions/requeue-and-restore.md).
+
 **Found by** a model that tested the [requeue of an outranked log](../storage/backup-replaces-intact-logs.md).
 
 **How it showed.** An abandoned log with a ballot from a wrong clock won a reported rollback. A payment that had got 202 was lost, although a trio's one intact disk had it.

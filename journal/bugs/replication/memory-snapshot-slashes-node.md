@@ -1,6 +1,6 @@
 # A node that is reverted with its memory signs a conflicting header
 
-Still open.
+This is now part of the fault model. [The decision](../../decisions/memory-snapshots.md) covers pairs and trios.
 
 **Found by** a model that read the rules for sessions. The simulator confirmed it: a second run of the same seed supplies the snapshot.
 
