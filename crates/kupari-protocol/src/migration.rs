@@ -45,8 +45,7 @@ pub(crate) fn upgrade_state(step: &mut Step) {
     keep_headers(step, unaudited_locks);
 }
 
-/// Returns whether `state` shows that release 0.1.0 founded the network. Only its blocks have the run id 0.
+/// Returns whether `state` shows that release 0.1.0 founded the network.
 fn is_founded_by_first_release(state: &MemberState) -> bool {
-    let lineage = &state.ledger().lineage;
-    *lineage != Lineage::default() && lineage.get_block_id(1).run_id == 0
+    state.ledger().lineage != Lineage::default() && feed_correction::may_lack_events(state)
 }
